@@ -1,0 +1,1 @@
+//! Fold runtime, spool, sum store, replication and download service.

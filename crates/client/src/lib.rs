@@ -1,0 +1,1 @@
+//! Update files, submit, fetch and operator calls.

@@ -1,0 +1,1 @@
+//! Raft replication of metadata and the control service.

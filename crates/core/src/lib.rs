@@ -1,0 +1,1 @@
+//! Identifiers, arithmetic, messages and state machines, without I/O.

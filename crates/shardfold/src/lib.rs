@@ -1,0 +1,1 @@
+//! Averages federated training updates that are too big for one machine.

@@ -1,0 +1,1 @@
+//! Identities, mutual TLS, control calls and data frames.
