@@ -1,0 +1,98 @@
+"""A private network namespace whose loopback traffic can be partitioned by process.
+
+Each process runs under a group ID of its own. nftables reads that ID from the sending socket and stores
+it in the connection's mark, so that a rule can name the process that dialled and the port that it dialled.
+"""
+
+import functools
+import shutil
+import subprocess
+import threading
+from collections.abc import Iterable
+from typing import Literal
+
+# "dial": the process cannot open or use outgoing connections. "accept": nobody can connect to it.
+# "send" and "receive": every packet in that one direction is lost. "both": it is isolated.
+Direction = Literal["both", "dial", "accept", "send", "receive"]
+DIRECTIONS: tuple[Direction, ...] = ("both", "dial", "accept", "send", "receive")
+
+_FIRST_GROUP_ID = 50_000
+_RULESET = """
+table inet faults {
+  chain marks {}
+  chain drops {}
+  chain output {
+    type filter hook output priority 0;
+    ct direction original ct mark 0 jump marks
+    jump drops
+  }
+}
+"""
+
+
+@functools.cache
+def can_isolate_network() -> bool:
+    """Says whether this user may create network namespaces, and nftables is installed."""
+    if not all(shutil.which(program) for program in ("unshare", "nsenter", "nft", "ip")):
+        return False
+    return subprocess.run(["unshare", "--net", "true"], capture_output=True).returncode == 0
+
+
+class Network:
+    """Owns the namespace, which has only a loopback interface."""
+
+    def __init__(self) -> None:
+        self._holder = subprocess.Popen(
+            ["unshare", "--net", "sh", "-c", "ip link set lo up && echo ready && exec cat"],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+        )
+        assert self._holder.stdout.readline() == b"ready\n"
+        self._enter_command = ["nsenter", f"--net=/proc/{self._holder.pid}/ns/net"]
+        self._group_ids: dict[str, int] = {}
+        self._lock = threading.Lock()
+        self._run_nft(_RULESET)
+
+    def get_command_prefix(self, name: str) -> list[str]:
+        """Returns the prefix that runs a command inside the namespace as the process `name`."""
+        return [*self._enter_command, f"--setgid={self._get_group_id(name)}"]
+
+    def cut_off(self, name: str, listen_ports: Iterable[int], direction: Direction) -> None:
+        """Drops the packets between the process `name` and all others."""
+        dialled = f"ct mark {self._get_group_id(name)}"
+        ports = ", ".join(map(str, listen_ports))
+        dial_send, dial_receive = f"{dialled} ct direction original", f"{dialled} ct direction reply"
+        accept_send, accept_receive = f"tcp sport {{ {ports} }}", f"tcp dport {{ {ports} }}"
+        matches = {
+            "both": [dial_send, dial_receive, accept_send, accept_receive],
+            "dial": [dial_send, dial_receive],
+            "accept": [accept_send, accept_receive],
+            "send": [dial_send, accept_send],
+            "receive": [dial_receive, accept_receive],
+        }
+        self._drop_packets(matches[direction])
+
+    def cut_link(self, name: str, ports: Iterable[int]) -> None:
+        """Drops the connections that the process `name` makes to `ports`."""
+        dialled = f"ct mark {self._get_group_id(name)}"
+        self._drop_packets(f"{dialled} tcp {end} {port}" for port in ports for end in ("sport", "dport"))
+
+    def heal_partitions(self) -> None:
+        self._run_nft("flush chain inet faults drops")
+
+    def close(self) -> None:
+        self._holder.kill()
+        self._holder.communicate()
+
+    def _get_group_id(self, name: str) -> int:
+        with self._lock:
+            if name not in self._group_ids:
+                group_id = self._group_ids[name] = _FIRST_GROUP_ID + len(self._group_ids)
+                self._run_nft(f"add rule inet faults marks meta skgid {group_id} ct mark set {group_id}")
+            return self._group_ids[name]
+
+    def _drop_packets(self, matches: Iterable[str]) -> None:
+        self._run_nft("\n".join(f"add rule inet faults drops {match} drop" for match in matches))
+
+    def _run_nft(self, script: str) -> None:
+        subprocess.run([*self._enter_command, "nft", "-f", "-"], input=script, text=True, check=True)
