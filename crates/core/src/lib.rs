@@ -1,1 +1,12 @@
 //! Identifiers, arithmetic, messages and state machines, without I/O.
+
+pub mod arithmetic;
+pub mod chain;
+pub mod digest;
+pub mod error;
+pub mod geometry;
+pub mod identity;
+pub mod ids;
+pub mod layout;
+pub mod protocol;
+pub mod settings;

@@ -1,0 +1,53 @@
+//! The configuration files of coordinators and aggregators. Loading resolves paths against the file's directory.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+pub use shardfold_core::settings::SpoolPolicy;
+
+use crate::Credentials;
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CoordinatorConfig {
+    pub format_version: u32,
+    pub name: String,
+    pub listen: SocketAddr,
+    /// Serves metrics, health checks and the status page over plain HTTP.
+    pub monitor_listen: Option<SocketAddr>,
+    pub data_directory: PathBuf,
+    /// The private address of each coordinator, this one included.
+    pub coordinators: Vec<String>,
+    /// Signs the certificates of enrolling sites, new nodes and renewals.
+    pub ca_private_key: String,
+    pub credentials: Credentials,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AggregatorConfig {
+    pub format_version: u32,
+    pub name: String,
+    pub listen: SocketAddr,
+    /// Serves metrics and health checks over plain HTTP.
+    pub monitor_listen: Option<SocketAddr>,
+    pub data_directory: PathBuf,
+    /// The private address of each coordinator.
+    pub coordinators: Vec<String>,
+    /// In bytes.
+    pub memory_limit: u64,
+    /// In bytes. `None` lets the spool use the disk space that sums do not need.
+    pub spool_limit: Option<u64>,
+    /// In bytes. `None` is the file system's free space.
+    pub disk_limit: Option<u64>,
+    #[serde(default)]
+    pub spool_policy: SpoolPolicy,
+    /// Limits received payload, from sites and other aggregators together, in bytes per second.
+    pub max_ingress: Option<u64>,
+    /// Limits sent payload, in bytes per second.
+    pub max_egress: Option<u64>,
+    /// `None` is one for each available core.
+    pub thread_count: Option<usize>,
+    pub credentials: Credentials,
+}

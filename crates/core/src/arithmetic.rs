@@ -1,0 +1,131 @@
+//! The contract's arithmetic on one range of lanes.
+//!
+//! `total = total + weight * value` rounds twice, never fused; the mean is one division; BF16 and F16 results are
+//! rounded once to nearest even. Lanes are independent, so vector instructions do not change any bit.
+
+use std::ops::Range;
+
+use half::slice::HalfFloatSliceExt;
+use half::{bf16, f16};
+
+use crate::geometry::{Geometry, RoundKind, Run};
+use crate::layout::LaneType;
+
+pub const MAX_WEIGHT: u64 = 1 << 40;
+/// The bits of 2^100, the largest admitted `|weight * value|`. Infinity and every NaN have larger magnitude bits.
+const MAX_PRODUCT_BITS: i32 = (127 + 100) << 23;
+/// The lane count of the stack buffers that F16 conversion and validation use.
+const CHUNK_LANE_COUNT: usize = 1024;
+
+/// The first lane whose weighted value is NaN, infinite or above 2^100.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct InvalidLane(pub u64);
+
+/// Adds one site's `input` bytes to `totals`, which start at +0.0. `is_first` marks the lowest site of the round,
+/// whose copied lanes are kept. After an error `totals` is meaningless.
+pub fn add_update(
+    geometry: &Geometry,
+    lanes: Range<u64>,
+    totals: &mut [f32],
+    input: &[u8],
+    weight: u64,
+    is_first: bool,
+) -> Result<(), InvalidLane> {
+    for run in geometry.iterate_runs(lanes.clone()) {
+        let totals = &mut totals[run.lane_offset as usize..][..run.lane_count as usize];
+        let width = run.lane_type.get_byte_width() as usize;
+        let input = &input[run.input_offset as usize..][..totals.len() * width];
+        if is_copied(geometry, &run) {
+            if is_first {
+                copy_input(totals, input, width);
+            }
+        } else if !add_run(run.lane_type, totals, input, weight as f32) {
+            let is_invalid = |lane: &[u8]| !add_run(run.lane_type, &mut [0.0], lane, weight as f32);
+            let index = input.chunks(width).position(is_invalid).expect("the run has an invalid lane");
+            return Err(InvalidLane(lanes.start + run.lane_offset + index as u64));
+        }
+    }
+    Ok(())
+}
+
+/// Checks what `add_update` checks, without a sum.
+pub fn validate_update(geometry: &Geometry, lanes: Range<u64>, input: &[u8], weight: u64) -> Result<(), InvalidLane> {
+    let mut totals = [0.0; CHUNK_LANE_COUNT];
+    let input_start = geometry.get_input_range(lanes.clone()).start;
+    for start in lanes.clone().step_by(CHUNK_LANE_COUNT) {
+        let chunk = start..lanes.end.min(start + CHUNK_LANE_COUNT as u64);
+        let offset = (geometry.get_input_range(chunk.clone()).start - input_start) as usize;
+        add_update(geometry, chunk, &mut totals, &input[offset..], weight, false)?;
+    }
+    Ok(())
+}
+
+/// Divides `totals` by `total_weight` and writes the result's bytes for `lanes` to the start of `output`.
+pub fn write_mean(geometry: &Geometry, lanes: Range<u64>, totals: &[f32], total_weight: u64, output: &mut [u8]) {
+    let divisor = total_weight as f32;
+    for run in geometry.iterate_runs(lanes) {
+        let totals = &totals[run.lane_offset as usize..][..run.lane_count as usize];
+        let output = &mut output[run.output_offset as usize..];
+        match run.output_type {
+            _ if is_copied(geometry, &run) => {
+                let width = run.output_type.get_byte_width() as usize;
+                for (bytes, total) in output.chunks_exact_mut(width).zip(totals) {
+                    bytes.copy_from_slice(&total.to_bits().to_le_bytes()[..width]);
+                }
+            }
+            LaneType::BF16 => encode_lanes(totals, output, |total| bf16::from_f32(total / divisor).to_le_bytes()),
+            LaneType::F16 => encode_lanes(totals, output, |total| f16::from_f32(total / divisor).to_le_bytes()),
+            _ => encode_lanes(totals, output, |total| (total / divisor).to_le_bytes()),
+        }
+    }
+}
+
+/// A copied lane's accumulator holds the input's bits, not its value.
+fn is_copied(geometry: &Geometry, run: &Run) -> bool {
+    geometry.kind == RoundKind::Publish || run.lane_type == LaneType::Byte
+}
+
+fn copy_input(totals: &mut [f32], input: &[u8], width: usize) {
+    for (total, bytes) in totals.iter_mut().zip(input.chunks_exact(width)) {
+        *total = f32::from_bits(bytes.iter().rev().fold(0, |bits, &byte| bits << 8 | u32::from(byte)));
+    }
+}
+
+fn encode_lanes<const WIDTH: usize>(totals: &[f32], output: &mut [u8], encode: impl Fn(f32) -> [u8; WIDTH]) {
+    for (bytes, &total) in output.as_chunks_mut().0.iter_mut().zip(totals) {
+        *bytes = encode(total);
+    }
+}
+
+/// Returns whether every weighted value is valid.
+#[multiversion::multiversion(targets("x86_64+avx512f+avx512bw+avx512vl", "x86_64+avx2"))]
+fn add_run(lane_type: LaneType, totals: &mut [f32], input: &[u8], weight: f32) -> bool {
+    match lane_type {
+        LaneType::BF16 => {
+            let widen = |&bytes| f32::from_bits(u32::from(u16::from_le_bytes(bytes)) << 16);
+            add_values(totals, input.as_chunks().0.iter().map(widen), weight)
+        }
+        LaneType::F16 => {
+            totals.chunks_mut(CHUNK_LANE_COUNT).zip(input.chunks(CHUNK_LANE_COUNT * 2)).all(|(totals, input)| {
+                let (mut halves, mut values) = ([f16::ZERO; CHUNK_LANE_COUNT], [0.0; CHUNK_LANE_COUNT]);
+                for (half, &bytes) in halves.iter_mut().zip(input.as_chunks().0) {
+                    *half = f16::from_le_bytes(bytes);
+                }
+                halves[..totals.len()].convert_to_f32_slice(&mut values[..totals.len()]);
+                add_values(totals, values.iter().copied(), weight)
+            })
+        }
+        _ => add_values(totals, input.as_chunks().0.iter().map(|&bytes| f32::from_le_bytes(bytes)), weight),
+    }
+}
+
+#[inline(always)]
+fn add_values(totals: &mut [f32], values: impl Iterator<Item = f32>, weight: f32) -> bool {
+    let mut margin_signs = 0;
+    for (total, value) in totals.iter_mut().zip(values) {
+        let product = weight * value;
+        margin_signs |= MAX_PRODUCT_BITS - product.abs().to_bits() as i32;
+        *total += product;
+    }
+    margin_signs >= 0
+}

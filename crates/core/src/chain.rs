@@ -1,0 +1,127 @@
+//! The passes of a round, as a pure function of its replicated state.
+//!
+//! Invariant: a sum is named by the ordered (site, weight, digest) list that it contains, so equal keys mean equal
+//! bytes on any machine at any time.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::digest::Digest;
+use crate::geometry::RoundKind;
+use crate::ids::{RoundId, SiteId, SliceIndex, Version};
+
+/// A site's promise of one finished update.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Offer {
+    pub weight: u64,
+    /// The root of the update's `DigestTree`.
+    pub digest: Digest,
+}
+
+/// Consecutive invited sites, fixed when the round opens. Its contributing sites form one pass.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Group {
+    /// The group has the invited sites above the previous group's `last_site`, up to this one.
+    pub last_site: SiteId,
+    /// The pass's sum is synced and replicated, so that its sites can be accepted. The last group always is.
+    pub is_checkpoint: bool,
+    /// The group is one unreliable site. Later passes request nothing until its bytes are in.
+    pub is_barrier: bool,
+}
+
+/// The part of a round that never changes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RoundShape {
+    pub round: RoundId,
+    pub kind: RoundKind,
+    pub groups: Vec<Group>,
+}
+
+/// A site that has offered in a round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Member {
+    pub offer: Offer,
+    pub is_dropped: bool,
+    /// The version of the entry that logged the offer or the drop.
+    pub changed_at: Version,
+}
+
+pub type Members = BTreeMap<SiteId, Member>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum SumKind {
+    /// Float32 totals. The content digest is the `SliceChecksum` of its blocks.
+    Partial,
+    /// The result's bytes. The content digest is their BLAKE3 hash.
+    Final,
+}
+
+/// Names one pass's output across all slices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SumName {
+    pub round: RoundId,
+    pub kind: SumKind,
+    /// The hash of the ordered prefix of (site, weight, digest).
+    pub prefix: Digest,
+}
+
+/// Names one slice of one pass's output.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SumKey {
+    pub name: SumName,
+    pub slice: SliceIndex,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Pass {
+    pub name: SumName,
+    /// The previous pass's output. The first pass starts from +0.0.
+    pub upstream: Option<SumName>,
+    pub group_index: u32,
+    pub group: Group,
+    /// In ID order. Only the final pass can have none; it then only divides.
+    pub sites: Vec<(SiteId, Offer)>,
+    /// The weight of this pass's sites and of all earlier ones.
+    pub total_weight: u64,
+    /// The last version at which an offer or a drop changed this pass's prefix.
+    pub changed_at: Version,
+}
+
+/// Returns the passes over `members` that are neither dropped nor `excluded`, as if no other site will offer.
+///
+/// A group without contributing sites has no pass, except the last group, whose pass is the final one. The chain is
+/// empty when no site contributes.
+pub fn build_chain(shape: &RoundShape, members: &Members, excluded: &[SiteId]) -> Vec<Pass> {
+    let mut chain: Vec<Pass> = Vec::new();
+    let mut members = members.iter().peekable();
+    let (mut prefix, mut total_weight, mut changed_at) = (Digest::default(), 0, Version::default());
+    for (group_index, &group) in shape.groups.iter().enumerate() {
+        let mut sites = Vec::new();
+        while let Some((&site, member)) = members.next_if(|(site, _)| **site <= group.last_site) {
+            changed_at = changed_at.max(member.changed_at);
+            if !member.is_dropped && !excluded.contains(&site) {
+                let Offer { weight, digest } = member.offer;
+                prefix = Digest::hash_parts(&[&prefix.0, &site.0.to_le_bytes(), &weight.to_le_bytes(), &digest.0]);
+                total_weight += weight;
+                sites.push((site, member.offer));
+            }
+        }
+        let is_final = group_index + 1 == shape.groups.len();
+        if !sites.is_empty() || (is_final && !chain.is_empty()) {
+            let kind = if is_final { SumKind::Final } else { SumKind::Partial };
+            let name = SumName { round: shape.round, kind, prefix };
+            let upstream = chain.last().map(|pass| pass.name);
+            chain.push(Pass {
+                name,
+                upstream,
+                group_index: group_index as u32,
+                group,
+                sites,
+                total_weight,
+                changed_at,
+            });
+        }
+    }
+    chain
+}

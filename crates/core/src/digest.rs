@@ -1,0 +1,150 @@
+//! Digests: the fast checksum of a slice, and the BLAKE3 Merkle tree that ties an update's slices to its offer.
+
+use std::fmt;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// A 256-bit BLAKE3 value. Text formats spell it in hexadecimal.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Digest(pub [u8; 32]);
+
+impl Digest {
+    /// Hashes the concatenation of `parts`.
+    pub fn hash_parts(parts: &[&[u8]]) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        for part in parts {
+            hasher.update(part);
+        }
+        hasher.finalize().into()
+    }
+}
+
+impl From<blake3::Hash> for Digest {
+    fn from(hash: blake3::Hash) -> Self {
+        Self(hash.into())
+    }
+}
+
+impl fmt::Display for Digest {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for Digest {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&hex::encode(&self.0[..6]))
+    }
+}
+
+impl Serialize for Digest {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() { serializer.collect_str(self) } else { self.0.serialize(serializer) }
+    }
+}
+
+impl<'de> Deserialize<'de> for Digest {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if !deserializer.is_human_readable() {
+            return Deserialize::deserialize(deserializer).map(Self);
+        }
+        hex::FromHex::from_hex(String::deserialize(deserializer)?).map(Self).map_err(serde::de::Error::custom)
+    }
+}
+
+/// The checksum of any set of a slice's blocks. Blocks may be added in any order.
+///
+/// Each block contributes its CRC-64/NVME, mixed with its index by BLAKE3. This detects accidents at memory speed and
+/// does not resist forgery, so it covers only a site's own update and the cluster's own partial sums.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct SliceChecksum(u128);
+
+impl SliceChecksum {
+    pub fn from_block(block_index: u32, bytes: &[u8]) -> Self {
+        let crc = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, bytes);
+        let mixed = Digest::hash_parts(&[&block_index.to_le_bytes(), &crc.to_le_bytes()]);
+        Self(u128::from_le_bytes(*mixed.0.first_chunk().expect("a digest has 32 bytes")))
+    }
+
+    pub fn add(&mut self, other: Self) {
+        self.0 = self.0.wrapping_add(other.0);
+    }
+
+    pub fn to_digest(self) -> Digest {
+        Digest::hash_parts(&[b"slice", &self.0.to_le_bytes()])
+    }
+}
+
+/// The Merkle tree over an update's slice digests. Its root is the digest in the offer.
+#[derive(Clone, Debug)]
+pub struct DigestTree {
+    /// The leaves first, padded with zero digests to a power of two, and the root last.
+    levels: Vec<Vec<Digest>>,
+}
+
+/// A slice digest with the sibling digests that lead to the root.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SliceProof {
+    pub digest: Digest,
+    pub siblings: Vec<Digest>,
+}
+
+fn hash_children(left: &Digest, right: &Digest) -> Digest {
+    Digest::hash_parts(&[b"node", &left.0, &right.0])
+}
+
+impl DigestTree {
+    pub fn new(mut slice_digests: Vec<Digest>) -> Self {
+        slice_digests.resize(slice_digests.len().next_power_of_two(), Digest::default());
+        let levels = std::iter::successors(Some(slice_digests), |level| {
+            (level.len() > 1).then(|| level.chunks(2).map(|pair| hash_children(&pair[0], &pair[1])).collect())
+        });
+        Self { levels: levels.collect() }
+    }
+
+    pub fn get_root(&self) -> Digest {
+        self.levels[self.levels.len() - 1][0]
+    }
+
+    pub fn build_proof(&self, slice_index: u32) -> SliceProof {
+        let index = slice_index as usize;
+        let siblings = (0..self.levels.len() - 1).map(|depth| self.levels[depth][(index >> depth) ^ 1]).collect();
+        SliceProof { digest: self.levels[0][index], siblings }
+    }
+}
+
+impl SliceProof {
+    pub fn is_valid(&self, slice_index: u32, slice_count: u32, root: Digest) -> bool {
+        let combine = |node: Digest, (depth, sibling): (usize, &Digest)| match (slice_index >> depth) & 1 {
+            0 => hash_children(&node, sibling),
+            _ => hash_children(sibling, &node),
+        };
+        self.siblings.len() == slice_count.next_power_of_two().ilog2() as usize
+            && self.siblings.iter().enumerate().fold(self.digest, combine) == root
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn accept_proof_only_at_its_own_index() {
+        for slice_count in [1u32, 2, 5, 8] {
+            let tree = DigestTree::new((0..slice_count).map(|i| Digest::hash_parts(&[&i.to_le_bytes()])).collect());
+            for (index, claimed) in (0..slice_count).flat_map(|a| (0..slice_count).map(move |b| (a, b))) {
+                assert_eq!(tree.build_proof(index).is_valid(claimed, slice_count, tree.get_root()), index == claimed);
+            }
+        }
+    }
+
+    #[test]
+    fn detect_swapped_blocks() {
+        let compute_checksum = |first: &[u8], second: &[u8]| {
+            let mut checksum = SliceChecksum::from_block(0, first);
+            checksum.add(SliceChecksum::from_block(1, second));
+            checksum
+        };
+        assert_ne!(compute_checksum(b"a", b"b"), compute_checksum(b"b", b"a"));
+    }
+}

@@ -1,0 +1,161 @@
+//! The division of the vector into slices and blocks, and the byte ranges of each in an update and in a result.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::digest::Digest;
+use crate::ids::SliceIndex;
+use crate::layout::{LaneType, Layout, Segment};
+
+const MIN_BLOCK_BYTES: u64 = 16 << 10;
+const MAX_BLOCK_BYTES: u64 = 256 << 10;
+/// A slice has at least this many blocks where `MIN_BLOCK_BYTES` allows, so that passes can follow each other closely.
+const TARGET_BLOCKS_PER_SLICE: u64 = 16;
+/// The memory limit holds at least this many blocks where `MIN_BLOCK_BYTES` allows.
+const TARGET_BLOCKS_PER_MEMORY_LIMIT: u64 = 1024;
+
+/// All that a node or site needs to know about the model to move and add its bytes. It is fixed at cluster creation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VectorSpec {
+    pub layout_id: Digest,
+    pub segments: Vec<Segment>,
+    pub slice_count: u32,
+    pub block_lane_count: u32,
+    /// `--output-dtype f32`: the mean of a BF16 or F16 tensor stays float32.
+    pub is_output_f32: bool,
+}
+
+impl VectorSpec {
+    /// Chooses the block size. `slice_count` is lowered to the lane count, so that no slice is empty.
+    pub fn new(layout: &Layout, slice_count: u32, memory_limit_bytes: u64, is_output_f32: bool) -> Self {
+        let segments = layout.build_segments();
+        let lane_count: u64 = segments.iter().map(|segment| segment.lane_count).sum();
+        let slice_count = u64::from(slice_count).min(lane_count).max(1);
+        let block_bytes = (lane_count * 4 / slice_count / TARGET_BLOCKS_PER_SLICE)
+            .min(memory_limit_bytes / TARGET_BLOCKS_PER_MEMORY_LIMIT)
+            .clamp(MIN_BLOCK_BYTES, MAX_BLOCK_BYTES);
+        Self {
+            layout_id: layout.compute_id(),
+            segments,
+            slice_count: slice_count as u32,
+            block_lane_count: (1 << block_bytes.ilog2()) / 4,
+            is_output_f32,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RoundKind {
+    Average,
+    /// `model publish`: the one update is the result, bit for bit.
+    Publish,
+}
+
+/// A run of lanes of one type, with its offsets from the start of the vector or of the requested lane range.
+#[derive(Clone, Copy, Debug)]
+pub struct Run {
+    pub lane_type: LaneType,
+    pub output_type: LaneType,
+    pub lane_count: u64,
+    pub lane_offset: u64,
+    pub input_offset: u64,
+    pub output_offset: u64,
+}
+
+/// A `VectorSpec` indexed for one kind of round.
+#[derive(Clone, Debug)]
+pub struct Geometry {
+    pub kind: RoundKind,
+    pub lane_count: u64,
+    pub slice_count: u32,
+    pub block_lane_count: u32,
+    runs: Vec<Run>,
+}
+
+impl Geometry {
+    pub fn new(spec: &VectorSpec, kind: RoundKind) -> Self {
+        let (mut lane_offset, mut input_offset, mut output_offset) = (0, 0, 0);
+        let mut runs = Vec::with_capacity(spec.segments.len());
+        for &Segment { lane_type, lane_count } in &spec.segments {
+            let is_widened = spec.is_output_f32 && kind == RoundKind::Average && lane_type != LaneType::Byte;
+            let output_type = if is_widened { LaneType::F32 } else { lane_type };
+            runs.push(Run { lane_type, output_type, lane_count, lane_offset, input_offset, output_offset });
+            lane_offset += lane_count;
+            input_offset += lane_count * lane_type.get_byte_width();
+            output_offset += lane_count * output_type.get_byte_width();
+        }
+        let (slice_count, block_lane_count) = (spec.slice_count, spec.block_lane_count);
+        Self { kind, lane_count: lane_offset, slice_count, block_lane_count, runs }
+    }
+
+    pub fn iterate_slices(&self) -> impl Iterator<Item = SliceIndex> + use<> {
+        (0..self.slice_count).map(SliceIndex)
+    }
+
+    pub fn get_slice_lanes(&self, slice: SliceIndex) -> Range<u64> {
+        let get_start =
+            |index: u32| (u128::from(self.lane_count) * u128::from(index) / u128::from(self.slice_count)) as u64;
+        get_start(slice.0)..get_start(slice.0 + 1)
+    }
+
+    pub fn get_block_count(&self, slice: SliceIndex) -> u32 {
+        let lanes = self.get_slice_lanes(slice);
+        (lanes.end - lanes.start).div_ceil(u64::from(self.block_lane_count)) as u32
+    }
+
+    /// Blocks count from the start of their slice, and the last one may be short.
+    pub fn get_block_lanes(&self, slice: SliceIndex, block_index: u32) -> Range<u64> {
+        let lanes = self.get_slice_lanes(slice);
+        let start = lanes.start + u64::from(block_index) * u64::from(self.block_lane_count);
+        start..lanes.end.min(start + u64::from(self.block_lane_count))
+    }
+
+    /// Returns the size of a full block of accumulators, which no block of any kind exceeds.
+    pub fn get_max_block_bytes(&self) -> usize {
+        self.block_lane_count as usize * 4
+    }
+
+    /// Returns the byte range of `lanes` in an update.
+    pub fn get_input_range(&self, lanes: Range<u64>) -> Range<u64> {
+        self.get_offsets(lanes.start).0..self.get_offsets(lanes.end).0
+    }
+
+    /// Returns the byte range of `lanes` in a result.
+    pub fn get_output_range(&self, lanes: Range<u64>) -> Range<u64> {
+        self.get_offsets(lanes.start).1..self.get_offsets(lanes.end).1
+    }
+
+    /// Returns the runs that cover `lanes`, with offsets relative to `lanes.start`.
+    pub fn iterate_runs(&self, lanes: Range<u64>) -> impl Iterator<Item = Run> {
+        let (mut input_offset, mut output_offset) = (0, 0);
+        let Range { start, end } = lanes;
+        self.runs[self.find_run(start)..].iter().take_while(move |run| run.lane_offset < end).map(move |run| {
+            let first_lane = run.lane_offset.max(start);
+            let lane_count = (run.lane_offset + run.lane_count).min(end) - first_lane;
+            let clipped = Run { lane_count, lane_offset: first_lane - start, input_offset, output_offset, ..*run };
+            input_offset += lane_count * run.lane_type.get_byte_width();
+            output_offset += lane_count * run.output_type.get_byte_width();
+            clipped
+        })
+    }
+
+    fn find_run(&self, lane: u64) -> usize {
+        self.runs.partition_point(|run| run.lane_offset <= lane).saturating_sub(1)
+    }
+
+    fn get_offsets(&self, lane: u64) -> (u64, u64) {
+        let run = &self.runs[self.find_run(lane)];
+        let index = lane - run.lane_offset;
+        (
+            run.input_offset + index * run.lane_type.get_byte_width(),
+            run.output_offset + index * run.output_type.get_byte_width(),
+        )
+    }
+}
+
+/// Returns the length of a byte or lane range that fits in memory.
+pub fn get_length(range: &Range<u64>) -> usize {
+    (range.end - range.start) as usize
+}

@@ -1,0 +1,97 @@
+//! The model's tensors, and their mapping to one vector of lanes.
+//!
+//! A lane is one float32 accumulator. An averaged tensor has one lane per element, and a copied tensor one per byte.
+
+use serde::{Deserialize, Serialize};
+
+use crate::digest::Digest;
+
+/// What one lane holds in an update.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum LaneType {
+    F32,
+    BF16,
+    F16,
+    /// One byte of a tensor that is copied from the lowest accepted site.
+    Byte,
+}
+
+impl LaneType {
+    pub fn get_byte_width(self) -> u64 {
+        match self {
+            Self::F32 => 4,
+            Self::BF16 | Self::F16 => 2,
+            Self::Byte => 1,
+        }
+    }
+}
+
+/// A run of consecutive lanes of one type.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Segment {
+    pub lane_type: LaneType,
+    pub lane_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TensorSpec {
+    pub name: String,
+    /// The safetensors spelling, such as `F32` or `I64`.
+    pub dtype: String,
+    pub shape: Vec<u64>,
+    pub byte_count: u64,
+    pub lane_type: LaneType,
+}
+
+impl TensorSpec {
+    pub fn get_lane_count(&self) -> u64 {
+        self.byte_count / self.lane_type.get_byte_width()
+    }
+}
+
+/// The tensors sorted by name. An update's bytes are the tensors' bytes concatenated in this order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    pub tensors: Vec<TensorSpec>,
+    /// The `__metadata__` of the model file, which fetched files repeat. It is not part of the layout ID.
+    pub metadata: std::collections::BTreeMap<String, String>,
+}
+
+impl Layout {
+    /// Hashes the names, dtypes and shapes.
+    pub fn compute_id(&self) -> Digest {
+        let mut bytes = Vec::new();
+        for tensor in &self.tensors {
+            for text in [&tensor.name, &tensor.dtype] {
+                bytes.extend((text.len() as u64).to_le_bytes());
+                bytes.extend(text.as_bytes());
+            }
+            bytes.extend((tensor.shape.len() as u64).to_le_bytes());
+            bytes.extend(tensor.shape.iter().flat_map(|dimension| dimension.to_le_bytes()));
+        }
+        Digest::hash_parts(&[b"layout", &bytes])
+    }
+
+    /// Merges adjacent tensors of one lane type.
+    pub fn build_segments(&self) -> Vec<Segment> {
+        let mut segments: Vec<Segment> = Vec::new();
+        for tensor in self.tensors.iter().filter(|tensor| tensor.byte_count > 0) {
+            match segments.last_mut() {
+                Some(last) if last.lane_type == tensor.lane_type => last.lane_count += tensor.get_lane_count(),
+                _ => segments.push(Segment { lane_type: tensor.lane_type, lane_count: tensor.get_lane_count() }),
+            }
+        }
+        segments
+    }
+
+    /// Returns the tensor that contains `lane`, and the lane's flat index in it.
+    pub fn locate_lane(&self, mut lane: u64) -> Option<(&TensorSpec, u64)> {
+        for tensor in &self.tensors {
+            if lane < tensor.get_lane_count() {
+                return Some((tensor, lane));
+            }
+            lane -= tensor.get_lane_count();
+        }
+        None
+    }
+}

@@ -1,0 +1,64 @@
+//! What the leader tells an aggregator to do. It is a desired state, never a notice of an event.
+
+use serde::{Deserialize, Serialize};
+
+use crate::chain::{Member, RoundShape, SumKey, SumName};
+use crate::digest::Digest;
+use crate::identity::Revocations;
+use crate::ids::{NodeName, RoundId, SiteId, SliceIndex, Version};
+
+/// Identifies the assignment that an aggregator has applied. The default means none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AssignmentCursor {
+    pub version: Version,
+    /// Changes whenever anything in this aggregator's assignment does, and with each new leader.
+    pub serial: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assignment {
+    /// An aggregator ignores an assignment whose version is below the one that it has applied.
+    pub cursor: AssignmentCursor,
+    /// The highest round ever opened. Files of higher rounds are never deleted.
+    pub last_round: RoundId,
+    /// The results of the kept rounds. `None` when unchanged since the request's cursor.
+    pub kept_results: Option<Vec<SumName>>,
+    /// `None` when unchanged since the request's cursor.
+    pub revocations: Option<Revocations>,
+    pub round: Option<RoundAssignment>,
+    /// The sums to copy from other aggregators, most urgent first.
+    pub copies: Vec<CopyOrder>,
+}
+
+/// The live round.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoundAssignment {
+    pub shape: RoundShape,
+    /// The members whose `changed_at` is above the request's version.
+    pub changed_members: Vec<(SiteId, Member)>,
+    /// The slices that this aggregator owns, in ascending order.
+    pub slices: Vec<SliceIndex>,
+    /// The groups below this index are accepted. The last pass among them is the base of all remaining work.
+    pub accepted_group_count: u32,
+    /// The content digests of the base for `slices`, in their order. Empty when nothing is accepted.
+    pub base_digests: Vec<Digest>,
+    /// The passes of groups below this index may run. Sites of later groups may only be spooled.
+    pub runnable_group_count: u32,
+    /// Stalled sites. The chain without them runs on otherwise idle capacity.
+    pub suspects: Vec<SiteId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CopyOrder {
+    pub sum: HeldSum,
+    /// Holders and their private addresses.
+    pub sources: Vec<(NodeName, String)>,
+}
+
+/// A sealed and synced sum.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct HeldSum {
+    pub key: SumKey,
+    pub digest: Digest,
+    pub byte_count: u64,
+}

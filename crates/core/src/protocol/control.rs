@@ -1,0 +1,188 @@
+//! The calls to a coordinator. A connection carries one `Request` and its `Response` at a time.
+//!
+//! Every request is safe to repeat after an unknown outcome. Those that are not idempotent by nature carry a random
+//! `request_id`. A call named `Poll` or `Wait` returns when its result changes, or unchanged after `LONG_POLL_MS`.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::assignment::{Assignment, AssignmentCursor};
+use super::report::{AggregatorReport, SiteReport};
+use super::view::{ClusterStatus, Download, Explanation, NodeStatus, RoundSummary, RoundView, SiteInfo, SiteView};
+use crate::chain::Offer;
+use crate::digest::Digest;
+use crate::error::Error;
+use crate::geometry::VectorSpec;
+use crate::identity::Identity;
+use crate::ids::{DiskId, Holder, Incarnation, NodeName, RoundId, SiteId};
+use crate::layout::Layout;
+use crate::settings::{ClusterSettings, NodeSpec};
+
+pub const LONG_POLL_MS: u64 = 1000;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    // Any identity.
+    /// Replies `Model`. The layout is left out unless `with_layout` is set.
+    GetModel { with_layout: bool },
+    /// Replies `Directory`.
+    GetDirectory,
+    /// Replies `Certificate` for the caller's own identity.
+    RenewCertificate { request_pem: String },
+
+    // Sites and operators. An operator offers and polls only in a publish round, as `PUBLISHER_SITE`.
+    /// Replies `Done`.
+    Offer { round: RoundId, offer: Offer, layout_id: Digest, base: Option<RoundId> },
+    /// Replies `Done`.
+    Decline { round: RoundId },
+    /// The heartbeat. Replies `Site`, at once if `known_serial` is not the view's.
+    PollSite { round: RoundId, known_serial: u64, report: SiteReport },
+    /// Replies `Round`. A site sees only its own ID in the lists.
+    GetRound { round: RoundId },
+    /// Replies `Round`, early if the round ends.
+    WaitRound { round: RoundId },
+    /// Replies `Round` for an open round above `after` that invites the caller, or `Pending`.
+    WaitNextRound { after: RoundId },
+    /// Replies `Rounds`.
+    ListRounds,
+    /// Replies `Download`, or `Pending` for `After`. It delays the round's deletion for `READER_PIN_MS`.
+    GetDownload(RoundSelector),
+
+    // Without a client certificate.
+    /// Replies `Certificate`.
+    Enroll { site: SiteId, secret: String, request_pem: String },
+
+    // Operators.
+    /// Replies `Round`.
+    OpenRound { request_id: u64, options: RoundOptions },
+    /// Opens a publish round. Replies `Round`.
+    OpenPublish { request_id: u64 },
+    /// Replies `Round`.
+    ChangeRound { round: RoundId, change: RoundChange },
+    /// Replies `Explanation`.
+    ExplainRound { round: RoundId },
+    /// Replies `Done`.
+    SetSchedule(Option<Schedule>),
+    /// Replies `Done`.
+    SetSettings { site_timeout_ms: Option<u64>, keep_rounds: Option<Option<u32>> },
+    /// Adds the sites that are new and restores the revoked ones. Replies `Done`.
+    AddSites(Vec<NewSite>),
+    /// Replies `Done`.
+    SetMaxWeight { site: SiteId, max_weight: Option<u64> },
+    /// Replies `Done`.
+    RevokeSite { site: SiteId },
+    /// Replies `Sites`.
+    ListSites,
+    /// Signs for a known site or node. A site gets its current generation. Replies `Certificate`.
+    IssueCertificate { identity: Identity, request_pem: String },
+    /// Replies `Done`.
+    AddNode(NodeSpec),
+    /// Replies `Done`.
+    DrainNode { node: NodeName },
+    /// Refused while the node has the last copy of a sum, unless `force` is set. Replies `Done`.
+    RemoveNode { node: NodeName, force: bool },
+    /// Replies `Nodes`.
+    ListNodes,
+    /// Replies `Status`. A coordinator that knows no leader answers for itself.
+    GetStatus,
+
+    // Aggregators.
+    /// `boot_id` is random for each process. Replies `Registered`.
+    Register { disk: DiskId, boot_id: u64 },
+    /// Replies `Reported`. `Conflict` means that a newer incarnation is registered.
+    Report(Box<AggregatorReport>),
+    /// Replies `Assignment`, or `Pending`.
+    PollAssignment { holder: Holder, cursor: AssignmentCursor },
+}
+
+/// How long `GetDownload` keeps a round from being deleted by retention. Readers repeat the call to extend it.
+pub const READER_PIN_MS: u64 = 30_000;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Response {
+    Error(Error),
+    /// Ask the leader, if this coordinator knows one.
+    NotLeader(Option<NodeSpec>),
+    Done,
+    Pending,
+    Model {
+        vector: Arc<VectorSpec>,
+        layout: Option<Arc<Layout>>,
+    },
+    Directory {
+        nodes: Vec<NodeSpec>,
+        settings: ClusterSettings,
+    },
+    Certificate {
+        certificate_pem: String,
+    },
+    Site(SiteView),
+    Round(RoundView),
+    Rounds(Vec<RoundSummary>),
+    Download(Download),
+    Explanation(Explanation),
+    Sites(Vec<SiteInfo>),
+    Nodes(Vec<NodeStatus>),
+    Status(Box<ClusterStatus>),
+    Registered(Incarnation),
+    /// `is_resync_needed`: the leader lacks the previous report, so the next one must be complete.
+    Reported {
+        is_resync_needed: bool,
+    },
+    Assignment(Box<Assignment>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RoundSelector {
+    Latest,
+    Exactly(RoundId),
+    /// The latest committed round, once it is above this one.
+    After(RoundId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RoundOptions {
+    /// `None` invites every site that is not revoked.
+    pub sites: Option<Vec<SiteId>>,
+    pub cutoff_ms: u64,
+    pub deadline_ms: u64,
+    pub min_sites: u32,
+    pub base: Option<RoundId>,
+    /// Sites per pass. `None` chooses from the site count.
+    pub pass_size: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum RoundChange {
+    Cutoff,
+    Abort,
+    Pin,
+    Unpin,
+    Delete,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Schedule {
+    /// The least time between two openings. A round never opens before the previous one ends.
+    pub every_ms: u64,
+    pub options: RoundOptions,
+    /// Each round's base is the latest committed round.
+    pub is_base_latest: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NewSite {
+    pub site: SiteId,
+    pub name: Option<String>,
+    pub max_weight: Option<u64>,
+    pub invitation: Option<Invitation>,
+}
+
+/// Lets the holder of a secret enroll one key.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Invitation {
+    /// The BLAKE3 hash of the secret's text.
+    pub secret_hash: Digest,
+    pub valid_for_ms: u64,
+}

@@ -1,0 +1,54 @@
+//! The messages on a connection to an aggregator. Payload bytes follow their message, outside the frame.
+
+use serde::{Deserialize, Serialize};
+
+use crate::chain::SumKey;
+use crate::digest::SliceProof;
+use crate::error::Error;
+use crate::ids::{RoundId, SiteId, SliceIndex};
+
+/// The site ID under which an operator uploads in a publish round.
+pub const PUBLISHER_SITE: SiteId = SiteId(0);
+/// An aggregator sends a message on each upload connection at least this often.
+pub const PING_INTERVAL_MS: u64 = 1000;
+
+/// What the dialing side asks for. The reply is a `Result<u64>`, and only `Upload` ends the sequence of requests.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DataRequest {
+    /// After `Ok(0)` the connection carries `UploadCommand` and `UploadReply`. A retryable error asks for a backoff.
+    Upload { round: RoundId },
+    /// After `Ok(n)` come the sum's `n` content bytes from `offset` to its end. The reader verifies them.
+    Read { key: SumKey, offset: u64 },
+    /// The reader's digest check failed, so the holder verifies its copy now. The reply is `Ok(0)`.
+    Scrub { key: SumKey },
+    /// The reply is `Ok(0)`.
+    Probe,
+}
+
+/// From the aggregator. The site answers commands strictly in their order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UploadCommand {
+    /// Credit for consecutive blocks. The site sends one `Block` for each.
+    Pull { slice: SliceIndex, first_block: u32, block_count: u32 },
+    /// The site sends a `Proof`.
+    Prove { slice: SliceIndex },
+    /// The site sends a `Pong`.
+    Ping,
+    /// The last message. `Conflict` means that a newer connection of the same site replaced this one.
+    Close(Error),
+}
+
+/// From the site.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UploadReply {
+    /// The block's input bytes follow. `Geometry` gives their count.
+    Block {
+        slice: SliceIndex,
+        block: u32,
+    },
+    Proof {
+        slice: SliceIndex,
+        proof: SliceProof,
+    },
+    Pong,
+}

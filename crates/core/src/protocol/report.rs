@@ -1,0 +1,124 @@
+//! What aggregators and sites tell the leader. None of it is logged.
+
+use serde::{Deserialize, Serialize};
+
+use super::assignment::HeldSum;
+use crate::chain::SumKey;
+use crate::ids::{Holder, NodeName, RoundId, SiteId, SliceIndex, Version};
+
+/// An aggregator reports at least this often, and at once when its sums or its applied version change.
+pub const REPORT_INTERVAL_MS: u64 = 200;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AggregatorReport {
+    pub holder: Holder,
+    /// Rises by one with each report of this incarnation. The leader ignores a report that is not its newest.
+    pub sequence: u64,
+    /// The applied assignment's version. No listed sum is deleted by an assignment up to that version.
+    pub applied_version: Version,
+    pub sums: SumChanges,
+    pub resources: Resources,
+    pub progress: Option<RoundProgress>,
+}
+
+/// The checkpoint and final sums on an aggregator's disk.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SumChanges {
+    /// `added` lists every sum. Otherwise these are the changes since report `sequence - 1`.
+    pub is_complete: bool,
+    pub added: Vec<HeldSum>,
+    pub removed: Vec<SumKey>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Resources {
+    /// How many sites may be connected for upload at once.
+    pub upload_connection_limit: u32,
+    /// The bytes that a round may use: the free space, and all that is stored other than kept results.
+    pub disk_available_bytes: u64,
+    pub spool_bytes: u64,
+    /// Whether inputs are kept on disk in this round, which makes speculation free of resends.
+    pub is_spooling: bool,
+    /// A write or fsync failed recently. The aggregator gets no slices or copies while this is set.
+    pub is_disk_failing: bool,
+    pub memory_limit_bytes: u64,
+    /// Resident memory and socket buffers. Aggregators write with direct I/O and so have no dirty pages.
+    pub memory_bytes: u64,
+    pub peak_memory_bytes: u64,
+    pub cpu_seconds: f64,
+    /// Payload bytes received from sites since the process started.
+    pub received_bytes: u64,
+    /// Bytes per second from sites, now.
+    pub ingress_rate: f64,
+    /// The highest sustained `ingress_rate` seen recently.
+    pub ingress_capacity: f64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RoundProgress {
+    pub round: RoundId,
+    /// The lowest site whose bytes are still needed. Sites from there on should be connected.
+    pub first_needed_site: Option<SiteId>,
+    /// One site's input bytes for the owned slices.
+    pub share_bytes: u64,
+    /// The input bytes that are still to be folded, over all offered sites.
+    pub remaining_bytes: u64,
+    pub passes: Vec<PassProgress>,
+    /// The folded fraction of the offered sites' bytes, for each owned slice.
+    pub slices: Vec<(SliceIndex, f32)>,
+    /// The sites that hold up a pass now.
+    pub waits: Vec<SiteWait>,
+    /// The sites whose bytes are wrong, with the cause. They are repeated until the site is dropped.
+    pub faults: Vec<(SiteId, String)>,
+    pub times: TimeBreakdown,
+    /// Payload bytes received in this round.
+    pub received_bytes: u64,
+    /// The part of `received_bytes` that had been received before.
+    pub resent_bytes: u64,
+}
+
+/// A started pass that is not yet accepted.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PassProgress {
+    pub group_index: u32,
+    pub is_speculative: bool,
+    pub done_fraction: f32,
+}
+
+/// Durations count only while the aggregator runs and the site holds credit or lacks a needed connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SiteWait {
+    pub site: SiteId,
+    pub is_connected: bool,
+    /// The time since the site's last block.
+    pub silent_ms: u64,
+    /// The total time in this round for which the site was overdue while the aggregator had spare capacity.
+    pub lag_ms: u64,
+    pub delivered_bytes: u64,
+}
+
+/// How an aggregator spent the round. Each moment counts once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeBreakdown {
+    /// Receiving new bytes at about its capacity.
+    pub network_ms: u64,
+    /// Receiving bytes again after a drop, a move or failed speculation.
+    pub resend_ms: u64,
+    /// Below capacity, waiting for sites that hold credit.
+    pub site_ms: u64,
+    /// Below capacity, with no memory for more credit.
+    pub credit_ms: u64,
+    pub disk_ms: u64,
+    /// With nothing to fold: waiting for offers, the cutoff or other aggregators.
+    pub idle_ms: u64,
+}
+
+/// A site's heartbeat, which each `PollSite` carries.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SiteReport {
+    pub bytes_sent: u64,
+    /// The targets that have sent nothing for a few ping intervals, or to which connecting keeps failing.
+    pub unreachable: Vec<NodeName>,
+    /// How many targets answer.
+    pub reachable_count: u32,
+}

@@ -1,0 +1,56 @@
+//! What `init` and `local start` decide about a cluster. The first log entry carries it.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::geometry::VectorSpec;
+use crate::ids::{NodeName, SiteId};
+use crate::layout::Layout;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeRole {
+    Coordinator,
+    Aggregator,
+}
+
+/// Addresses are `host:port`, where the host may be a DNS name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeSpec {
+    pub name: NodeName,
+    pub role: NodeRole,
+    /// What other nodes dial.
+    pub private_address: String,
+    /// What sites and operators dial.
+    pub public_address: String,
+    /// The two copies of a sum go to different failure domains where the cluster has more than one.
+    pub failure_domain: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterSettings {
+    pub site_timeout_ms: u64,
+    /// How many committed rounds to keep. `None` keeps all.
+    pub keep_rounds: Option<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Genesis {
+    pub settings: ClusterSettings,
+    pub layout: Arc<Layout>,
+    pub vector: Arc<VectorSpec>,
+    pub nodes: Vec<NodeSpec>,
+    pub sites: Vec<SiteId>,
+}
+
+/// Which inputs an aggregator keeps on disk, within its spool limit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SpoolPolicy {
+    /// Those for which the disk has time, unreliable sites first.
+    #[default]
+    Adaptive,
+    None,
+    All,
+}
