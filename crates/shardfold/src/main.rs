@@ -1,0 +1,3 @@
+fn main() -> std::process::ExitCode {
+    shardfold::run_command_line(std::env::args_os().skip(1)).into()
+}

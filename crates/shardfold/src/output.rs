@@ -1,0 +1,80 @@
+//! Standard output and error of a command: JSON Lines with `--json`, text otherwise.
+
+use std::fmt::Display;
+use std::io::Write;
+
+use serde::Serialize;
+use serde_json::json;
+use shardfold_core::error::Error;
+
+#[derive(Clone, Copy)]
+pub struct Output {
+    pub is_json: bool,
+}
+
+impl Output {
+    /// Prints the command's result: `value` with `--json`, and `text` otherwise.
+    pub fn print_result(self, value: &impl Serialize, text: impl Display) {
+        if self.is_json {
+            print_json(value);
+        } else {
+            print_line(std::io::stdout(), sanitize_lines(&text.to_string()));
+        }
+    }
+
+    /// Prints an intermediate event: `value` with `--json`, and `text` on standard error otherwise.
+    pub fn print_event(self, value: &impl Serialize, text: impl Display) {
+        if self.is_json {
+            print_json(value);
+        } else {
+            print_line(std::io::stderr(), sanitize_lines(&text.to_string()));
+        }
+    }
+
+    pub fn print_error(self, error: &Error) {
+        if self.is_json {
+            print_json(&json!({"error": error.code, "retryable": error.code.is_retryable(), "message": error.message}));
+        } else {
+            let hint = if error.code.is_retryable() { ", retryable" } else { "" };
+            let text = format!("error ({}{hint}): {}", format_variant(&error.code), error.message);
+            print_line(std::io::stderr(), sanitize_lines(&text));
+        }
+    }
+}
+
+fn print_json(value: &impl Serialize) {
+    print_line(std::io::stdout(), serde_json::to_string(value).expect("command results have string keys"));
+}
+
+/// Ignores write errors, so that a closed pipe does not interrupt an upload.
+fn print_line(mut stream: impl Write, mut line: String) {
+    line.push('\n');
+    let _ = stream.write_all(line.as_bytes()).and_then(|()| stream.flush());
+}
+
+/// Escapes control characters, so that a user's text cannot drive the terminal or start a line.
+pub fn sanitize_text(text: &str) -> String {
+    text.chars().map(|c| if c.is_control() { c.escape_default().to_string() } else { c.to_string() }).collect()
+}
+
+fn sanitize_lines(text: &str) -> String {
+    text.lines().map(sanitize_text).collect::<Vec<_>>().join("\n")
+}
+
+/// Returns the JSON spelling of a unit enum variant, such as `dropped_silent`.
+pub fn format_variant(variant: &impl Serialize) -> String {
+    serde_json::to_value(variant).ok().and_then(|value| value.as_str().map(str::to_owned)).unwrap_or_default()
+}
+
+/// Aligns `rows` in columns below `headers`.
+pub fn format_table<const N: usize>(headers: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
+    let mut lines = vec![headers.map(str::to_owned)];
+    lines.extend(rows.into_iter().map(|row| row.map(|cell| sanitize_text(&cell))));
+    let widths: [usize; N] =
+        std::array::from_fn(|column| lines.iter().map(|line| line[column].chars().count()).max().unwrap_or(0));
+    let format_line = |line: &[String; N]| {
+        let cells: Vec<_> = line.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}")).collect();
+        cells.join("  ").trim_end().to_owned()
+    };
+    lines.iter().map(format_line).collect::<Vec<_>>().join("\n")
+}
