@@ -2,11 +2,13 @@
 
 pub mod arithmetic;
 pub mod chain;
+pub mod cluster;
 pub mod digest;
 pub mod error;
 pub mod geometry;
 pub mod identity;
 pub mod ids;
 pub mod layout;
+pub mod leader;
 pub mod protocol;
 pub mod settings;

@@ -168,6 +168,8 @@ pub struct NodeStatus {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterStatus {
     pub leader: Option<NodeName>,
+    /// Every node is up and every slice of a kept round has two responsive holders.
+    pub healthy: bool,
     pub settings: Option<ClusterSettings>,
     pub schedule: Option<Schedule>,
     pub nodes: Vec<NodeStatus>,

@@ -1,0 +1,125 @@
+//! The log entries. Their size grows with the sites or with the slices, never with their product.
+
+use serde::{Deserialize, Serialize};
+
+use crate::chain::{Offer, SumName};
+use crate::digest::Digest;
+use crate::error::Error;
+use crate::ids::{DiskId, Holder, Incarnation, NodeName, RoundId, SiteId, SliceIndex};
+use crate::protocol::control::{NewSite, RoundChange, RoundOptions, Schedule};
+use crate::settings::{Genesis, NodeSpec};
+
+/// Applying a command a second time changes nothing. The stored encoding is the variant's position, so new variants go
+/// last.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Command {
+    /// The first command. Later ones are ignored.
+    Genesis(Genesis),
+
+    // Proposed for a request.
+    SetSettings {
+        site_timeout_ms: Option<u64>,
+        keep_rounds: Option<Option<u32>>,
+    },
+    SetSchedule(Option<Schedule>),
+    AddSites(Vec<NewSite>),
+    SetMaxWeight {
+        site: SiteId,
+        max_weight: Option<u64>,
+    },
+    RevokeSite {
+        site: SiteId,
+    },
+    /// Binds an invitation to one certificate request.
+    Enroll {
+        site: SiteId,
+        secret_hash: Digest,
+        request_hash: Digest,
+    },
+    AddNode(NodeSpec),
+    DrainNode {
+        node: NodeName,
+    },
+    RemoveNode {
+        node: NodeName,
+    },
+    Register {
+        node: NodeName,
+        disk: DiskId,
+        boot_id: u64,
+    },
+    OpenRound {
+        request_id: u64,
+        options: RoundOptions,
+    },
+    OpenPublish {
+        request_id: u64,
+    },
+    ChangeRound {
+        round: RoundId,
+        change: RoundChange,
+    },
+    Offer {
+        round: RoundId,
+        site: SiteId,
+        offer: Offer,
+        base: Option<RoundId>,
+    },
+    Decline {
+        round: RoundId,
+        site: SiteId,
+    },
+
+    // Decided by the leader.
+    /// Opens the round after `last_round` with the schedule's options.
+    OpenScheduled {
+        last_round: RoundId,
+    },
+    DropSites {
+        round: RoundId,
+        drops: Vec<(SiteId, Error)>,
+    },
+    Accept(Acceptance),
+    Abort {
+        round: RoundId,
+        reason: String,
+    },
+    MoveSlices(Vec<SliceMove>),
+    ExtendDeadline {
+        round: RoundId,
+        deadline_at_ms: u64,
+    },
+    /// Deletes the listed rounds that are not pinned and that `keep_rounds` no longer covers.
+    ExpireRounds(Vec<RoundId>),
+}
+
+/// Accepts the sites of a checkpoint. Accepting the final pass commits the round.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Acceptance {
+    pub name: SumName,
+    pub holders: Vec<Holder>,
+    /// One for each slice, in order.
+    pub slices: Vec<SliceCopies>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SliceCopies {
+    pub digest: Digest,
+    /// Indexes into the list of holders.
+    pub holders: [u32; 2],
+}
+
+/// Applies only while the slice still has `epoch`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SliceMove {
+    pub slice: SliceIndex,
+    pub epoch: u64,
+    pub owner: NodeName,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Done,
+    Opened(RoundId),
+    Registered(Incarnation),
+}
