@@ -37,6 +37,7 @@ class Cluster:
         self.directory = directory
         self.binary = binary
         self.network = Network() if isolated else None
+        self.environment: dict[str, str] = {}
         self._processes: list[Process] = []
         self._output_numbers = itertools.count()
 
@@ -66,7 +67,9 @@ class Cluster:
     ) -> Process:
         """Starts a command with `--json`. `name` identifies the process in partition rules."""
         prefix = self.network.get_command_prefix(name) if self.network else []
-        process = Process([*prefix, self.binary, *arguments, "--json"], environment)
+        process = Process(
+            [*prefix, self.binary, *arguments, "--json"], {**self.environment, **(environment or {})}
+        )
         self._processes.append(process)
         return process
 
@@ -144,6 +147,10 @@ class Cluster:
 
     def get_leader(self) -> str:
         return wait_until(self.get_status, "leader", lambda status: status.get("leader"))["leader"]
+
+    def wait_until_healthy(self) -> None:
+        """Waits until every node is up and every retained slice has two copies."""
+        wait_until(self.get_status, "healthy cluster", lambda status: status.get("healthy"))
 
     # Nodes
 

@@ -1,0 +1,261 @@
+"""Holds a history to the promises. Needs no cluster: it regenerates each update from its seed."""
+
+import itertools
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import TypeVar
+
+from tests.faults.history import (
+    FORMAT_VERSION,
+    Abort,
+    Cutoff,
+    Fetch,
+    Incident,
+    MachineFault,
+    MemoryPeak,
+    Observation,
+    Open,
+    Record,
+    Settings,
+    SiteFault,
+    Submit,
+    compute_digest,
+)
+from tests.support.command import EXIT_ABORTED, EXIT_REFUSED
+from tests.support.reference import compute_mean, generate_vector
+
+RecordType = TypeVar("RecordType")
+
+
+@dataclass(frozen=True)
+class Violation:
+    """`promise` is "P1" to "P5", or "availability"."""
+
+    promise: str
+    description: str
+
+
+def check_history(records: list[Record], clock_skew_seconds: float = 0.0) -> list[Violation]:
+    """`clock_skew_seconds` bounds the difference between the clocks of the recording machines."""
+    return list(_Checker(records, clock_skew_seconds).find_violations())
+
+
+class _Checker:
+    def __init__(self, records: list[Record], clock_skew_seconds: float):
+        self.records = records
+        self.clock_skew_seconds = clock_skew_seconds
+        (self.settings,) = set(self.select_records(Settings))
+        if self.settings.format_version != FORMAT_VERSION:
+            raise ValueError(f"history format_version={self.settings.format_version} is not {FORMAT_VERSION}")
+        self.opens = {record.round: record for record in self.select_records(Open)}
+        self.outcomes = {
+            record.round: record
+            for record in self.select_records(Observation)
+            if record.state in ("committed", "aborted")
+        }
+        self.committed = {number for number, shown in self.outcomes.items() if shown.state == "committed"}
+        self.machine_faults = self.select_records(MachineFault)
+        # Each record that proves that its round was committed by its `end`.
+        self.commit_proofs = [
+            *(shown for shown in self.select_records(Observation) if shown.state == "committed"),
+            *(submit for submit in self.select_records(Submit, exit_code=0, until="committed")),
+            *self.select_records(Fetch, exit_code=0),
+        ]
+
+    def select_records(self, record_type: type[RecordType], **fields: object) -> list[RecordType]:
+        return [
+            record
+            for record in self.records
+            if isinstance(record, record_type)
+            and all(getattr(record, name) == value for name, value in fields.items())
+        ]
+
+    def is_before(self, first_time: float, second_time: float) -> bool:
+        return first_time + self.clock_skew_seconds < second_time
+
+    def find_violations(self) -> Iterator[Violation]:
+        if len(self.opens) != len(self.select_records(Open)):
+            yield Violation("P1", "a round number was used twice")
+        for opened in self.opens.values():
+            if outcome := self.outcomes.get(opened.round):
+                yield from self.check_observations(outcome)
+                yield from self.check_answers(outcome)
+                yield from self.check_cutoff(outcome)
+                yield from self.check_output(opened, outcome)
+                yield from self.check_availability(opened, outcome)
+            else:
+                yield Violation("availability", f"round {opened.round} neither committed nor aborted")
+        for fetch in self.select_records(Fetch):
+            yield from self.check_fetch(fetch)
+        for peak in self.select_records(MemoryPeak):
+            if peak.peak_bytes > self.settings.memory_limit_bytes:
+                yield Violation("P5", f"{peak} exceeds memory_limit_bytes={self.settings.memory_limit_bytes}")
+        for incident in self.select_records(Incident):
+            yield Violation("availability", incident.description)
+
+    def check_observations(self, outcome: Observation) -> Iterator[Violation]:
+        """An outcome is final, and an acceptance is undone only by an abort."""
+        observations = self.select_records(Observation, round=outcome.round)
+        for shown in observations:
+            is_final = shown.state in ("committed", "aborted") or self.is_before(outcome.end, shown.start)
+            if is_final and (shown.state, shown.accepted) != (outcome.state, outcome.accepted):
+                yield Violation("P1", f"{shown} contradicts {outcome}")
+            elif outcome.state == "committed" and not set(shown.accepted) <= set(outcome.accepted):
+                yield Violation("P3", f"a site accepted in {shown} is missing from {outcome}")
+        if len(set(outcome.accepted)) != len(outcome.accepted):
+            yield Violation("P3", f"a site is accepted twice in {outcome}")
+
+    def check_answers(self, outcome: Observation) -> Iterator[Violation]:
+        """What each site was told agrees with the round's outcome."""
+        submits = self.select_records(Submit, round=outcome.round)
+        for submit in submits:
+            if submit.exit_code == 0 and outcome.state == "committed":
+                is_consistent = submit.site in outcome.accepted
+            elif submit.exit_code == 0:
+                is_consistent = submit.until == "accepted"
+            else:
+                is_consistent = submit.exit_code != EXIT_ABORTED or outcome.state == "aborted"
+            if not is_consistent:
+                yield Violation("P3", f"{submit} contradicts {outcome}")
+        if outcome.state == "committed":
+            for site in outcome.accepted:
+                if not self.list_possible_updates(outcome.round, site):
+                    told = [submit for submit in submits if submit.site == site]
+                    yield Violation(
+                        "P3", f"round {outcome.round} accepted site {site}, which was told {told}"
+                    )
+
+    def list_possible_updates(self, round_number: int, site: int) -> set[tuple[int, int]]:
+        """Returns each (update_seed, weight) of `site` that the result may contain, given its answers."""
+        submits = self.select_records(Submit, round=round_number, site=site)
+        sent = {(submit.update_seed, submit.weight) for submit in submits}
+        confirmed = {(submit.update_seed, submit.weight) for submit in submits if submit.exit_code == 0}
+        refused = {
+            (submit.update_seed, submit.weight) for submit in submits if submit.exit_code == EXIT_REFUSED
+        }
+        return set() if len(confirmed) > 1 else (confirmed or sent) - refused
+
+    def check_cutoff(self, outcome: Observation) -> Iterator[Violation]:
+        """A site that first submits after the cutoff is refused explicitly."""
+        submits = self.select_records(Submit, round=outcome.round)
+        for cutoff in self.select_records(Cutoff, round=outcome.round):
+            punctual = {submit.site for submit in submits if not self.is_before(cutoff.end, submit.start)}
+            for submit in submits:
+                is_refused = submit.exit_code in (EXIT_REFUSED, EXIT_ABORTED) or submit.exit_code < 0
+                if submit.site not in punctual and (submit.site in outcome.accepted or not is_refused):
+                    yield Violation("P4", f"{submit} started after {cutoff} and was not refused")
+
+    def check_output(self, opened: Open, outcome: Observation) -> Iterator[Violation]:
+        """Every download of a committed round equals the sequential reference."""
+        if outcome.state != "committed":
+            return
+        if len(outcome.accepted) < opened.min_sites or not set(outcome.accepted) <= set(opened.sites):
+            yield Violation("P3", f"{outcome} does not satisfy {opened}")
+            return
+        fetches = self.select_records(Fetch, round=outcome.round, exit_code=0)
+        digests = {fetch.digest for fetch in fetches}
+        expected_digests = set(self.compute_expected_digests(outcome))
+        if not fetches and not self.select_records(Incident):
+            yield Violation("availability", f"round {outcome.round} was never downloaded")
+        if len(digests) > 1:
+            yield Violation("P1", f"readers of round {outcome.round} got {len(digests)} different outputs")
+        if digests and expected_digests and not digests & expected_digests:
+            yield Violation("P2", f"round {outcome.round} differs from the reference over {outcome.accepted}")
+
+    def compute_expected_digests(self, outcome: Observation) -> Iterator[str]:
+        possible_updates = [self.list_possible_updates(outcome.round, site) for site in outcome.accepted]
+        for choice in itertools.product(*possible_updates):
+            updates, weights = {}, {}
+            for site, (update_seed, weight) in zip(outcome.accepted, choice, strict=True):
+                updates[site] = generate_vector([update_seed, site], self.settings.element_count)
+                weights[site] = weight
+            yield compute_digest(compute_mean(updates, weights))
+
+    def check_fetch(self, fetch: Fetch) -> Iterator[Violation]:
+        """A download is a committed round that is not stale, or an error without output."""
+        known_rounds = {proof.round for proof in self.commit_proofs if self.is_before(proof.end, fetch.start)}
+        latest_round = max(known_rounds, default=0)
+        if fetch.exit_code == 0:
+            if fetch.digest is None:
+                yield Violation("P1", f"{fetch} succeeded without output")
+            if fetch.round not in self.opens or fetch.round in set(self.outcomes) - self.committed:
+                yield Violation("P1", f"{fetch} returned a round that did not commit")
+            if fetch.requested_round is None and fetch.round < latest_round:
+                yield Violation("P1", f"{fetch} is stale: round {latest_round} had already committed")
+            if fetch.requested_round not in (None, fetch.round):
+                yield Violation("P1", f"{fetch} returned another round")
+        elif fetch.digest is not None:
+            yield Violation("P1", f"{fetch} failed and left an output")
+        elif fetch.exit_code > 0:
+            round_number = fetch.requested_round or latest_round
+            if round_number in known_rounds and self.must_be_readable(round_number, fetch):
+                yield Violation("P1", f"{fetch} failed with at most one machine failing")
+
+    def must_be_readable(self, round_number: int, fetch: Fetch) -> bool:
+        """Two copies mean that a retained round survives the failure of any one machine."""
+        newer_count = sum(
+            number > round_number and not self.is_before(fetch.end, opened.start)
+            for number, opened in self.opens.items()
+        )
+        opened_time = self.opens[round_number].start
+        return (
+            newer_count < self.settings.keep_rounds
+            and not self.has_multiple_failures(fetch.start, fetch.end, opened_time, only_disks=False)
+            and not self.has_multiple_failures(opened_time, fetch.end, opened_time, only_disks=True)
+        )
+
+    def has_multiple_failures(self, start: float, end: float, written_time: float, only_disks: bool) -> bool:
+        """Says whether two machines failed at once between `start` and `end`.
+
+        Corruption since `written_time` counts as a failure that never ends, since nobody may have noticed it.
+        """
+        intervals = []
+        for fault in self.machine_faults:
+            is_latent = fault.disk == "corrupt" and not self.is_before(fault.end, written_time)
+            fault_end = end if is_latent else fault.end
+            is_outside = self.is_before(fault_end, start) or self.is_before(end, fault.start)
+            if not is_outside and (fault.disk != "intact" or not only_disks):
+                intervals += [(node, fault.start, fault_end) for node in fault.nodes]
+        return any(
+            first_node != second_node and max(first_start, second_start) <= min(first_end, second_end)
+            for (first_node, first_start, first_end), (second_node, second_start, second_end) in (
+                itertools.combinations(intervals, 2)
+            )
+        )
+
+    def check_availability(self, opened: Open, outcome: Observation) -> Iterator[Violation]:
+        """Unless two disks fail at once, no round aborts and no healthy site is dropped."""
+        if self.has_multiple_failures(opened.start, outcome.end, opened.start, only_disks=True):
+            return
+        submits = self.select_records(Submit, round=outcome.round)
+        healthy_sites = {submit.site for submit in submits} - self.list_unhealthy_sites(outcome.round)
+        cutoffs = self.select_records(Cutoff, round=outcome.round)
+        # A submission that overlaps the cutoff may fall on either side of it.
+        punctual_sites = {
+            site
+            for site in healthy_sites
+            if not cutoffs
+            or any(site in shown.offered for shown in self.select_records(Observation, round=outcome.round))
+        }
+        if outcome.state == "committed":
+            for site in sorted(punctual_sites - set(outcome.accepted)):
+                yield Violation("availability", f"healthy site {site} was dropped: {outcome}")
+        elif len(punctual_sites) >= opened.min_sites and not self.select_records(Abort, round=outcome.round):
+            yield Violation("availability", f"round {outcome.round} aborted: {outcome}")
+        for submit in submits:
+            is_answer = submit.exit_code in (0, EXIT_REFUSED, EXIT_ABORTED)
+            if submit.site in healthy_sites and not is_answer and not self.was_killed(submit):
+                yield Violation("availability", f"a healthy site got no answer: {submit}")
+
+    def was_killed(self, submit: Submit) -> bool:
+        return submit.exit_code < 0 and bool(
+            self.select_records(SiteFault, round=submit.round, site=submit.site)
+        )
+
+    def list_unhealthy_sites(self, round_number: int) -> set[int]:
+        """A site that recovers within half of `site_timeout_seconds` still counts as healthy."""
+        return {
+            fault.site
+            for fault in self.select_records(SiteFault, round=round_number)
+            if fault.end is None or fault.end - fault.start > self.settings.site_timeout_seconds / 2
+        }

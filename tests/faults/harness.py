@@ -1,0 +1,194 @@
+"""Drives one cluster through faulted rounds, with readers running throughout."""
+
+import json
+import random
+import threading
+import time
+import traceback
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+from tests.faults.history import HistoryWriter, Incident, MemoryPeak, Settings
+from tests.faults.machine_faults import KIND_WEIGHTS, FaultInjector, FaultPlan
+from tests.faults.recorder import Recorder
+from tests.faults.sites import PUNCTUAL_WEIGHTS, RoundEvents, choose_site_plans, run_site
+from tests.support.cluster import Cluster
+from tests.support.command import FAILPOINTS_BINARY, wait_until
+from tests.support.memory import MemoryMonitor
+from tests.support.network import can_isolate_network
+
+# The numeric order of these IDs differs from their order as text.
+SITES = [1, 2, 3, 9, 10, 11, 100, 2**40]
+MIN_SITES = 2
+KEEP_ROUNDS = 4
+MEMORY_LIMIT_BYTES = 256_000_000
+OPERATOR_ABORT_PROBABILITY = 0.03
+
+
+@dataclass(frozen=True)
+class Options:
+    """The seed fixes the cluster's shape, the updates and the faults, but not the processes' timing."""
+
+    seed: int
+    round_count: int
+    element_count: int = 1_000_003
+    upload_seconds: float = 1.5
+    site_timeout_seconds: int = 10
+    kinds: tuple[str, ...] = tuple(KIND_WEIGHTS)
+    planted_bug: str | None = None
+
+
+def record_history(directory: Path, options: Options) -> Path:
+    """Runs the rounds in `directory`, where the node logs stay, and returns the history's path."""
+    directory.mkdir(parents=True)
+    cluster = Cluster(directory / "cluster", FAILPOINTS_BINARY, isolated=can_isolate_network())
+    history = HistoryWriter(directory / "history.jsonl")
+    history.add_record(
+        Settings(options.element_count, MEMORY_LIMIT_BYTES, options.site_timeout_seconds, KEEP_ROUNDS)
+    )
+    try:
+        _Harness(cluster, history, options).run_rounds()
+    finally:
+        cluster.close()
+    return history.path
+
+
+class _Harness:
+    def __init__(self, cluster: Cluster, history: HistoryWriter, options: Options):
+        self.cluster = cluster
+        self.history = history
+        self.options = options
+        self.recorder = Recorder(cluster, history, options.element_count)
+        self.injector = FaultInjector(cluster, history, list(options.kinds))
+        self.stopping = threading.Event()
+
+    def start_thread(self, function: Callable[..., None], *arguments: object) -> threading.Thread:
+        thread = threading.Thread(target=self.run_task, args=(function, *arguments), daemon=True)
+        thread.start()
+        return thread
+
+    def run_task(self, function: Callable[..., None], *arguments: object) -> None:
+        """Records an exception, such as a timeout, as an incident that ends the run."""
+        try:
+            function(*arguments)
+        except Exception:
+            self.history.add_record(Incident(traceback.format_exc(limit=-4), time.time()))
+            self.stopping.set()
+
+    def run_rounds(self) -> None:
+        self.create_cluster()
+        readers = [self.start_thread(self.read_rounds, reader_index) for reader_index in range(2)]
+        with MemoryMonitor(self.cluster) as monitor:
+            for round_index in range(self.options.round_count):
+                if not self.stopping.is_set():
+                    self.run_task(self.run_round, random.Random(f"{self.options.seed}/{round_index}"))
+        self.stopping.set()
+        for reader in readers:
+            reader.join()
+        for node, peak_bytes in monitor.peak_bytes.items():
+            self.history.add_record(MemoryPeak(node, peak_bytes))
+
+    def create_cluster(self) -> None:
+        """Odd seeds run with the spool, and even seeds without."""
+        generator = random.Random(self.options.seed)
+        model_path = self.history.path.with_name("model.f32")
+        np.zeros(self.options.element_count, np.float32).tofile(model_path)
+        if self.options.planted_bug:
+            self.cluster.environment["FAILPOINTS"] = f"{self.options.planted_bug}=return"
+        self.cluster.create(
+            model_path,
+            SITES,
+            aggregators=generator.choice([3, 4, 5]),
+            coordinators=generator.choice([3, 3, 5]),
+            slices=generator.choice([None, 3, 7, 16]),
+            spool_limit="1GB" if self.options.seed % 2 else "0B",
+            memory_limit=f"{MEMORY_LIMIT_BYTES}B",
+            site_timeout=f"{self.options.site_timeout_seconds}s",
+            keep_rounds=KEEP_ROUNDS,
+        )
+        model_path.unlink()
+
+    def read_rounds(self, reader_index: int) -> None:
+        """Reader 0 downloads the latest round. Reader 1 downloads recent rounds slowly, across commits."""
+        generator = random.Random(f"{self.options.seed}/reader")
+        while not self.stopping.wait(0.2):
+            if reader_index == 0:
+                self.recorder.fetch_round(SITES[0], None)
+            else:
+                round_number = max(1, self.recorder.last_round - generator.randrange(KEEP_ROUNDS + 1))
+                self.recorder.fetch_round(
+                    SITES[1], round_number, max_rate=f"{2 * self.options.element_count}B/s"
+                )
+
+    def run_round(self, generator: random.Random) -> None:
+        site_plans = choose_site_plans(generator, SITES, self.options.upload_seconds)
+        pass_size = generator.choice([1, 2, 3, None])
+        is_aborted = generator.random() < OPERATOR_ABORT_PROBABILITY
+        fault = self.injector.choose_fault(generator, self.options.upload_seconds)
+        with self.history.path.with_name("plans.log").open("a") as file:
+            behaviours = {plan.site: plan.behaviour for plan in site_plans}
+            print(time.time(), self.recorder.last_round + 1, f"{pass_size=}", fault, behaviours, file=file)
+
+        self.injector.prepare_fault(fault)
+        number = self.recorder.open_round(SITES, MIN_SITES, cutoff="10m", deadline="20m", pass_size=pass_size)
+        events = RoundEvents()
+        sites = {
+            plan: self.start_thread(run_site, self.recorder, number, plan, events) for plan in site_plans
+        }
+        threads = [*sites.values(), self.start_thread(self.run_fault, fault, events)]
+        try:
+            punctual = {
+                plan.site: thread for plan, thread in sites.items() if plan.behaviour in PUNCTUAL_WEIGHTS
+            }
+            self.wait_for_offers(number, punctual)
+            events.cutoff_starting.set()
+            if len(punctual) < len(sites):
+                self.recorder.cut_off_round(number)
+            events.cutoff_done.set()
+            if is_aborted:
+                self.recorder.abort_round(number)
+            self.recorder.wait_for_outcome(number)
+            if fault.kind == "kill-after-commit":
+                self.injector.inject_fault(fault)
+            events.ended.set()
+            self.recorder.show_round(number)
+            self.recorder.fetch_round(SITES[2], number)
+        except TimeoutError:
+            self.save_diagnostics(number)
+            raise
+        finally:
+            for event in vars(events).values():
+                event.set()
+            for thread in threads:
+                thread.join()
+            self.injector.finish_fault(fault)
+        for round_number in range(max(1, number - 1), number + 1):
+            self.recorder.show_round(round_number)
+            self.recorder.fetch_round(SITES[2], round_number)
+
+    def wait_for_offers(self, round_number: int, site_threads: dict[int, threading.Thread]) -> None:
+        def list_missing_sites() -> list[int]:
+            offered = self.recorder.show_round(round_number).offered
+            return [
+                site for site, thread in site_threads.items() if site not in offered and thread.is_alive()
+            ]
+
+        wait_until(list_missing_sites, "offers", lambda missing_sites: not missing_sites)
+
+    def run_fault(self, fault: FaultPlan, events: RoundEvents) -> None:
+        if fault.kind == "failpoint":
+            while self.cluster.get_pid(fault.node) and not events.downloaded.wait(0.05):
+                pass
+        elif fault.kind != "kill-after-commit":
+            events.ended.wait(fault.delay_seconds)
+            self.injector.inject_fault(fault)
+        events.downloaded.wait(fault.duration_seconds)
+        self.injector.heal_fault(fault)
+
+    def save_diagnostics(self, round_number: int) -> None:
+        commands = [("status",), ("round", "explain", round_number)]
+        answers = [self.cluster.run_command(*command).last_line for command in commands]
+        self.history.path.with_name("diagnostics.json").write_text(json.dumps(answers, indent=1))

@@ -1,0 +1,175 @@
+"""The history format: JSON Lines, one record a line, in any order and in any number of files.
+
+`start` and `end` are Unix times taken before a command starts and after it exits.
+"""
+
+import dataclasses
+import hashlib
+import json
+import threading
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+FORMAT_VERSION = 1
+
+
+@dataclass(frozen=True)
+class Settings:
+    element_count: int
+    memory_limit_bytes: int
+    site_timeout_seconds: float
+    keep_rounds: int
+    format_version: int = FORMAT_VERSION
+
+
+@dataclass(frozen=True)
+class Open:
+    round: int
+    sites: list[int]
+    min_sites: int
+    start: float
+    end: float
+
+
+@dataclass(frozen=True)
+class Cutoff:
+    """A successful `round cutoff`."""
+
+    round: int
+    start: float
+    end: float
+
+
+@dataclass(frozen=True)
+class Abort:
+    """The operator tried to abort the round."""
+
+    round: int
+    start: float
+    end: float
+
+
+@dataclass(frozen=True)
+class Observation:
+    """What `round show` or `round wait` told the operator."""
+
+    round: int
+    state: str
+    offered: list[int]
+    accepted: list[int]
+    refused: list[dict]
+    start: float
+    end: float
+
+
+@dataclass(frozen=True)
+class Submit:
+    """One `submit` process, which sent `generate_vector([update_seed, site], element_count)`.
+
+    A negative `exit_code` means that the process was killed.
+    """
+
+    round: int
+    site: int
+    update_seed: int
+    weight: int
+    until: str
+    exit_code: int
+    message: str
+    start: float
+    end: float
+
+
+@dataclass(frozen=True)
+class Fetch:
+    """One `fetch` process. `requested_round` is None for the latest, `digest` if no output appeared."""
+
+    requested_round: int | None
+    round: int | None
+    digest: str | None
+    exit_code: int
+    message: str
+    start: float
+    end: float
+
+
+@dataclass(frozen=True)
+class MachineFault:
+    """Lasts from the injection until the cluster reports itself healthy again.
+
+    `disk` is "intact", "lost" (wiped or rolled back) or "corrupt". Corruption can stay unnoticed after `end`.
+    """
+
+    kind: str
+    nodes: list[str]
+    disk: str
+    start: float
+    end: float
+
+
+@dataclass(frozen=True)
+class SiteFault:
+    """`end` is None if the site did not recover during the round."""
+
+    kind: str
+    round: int
+    site: int
+    start: float
+    end: float | None
+
+
+@dataclass(frozen=True)
+class MemoryPeak:
+    node: str
+    peak_bytes: int
+
+
+@dataclass(frozen=True)
+class Incident:
+    """A node exited by itself, or the cluster made no progress within the recorder's timeout."""
+
+    description: str
+    start: float
+
+
+Record = (
+    Settings
+    | Open
+    | Cutoff
+    | Abort
+    | Observation
+    | Submit
+    | Fetch
+    | MachineFault
+    | SiteFault
+    | MemoryPeak
+    | Incident
+)
+_RECORD_TYPES = {record_type.__name__: record_type for record_type in Record.__args__}
+
+
+class HistoryWriter:
+    """Appends records from any thread."""
+
+    def __init__(self, path: Path):
+        self.path = path
+        self._lock = threading.Lock()
+
+    def add_record(self, record: Record) -> None:
+        line = json.dumps({"type": type(record).__name__, **dataclasses.asdict(record)})
+        with self._lock, self.path.open("a") as file:
+            file.write(line + "\n")
+
+
+def read_history(paths: Iterable[Path]) -> list[Record]:
+    """Merges the files that were recorded against one cluster."""
+    objects = [json.loads(line) for path in paths for line in path.read_text().splitlines()]
+    return [_RECORD_TYPES[fields.pop("type")](**fields) for fields in objects]
+
+
+def compute_digest(vector: np.ndarray) -> str:
+    """Returns the SHA-256 of the vector as a raw `.f32` file."""
+    return hashlib.sha256(vector.tobytes()).hexdigest()

@@ -1,0 +1,48 @@
+"""Damages the data directory of a node."""
+
+import contextlib
+import random
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+import psutil
+
+from tests.support.cluster import Cluster
+from tests.support.command import wait_until
+from tests.support.resources import list_files
+
+
+def save_disk(cluster: Cluster, node: str) -> Path:
+    """Copies the data directory of a running node, which is paused so that the copy is one instant's."""
+    snapshot_directory = cluster.get_output_path("")
+    process = psutil.Process(cluster.get_pid(node))
+    cluster.signal_node(node, signal.SIGSTOP)
+    wait_until(lambda: process.status() == psutil.STATUS_STOPPED, f"pause of {node}")
+    subprocess.run(["cp", "--archive", cluster.get_data_directory(node), snapshot_directory], check=True)
+    cluster.signal_node(node, signal.SIGCONT)
+    return snapshot_directory
+
+
+def restore_disk(cluster: Cluster, node: str, snapshot_directory: Path) -> None:
+    """Kills `node` and replaces its data directory by the result of `save_disk`."""
+    cluster.kill_nodes(node)
+    shutil.rmtree(cluster.get_data_directory(node))
+    subprocess.run(["cp", "--archive", snapshot_directory, cluster.get_data_directory(node)], check=True)
+
+
+def flip_bit(path: Path, offset: int, bit_index: int = 0) -> None:
+    with path.open("r+b") as file:
+        file.seek(offset)
+        if byte := file.read(1):
+            file.seek(offset)
+            file.write(bytes([byte[0] ^ (1 << bit_index)]))
+
+
+def flip_bits(directory: Path, generator: random.Random, file_share: float = 1.0) -> None:
+    """Flips one random bit in `file_share` of the non-empty files under `directory`, at least in one."""
+    files = sorted((path, size) for path, size in list_files(directory).items() if size)
+    for path, size in generator.sample(files, min(len(files), max(1, round(file_share * len(files))))):
+        with contextlib.suppress(FileNotFoundError):
+            flip_bit(path, generator.randrange(size), generator.randrange(8))
