@@ -1,7 +1,15 @@
 //! Node configuration files, profiles and units.
 
+mod file;
 mod node;
 mod profile;
+mod site_list;
+mod units;
 
+pub use file::{FORMAT_VERSION, parse_toml, read_text, write_private_file};
 pub use node::{AggregatorConfig, CoordinatorConfig, SpoolPolicy};
 pub use profile::{Credentials, Profile};
+pub use site_list::{MAX_SITE_COUNT, format_site_list, parse_site_list};
+pub use units::{
+    ByteRate, ByteSize, format_duration, format_rate, format_size, parse_duration, parse_rate, parse_size,
+};

@@ -1,6 +1,11 @@
 //! The file that gives one identity access to one cluster.
 
+use std::path::Path;
+
 use serde::{Deserialize, Serialize};
+use shardfold_core::error::Result;
+
+use crate::file::{FORMAT_VERSION, format_toml, load_versioned, write_private_file};
 
 /// One identity's PEM texts.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,4 +23,18 @@ pub struct Profile {
     /// `host:port` of each coordinator.
     pub coordinators: Vec<String>,
     pub credentials: Credentials,
+}
+
+impl Profile {
+    pub fn new(coordinators: Vec<String>, credentials: Credentials) -> Self {
+        Self { format_version: FORMAT_VERSION, coordinators, credentials }
+    }
+
+    pub fn load(path: &Path) -> Result<Self> {
+        load_versioned(path)
+    }
+
+    pub fn save(&self, path: &Path) -> Result<()> {
+        write_private_file(path, format_toml(self).as_bytes())
+    }
 }

@@ -1,1 +1,14 @@
 //! Identities, mutual TLS, control calls and data frames.
+
+mod control;
+mod frame;
+pub mod monitor;
+pub mod pki;
+mod rate_limiter;
+mod stream;
+mod tls;
+
+pub use control::{ControlClient, MAX_CONTROL_MESSAGE_BYTES};
+pub use frame::{FrameDecoder, FrameReader, FrameWriter};
+pub use rate_limiter::RateLimiter;
+pub use tls::{Connection, ExpectedPeer, TlsContext, bind_listener};

@@ -1,0 +1,65 @@
+//! Reads and writes versioned TOML files that contain private keys.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use shardfold_core::error::{Error, ErrorCode, Result};
+
+/// The `format_version` of profiles and node configuration files.
+pub const FORMAT_VERSION: u32 = 1;
+
+fn build_file_error(action: &str, path: &Path, cause: impl std::fmt::Display) -> Error {
+    Error::new(ErrorCode::InvalidFile, format!("cannot {action} {}: {cause}", path.display()))
+}
+
+/// Reads a UTF-8 file.
+pub fn read_text(path: &Path) -> Result<String> {
+    fs::read_to_string(path).map_err(|error| build_file_error("read", path, error))
+}
+
+/// Parses `text`, the content of `path`. The error has a line number but no excerpt, which could be a private key.
+pub fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T> {
+    toml::from_str(text).map_err(|error| {
+        let line_number =
+            1 + text.bytes().take(error.span().map_or(0, |span| span.start)).filter(|byte| *byte == b'\n').count();
+        build_file_error("parse", path, format!("line {line_number}: {}", error.message()))
+    })
+}
+
+/// Replaces `path` atomically and durably with a file of mode 0600.
+pub fn write_private_file(path: &Path, content: &[u8]) -> Result<()> {
+    let directory = get_directory(path);
+    let write = || -> io::Result<()> {
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        file.write_all(content)?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        File::open(directory)?.sync_all()
+    };
+    write().map_err(|error| build_file_error("write", path, error))
+}
+
+pub(crate) fn get_directory(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+pub(crate) fn load_versioned<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    #[derive(Deserialize)]
+    struct Header {
+        format_version: u32,
+    }
+    let text = read_text(path)?;
+    let Header { format_version } = parse_toml(path, &text)?;
+    if format_version != FORMAT_VERSION {
+        let cause = format!("format_version is {format_version}, but this release reads {FORMAT_VERSION}");
+        return Err(build_file_error("load", path, cause));
+    }
+    parse_toml(path, &text)
+}
+
+pub(crate) fn format_toml(value: &impl Serialize) -> String {
+    toml::to_string_pretty(value).expect("configuration types are representable in TOML")
+}

@@ -1,0 +1,255 @@
+//! Calls to the coordinators: finds the leader, reuses connections and retries.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shardfold_config::Profile;
+use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::identity::Identity;
+use shardfold_core::protocol::control::{LONG_POLL_MS, Request, Response};
+use shardfold_core::settings::{NodeRole, NodeSpec};
+use tokio::time::Instant;
+
+use crate::tls::{Dialer, run_with_timeout};
+use crate::{ExpectedPeer, FrameReader, FrameWriter, TlsContext};
+
+/// The largest response. The layout of a model with a million tensors fits.
+pub const MAX_CONTROL_MESSAGE_BYTES: usize = 256 << 20;
+/// The longest silence in a first attempt. It doubles with each timeout at one address during one call.
+const BASE_SILENCE_TIMEOUT: Duration = Duration::from_millis(LONG_POLL_MS + 1000);
+const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
+/// After a timeout at an address, the other coordinators get this long to elect a leader before it is dialed again.
+const TIMEOUT_QUARANTINE: Duration = Duration::from_secs(1);
+const MIN_BACKOFF: Duration = Duration::from_millis(20);
+const MAX_BACKOFF: Duration = Duration::from_millis(500);
+const MAX_IDLE_CONNECTION_COUNT: usize = 4;
+
+type Channel = (FrameReader, FrameWriter);
+
+/// Clones share the connections and the knowledge of the leader.
+#[derive(Clone)]
+pub struct ControlClient {
+    dialer: Dialer,
+    uses_private_addresses: bool,
+    state: Arc<Mutex<State>>,
+}
+
+struct State {
+    endpoints: Vec<Endpoint>,
+    /// The index of the endpoint that the next attempt uses.
+    current_index: usize,
+    /// Connections to the current endpoint.
+    idle_channels: Vec<Channel>,
+}
+
+struct Endpoint {
+    address: String,
+    timed_out_at: Option<Instant>,
+}
+
+impl State {
+    fn find_or_add_endpoint(&mut self, address: &str) -> usize {
+        self.endpoints.iter().position(|endpoint| endpoint.address == address).unwrap_or_else(|| {
+            self.endpoints.push(Endpoint { address: address.to_owned(), timed_out_at: None });
+            self.endpoints.len() - 1
+        })
+    }
+
+    /// Moves on from `failed_index`, to `leader_index` if possible, unless another call has already moved on.
+    fn advance_endpoint(&mut self, failed_index: usize, leader_index: Option<usize>) {
+        if self.current_index != failed_index {
+            return;
+        }
+        let endpoint_count = self.endpoints.len();
+        let successors = (1..=endpoint_count).map(|offset| (failed_index + offset) % endpoint_count);
+        let is_usable =
+            |index: &usize| self.endpoints[*index].timed_out_at.is_none_or(|time| time.elapsed() >= TIMEOUT_QUARANTINE);
+        let next_index = leader_index.into_iter().chain(successors).find(is_usable);
+        self.current_index = next_index.unwrap_or((failed_index + 1) % endpoint_count);
+        self.idle_channels.clear();
+    }
+}
+
+impl ControlClient {
+    pub fn new(tls: TlsContext, coordinator_addresses: Vec<String>) -> Self {
+        let is_node = matches!(tls.get_identity(), Identity::Coordinator(_) | Identity::Aggregator(_));
+        Self::with_dialer(tls.dialer, is_node, coordinator_addresses)
+    }
+
+    pub fn from_profile(profile: &Profile) -> Result<Self> {
+        Ok(Self::new(TlsContext::new(&profile.credentials)?, profile.coordinators.clone()))
+    }
+
+    /// Creates a client without a certificate, which may only enroll.
+    pub fn new_anonymous(ca_certificate: &str, coordinator_addresses: Vec<String>) -> Result<Self> {
+        Ok(Self::with_dialer(Dialer::new_anonymous(ca_certificate)?, false, coordinator_addresses))
+    }
+
+    fn with_dialer(dialer: Dialer, uses_private_addresses: bool, addresses: Vec<String>) -> Self {
+        let endpoints = addresses.into_iter().map(|address| Endpoint { address, timed_out_at: None }).collect();
+        let state = State { endpoints, current_index: 0, idle_channels: Vec::new() };
+        Self { dialer, uses_private_addresses, state: Arc::new(Mutex::new(state)) }
+    }
+
+    /// Returns the configured addresses and those learned from responses.
+    pub fn get_coordinator_addresses(&self) -> Vec<String> {
+        self.state.lock().endpoints.iter().map(|endpoint| endpoint.address.clone()).collect()
+    }
+
+    /// Sends `request` to the leader. Cancel safe, though the request may have taken effect.
+    ///
+    /// Connection failures, redirects and the errors `Unavailable` and `Overloaded` are retried. After `retry_for`
+    /// the next failure ends the call with `Unavailable`. Any other `Response::Error` is returned as `Err`.
+    pub async fn call(&self, request: &Request, retry_for: Duration) -> Result<Response> {
+        if self.state.lock().endpoints.is_empty() {
+            return Err(Error::new(ErrorCode::InvalidArgument, "the list of coordinators is empty"));
+        }
+        let started_at = Instant::now();
+        let mut backoff = MIN_BACKOFF;
+        let mut failures = HashMap::<usize, Failure>::new();
+        loop {
+            let (index, address, channel) = {
+                let mut state = self.state.lock();
+                let index = state.current_index;
+                (index, state.endpoints[index].address.clone(), state.idle_channels.pop())
+            };
+            let failure = failures.entry(index).or_default();
+            let timeout = BASE_SILENCE_TIMEOUT * (1 << failure.timeout_count.min(MAX_TIMEOUT_DOUBLINGS));
+            let mut leader_index = None;
+            failure.is_certificate_error = false;
+            match self.attempt_call(&address, channel, request, timeout).await {
+                Ok((Response::NotLeader(leader), _)) => {
+                    failure.description = format!("{address} is not the leader");
+                    leader_index = leader.map(|node| self.state.lock().find_or_add_endpoint(self.get_address(&node)));
+                }
+                Ok((Response::Error(error), _))
+                    if matches!(error.code, ErrorCode::Unavailable | ErrorCode::Overloaded) =>
+                {
+                    failure.description = format!("{address}: {error}");
+                    leader_index = (error.code == ErrorCode::Overloaded).then_some(index);
+                }
+                Ok((response, channel)) => return self.finish_call(index, channel, response),
+                Err(error) => {
+                    if error.kind() == io::ErrorKind::TimedOut {
+                        failure.timeout_count += 1;
+                        self.state.lock().endpoints[index].timed_out_at = Some(Instant::now());
+                    }
+                    failure.is_certificate_error = is_certificate_error(&error);
+                    failure.description = format!("{address}: {error}");
+                }
+            }
+            tracing::debug!("a control call failed: {}", failure.description);
+            let (next_index, endpoint_count) = {
+                let mut state = self.state.lock();
+                state.advance_endpoint(index, leader_index);
+                (state.current_index, state.endpoints.len())
+            };
+            if failures.values().filter(|failure| failure.is_certificate_error).count() == endpoint_count {
+                let summary = "a certificate is expired or belongs to another cluster";
+                return Err(build_call_error(ErrorCode::Unauthorized, summary, failures));
+            }
+            let is_untried = !failures.contains_key(&next_index);
+            let remaining_time = retry_for.saturating_sub(started_at.elapsed());
+            if remaining_time.is_zero() && !(is_untried && leader_index == Some(next_index)) {
+                return Err(build_call_error(
+                    ErrorCode::Unavailable,
+                    "no coordinator answered as the leader",
+                    failures,
+                ));
+            }
+            if !is_untried {
+                tokio::time::sleep(backoff.mul_f64(rand::random_range(0.5..1.0)).min(remaining_time)).await;
+                backoff = backoff.mul_f64(1.5).min(MAX_BACKOFF);
+            }
+        }
+    }
+
+    /// Sends `request` once to the coordinator at `address`, and returns its response unchanged.
+    pub async fn call_address(&self, address: &str, request: &Request) -> io::Result<Response> {
+        Ok(self.attempt_call(address, None, request, BASE_SILENCE_TIMEOUT).await?.0)
+    }
+
+    async fn attempt_call(
+        &self,
+        address: &str,
+        idle_channel: Option<Channel>,
+        request: &Request,
+        timeout: Duration,
+    ) -> io::Result<(Response, Channel)> {
+        if let Some(channel) = idle_channel {
+            match exchange_messages(channel, request, timeout).await {
+                // The coordinator may have closed the idle connection, which says nothing about its health.
+                Err(error) if error.kind() != io::ErrorKind::TimedOut => {}
+                result => return result,
+            }
+        }
+        let connecting = Box::pin(self.dialer.connect(address, ExpectedPeer::AnyCoordinator));
+        let connection = run_with_timeout(timeout, "the handshake", connecting).await?;
+        exchange_messages(connection.split(), request, timeout).await
+    }
+
+    fn finish_call(&self, index: usize, channel: Channel, response: Response) -> Result<Response> {
+        let mut state = self.state.lock();
+        if state.current_index == index && state.idle_channels.len() < MAX_IDLE_CONNECTION_COUNT {
+            state.idle_channels.push(channel);
+        }
+        if let Response::Directory { nodes, .. } = &response {
+            for node in nodes.iter().filter(|node| node.role == NodeRole::Coordinator) {
+                state.find_or_add_endpoint(self.get_address(node));
+            }
+        }
+        match response {
+            Response::Error(error) => Err(error),
+            response => Ok(response),
+        }
+    }
+
+    fn get_address<'a>(&self, node: &'a NodeSpec) -> &'a str {
+        if self.uses_private_addresses { &node.private_address } else { &node.public_address }
+    }
+}
+
+/// What one call has seen at one endpoint.
+#[derive(Default)]
+struct Failure {
+    description: String,
+    timeout_count: u32,
+    is_certificate_error: bool,
+}
+
+fn build_call_error(code: ErrorCode, summary: &str, failures: HashMap<usize, Failure>) -> Error {
+    let mut descriptions: Vec<_> = failures.into_values().map(|failure| failure.description).collect();
+    descriptions.sort();
+    Error::new(code, format!("{summary} ({})", descriptions.join("; ")))
+}
+
+/// `timeout` applies to each fragment of the response, so that a large one can cross a slow link.
+async fn exchange_messages(
+    mut channel: Channel,
+    request: &Request,
+    timeout: Duration,
+) -> io::Result<(Response, Channel)> {
+    channel.1.queue_message(request)?;
+    run_with_timeout(timeout, "the request", channel.1.flush()).await?;
+    loop {
+        let reading = channel.0.read_fragment(MAX_CONTROL_MESSAGE_BYTES);
+        if let Some(response) = run_with_timeout(timeout, "the response", reading).await? {
+            return Ok((response, channel));
+        }
+    }
+}
+
+/// Returns whether either side refused the other's certificate.
+fn is_certificate_error(error: &io::Error) -> bool {
+    use rustls::AlertDescription::{BadCertificate, CertificateExpired, DecryptError, UnknownCA};
+    matches!(
+        error.get_ref().and_then(|cause| cause.downcast_ref()),
+        Some(
+            rustls::Error::InvalidCertificate(_)
+                | rustls::Error::AlertReceived(BadCertificate | CertificateExpired | DecryptError | UnknownCA)
+        )
+    )
+}

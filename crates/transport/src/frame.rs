@@ -1,0 +1,159 @@
+//! Frames: a little-endian `u32` length and that many bytes of postcard. Payload bytes travel between frames.
+
+use std::io::{self, IoSlice};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::stream::{StreamReader, StreamWriter};
+
+const HEADER_BYTES: usize = size_of::<u32>();
+/// A frame buffer starts at this size at most, and keeps at most this capacity between frames.
+const IDLE_BUFFER_BYTES: usize = 4096;
+
+fn build_frame_error(message: String) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, message)
+}
+
+/// Assembles frames from fragments, without I/O. Its buffer grows with the received bytes, not the declared length.
+#[derive(Default)]
+pub struct FrameDecoder {
+    buffer: Vec<u8>,
+    filled_count: usize,
+}
+
+impl FrameDecoder {
+    /// Returns the buffer for the next bytes of the frame. It is empty once the frame is complete.
+    pub fn get_unfilled(&mut self, max_bytes: usize) -> io::Result<&mut [u8]> {
+        let body_length = match self.buffer[..self.filled_count].first_chunk() {
+            Some(header) => u32::from_le_bytes(*header) as usize,
+            None => 0,
+        };
+        if body_length > max_bytes {
+            return Err(build_frame_error(format!("a frame of {body_length} bytes exceeds the limit of {max_bytes}")));
+        }
+        if self.filled_count == self.buffer.len() {
+            self.buffer.resize((HEADER_BYTES + body_length).min(IDLE_BUFFER_BYTES.max(2 * self.filled_count)), 0);
+        }
+        Ok(&mut self.buffer[self.filled_count..])
+    }
+
+    /// Records that the first `byte_count` bytes of `get_unfilled` were written.
+    pub fn mark_filled(&mut self, byte_count: usize) {
+        self.filled_count += byte_count;
+    }
+
+    /// Decodes the complete frame and starts the next.
+    pub fn take_message<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        let result = match postcard::take_from_bytes(&self.buffer[HEADER_BYTES..]) {
+            Ok((message, [])) => Ok(message),
+            Ok((_, rest)) => Err(build_frame_error(format!("a frame has {} trailing bytes", rest.len()))),
+            Err(error) => Err(build_frame_error(format!("a frame is malformed: {error}"))),
+        };
+        self.filled_count = 0;
+        self.buffer.clear();
+        self.buffer.shrink_to(IDLE_BUFFER_BYTES);
+        result
+    }
+}
+
+/// The receiving half of a connection. The end of the stream is an `UnexpectedEof` error.
+pub struct FrameReader {
+    stream: StreamReader,
+    decoder: FrameDecoder,
+}
+
+impl FrameReader {
+    pub(crate) fn new(stream: StreamReader) -> Self {
+        Self { stream, decoder: FrameDecoder::default() }
+    }
+
+    /// Reads one frame of at most `max_bytes`. Cancel safe: the next call continues a partial frame.
+    pub async fn read_message<T: DeserializeOwned>(&mut self, max_bytes: usize) -> io::Result<T> {
+        loop {
+            if let Some(message) = self.read_fragment(max_bytes).await? {
+                return Ok(message);
+            }
+        }
+    }
+
+    /// Reads some bytes of a frame, and returns the message if they complete it.
+    pub(crate) async fn read_fragment<T: DeserializeOwned>(&mut self, max_bytes: usize) -> io::Result<Option<T>> {
+        let byte_count = self.stream.read_some(self.decoder.get_unfilled(max_bytes)?).await?;
+        self.decoder.mark_filled(byte_count);
+        self.decoder.get_unfilled(max_bytes)?.is_empty().then(|| self.decoder.take_message()).transpose()
+    }
+
+    /// Fills `payload`. Not cancel safe.
+    pub async fn read_payload(&mut self, payload: &mut [u8]) -> io::Result<()> {
+        let mut filled_count = 0;
+        while filled_count < payload.len() {
+            filled_count += self.stream.read_some(&mut payload[filled_count..]).await?;
+        }
+        Ok(())
+    }
+
+    /// Fills a prefix of `payload` and returns its length, which is 0 only for an empty `payload`. Cancel safe.
+    pub async fn read_partial_payload(&mut self, payload: &mut [u8]) -> io::Result<usize> {
+        if payload.is_empty() { Ok(0) } else { self.stream.read_some(payload).await }
+    }
+}
+
+/// The sending half of a connection.
+pub struct FrameWriter {
+    stream: StreamWriter,
+    queue: Vec<u8>,
+    /// How many bytes of `queue` the stream has taken.
+    sent_count: usize,
+}
+
+impl FrameWriter {
+    pub(crate) fn new(stream: StreamWriter) -> Self {
+        Self { stream, queue: Vec::new(), sent_count: 0 }
+    }
+
+    /// Appends a frame to the queue, which the next `flush`, `send_message` or `write_payload` sends.
+    pub fn queue_message<T: Serialize + ?Sized>(&mut self, message: &T) -> io::Result<()> {
+        let start = self.queue.len();
+        self.queue.extend([0; HEADER_BYTES]);
+        let encoded = postcard::to_io(message, &mut self.queue).map_err(io::Error::other);
+        let length =
+            encoded.and_then(|queue| u32::try_from(queue.len() - start - HEADER_BYTES).map_err(io::Error::other));
+        let length = length.inspect_err(|_| self.queue.truncate(start))?;
+        self.queue[start..start + HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
+        Ok(())
+    }
+
+    /// Queues `message` and flushes. After a cancellation, the next write sends the rest of the frame.
+    pub async fn send_message<T: Serialize + ?Sized>(&mut self, message: &T) -> io::Result<()> {
+        self.queue_message(message)?;
+        self.flush().await
+    }
+
+    /// Passes the queued frames to the kernel. Cancel safe.
+    pub async fn flush(&mut self) -> io::Result<()> {
+        self.write_payload(&[]).await
+    }
+
+    /// Passes the queued frames and then `payload` to the kernel, so no `flush` needs to follow. Not cancel safe.
+    pub async fn write_payload(&mut self, mut payload: &[u8]) -> io::Result<()> {
+        loop {
+            self.stream.flush().await?;
+            let queued = &self.queue[self.sent_count..];
+            if queued.is_empty() && payload.is_empty() {
+                break;
+            }
+            let byte_count = self.stream.encrypt_some(&[IoSlice::new(queued), IoSlice::new(payload)])?;
+            if byte_count == 0 {
+                return Err(io::ErrorKind::WriteZero.into());
+            }
+            let queued_count = byte_count.min(queued.len());
+            self.sent_count += queued_count;
+            payload = &payload[byte_count - queued_count..];
+        }
+        self.sent_count = 0;
+        self.queue.clear();
+        self.queue.shrink_to(IDLE_BUFFER_BYTES);
+        Ok(())
+    }
+}

@@ -1,0 +1,171 @@
+//! The cluster's certificate authority. A certificate's common name encodes its `Identity`.
+
+use rcgen::{
+    BasicConstraints, CertificateParams, CertificateSigningRequestParams, DistinguishedName, DnType,
+    ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose, PublicKeyData, SerialNumber,
+};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use shardfold_config::Credentials;
+use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::identity::Identity;
+use shardfold_core::ids::UnixMillis;
+use time::{Duration, OffsetDateTime};
+
+const CA_VALIDITY: Duration = Duration::days(20 * 365);
+const CERTIFICATE_VALIDITY: Duration = Duration::days(2 * 365);
+/// Certificates are valid from this long before their issue, for peers whose clocks are behind.
+const CLOCK_SKEW_ALLOWANCE: Duration = Duration::days(1);
+
+/// The DNS names in node certificates. They stand for roles, so a node can change its address.
+pub(crate) const COORDINATOR_SERVER_NAME: &str = "coordinator.shardfold.invalid";
+pub(crate) const AGGREGATOR_SERVER_NAME: &str = "aggregator.shardfold.invalid";
+
+pub(crate) fn build_credential_error(subject: &str, cause: impl std::fmt::Display) -> Error {
+    Error::new(ErrorCode::InvalidArgument, format!("invalid {subject}: {cause}"))
+}
+
+pub struct CertificateAuthority {
+    certificate_pem: String,
+    issuer: Issuer<'static, KeyPair>,
+}
+
+impl CertificateAuthority {
+    /// Creates the CA of a new cluster.
+    pub fn generate() -> Result<Self> {
+        let key = generate_key()?;
+        let mut parameters = build_parameters(&format!("shardfold CA {:08x}", rand::random::<u32>()), CA_VALIDITY);
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        let certificate = parameters.self_signed(&key).map_err(|error| build_credential_error("CA", error))?;
+        Ok(Self { certificate_pem: certificate.pem(), issuer: Issuer::new(parameters, key) })
+    }
+
+    pub fn from_pem(certificate_pem: &str, private_key_pem: &str) -> Result<Self> {
+        let key =
+            KeyPair::from_pem(private_key_pem).map_err(|error| build_credential_error("ca_private_key", error))?;
+        let issuer = Issuer::from_ca_cert_pem(certificate_pem, key)
+            .map_err(|error| build_credential_error("ca_certificate", error))?;
+        Ok(Self { certificate_pem: certificate_pem.to_owned(), issuer })
+    }
+
+    pub fn get_certificate_pem(&self) -> &str {
+        &self.certificate_pem
+    }
+
+    pub fn get_private_key_pem(&self) -> String {
+        self.issuer.key().serialize_pem()
+    }
+
+    /// Returns a PEM certificate for `identity`. Only the public key is taken from the request.
+    pub fn sign_request(&self, request_pem: &str, identity: &Identity) -> Result<String> {
+        let request = CertificateSigningRequestParams::from_pem(request_pem)
+            .map_err(|error| build_credential_error("certificate request", error))?;
+        self.sign_key(&request.public_key, identity, CERTIFICATE_VALIDITY)
+    }
+
+    /// Generates a key and signs it for `identity`.
+    pub fn issue_credentials(&self, identity: &Identity) -> Result<Credentials> {
+        let key = generate_key()?;
+        Ok(Credentials {
+            ca_certificate: self.certificate_pem.clone(),
+            certificate: self.sign_key(&key, identity, CERTIFICATE_VALIDITY)?,
+            private_key: key.serialize_pem(),
+        })
+    }
+
+    pub(crate) fn sign_key(&self, key: &impl PublicKeyData, identity: &Identity, validity: Duration) -> Result<String> {
+        let mut parameters = build_parameters(&encode_identity(identity), validity);
+        parameters.is_ca = IsCa::ExplicitNoCa;
+        parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+        let server_name = match identity {
+            Identity::Coordinator(_) => Some(COORDINATOR_SERVER_NAME),
+            Identity::Aggregator(_) => Some(AGGREGATOR_SERVER_NAME),
+            Identity::Operator | Identity::Site { .. } => None,
+        };
+        if let Some(server_name) = server_name {
+            parameters.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+            let server_name = server_name.try_into().expect("the server names are ASCII");
+            parameters.subject_alt_names = vec![rcgen::SanType::DnsName(server_name)];
+        }
+        let certificate = parameters.signed_by(key, &self.issuer);
+        Ok(certificate.map_err(|error| build_credential_error("certificate request", error))?.pem())
+    }
+}
+
+/// A private key and a certificate request for it.
+pub struct KeyRequest {
+    pub private_key_pem: String,
+    pub request_pem: String,
+}
+
+pub fn generate_key_request() -> Result<KeyRequest> {
+    let key = generate_key()?;
+    let request = CertificateParams::default().serialize_request(&key).and_then(|request| request.pem());
+    let request_pem = request.map_err(|error| build_credential_error("certificate request", error))?;
+    Ok(KeyRequest { private_key_pem: key.serialize_pem(), request_pem })
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CertificateInfo {
+    pub identity: Identity,
+    pub expires_at: UnixMillis,
+}
+
+/// Reads a PEM certificate without verifying its signature.
+pub fn read_certificate(certificate_pem: &str) -> Result<CertificateInfo> {
+    read_certificate_der(&decode_certificate("certificate", certificate_pem)?)
+}
+
+pub(crate) fn decode_certificate(field: &str, pem: &str) -> Result<CertificateDer<'static>> {
+    CertificateDer::from_pem_slice(pem.as_bytes()).map_err(|error| build_credential_error(field, error))
+}
+
+pub(crate) fn read_certificate_der(der: &[u8]) -> Result<CertificateInfo> {
+    let (_, certificate) =
+        x509_parser::parse_x509_certificate(der).map_err(|error| build_credential_error("certificate", error))?;
+    let common_name = certificate.subject().iter_common_name().next().and_then(|name| name.as_str().ok());
+    let identity = common_name
+        .and_then(decode_identity)
+        .ok_or_else(|| build_credential_error("certificate", "its common name is not a shardfold identity"))?;
+    let expires_at = certificate.validity().not_after.timestamp().max(0).cast_unsigned() * 1000;
+    Ok(CertificateInfo { identity, expires_at })
+}
+
+fn generate_key() -> Result<KeyPair> {
+    KeyPair::generate().map_err(|error| Error::new(ErrorCode::Unavailable, format!("cannot generate a key: {error}")))
+}
+
+fn build_parameters(common_name: &str, validity: Duration) -> CertificateParams {
+    let now = OffsetDateTime::now_utc();
+    let mut parameters = CertificateParams::default();
+    parameters.distinguished_name = DistinguishedName::new();
+    parameters.distinguished_name.push(DnType::CommonName, common_name);
+    parameters.serial_number = Some(SerialNumber::from_slice(&rand::random::<[u8; 16]>()));
+    parameters.not_before = now - CLOCK_SKEW_ALLOWANCE;
+    parameters.not_after = now + validity;
+    parameters
+}
+
+fn encode_identity(identity: &Identity) -> String {
+    match identity {
+        Identity::Operator => "operator".into(),
+        Identity::Coordinator(name) => format!("coordinator:{name}"),
+        Identity::Aggregator(name) => format!("aggregator:{name}"),
+        Identity::Site { site, generation } => format!("site:{site}:{generation}"),
+    }
+}
+
+fn decode_identity(common_name: &str) -> Option<Identity> {
+    match common_name.split_once(':') {
+        None => (common_name == "operator").then_some(Identity::Operator),
+        Some(("coordinator", name)) => Some(Identity::Coordinator(name.into())),
+        Some(("aggregator", name)) => Some(Identity::Aggregator(name.into())),
+        Some(("site", rest)) => {
+            let (site, generation) = rest.split_once(':')?;
+            Some(Identity::Site { site: site.parse().ok()?, generation: generation.parse().ok()? })
+        }
+        Some(_) => None,
+    }
+}
