@@ -1,0 +1,230 @@
+"""The failure table's rows about aggregators and coordinators."""
+
+import json
+import random
+import signal
+import time
+
+import pytest
+
+from tests.support.command import EXIT_ABORTED, wait_until
+from tests.support.disks import flip_bits, restore_disk, save_disk
+from tests.support.network import DIRECTIONS
+from tests.support.workload import Workload
+
+SITE_TIMEOUT_SECONDS = 8
+
+
+@pytest.fixture
+def workload(tmp_path):
+    return Workload(tmp_path / "updates", range(1, 7), element_count=2_000_003)
+
+
+@pytest.fixture
+def create_cluster(start_cluster, workload):
+    def create_with_options(**options):
+        options = {"site_timeout": f"{SITE_TIMEOUT_SECONDS}s", **options}
+        return start_cluster(workload.model_path, workload.sites, **options)
+
+    return create_with_options
+
+
+def start_half_accepted_round(cluster, workload, **options):
+    """Returns once sites 1 and 2 are accepted and offline, and the others are uploading."""
+    round_number = cluster.open_round(pass_size=1, **options)
+    submits = workload.start_submits(cluster, round_number, [1, 2], until="accepted")
+    for submit in submits.values():
+        submit.wait_for_exit().expect_success()
+    submits |= workload.start_submits(cluster, round_number, [3, 4, 5, 6], max_rate=workload.get_rate(4))
+    cluster.wait_for_offers(round_number, workload.sites)
+    submits[3].wait_for_bytes_sent(workload.update_bytes / 4)
+    return round_number, submits
+
+
+def fail_node(cluster, node, fault):
+    if fault == "kill":
+        cluster.kill_nodes(node)
+    elif fault == "pause":
+        cluster.signal_node(node, signal.SIGSTOP)
+    else:
+        cluster.cut_off(node, fault)
+
+
+def damage_disk(cluster, node, damage, snapshot_directory):
+    cluster.kill_nodes(node)
+    if damage == "empty":
+        cluster.wipe_disk(node)
+    elif damage == "old":
+        restore_disk(cluster, node, snapshot_directory)
+    else:
+        flip_bits(cluster.get_data_directory(node), random.Random(1))
+    cluster.start_nodes(node)
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause", *DIRECTIONS])
+@pytest.mark.parametrize("role", ["aggregator", "leader"])
+def test_round_commits_without_one_machine(create_cluster, workload, role, fault):
+    cluster = create_cluster(isolated=fault in DIRECTIONS)
+    round_number, submits = start_half_accepted_round(cluster, workload)
+    fail_node(cluster, cluster.get_leader() if role == "leader" else "aggregator-1", fault)
+    workload.check_commit(cluster, round_number, submits)
+    workload.run_round(cluster)
+
+
+@pytest.mark.parametrize("slices", [None, 3], ids=["default", "one slice each and a spare"])
+def test_sites_resend_only_the_lost_slices(create_cluster, workload, slices):
+    cluster = create_cluster(slices=slices, spool_limit="0B")
+    round_number, submits = start_half_accepted_round(cluster, workload)
+    submits[3].wait_for_bytes_sent(0.7 * workload.update_bytes)
+    cluster.wipe_disk("aggregator-1")
+    workload.check_commit(cluster, round_number, submits)
+    assert submits[3].get_bytes_sent() <= 1.4 * workload.update_bytes
+
+
+def test_drained_aggregator_can_be_removed_mid_round(create_cluster, workload):
+    cluster = create_cluster()
+    first_round = workload.run_round(cluster)
+    round_number, submits = start_half_accepted_round(cluster, workload)
+    cluster.run_command("node", "drain", "aggregator-0").expect_success()
+    workload.check_commit(cluster, round_number, submits)
+    wait_until(
+        lambda: cluster.run_command("node", "remove", "aggregator-0"),
+        "removal",
+        lambda result: not result.exit_code,
+    )
+    cluster.kill_nodes("aggregator-0")
+    cluster.wait_until_healthy()
+    cluster.kill_nodes("aggregator-1")
+    for committed_round in (first_round, round_number):
+        workload.check_output(cluster.fetch_round(committed_round))
+
+
+def test_committed_round_survives_the_loss_of_any_aggregator(create_cluster, workload):
+    cluster = create_cluster()
+    for node in cluster.list_nodes("aggregator"):
+        round_number = cluster.run_round(workload.paths, workload.weights)
+        cluster.kill_nodes(node)
+        workload.check_output(cluster.fetch_round(round_number))
+        cluster.start_nodes(node)
+
+
+def test_round_waits_for_a_second_machine(create_cluster, workload):
+    cluster = create_cluster(aggregators=2)
+    cluster.kill_nodes("aggregator-1")
+    round_number = cluster.open_round()
+    submits = workload.start_submits(cluster, round_number)
+    cluster.wait_for_offers(round_number, submits)
+    time.sleep(2 * SITE_TIMEOUT_SECONDS)
+    shown = cluster.show_round(round_number)
+    assert (shown["state"], shown["accepted"], shown["refused"]) == ("closed", [], [])
+    cluster.start_nodes("aggregator-1")
+    workload.check_commit(cluster, round_number, submits)
+
+
+@pytest.mark.parametrize("damage", ["empty", "old", "corrupt"])
+def test_repair_restores_two_copies_after_each_damaged_disk(create_cluster, workload, damage):
+    cluster = create_cluster(aggregators=3)
+    snapshots = {node: save_disk(cluster, node) for node in cluster.list_nodes("aggregator")}
+    committed_round = workload.run_round(cluster)
+    round_number, submits = start_half_accepted_round(cluster, workload)
+    for node, snapshot_directory in snapshots.items():
+        damage_disk(cluster, node, damage, snapshot_directory)
+        workload.check_output(cluster.fetch_round(committed_round))
+        workload.check_commit(cluster, round_number, submits)
+        cluster.wait_until_healthy()
+
+
+def test_reader_gets_an_error_when_every_copy_is_corrupt(create_cluster, workload):
+    cluster = create_cluster()
+    round_number = workload.run_round(cluster)
+    for node in cluster.list_nodes("aggregator"):
+        flip_bits(cluster.get_data_directory(node), random.Random(1))
+    output_path = cluster.get_output_path()
+    result = cluster.run_command("fetch", output_path, round=round_number)
+    assert result.exit_code > 0, result
+    result.expect_error(result.exit_code, "slice")
+    assert not output_path.exists()
+
+
+def test_round_waits_while_both_holders_are_unreachable(create_cluster, workload):
+    cluster = create_cluster()
+    round_number, submits = start_half_accepted_round(cluster, workload, cutoff="20s", deadline="20s")
+    stopped_nodes = cluster.list_nodes("aggregator")[1:]
+    cluster.kill_nodes(*stopped_nodes)
+    time.sleep(25)
+    assert cluster.show_round(round_number)["state"] == "closed"
+    cluster.start_nodes(*stopped_nodes)
+    workload.check_commit(cluster, round_number, submits)
+
+
+def test_round_aborts_when_both_copies_are_lost(create_cluster, workload):
+    cluster = create_cluster()
+    round_number, submits = start_half_accepted_round(cluster, workload)
+    aggregators = cluster.list_nodes("aggregator")
+    cluster.kill_nodes(*aggregators)
+    for node in aggregators:
+        cluster.wipe_disk(node)
+    cluster.start_nodes(*aggregators)
+    submits[6].wait_for_exit().expect_error(EXIT_ABORTED, "lost")
+    workload.start_submit(cluster, 1, round_number).wait_for_exit().expect_error(EXIT_ABORTED)
+    assert workload.run_round(cluster) == round_number + 1
+
+
+@pytest.mark.parametrize("outage_seconds", [20, pytest.param(120, marks=pytest.mark.large)])
+def test_sites_finish_unattended_after_a_coordinator_outage(create_cluster, workload, outage_seconds):
+    cluster = create_cluster()
+    round_number, submits = start_half_accepted_round(cluster, workload, cutoff="20s", deadline="20s")
+    cluster.kill_nodes(*cluster.list_nodes("coordinator"))
+    time.sleep(outage_seconds)
+    cluster.start_nodes(*cluster.list_nodes("coordinator"))
+    workload.check_commit(cluster, round_number, submits)
+
+
+@pytest.mark.parametrize("spool_limit", ["0B", "1GB"])
+def test_round_survives_a_whole_cluster_restart(create_cluster, workload, spool_limit):
+    cluster = create_cluster(spool_limit=spool_limit)
+    first_round = workload.run_round(cluster)
+    round_number, submits = start_half_accepted_round(cluster, workload)
+    cluster.kill_nodes(*cluster.list_nodes())
+    cluster.start_nodes(*cluster.list_nodes())
+    workload.check_commit(cluster, round_number, submits)
+    workload.check_output(cluster.fetch_round(first_round))
+
+
+@pytest.mark.parametrize("damage", ["empty", "old", "corrupt"])
+def test_each_coordinator_in_turn_recovers_from_a_damaged_disk(create_cluster, workload, damage):
+    cluster = create_cluster()
+    snapshots = {node: save_disk(cluster, node) for node in cluster.list_nodes("coordinator")}
+    for index, (node, snapshot_directory) in enumerate(snapshots.items()):
+        assert workload.run_round(cluster) == index + 1
+        damage_disk(cluster, node, damage, snapshot_directory)
+        cluster.wait_until_healthy()
+    cluster.kill_nodes(cluster.get_leader())
+    workload.check_output(cluster.fetch_round(1))
+    assert workload.run_round(cluster) == 4
+
+
+@pytest.mark.parametrize("damage", ["empty", "old"])
+def test_forgetful_majority_does_not_undo_a_commit(create_cluster, workload, damage):
+    """Only `witness` remembers round 1. The other two are a majority, and must wait for it."""
+    cluster = create_cluster()
+    witness, forgetful, lagging = cluster.list_nodes("coordinator")
+    snapshot_directory = save_disk(cluster, forgetful)
+    cluster.signal_node(lagging, signal.SIGSTOP)
+    round_number = workload.run_round(cluster)
+    cluster.kill_nodes(witness, forgetful, lagging)
+    if damage == "empty":
+        cluster.wipe_disk(forgetful)
+    else:
+        restore_disk(cluster, forgetful, snapshot_directory)
+    starts = cluster.spawn_nodes([forgetful, lagging])
+
+    time.sleep(10)
+    status = cluster.get_status()
+    assert not status.get("leader"), status
+    assert "--trust-disk" in json.dumps(status), status
+    cluster.start_nodes(witness)
+    for start in starts:
+        start.wait_for_exit()
+    workload.check_output(cluster.fetch_round(round_number))
+    assert workload.run_round(cluster) == round_number + 1

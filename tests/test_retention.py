@@ -1,0 +1,140 @@
+"""Deletion, full disks, interrupted readers, and resource use over many rounds."""
+
+import signal
+
+import pytest
+
+from tests.support.command import EXIT_REFUSED, EXIT_UNAVAILABLE, EXIT_USAGE, wait_until
+from tests.support.resources import get_resident_bytes, list_descriptors, list_files
+from tests.support.workload import Workload
+
+
+def get_disk_bytes(cluster, role):
+    return sum(
+        sum(list_files(cluster.get_data_directory(node)).values()) for node in cluster.list_nodes(role)
+    )
+
+
+def start_slow_fetch(cluster, workload, round_number):
+    """Returns a `fetch` that has received part of the round, and its output path."""
+    output_path = cluster.get_output_path()
+    fetch = cluster.start_command(
+        "fetch", output_path, site=1, round=round_number, max_rate=workload.get_rate(10)
+    )
+
+    def count_written_bytes():
+        return sum(len(path.read_bytes().replace(b"\0", b"")) for path in list_files(output_path.parent))
+
+    wait_until(count_written_bytes, "partial download", lambda count: count > workload.update_bytes / 4)
+    return fetch, output_path
+
+
+def test_only_kept_and_pinned_rounds_remain(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, keep_rounds=2)
+    cluster.run_command("round", "pin", workload.run_round(cluster)).expect_success()
+    for _ in range(5):
+        cluster.run_round(workload.paths, workload.weights)
+    for kept_round in (1, 5, 6):
+        workload.check_output(cluster.fetch_round(kept_round))
+    assert cluster.run_command("fetch", cluster.get_output_path(), round=2).exit_code in (
+        EXIT_USAGE,
+        EXIT_REFUSED,
+    )
+    wait_until(
+        lambda: get_disk_bytes(cluster, "aggregator"),
+        "two copies of three rounds",
+        lambda byte_count: byte_count < 7 * workload.update_bytes,
+    )
+
+
+def test_paused_reader_gets_the_whole_round_or_an_error(start_cluster, tmp_path):
+    first, later = (Workload(tmp_path, [1, 2], element_count=8_000_000, seed=seed) for seed in (1, 2))
+    cluster = start_cluster(first.model_path, first.sites, keep_rounds=1)
+    fetch, output_path = start_slow_fetch(cluster, first, first.run_round(cluster))
+    fetch.send_signal(signal.SIGSTOP)
+    assert not output_path.exists()
+    for _ in range(3):
+        later.run_round(cluster)
+    fetch.send_signal(signal.SIGCONT)
+    result = fetch.wait_for_exit()
+    if result.exit_code == 0:
+        first.check_output(output_path)
+    else:
+        result.expect_error(result.exit_code, "round")
+        assert not output_path.exists()
+
+
+@pytest.mark.parametrize("resumed_round", [1, 2])
+def test_killed_fetch_leaves_no_output_and_never_mixes_rounds(start_cluster, tmp_path, resumed_round):
+    workloads = {seed: Workload(tmp_path, [1, 2], element_count=8_000_000, seed=seed) for seed in (1, 2)}
+    cluster = start_cluster(workloads[1].model_path, [1, 2])
+    for workload in workloads.values():
+        workload.run_round(cluster)
+    fetch, output_path = start_slow_fetch(cluster, workloads[1], 1)
+    fetch.kill()
+    assert not output_path.exists()
+    cluster.run_command("fetch", output_path, site=1, round=resumed_round).expect_success()
+    workloads[resumed_round].check_output(output_path)
+    assert list(output_path.parent.iterdir()) == [output_path]
+
+
+def test_full_disk_refuses_a_new_round_and_deletes_nothing(start_cluster, tmp_path):
+    workload = Workload(tmp_path, range(1, 5), element_count=2_000_000)
+    cluster = start_cluster(
+        workload.model_path, workload.sites, disk_limit="30MB", spool_limit="1GB", keep_rounds=100
+    )
+    committed_rounds = []
+    while (opened := cluster.run_command("round", "open")).exit_code == 0:
+        committed_rounds.append(opened.last_line["round"])
+        workload.check_commit(
+            cluster, committed_rounds[-1], workload.start_submits(cluster, committed_rounds[-1])
+        )
+        assert get_disk_bytes(cluster, "aggregator") <= 4 * 30_000_000
+    assert opened.exit_code in (EXIT_REFUSED, EXIT_UNAVAILABLE)
+    opened.expect_error(opened.exit_code, "disk", "round delete")
+    assert len(committed_rounds) >= 2
+    for round_number in committed_rounds:
+        workload.check_output(cluster.fetch_round(round_number))
+        cluster.run_command("round", "delete", round_number).expect_success()
+    opened = wait_until(
+        lambda: cluster.run_command("round", "open"), "free disk", lambda result: not result.exit_code
+    )
+    round_number = opened.last_line["round"]
+    workload.check_commit(cluster, round_number, workload.start_submits(cluster, round_number))
+
+
+@pytest.mark.parametrize("round_count", [100, pytest.param(600, marks=pytest.mark.large)])
+def test_resources_level_off_over_many_rounds(start_cluster, workload, round_count):
+    """Every second round is abandoned mid-upload, by a site whose connections stay open."""
+    cluster = start_cluster(workload.model_path, workload.sites, keep_rounds=2)
+
+    def run_rounds():
+        for _ in range(round_count // 4):
+            round_number = cluster.open_round([1, 2])
+            submits = workload.start_submits(cluster, round_number, [1, 2], max_rate=workload.get_rate(5))
+            submits[1].wait_for_bytes_sent(1)
+            submits[1].send_signal(signal.SIGSTOP)
+            cluster.run_command("round", "abort", round_number).expect_success()
+            submits[2].kill()
+            workload.run_round(cluster)
+            submits[1].kill()
+
+    def measure_resources():
+        pids = [cluster.get_pid(node) for node in cluster.list_nodes()]
+        return {
+            "descriptors": sum(len(list_descriptors(pid)) for pid in pids),
+            "resident bytes": sum(map(get_resident_bytes, pids)),
+            "aggregator disk": get_disk_bytes(cluster, "aggregator"),
+            "coordinator disk": get_disk_bytes(cluster, "coordinator"),
+        }
+
+    run_rounds()
+    halfway = measure_resources()
+    run_rounds()
+    # A log is compacted in steps, so it gets a fixed allowance.
+    allowances = {"descriptors": 10, "coordinator disk": 3_000_000}
+    wait_until(
+        measure_resources,
+        f"return to the level of {halfway}",
+        lambda final: all(final[name] <= 1.25 * halfway[name] + allowances.get(name, 0) for name in final),
+    )
