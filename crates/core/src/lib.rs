@@ -3,8 +3,10 @@
 pub mod arithmetic;
 pub mod chain;
 pub mod cluster;
+pub mod collect;
 pub mod digest;
 pub mod error;
+pub mod fold;
 pub mod geometry;
 pub mod identity;
 pub mod ids;

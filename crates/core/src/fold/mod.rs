@@ -1,0 +1,170 @@
+//! The fold engine: one aggregator's part of one round, as a state machine without I/O.
+//!
+//! A *task* is one slice of one pass, and a *row* is one block of a task: the upstream block plus the same block of
+//! each of the pass's sites. The caller reports an event with a `handle_*` method, then calls `poll_actions` with the
+//! current time and executes what it returns. It calls `handle_tick` about every `TICK_INTERVAL`.
+//!
+//! Invariants:
+//! - A row adds its inputs in the pass's site order, whatever their arrival order.
+//! - Every requested block has reserved memory. A row is admitted whole and only after its upstream row, so admitted
+//!   rows finish without further memory and cannot deadlock.
+//! - A task is sealed only if each site's bytes match its proof, and the upstream bytes that it consumed match the
+//!   digest of the sealed upstream.
+
+mod action;
+mod concurrency;
+mod content;
+mod job;
+mod pass;
+mod progress;
+mod reconcile;
+mod rows;
+mod schedule;
+mod seal;
+mod site;
+mod spool;
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use action::{Action, BlockAddress, TaskId, UpstreamSource};
+pub use content::ContentHasher;
+pub use job::{BlockBuffer, FoldJob, FoldOutcome, Input, Totals};
+
+use self::concurrency::ConcurrencyController;
+use self::pass::PassState;
+use self::progress::Statistics;
+use self::site::SiteState;
+use self::spool::Spool;
+use crate::chain::{Members, Pass, RoundShape, SumKey, SumName};
+use crate::digest::Digest;
+use crate::geometry::Geometry;
+use crate::ids::{RoundId, SiteId, SliceIndex};
+use crate::settings::SpoolPolicy;
+
+pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// How many block buffers may be in use or requested. It is at least the largest pass's site count plus 2.
+    pub memory_block_count: usize,
+    pub upload_connection_limit: usize,
+    pub spool_limit_bytes: u64,
+    pub spool_policy: SpoolPolicy,
+    /// The configured ingress limit in bytes per second.
+    pub max_ingress: Option<u64>,
+}
+
+/// `B` is a shared handle to one block buffer.
+pub struct Engine<B> {
+    geometry: Arc<Geometry>,
+    shape: RoundShape,
+    limits: Limits,
+    now: Duration,
+
+    members: Members,
+    slices: Vec<SliceIndex>,
+    /// The last accepted pass's sum.
+    base: Option<SumName>,
+    /// The unaccepted passes in order.
+    chain: Vec<Pass>,
+    /// The same without the suspects. Empty when there is none.
+    speculative_chain: Vec<Pass>,
+    runnable_group_count: u32,
+    /// The disk space for this round's sums and spool.
+    disk_bytes: u64,
+
+    /// The content digest of each of this round's sums in the local store.
+    sealed: HashMap<SumKey, Digest>,
+    /// The runnable part of `chain`, then that of `speculative_chain`.
+    passes: Vec<PassState<B>>,
+    pass_indexes: HashMap<SumName, usize>,
+    /// Indexes into `passes`, most urgent first.
+    priority_order: Vec<usize>,
+    /// The offered sites that are neither accepted nor dropped.
+    sites: BTreeMap<SiteId, SiteState>,
+    next_attempt: u64,
+
+    /// Block buffers reserved by requests outside rows and by running disk operations. Rows count their own.
+    extra_block_count: usize,
+    is_memory_limited: bool,
+    /// No row is admitted before this time, which keeps a failing disk from causing a stream of resends.
+    resume_at: Duration,
+    controller: ConcurrencyController,
+    spool: Spool<B>,
+    statistics: Statistics,
+    actions: Vec<Action<B>>,
+}
+
+impl<B: Clone> Engine<B> {
+    /// `sealed` lists the sums in the local store.
+    pub fn new(
+        geometry: Arc<Geometry>,
+        shape: RoundShape,
+        limits: Limits,
+        sealed: impl IntoIterator<Item = (SumKey, Digest)>,
+        now: Duration,
+    ) -> Self {
+        Self {
+            sealed: sealed.into_iter().filter(|(key, _)| key.name.round == shape.round).collect(),
+            controller: ConcurrencyController::new(now, geometry.get_max_block_bytes()),
+            geometry,
+            shape,
+            limits,
+            now,
+            members: Members::new(),
+            slices: Vec::new(),
+            base: None,
+            chain: Vec::new(),
+            speculative_chain: Vec::new(),
+            runnable_group_count: 0,
+            disk_bytes: u64::MAX,
+            passes: Vec::new(),
+            pass_indexes: HashMap::new(),
+            priority_order: Vec::new(),
+            sites: BTreeMap::new(),
+            next_attempt: 0,
+            extra_block_count: 0,
+            is_memory_limited: false,
+            resume_at: Duration::ZERO,
+            spool: Spool::default(),
+            statistics: Statistics::new(now),
+            actions: Vec::new(),
+        }
+    }
+
+    pub fn get_round(&self) -> RoundId {
+        self.shape.round
+    }
+
+    pub fn get_geometry(&self) -> &Arc<Geometry> {
+        &self.geometry
+    }
+
+    /// Returns the names of this round that may still be read or accepted.
+    pub fn get_live_names(&self) -> HashSet<SumName> {
+        self.chain.iter().chain(&self.speculative_chain).map(|pass| pass.name).chain(self.base).collect()
+    }
+
+    /// Returns how many block buffers are in use or promised to requests.
+    pub fn get_reserved_block_count(&self) -> usize {
+        self.extra_block_count + self.passes.iter().map(|pass| pass.reserved_block_count).sum::<usize>()
+    }
+
+    /// Grants what credit it can and returns all pending actions.
+    pub fn poll_actions(&mut self, now: Duration) -> Vec<Action<B>> {
+        self.now = self.now.max(now);
+        self.grant_credit();
+        std::mem::take(&mut self.actions)
+    }
+
+    pub fn handle_tick(&mut self, now: Duration) {
+        self.now = self.now.max(now);
+        self.controller.update_limit(self.now);
+        self.update_statistics();
+        self.update_spool_mode();
+        self.update_priorities();
+        self.close_surplus_connections();
+    }
+}

@@ -1,0 +1,185 @@
+//! Measures the round for the leader: progress, where the time goes, and which sites hold it up.
+
+use std::time::Duration;
+
+use super::site::SiteState;
+use super::{BlockAddress, Engine, TICK_INTERVAL};
+use crate::geometry::get_length;
+use crate::ids::{SiteId, SliceIndex};
+use crate::protocol::report::{PassProgress, RoundProgress, SiteWait, TimeBreakdown};
+
+/// A longer gap between ticks means that the aggregator itself was paused or starved, which no site answers for.
+const MAX_COUNTED_TICK: Duration = TICK_INTERVAL.saturating_mul(4);
+/// Below this fraction of its capacity the ingress is not what makes a site late.
+const BUSY_FRACTION: f64 = 0.7;
+/// The capacity assumed while only slow sites have been seen, in bytes per second.
+const MIN_ASSUMED_CAPACITY: f64 = 10e6;
+
+pub(super) struct Statistics {
+    /// The smoothed time from a request to its block, over all sites.
+    pub latency_seconds: f64,
+    pub writing_block_count: usize,
+    ticked_at: Duration,
+    received_bytes: u64,
+    resent_bytes: u64,
+    /// Resent minus new bytes since the last tick.
+    resend_balance: i64,
+    times: TimeBreakdown,
+    /// The sites that hold credit or lack a needed connection.
+    awaited_sites: Vec<SiteId>,
+}
+
+impl Statistics {
+    pub fn new(now: Duration) -> Self {
+        Self {
+            latency_seconds: 0.0,
+            writing_block_count: 0,
+            ticked_at: now,
+            received_bytes: 0,
+            resent_bytes: 0,
+            resend_balance: 0,
+            times: TimeBreakdown::default(),
+            awaited_sites: Vec::new(),
+        }
+    }
+
+    pub fn record_block(&mut self, byte_count: u64, is_resent: bool) {
+        self.received_bytes += byte_count;
+        self.resent_bytes += if is_resent { byte_count } else { 0 };
+        self.resend_balance += if is_resent { byte_count as i64 } else { -(byte_count as i64) };
+    }
+}
+
+impl<B: Clone> Engine<B> {
+    /// Returns the current ingress rate and the highest sustained one, in bytes per second.
+    pub fn get_ingress_rates(&self) -> (f64, f64) {
+        (self.controller.rate, self.controller.capacity)
+    }
+
+    /// Returns one site's input bytes for the owned slices.
+    pub(super) fn get_share_bytes(&self) -> u64 {
+        let get_input_bytes = |&slice| get_length(&self.geometry.get_input_range(self.geometry.get_slice_lanes(slice)));
+        self.slices.iter().map(get_input_bytes).sum::<usize>() as u64
+    }
+
+    fn count_share_rows(&self) -> usize {
+        self.slices.iter().map(|&slice| self.geometry.get_block_count(slice) as usize).sum()
+    }
+
+    pub(super) fn get_remaining_bytes(&self) -> u64 {
+        let share_row_count = self.count_share_rows();
+        let count_rows =
+            |name| self.pass_indexes.get(name).map_or(share_row_count, |&i| self.passes[i].get_remaining_row_count());
+        let block_count: usize = self.chain.iter().map(|pass| pass.sites.len() * count_rows(&pass.name)).sum();
+        (block_count as f64 * self.get_share_bytes() as f64 / share_row_count.max(1) as f64) as u64
+    }
+
+    /// Returns how long a site may take to answer before it counts as lagging.
+    pub(super) fn get_overdue_seconds(&self, state: &SiteState) -> f64 {
+        2.0 * state.round_trip.unwrap_or_default().as_secs_f64() + 0.1
+    }
+
+    fn is_awaited(&self, site: SiteId, state: &SiteState) -> bool {
+        let is_needed = |&(index, _): &(usize, usize)| {
+            let pass = &self.passes[index];
+            let lacks_block = |(&slice, task): (&SliceIndex, &super::pass::Task<B>)| {
+                (task.get_next_block()..task.block_count)
+                    .any(|block| !self.is_spooled(BlockAddress { site, slice, block }))
+            };
+            pass.is_in_horizon && (!state.requests.is_empty() || pass.tasks.iter().any(lacks_block))
+        };
+        if state.is_connected { !state.requests.is_empty() } else { state.positions.iter().any(is_needed) }
+    }
+
+    pub(super) fn update_statistics(&mut self) {
+        let elapsed = (self.now - std::mem::replace(&mut self.statistics.ticked_at, self.now)).min(MAX_COUNTED_TICK);
+        let assumed_capacity =
+            self.limits.max_ingress.map_or(MIN_ASSUMED_CAPACITY, |limit| MIN_ASSUMED_CAPACITY.min(limit as f64));
+        let is_busy = self.controller.rate >= BUSY_FRACTION * self.controller.capacity.max(assumed_capacity);
+
+        let awaited = self.sites.iter().filter(|(site, state)| self.is_awaited(**site, state));
+        let awaited: Vec<SiteId> = awaited.map(|(site, _)| *site).collect();
+        for site in std::mem::take(&mut self.statistics.awaited_sites) {
+            if let Some(state) = self.sites.get_mut(&site).filter(|_| awaited.binary_search(&site).is_err()) {
+                state.silent_time = Duration::ZERO;
+            }
+        }
+        for site in &awaited {
+            let state = &self.sites[site];
+            let waited = state.requests.front().map_or(state.silent_time, |request| self.now - request.issued_at);
+            let is_lagging = !is_busy && waited.as_secs_f64() > self.get_overdue_seconds(state);
+            let state = self.sites.get_mut(site).expect("an awaited site is pending");
+            state.silent_time += elapsed;
+            state.lag_time += if is_lagging { elapsed } else { Duration::ZERO };
+        }
+
+        let statistics = &mut self.statistics;
+        let times = &mut statistics.times;
+        let bucket = match () {
+            () if std::mem::take(&mut statistics.resend_balance) > 0 => &mut times.resend_ms,
+            () if is_busy && !awaited.is_empty() => &mut times.network_ms,
+            () if statistics.writing_block_count > self.limits.memory_block_count / 4 => &mut times.disk_ms,
+            () if self.is_memory_limited => &mut times.credit_ms,
+            () if !awaited.is_empty() => &mut times.site_ms,
+            () if self.extra_block_count > 0 => &mut times.disk_ms,
+            () => &mut times.idle_ms,
+        };
+        *bucket += elapsed.as_millis() as u64;
+        statistics.awaited_sites = awaited;
+    }
+
+    pub fn build_progress(&self) -> RoundProgress {
+        let share_row_count = self.count_share_rows().max(1);
+        let started = self.passes.iter().filter(|pass| pass.unadmitted_row_count < share_row_count);
+        let passes = started.map(|pass| PassProgress {
+            group_index: pass.plan.group_index,
+            is_speculative: pass.is_speculative,
+            done_fraction: 1.0 - pass.get_remaining_row_count() as f32 / share_row_count as f32,
+        });
+        RoundProgress {
+            round: self.shape.round,
+            first_needed_site: self.find_first_needed_site(),
+            share_bytes: self.get_share_bytes(),
+            remaining_bytes: self.get_remaining_bytes(),
+            passes: passes.collect(),
+            slices: self.slices.iter().map(|&slice| (slice, self.compute_done_fraction(slice))).collect(),
+            waits: self.statistics.awaited_sites.iter().filter_map(|&site| self.build_wait(site)).collect(),
+            faults: self.sites.iter().filter_map(|(site, state)| Some((*site, state.fault.clone()?))).collect(),
+            times: self.statistics.times,
+            received_bytes: self.statistics.received_bytes,
+            resent_bytes: self.statistics.resent_bytes,
+        }
+    }
+
+    /// Leaves out a site that is neither overdue now nor has lagged for long, which keeps reports small.
+    fn build_wait(&self, site: SiteId) -> Option<SiteWait> {
+        let state = self.sites.get(&site)?;
+        // Under load every site waits its turn at the ingress. That time is the aggregator's.
+        let queue_time = Duration::from_secs_f64(2.0 * self.statistics.latency_seconds);
+        let is_queued = state.is_connected && self.controller.rate >= BUSY_FRACTION * self.controller.capacity;
+        let silent_time = state.silent_time.saturating_sub(if is_queued { queue_time } else { Duration::ZERO });
+        (silent_time.max(state.lag_time) > MAX_COUNTED_TICK).then_some(SiteWait {
+            site,
+            is_connected: state.is_connected,
+            silent_ms: silent_time.as_millis() as u64,
+            lag_ms: state.lag_time.as_millis() as u64,
+            delivered_bytes: state.delivered_bytes,
+        })
+    }
+
+    fn compute_done_fraction(&self, slice: SliceIndex) -> f32 {
+        let get_remaining_fraction = |name| match self.pass_indexes.get(name) {
+            None => 1.0,
+            Some(&index) => self.passes[index]
+                .tasks
+                .get(&slice)
+                .map_or(0.0, |task| 1.0 - task.written_count as f32 / task.block_count as f32),
+        };
+        let remaining: f32 =
+            self.chain.iter().map(|pass| pass.sites.len() as f32 * get_remaining_fraction(&pass.name)).sum();
+        match self.members.values().filter(|member| !member.is_dropped).count() {
+            0 => 0.0,
+            member_count => 1.0 - remaining / member_count as f32,
+        }
+    }
+}

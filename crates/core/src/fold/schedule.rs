@@ -1,0 +1,188 @@
+//! Decides which passes get credit.
+//!
+//! Passes take turns in priority order until enough sites send to fill the ingress. The earliest pass goes first,
+//! except that a pass which would otherwise finish after the rest of the work goes before it. A stalled pass does not
+//! count, so the next ones take its bandwidth, then the speculative passes, then the spool.
+
+use std::cmp::Reverse;
+use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
+
+use super::pass::{MIN_WINDOW, Phase, ROW_OVERHEAD_BLOCKS, Stage};
+use super::{BlockAddress, Engine};
+use crate::chain::SumKey;
+use crate::ids::{SiteId, SliceIndex};
+
+/// A pass is urgent once it needs this fraction of the time that the ingress needs for all remaining work.
+const URGENT_TIME_FRACTION: f64 = 0.7;
+
+impl<B: Clone> Engine<B> {
+    pub(super) fn grant_credit(&mut self) {
+        if self.now < self.resume_at {
+            return;
+        }
+        let mut free_count = self.limits.memory_block_count.saturating_sub(self.get_reserved_block_count());
+        let barrier_group = self.find_barrier_group();
+        let (mut sender_count, mut is_limited) = (0, false);
+        self.is_memory_limited = false;
+        for order_index in 0..self.priority_order.len() {
+            let index = self.priority_order[order_index];
+            if barrier_group.is_none_or(|group_index| self.passes[index].plan.group_index <= group_index) {
+                if (sender_count as f64) < self.controller.site_limit {
+                    self.fill_window(index, &mut free_count);
+                } else if self.find_admissible_rows(index, 1).is_some() {
+                    is_limited = true;
+                    break;
+                }
+            }
+            if self.is_memory_limited {
+                break;
+            }
+            let pass = &self.passes[index];
+            if pass.open_row_count > 0 && !pass.is_stalled(self.now, self.statistics.latency_seconds) {
+                sender_count += pass.plan.sites.len();
+            }
+        }
+        self.spool.sender_allowance = if is_limited || self.is_memory_limited {
+            0
+        } else {
+            (self.controller.site_limit - sender_count as f64).max(0.0) as usize
+        };
+        self.spool.is_fold_idle = sender_count == 0;
+        let is_prefetch_limited = self.prefetch_blocks(free_count);
+        self.controller.record_senders(sender_count + self.spool.senders.len(), is_limited || is_prefetch_limited);
+    }
+
+    fn fill_window(&mut self, index: usize, free_count: &mut usize) {
+        let pass = &self.passes[index];
+        let row_block_count = pass.plan.sites.len() + ROW_OVERHEAD_BLOCKS;
+        // A pass that stalls keeps its memory, so one of several may take only a share.
+        let memory_share = self.limits.memory_block_count / if self.passes.len() == 1 { 1 } else { 3 };
+        let window = (pass.pace.window as usize).min(memory_share / row_block_count).max(MIN_WINDOW as usize);
+        // Credit goes out for several rows at once, which saves a system call per block at both ends.
+        let batch_size = (window / 3).max(1).min(pass.unadmitted_row_count);
+        let mut row_count = window.saturating_sub(pass.open_row_count);
+        if batch_size == 0 || row_count < batch_size || !self.has_spool_write_capacity() {
+            return;
+        }
+        while let Some((slice, mut blocks)) = self.find_admissible_rows(index, row_count) {
+            if self.is_upstream_open(index, slice, blocks.start) && *free_count < self.limits.memory_block_count / 4 {
+                // The last of the memory is not spent on rows that wait for others.
+                return;
+            }
+            blocks.end = blocks.end.min(blocks.start + (*free_count / row_block_count) as u32);
+            if blocks.is_empty() {
+                self.is_memory_limited = true;
+                return;
+            }
+            row_count -= blocks.len();
+            *free_count -= blocks.len() * row_block_count;
+            self.admit_rows(index, slice, blocks);
+        }
+    }
+
+    /// Returns up to `row_count` next rows whose upstream rows are admitted and whose inputs can be had.
+    fn find_admissible_rows(&self, index: usize, row_count: usize) -> Option<(SliceIndex, Range<u32>)> {
+        let pass = &self.passes[index];
+        if pass.unadmitted_row_count == 0 || row_count == 0 {
+            return None;
+        }
+        let (slice, blocks) = pass.tasks.iter().find_map(|(&slice, task)| {
+            let start = task.get_next_block();
+            if task.phase != Phase::Folding || start == task.block_count {
+                return None;
+            }
+            let upstream_end = match pass.plan.upstream.map(|name| SumKey { name, slice }) {
+                Some(key) if !self.sealed.contains_key(&key) => self.find_task_by_key(key)?.get_next_block(),
+                _ => task.block_count,
+            };
+            (start < upstream_end).then(|| (slice, start..upstream_end.min(start.saturating_add(row_count as u32))))
+        })?;
+        let mut end = blocks.end;
+        for (site, _) in &pass.plan.sites {
+            let state = &self.sites[site];
+            if state.fault.is_some() {
+                return None;
+            }
+            if !state.is_connected {
+                let is_missing = |&block: &u32| !self.is_spooled(BlockAddress { site: *site, slice, block });
+                end = (blocks.start..end).find(is_missing).unwrap_or(end);
+            }
+        }
+        (blocks.start < end).then_some((slice, blocks.start..end))
+    }
+
+    fn is_upstream_open(&self, index: usize, slice: SliceIndex, block: u32) -> bool {
+        let upstream = self.passes[index].plan.upstream.and_then(|name| self.find_task_by_key(SumKey { name, slice }));
+        let row = upstream.and_then(|task| task.rows.get(block.checked_sub(task.written_count)? as usize));
+        row.is_some_and(|row| !matches!(row.stage, Stage::Complete(_)))
+    }
+
+    /// Returns the first barrier group whose site can still force later sites to resend.
+    fn find_barrier_group(&self) -> Option<u32> {
+        let mut barriers = self.passes.iter().filter(|pass| pass.plan.group.is_barrier && !pass.is_speculative);
+        let pass = barriers.find(|pass| {
+            pass.get_remaining_row_count() > 0 && pass.plan.sites.iter().any(|(site, _)| !self.is_fully_spooled(*site))
+        })?;
+        Some(pass.plan.group_index)
+    }
+
+    pub(super) fn get_pass_round_trip(&self, index: usize) -> Duration {
+        self.passes[index]
+            .plan
+            .sites
+            .iter()
+            .filter_map(|(site, _)| self.sites[site].round_trip)
+            .max()
+            .unwrap_or_default()
+    }
+
+    pub(super) fn update_priorities(&mut self) {
+        let horizon = self.find_horizon();
+        for pass in &mut self.passes {
+            pass.is_in_horizon = pass.plan.sites.iter().all(|(site, _)| horizon.contains(site));
+        }
+        let unfinished =
+            || self.passes.iter().filter(|pass| !pass.is_speculative && pass.get_remaining_row_count() > 0);
+        // No pass overtakes its upstream, and one that has not started is assumed to be as slow as the slowest so far.
+        let row_seconds = unfinished().map(|pass| pass.pace.row_seconds).fold(0.0, f64::max);
+        let ingress_seconds = self.get_remaining_bytes() as f64 / self.controller.capacity.max(1.0);
+        let mut order: Vec<usize> =
+            (0..self.passes.len()).filter(|&index| !self.passes[index].tasks.is_empty()).collect();
+        order.sort_by_key(|&index| {
+            let pass = &self.passes[index];
+            let row_count = pass.unadmitted_row_count;
+            let is_urgent = row_count as f64 * row_seconds >= ingress_seconds * URGENT_TIME_FRACTION;
+            (pass.is_speculative, Reverse(if is_urgent && !pass.is_speculative { row_count } else { 0 }))
+        });
+        self.priority_order = order;
+    }
+
+    /// Returns the lowest site whose bytes are still needed.
+    pub fn find_first_needed_site(&self) -> Option<SiteId> {
+        if self.slices.is_empty() {
+            return None;
+        }
+        let is_needed =
+            |name| self.pass_indexes.get(name).is_none_or(|&i| self.passes[i].get_remaining_row_count() > 0);
+        self.chain.iter().filter(|pass| is_needed(&pass.name)).find_map(|pass| Some(pass.sites.first()?.0))
+    }
+
+    /// Returns the sites that the leader tells to connect.
+    pub(super) fn find_horizon(&self) -> RangeInclusive<SiteId> {
+        let first = self.find_first_needed_site().unwrap_or(SiteId(u64::MAX));
+        let last = self.sites.range(first..).nth(self.limits.upload_connection_limit - 1);
+        first..=last.map_or(SiteId(u64::MAX), |(site, _)| *site)
+    }
+
+    /// Keeps sites that are not needed from holding the connections of those that are.
+    pub(super) fn close_surplus_connections(&mut self) {
+        let connected = || self.sites.iter().filter(|(_, state)| state.is_connected).map(|(site, _)| *site);
+        if connected().count() > self.limits.upload_connection_limit {
+            let horizon = self.find_horizon();
+            for site in connected().filter(|site| !horizon.contains(site)).collect::<Vec<_>>() {
+                self.close_connection(site, "the site's bytes are not needed now");
+            }
+        }
+    }
+}

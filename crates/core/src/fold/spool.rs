@@ -1,0 +1,286 @@
+//! The spool: a disk cache of input blocks.
+//!
+//! Blocks that a pass pulls are also written, so that a recomputation needs no resend, and idle ingress prefetches
+//! blocks before their turn. Spooled bytes are verified with the rest of their slice when the task is sealed.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use fixedbitset::FixedBitSet;
+
+use super::pass::MIN_WINDOW;
+use super::{Action, BlockAddress, Engine};
+use crate::digest::SliceChecksum;
+use crate::ids::{SiteId, SliceIndex};
+use crate::settings::SpoolPolicy;
+
+/// Work that the ingress can repeat within this time is not worth writing to disk.
+const MIN_INSURED_SECONDS: f64 = 10.0;
+/// The disk counts as slower than the ingress once this many ticks saw a full write queue, net of those that did not.
+const SLOW_DISK_TICK_COUNT: u32 = 10;
+/// The fold counts as blocked after this many ticks without a sending pass.
+const BLOCKED_TICK_COUNT: u32 = 4;
+
+pub(super) struct Spool<B> {
+    /// The blocks on their way to disk. Rows take them from here.
+    writing: HashMap<BlockAddress, B>,
+    reading_count: usize,
+    reserved_site_count: u64,
+    /// Whether every site's blocks are kept, or only those of barrier sites and those prefetched by a blocked fold.
+    pub is_insuring: bool,
+    slow_tick_count: u32,
+    is_disk_slow: bool,
+    has_overflowed: bool,
+    idle_tick_count: u32,
+    pub is_fold_idle: bool,
+    /// The sites that are being prefetched, chosen at each tick.
+    pub senders: Vec<SiteId>,
+    /// How many sites may send beside the passes.
+    pub sender_allowance: usize,
+    has_more_candidates: bool,
+    barrier_sites: BTreeSet<SiteId>,
+}
+
+impl<B> Default for Spool<B> {
+    fn default() -> Self {
+        Self {
+            writing: HashMap::new(),
+            reading_count: 0,
+            reserved_site_count: 0,
+            is_insuring: false,
+            slow_tick_count: 0,
+            is_disk_slow: false,
+            has_overflowed: false,
+            idle_tick_count: 0,
+            is_fold_idle: true,
+            senders: Vec::new(),
+            sender_allowance: 0,
+            has_more_candidates: false,
+            barrier_sites: BTreeSet::new(),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct SiteSpool {
+    /// Whether disk space for the site's whole share is set aside.
+    is_reserved: bool,
+    /// Set for the rest of the round once the site's spooled bytes proved unusable.
+    is_disabled: bool,
+    stored: BTreeMap<SliceIndex, FixedBitSet>,
+}
+
+impl<B: Clone> Engine<B> {
+    /// Returns the disk space set aside for the spool.
+    pub fn get_spool_bytes(&self) -> u64 {
+        self.spool.reserved_site_count * self.get_share_bytes()
+    }
+
+    /// Returns whether a recomputation would read the disk instead of asking sites again.
+    pub fn is_spooling(&self) -> bool {
+        let is_enabled = self.limits.spool_policy != SpoolPolicy::None && !self.spool.is_disk_slow;
+        is_enabled && self.count_spoolable_sites() >= self.sites.len().max(1) as u64
+    }
+
+    fn count_spoolable_sites(&self) -> u64 {
+        let sum_bytes = self.estimate_sum_bytes(self.passes.iter().map(|pass| &pass.plan));
+        self.limits.spool_limit_bytes.min(self.disk_bytes.saturating_sub(sum_bytes)) / self.get_share_bytes().max(1)
+    }
+
+    fn get_spool_queue_limit(&self) -> usize {
+        (self.limits.memory_block_count / 4).max(1)
+    }
+
+    /// Under `SpoolPolicy::All` the fold waits for the disk. Otherwise a block that finds the queue full is not kept.
+    pub(super) fn has_spool_write_capacity(&self) -> bool {
+        self.limits.spool_policy != SpoolPolicy::All || self.spool.writing.len() < self.get_spool_queue_limit()
+    }
+
+    pub(super) fn is_spooled(&self, address: BlockAddress) -> bool {
+        let stored = self.sites.get(&address.site).and_then(|state| state.spool.stored.get(&address.slice));
+        stored.is_some_and(|blocks| blocks.contains(address.block as usize))
+    }
+
+    pub(super) fn is_fully_spooled(&self, site: SiteId) -> bool {
+        self.sites[&site].spool.is_reserved && self.iterate_unspooled_blocks(site).next().is_none()
+    }
+
+    /// Starts to load a block that the spool has. Returns false if the site must send it.
+    pub(super) fn read_from_spool(&mut self, address: BlockAddress) -> bool {
+        let is_queue_full = self.spool.is_disk_slow && self.spool.reading_count >= self.get_spool_queue_limit();
+        if !self.is_spooled(address) || (is_queue_full && self.sites[&address.site].is_connected) {
+            return false;
+        }
+        self.spool.reading_count += 1;
+        self.extra_block_count += 1;
+        let unwritten = self.spool.writing.get(&address).cloned();
+        self.actions.push(Action::ReadSpool { address, unwritten });
+        true
+    }
+
+    /// `block` is `None` if the read failed.
+    pub fn handle_spool_read(&mut self, address: BlockAddress, block: Option<(B, SliceChecksum)>) {
+        self.spool.reading_count -= 1;
+        self.extra_block_count -= 1;
+        match block {
+            Some((buffer, checksum)) => self.deliver_input(address, &buffer, checksum, true),
+            None => {
+                self.disable_spool(address.site);
+                self.request_block(address, true);
+            }
+        }
+    }
+
+    pub(super) fn spool_block(&mut self, address: BlockAddress, buffer: &B, is_prefetched: bool) {
+        let is_kept = self.spool.is_insuring || is_prefetched;
+        if !is_kept || !self.sites[&address.site].spool.is_reserved || self.is_spooled(address) {
+            return;
+        }
+        if self.spool.writing.len() >= self.get_spool_queue_limit() {
+            self.spool.has_overflowed = true;
+            if !is_prefetched && self.limits.spool_policy != SpoolPolicy::All {
+                return;
+            }
+        }
+        let block_count = self.geometry.get_block_count(address.slice) as usize;
+        let stored = &mut self.sites.get_mut(&address.site).expect("the site is pending").spool.stored;
+        stored
+            .entry(address.slice)
+            .or_insert_with(|| FixedBitSet::with_capacity(block_count))
+            .insert(address.block as usize);
+        self.spool.writing.insert(address, buffer.clone());
+        self.extra_block_count += 1;
+        self.actions.push(Action::WriteSpool { address, buffer: buffer.clone() });
+    }
+
+    pub fn handle_spool_written(&mut self, address: BlockAddress, is_written: bool) {
+        self.extra_block_count -= 1;
+        self.spool.writing.remove(&address);
+        if !is_written {
+            self.disable_spool(address.site);
+        }
+    }
+
+    pub(super) fn disable_spool(&mut self, site: SiteId) {
+        self.discard_spool(site);
+        if let Some(state) = self.sites.get_mut(&site) {
+            state.spool.is_disabled = true;
+        }
+    }
+
+    pub(super) fn discard_spool(&mut self, site: SiteId) {
+        let Some(spool) = self.sites.get_mut(&site).map(|state| &mut state.spool) else { return };
+        self.spool.reserved_site_count -= u64::from(std::mem::take(&mut spool.is_reserved));
+        if !std::mem::take(&mut spool.stored).is_empty() {
+            self.actions.push(Action::DiscardSpool(site));
+        }
+    }
+
+    /// Gives space back to the sums, from the highest site down.
+    pub(super) fn shrink_spool(&mut self) {
+        let surplus_count = self.spool.reserved_site_count.saturating_sub(self.count_spoolable_sites());
+        let reserved = self.sites.iter().rev().filter(|(_, state)| state.spool.is_reserved).map(|(site, _)| *site);
+        for site in reserved.take(surplus_count as usize).collect::<Vec<_>>() {
+            self.discard_spool(site);
+        }
+    }
+
+    pub(super) fn update_spool_mode(&mut self) {
+        if self.limits.spool_policy == SpoolPolicy::None || self.limits.spool_limit_bytes == 0 {
+            return;
+        }
+        let ingress_seconds = self.get_remaining_bytes() as f64 / self.controller.capacity;
+        let is_long = self.controller.capacity > 0.0 && ingress_seconds > MIN_INSURED_SECONDS;
+        let is_adaptive = self.limits.spool_policy == SpoolPolicy::Adaptive;
+        let spool = &mut self.spool;
+        let has_overflowed = std::mem::take(&mut spool.has_overflowed) && !spool.is_fold_idle;
+        spool.slow_tick_count =
+            if has_overflowed { spool.slow_tick_count + 1 } else { spool.slow_tick_count.saturating_sub(1) };
+        spool.is_disk_slow |= is_adaptive && spool.slow_tick_count >= SLOW_DISK_TICK_COUNT;
+        spool.is_insuring = !is_adaptive || (!spool.is_disk_slow && (spool.is_insuring || is_long));
+        spool.idle_tick_count = if spool.is_fold_idle { spool.idle_tick_count + 1 } else { 0 };
+        let barriers = self.chain.iter().filter(|pass| pass.group.is_barrier);
+        spool.barrier_sites = barriers.flat_map(|pass| &pass.sites).map(|(site, _)| *site).collect();
+        self.choose_spooled_sites();
+    }
+
+    /// Reserves space and picks the sites to prefetch: barrier sites first, then in ID order.
+    fn choose_spooled_sites(&mut self) {
+        let is_general = self.spool.is_insuring || self.spool.idle_tick_count >= BLOCKED_TICK_COUNT;
+        let mut candidates: Vec<SiteId> = self.spool.barrier_sites.iter().copied().collect();
+        let sender_limit = candidates.len().saturating_add(self.spool.sender_allowance);
+        if is_general {
+            let others = self.sites.range(self.find_horizon()).map(|(site, _)| *site);
+            candidates.extend(others.filter(|site| !self.spool.barrier_sites.contains(site)));
+        }
+        let spoolable_count = self.count_spoolable_sites();
+        self.spool.senders.clear();
+        self.spool.has_more_candidates = false;
+        for site in candidates {
+            let state = self.sites.get_mut(&site).expect("a candidate is pending");
+            if !state.spool.is_reserved && !state.spool.is_disabled && self.spool.reserved_site_count < spoolable_count
+            {
+                state.spool.is_reserved = true;
+                self.spool.reserved_site_count += 1;
+            }
+            let state = &self.sites[&site];
+            let is_in_moving_pass = state.positions.iter().any(|&(index, _)| {
+                let pass = &self.passes[index];
+                pass.open_row_count > 0 && !pass.is_stalled(self.now, self.statistics.latency_seconds)
+            });
+            let is_responsive =
+                state.is_connected && state.silent_time.as_secs_f64() <= self.get_overdue_seconds(state);
+            if !state.spool.is_reserved || !is_responsive || is_in_moving_pass || self.spool.has_more_candidates {
+                continue;
+            }
+            if self.iterate_unspooled_blocks(site).next().is_some() {
+                self.spool.has_more_candidates = self.spool.senders.len() >= sender_limit;
+                self.spool.senders.extend((!self.spool.has_more_candidates).then_some(site));
+            }
+        }
+    }
+
+    /// Returns the site's blocks that are neither spooled nor already admitted to its pass, in the pass's order.
+    fn iterate_unspooled_blocks(&self, site: SiteId) -> impl Iterator<Item = BlockAddress> {
+        let state = &self.sites[&site];
+        let pass = state.positions.first().map(|&(index, _)| &self.passes[index]);
+        self.slices.iter().flat_map(move |&slice| {
+            let block_count = self.geometry.get_block_count(slice);
+            let start = pass.map_or(0, |pass| pass.tasks.get(&slice).map_or(block_count, |task| task.get_next_block()));
+            let stored = state.spool.stored.get(&slice);
+            let start = if stored.is_some_and(|blocks| blocks.contains_all_in_range(start as usize..)) {
+                block_count
+            } else {
+                start
+            };
+            let is_missing = move |block: &u32| stored.is_none_or(|blocks| !blocks.contains(*block as usize));
+            (start..block_count).filter(is_missing).map(move |block| BlockAddress { site, slice, block })
+        })
+    }
+
+    /// Tops up the chosen sites' credit, from the half of the memory that rows can spare. Returns whether the sender
+    /// limit leaves other sites waiting.
+    pub(super) fn prefetch_blocks(&mut self, free_count: usize) -> bool {
+        let mut spare_count = free_count.saturating_sub(self.limits.memory_block_count / 2);
+        let block_bytes = self.geometry.get_max_block_bytes() as f64;
+        let sender_rate = self.controller.capacity / self.spool.senders.len().max(1) as f64;
+        for sender_index in 0..self.spool.senders.len() {
+            let site = self.spool.senders[sender_index];
+            if spare_count == 0 || self.spool.writing.len() >= self.get_spool_queue_limit() {
+                break;
+            }
+            let Some(state) = self.sites.get(&site).filter(|state| state.spool.is_reserved) else { continue };
+            let round_trip = state.round_trip.unwrap_or_default().as_secs_f64();
+            let window = (MIN_WINDOW + 1.5 * sender_rate * round_trip / block_bytes) as usize;
+            let count = window.saturating_sub(state.requests.len()).min(spare_count);
+            if count > 0 && state.is_connected {
+                let blocks =
+                    self.iterate_unspooled_blocks(site).filter(|next| !state.is_requested(next.slice, next.block));
+                for address in blocks.take(count).collect::<Vec<_>>() {
+                    self.request_block(address, true);
+                    spare_count -= 1;
+                }
+            }
+        }
+        self.spool.has_more_candidates
+    }
+}
