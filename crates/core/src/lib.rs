@@ -7,6 +7,7 @@ pub mod collect;
 pub mod digest;
 pub mod error;
 pub mod fold;
+pub mod gate;
 pub mod geometry;
 pub mod identity;
 pub mod ids;
