@@ -4,7 +4,10 @@ use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::OnceLock;
+use std::time::Duration;
 
+use shardfold_client::Client;
+use shardfold_config::Profile;
 use shardfold_core::error::{Error, ErrorCode, Result};
 
 use crate::output::Output;
@@ -15,12 +18,22 @@ pub struct Context {
     pub output: Output,
     /// `--profile` or `SHARDFOLD_PROFILE`.
     pub profile_path: Option<PathBuf>,
+    pub leader_timeout: Option<Duration>,
 }
 
 impl Context {
     pub fn get_profile_path(&self) -> Result<&Path> {
         self.profile_path.as_deref().ok_or_else(|| {
             Error::new(ErrorCode::InvalidArgument, "no profile: pass --profile FILE or set SHARDFOLD_PROFILE")
+        })
+    }
+
+    /// Returns a client with the profile's identity. It connects on its first call.
+    pub fn create_client(&self) -> Result<Client> {
+        let client = Client::new(&Profile::load(self.get_profile_path()?)?)?;
+        Ok(match self.leader_timeout {
+            Some(timeout) => client.with_timeout(timeout),
+            None => client,
         })
     }
 }

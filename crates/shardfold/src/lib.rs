@@ -1,69 +1,158 @@
 //! The `shardfold` command line.
 
+mod commands;
 mod context;
 pub mod deploy;
 pub mod output;
+mod progress;
 
 use std::ffi::OsString;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use clap::{Parser, Subcommand};
-use shardfold_core::error::{Error, ErrorCode, Result};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use shardfold_config::parse_duration;
+use shardfold_core::error::{Error, ErrorCode};
+use tokio::signal::unix::{SignalKind, signal};
 
+use crate::commands::{round, server, settings, status, transfer};
 pub use crate::context::{Context, build_self_command, set_self_command};
-use crate::output::Output;
+use crate::output::{CommandResult, Output};
+
+const GLOBAL_HEADING: &str = "Global options";
 
 /// Averages federated training updates that are too big for one machine.
 #[derive(Parser)]
-#[command(name = "shardfold", version)]
+#[command(
+    name = "shardfold",
+    version,
+    after_help = "Exit codes: 0 success; 1 verification failed; 2 bad usage or input; 3 refused; 4 round aborted; \
+                  5 cluster unavailable or outcome unknown."
+)]
 struct CommandLine {
     /// Print JSON Lines; the last line is the result or the error
-    #[arg(long, global = true, help_heading = "Global options")]
+    #[arg(long, global = true, help_heading = GLOBAL_HEADING)]
     json: bool,
     /// The file with the coordinator addresses and one identity's credentials
-    #[arg(long, global = true, env = "SHARDFOLD_PROFILE", value_name = "FILE", help_heading = "Global options")]
+    #[arg(long, global = true, env = "SHARDFOLD_PROFILE", value_name = "FILE", help_heading = GLOBAL_HEADING)]
     profile: Option<PathBuf>,
+    /// How long to wait for a leader before failing with `unavailable`
+    #[arg(long, global = true, value_parser = parse_duration, value_name = "DURATION", help_heading = GLOBAL_HEADING)]
+    leader_timeout: Option<Duration>,
     #[command(subcommand)]
     command: Command,
 }
 
 #[derive(Subcommand)]
 enum Command {
+    /// Open, follow and manage rounds
+    #[command(subcommand)]
+    Round(round::RoundCommand),
+    /// Offer and upload this site's update
+    Submit(transfer::SubmitArguments),
+    /// Download and verify a committed round
+    Fetch(transfer::FetchArguments),
+    /// Publish weights without averaging
+    #[command(subcommand)]
+    Model(transfer::ModelCommand),
+    /// Recompute a committed round from its updates and compare
+    Verify(transfer::VerifyArguments),
+    /// Open rounds automatically
+    #[command(subcommand)]
+    Schedule(round::ScheduleCommand),
+    /// Show the leader, the nodes and the live round
+    Status,
+    /// Show or change the site timeout and the retention
+    #[command(subcommand)]
+    Settings(settings::SettingsCommand),
     #[command(flatten)]
     Deploy(deploy::DeployCommand),
+    /// Run a coordinator node
+    Coordinator(server::CoordinatorArguments),
+    /// Run an aggregator node
+    Aggregator(server::AggregatorArguments),
 }
 
 /// Runs one command and returns its exit code. `arguments` does not include the program name.
+///
+/// SIGINT and SIGTERM cancel the command, which removes its temporary files, and then end the process.
 pub fn run_command_line(arguments: impl IntoIterator<Item = impl Into<OsString>>) -> u8 {
-    let arguments: Vec<OsString> =
-        ["shardfold".into()].into_iter().chain(arguments.into_iter().map(Into::into)).collect();
-    let output = Output { is_json: arguments.iter().take_while(|argument| *argument != "--").any(|a| a == "--json") };
+    let mut arguments: Vec<OsString> = arguments.into_iter().map(Into::into).collect();
+    arguments.insert(0, "shardfold".into());
+    let is_json = arguments.iter().take_while(|argument| *argument != "--").any(|argument| argument == "--json");
+    let output = Output { is_json };
     let result = match CommandLine::try_parse_from(arguments) {
-        Ok(command_line) => run_command(command_line),
-        Err(error) if output.is_json && error.use_stderr() => {
+        Ok(command_line) => run_until_signal(command_line),
+        Err(error) if is_json && error.use_stderr() => {
             let message = error.render().to_string();
-            Err(Error::new(ErrorCode::InvalidArgument, message.trim_start_matches("error: ").trim_end()))
+            Err(Error::new(ErrorCode::InvalidArgument, message.trim_start_matches("error: ").trim_end()).into())
         }
         Err(error) => {
             let _ = error.print();
             return error.exit_code() as u8;
         }
     };
-    result.map_or_else(
-        |error| {
-            output.print_error(&error);
-            error.code.get_exit_code()
-        },
-        |()| 0,
-    )
+    let Err(failure) = result else { return 0 };
+    output.print_failure(&failure);
+    failure.error.code.get_exit_code()
 }
 
-fn run_command(command_line: CommandLine) -> Result<()> {
-    let context = Context { output: Output { is_json: command_line.json }, profile_path: command_line.profile };
-    let runtime = tokio::runtime::Runtime::new().expect("the runtime starts");
-    runtime.block_on(async {
-        match command_line.command {
-            Command::Deploy(command) => deploy::run_deploy_command(command, &context).await,
+fn run_until_signal(command_line: CommandLine) -> CommandResult {
+    let output = Output { is_json: command_line.json };
+    let context = Context { output, profile_path: command_line.profile, leader_timeout: command_line.leader_timeout };
+    raise_descriptor_limit();
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    match &command_line.command {
+        Command::Aggregator(arguments) => arguments.configure_runtime(&mut builder)?,
+        _ => {}
+    }
+    let runtime = builder.enable_all().build().expect("the runtime starts");
+    let outcome = runtime.block_on(async {
+        tokio::select! {
+            biased;
+            signal_number = wait_for_signal() => Err(signal_number),
+            result = run_command(command_line.command, &context) => Ok(result),
         }
+    });
+    // Cancelled tasks drop their temporary files here. A blocking read of standard input never ends by itself.
+    runtime.shutdown_timeout(Duration::from_millis(500));
+    outcome.unwrap_or_else(|signal_number| {
+        // A shell ends a loop only if its child ends by the signal.
+        let _ = signal_hook::low_level::emulate_default_handler(signal_number);
+        Err(Error::new(ErrorCode::Unavailable, format!("interrupted by signal {signal_number}")).into())
     })
+}
+
+async fn run_command(command: Command, context: &Context) -> CommandResult {
+    match command {
+        Command::Round(command) => round::run_round_command(command, context).await,
+        Command::Submit(arguments) => transfer::submit_update(arguments, context).await,
+        Command::Fetch(arguments) => transfer::fetch_round(arguments, context).await,
+        Command::Model(command) => transfer::run_model_command(command, context).await,
+        Command::Verify(arguments) => transfer::verify_round(arguments, context).await,
+        Command::Schedule(command) => round::run_schedule_command(command, context).await,
+        Command::Status => status::show_status(context).await,
+        Command::Settings(command) => settings::run_settings_command(command, context).await,
+        Command::Deploy(command) => Ok(deploy::run_deploy_command(command, context).await?),
+        Command::Coordinator(arguments) => server::serve_coordinator(arguments, context).await,
+        Command::Aggregator(arguments) => server::serve_aggregator(arguments, context).await,
+    }
+}
+
+async fn wait_for_signal() -> i32 {
+    let waits = [SignalKind::interrupt(), SignalKind::terminate()].map(|kind| {
+        let mut stream = signal(kind).expect("SIGINT and SIGTERM can be handled");
+        Box::pin(async move {
+            stream.recv().await;
+            kind.as_raw_value()
+        })
+    });
+    futures::future::select_all(waits).await.0
+}
+
+/// Nodes and sites hold one connection for each peer, which exceeds the usual soft limit of 1,024.
+fn raise_descriptor_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }

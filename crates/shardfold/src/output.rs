@@ -2,10 +2,38 @@
 
 use std::fmt::Display;
 use std::io::Write;
+use std::time::{Duration, UNIX_EPOCH};
 
 use serde::Serialize;
-use serde_json::json;
+use serde_json::{Map, Value, json};
+use shardfold_config::{format_duration, format_site_list};
 use shardfold_core::error::Error;
+use shardfold_core::ids::{SiteId, UnixMillis};
+
+/// The end of the year 9999.
+const LAST_RFC3339_MS: UnixMillis = 253_402_300_799_000;
+
+/// A command's error, with the result keys that are known in spite of it.
+pub struct Failure {
+    pub error: Error,
+    details: Map<String, Value>,
+}
+
+pub type CommandResult = Result<(), Failure>;
+
+impl Failure {
+    /// Adds the keys of `details`, which is a JSON object, to the error's JSON line.
+    pub fn with_details(error: Error, details: &impl Serialize) -> Self {
+        let Ok(Value::Object(details)) = serde_json::to_value(details) else { return error.into() };
+        Self { error, details }
+    }
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self { error, details: Map::new() }
+    }
+}
 
 #[derive(Clone, Copy)]
 pub struct Output {
@@ -31,9 +59,21 @@ impl Output {
         }
     }
 
-    pub fn print_error(self, error: &Error) {
+    /// Prints the result like `print_result`, or with an `error` returns a failure that carries the result's keys.
+    pub fn finish_command(self, value: &impl Serialize, text: impl Display, error: Option<Error>) -> CommandResult {
+        if error.is_none() || !self.is_json {
+            self.print_result(value, text);
+        }
+        error.map_or(Ok(()), |error| Err(Failure::with_details(error, value)))
+    }
+
+    pub fn print_failure(self, Failure { error, details }: &Failure) {
         if self.is_json {
-            print_json(&json!({"error": error.code, "retryable": error.code.is_retryable(), "message": error.message}));
+            let mut line = details.clone();
+            line.insert("error".into(), json!(error.code));
+            line.insert("retryable".into(), json!(error.code.is_retryable()));
+            line.insert("message".into(), json!(error.message));
+            print_json(&line);
         } else {
             let hint = if error.code.is_retryable() { ", retryable" } else { "" };
             let text = format!("error ({}{hint}): {}", format_variant(&error.code), error.message);
@@ -42,7 +82,7 @@ impl Output {
     }
 }
 
-fn print_json(value: &impl Serialize) {
+pub fn print_json(value: &impl Serialize) {
     print_line(std::io::stdout(), serde_json::to_string(value).expect("command results have string keys"));
 }
 
@@ -77,4 +117,17 @@ pub fn format_table<const N: usize>(headers: [&str; N], rows: impl IntoIterator<
         cells.join("  ").trim_end().to_owned()
     };
     lines.iter().map(format_line).collect::<Vec<_>>().join("\n")
+}
+
+pub fn format_sites(sites: &[SiteId]) -> String {
+    if sites.is_empty() { "none".to_owned() } else { format_site_list(sites) }
+}
+
+pub fn format_millis(millis: u64) -> String {
+    format_duration(Duration::from_millis(millis))
+}
+
+/// Formats a time in UTC, to the second.
+pub fn format_time(time_ms: UnixMillis) -> String {
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(time_ms.min(LAST_RFC3339_MS))).to_string()
 }

@@ -1,0 +1,8 @@
+//! The commands that run nodes and that call a running cluster.
+
+pub mod round;
+mod round_text;
+pub mod server;
+pub mod settings;
+pub mod status;
+pub mod transfer;

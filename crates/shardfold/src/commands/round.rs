@@ -1,0 +1,171 @@
+//! `round` and `schedule`.
+
+use std::time::Duration;
+
+use clap::{Args, Subcommand};
+use serde_json::json;
+use shardfold_config::{parse_duration, parse_site_list};
+use shardfold_core::error::{Error, ErrorCode};
+use shardfold_core::ids::{RoundId, SiteId};
+use shardfold_core::protocol::control::{RoundChange, RoundOptions, Schedule};
+use shardfold_core::protocol::view::{RoundState, RoundView};
+
+use super::round_text::{format_explanation, format_round, format_round_list, format_schedule};
+use crate::context::Context;
+use crate::output::CommandResult;
+
+const DEFAULT_CUTOFF: Duration = Duration::from_secs(5 * 60);
+const DEFAULT_DEADLINE: Duration = Duration::from_secs(20 * 60);
+
+/// The alias keeps clap from reading a `Vec` as a repeated option.
+type SiteList = Vec<SiteId>;
+
+#[derive(Subcommand)]
+pub enum RoundCommand {
+    /// Open the next round (operator)
+    Open {
+        #[command(flatten)]
+        options: RoundArguments,
+        /// Refuse updates that were not trained from this round
+        #[arg(long, value_name = "N")]
+        base: Option<RoundId>,
+    },
+    /// Refuse further offers now (operator)
+    Cutoff(RoundNumber),
+    /// Wait until a round commits or aborts; exits 4 on an abort
+    Wait(RoundNumber),
+    /// Show a round's state and sites
+    Show(RoundNumber),
+    /// Show what a round is or was waiting for (operator)
+    Explain(RoundNumber),
+    /// Say that this site will not offer, so that the round need not wait for it (site)
+    Decline(RoundNumber),
+    /// End a round without a result (operator)
+    Abort(RoundNumber),
+    /// Exempt a committed round from --keep-rounds (operator)
+    Pin(RoundNumber),
+    /// Undo `round pin` (operator)
+    Unpin(RoundNumber),
+    /// Delete a committed round's result (operator)
+    Delete(RoundNumber),
+    /// List the rounds
+    List,
+    /// Wait for an open round that invites this site
+    Next {
+        /// Wait for a round above this one
+        #[arg(long, value_name = "N", default_value = "0")]
+        after: RoundId,
+    },
+}
+
+#[derive(Args)]
+pub struct RoundNumber {
+    /// The round number
+    #[arg(value_name = "N")]
+    round: RoundId,
+}
+
+#[derive(Args)]
+pub struct RoundArguments {
+    /// The invited sites, such as 1-8,100 [default: every site]
+    #[arg(long, value_parser = parse_site_list, value_name = "LIST")]
+    sites: Option<SiteList>,
+    /// Refuse offers after this time, counted from the opening [default: 5m, or the deadline if that is earlier]
+    #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
+    cutoff: Option<Duration>,
+    /// Drop sites whose bytes cannot be in by this time, counted from the opening [default: 20m, or 15m after a
+    /// later cutoff]
+    #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
+    deadline: Option<Duration>,
+    /// Abort the round if fewer sites are accepted
+    #[arg(long, value_name = "COUNT", default_value_t = 2, value_parser = clap::value_parser!(u32).range(1..))]
+    min_sites: u32,
+    /// Sites per pass [default: chosen from the site count]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
+    pass_size: Option<u32>,
+}
+
+impl RoundArguments {
+    fn build_options(self, base: Option<RoundId>) -> RoundOptions {
+        let cutoff = self.cutoff.unwrap_or(DEFAULT_CUTOFF.min(self.deadline.unwrap_or(DEFAULT_DEADLINE)));
+        let default_deadline =
+            if cutoff < DEFAULT_DEADLINE { DEFAULT_DEADLINE } else { cutoff + (DEFAULT_DEADLINE - DEFAULT_CUTOFF) };
+        RoundOptions {
+            sites: self.sites,
+            cutoff_ms: cutoff.as_millis() as u64,
+            deadline_ms: self.deadline.unwrap_or(default_deadline).as_millis() as u64,
+            min_sites: self.min_sites,
+            base,
+            pass_size: self.pass_size,
+        }
+    }
+}
+
+#[derive(Subcommand)]
+pub enum ScheduleCommand {
+    /// Open a round at a fixed interval, replacing any earlier schedule (operator)
+    Set {
+        /// The least time between two openings; a round never opens before the previous one ends
+        #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
+        every: Duration,
+        #[command(flatten)]
+        options: RoundArguments,
+        /// Refuse updates that were not trained from the latest committed round
+        #[arg(long, value_name = "latest", value_parser = ["latest"], num_args = 0..=1, default_missing_value = "latest")]
+        base: Option<String>,
+    },
+    /// Stop opening rounds; a live round continues (operator)
+    Clear,
+}
+
+pub async fn run_round_command(command: RoundCommand, context: &Context) -> CommandResult {
+    let (client, output) = (context.create_client()?, context.output);
+    let view = match command {
+        RoundCommand::Open { options, base } => client.open_round(options.build_options(base)).await?,
+        RoundCommand::Cutoff(number) => client.change_round(number.round, RoundChange::Cutoff).await?,
+        RoundCommand::Abort(number) => client.change_round(number.round, RoundChange::Abort).await?,
+        RoundCommand::Pin(number) => client.change_round(number.round, RoundChange::Pin).await?,
+        RoundCommand::Unpin(number) => client.change_round(number.round, RoundChange::Unpin).await?,
+        RoundCommand::Delete(number) => client.change_round(number.round, RoundChange::Delete).await?,
+        RoundCommand::Show(number) => client.get_round(number.round).await?,
+        RoundCommand::Next { after } => client.wait_next_round(after).await?,
+        RoundCommand::Wait(number) => {
+            let view = client.wait_round(number.round).await?;
+            return output.finish_command(&view, format_round(&view), get_abort_error(&view));
+        }
+        RoundCommand::Explain(number) => {
+            let explanation = client.explain_round(number.round).await?;
+            return output.finish_command(&explanation, format_explanation(&explanation), None);
+        }
+        RoundCommand::Decline(RoundNumber { round }) => {
+            client.decline_round(round).await?;
+            let value = json!({"round": round, "state": "declined"});
+            return output.finish_command(&value, format!("Declined round {round}."), None);
+        }
+        RoundCommand::List => {
+            let rounds = client.list_rounds().await?;
+            let value = json!({"round": rounds.iter().map(|summary| summary.round).max(), "rounds": rounds});
+            return output.finish_command(&value, format_round_list(&rounds), None);
+        }
+    };
+    output.finish_command(&view, format_round(&view), None)
+}
+
+pub fn get_abort_error(view: &RoundView) -> Option<Error> {
+    let reason = view.abort_reason.as_deref().unwrap_or("no reason is recorded");
+    (view.state == RoundState::Aborted)
+        .then(|| Error::new(ErrorCode::Aborted, format!("round {} aborted: {reason}", view.round)))
+}
+
+pub async fn run_schedule_command(command: ScheduleCommand, context: &Context) -> CommandResult {
+    let schedule = match command {
+        ScheduleCommand::Set { every, options, base } => Some(Schedule {
+            every_ms: every.as_millis() as u64,
+            options: options.build_options(None),
+            is_base_latest: base.is_some(),
+        }),
+        ScheduleCommand::Clear => None,
+    };
+    context.create_client()?.set_schedule(schedule.clone()).await?;
+    context.output.finish_command(&json!({"schedule": schedule}), format_schedule(schedule.as_ref()), None)
+}

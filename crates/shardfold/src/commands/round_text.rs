@@ -1,0 +1,100 @@
+//! Rounds, explanations and schedules as text.
+
+use shardfold_config::format_size;
+use shardfold_core::protocol::control::Schedule;
+use shardfold_core::protocol::view::{Explanation, RoundSummary, RoundView, Straggler};
+
+use crate::output::{format_millis, format_sites, format_table, format_time, format_variant, sanitize_text};
+
+pub fn format_round(view: &RoundView) -> String {
+    let format_offset = |time_ms: u64| format_millis(time_ms.saturating_sub(view.opened_at_ms));
+    let retention = format_retention(view.is_pinned, view.is_deleted);
+    let mut lines = vec![
+        format!("Round {}: {} {retention}", view.round, format_variant(&view.state)).trim_end().to_owned(),
+        format!("  kind      {}", format_variant(&view.kind)),
+        format!("  opened    {}", format_time(view.opened_at_ms)),
+        format!("  cutoff    after {}", format_offset(view.cutoff_at_ms)),
+        format!("  deadline  after {}", format_offset(view.deadline_at_ms)),
+    ];
+    lines.extend(view.ended_at_ms.map(|time_ms| format!("  ended     after {}", format_offset(time_ms))));
+    lines.extend(view.base.map(|base| format!("  base      round {base}")));
+    for (label, sites) in [("invited", &view.invited), ("offered", &view.offered), ("accepted", &view.accepted)] {
+        lines.push(format!("  {label:9} {}", format_sites(sites)));
+    }
+    lines.extend(view.refused.iter().map(|refusal| {
+        let (reason, message) = (format_variant(&refusal.reason), sanitize_text(&refusal.message));
+        format!("  refused   {} ({reason}): {message}", refusal.site)
+    }));
+    lines.extend(view.abort_reason.as_deref().map(|reason| format!("  aborted   {}", sanitize_text(reason))));
+    lines.join("\n")
+}
+
+fn format_retention(is_pinned: bool, is_deleted: bool) -> &'static str {
+    match (is_pinned, is_deleted) {
+        (_, true) => "(deleted)",
+        (true, _) => "(pinned)",
+        _ => "",
+    }
+}
+
+pub fn format_round_list(rounds: &[RoundSummary]) -> String {
+    let rows = rounds.iter().map(|summary| {
+        let duration_ms = summary.ended_at_ms.map(|time_ms| time_ms.saturating_sub(summary.opened_at_ms));
+        [
+            summary.round.to_string(),
+            format!("{} {}", format_variant(&summary.state), format_retention(summary.is_pinned, summary.is_deleted)),
+            format_variant(&summary.kind),
+            format_time(summary.opened_at_ms),
+            duration_ms.map(format_millis).unwrap_or_default(),
+            summary.offered_count.to_string(),
+            summary.accepted_count.to_string(),
+            summary.refused_count.to_string(),
+        ]
+    });
+    format_table(["ROUND", "STATE", "KIND", "OPENED", "DURATION", "OFFERED", "ACCEPTED", "REFUSED"], rows)
+}
+
+pub fn format_explanation(explanation: &Explanation) -> String {
+    let mut lines = vec![format!(
+        "Round {}: {} after {}; received {}, of which {} were resent",
+        explanation.round,
+        format_variant(&explanation.state),
+        format_millis(explanation.elapsed_ms),
+        format_size(explanation.received_bytes),
+        format_size(explanation.resent_bytes),
+    )];
+    lines.extend(explanation.findings.iter().map(|finding| format!("- {}", sanitize_text(finding))));
+    lines.extend(format_stragglers(&explanation.stragglers));
+    if !explanation.aggregators.is_empty() {
+        let rows = explanation.aggregators.iter().map(|(name, times)| {
+            let [network, resends, sites, credit, disk, idle] =
+                [times.network_ms, times.resend_ms, times.site_ms, times.credit_ms, times.disk_ms, times.idle_ms]
+                    .map(format_millis);
+            [name.clone(), network, resends, sites, credit, disk, idle]
+        });
+        lines.push(String::new());
+        lines.push(format_table(["AGGREGATOR", "NETWORK", "RESENDS", "SITES", "CREDIT", "DISK", "IDLE"], rows));
+    }
+    lines.join("\n")
+}
+
+pub fn format_stragglers(stragglers: &[Straggler]) -> Option<String> {
+    let items: Vec<_> = stragglers
+        .iter()
+        .map(|straggler| format!("{} ({})", straggler.site, format_millis(straggler.lag_ms)))
+        .collect();
+    (!items.is_empty()).then(|| format!("Slowest sites: {}", items.join(", ")))
+}
+
+pub fn format_schedule(schedule: Option<&Schedule>) -> String {
+    let Some(Schedule { every_ms, options, is_base_latest }) = schedule else { return "Schedule: none".to_owned() };
+    format!(
+        "Schedule: every {}, sites {}, cutoff {}, deadline {}, at least {} sites{}",
+        format_millis(*every_ms),
+        options.sites.as_deref().map_or_else(|| "all".to_owned(), format_sites),
+        format_millis(options.cutoff_ms),
+        format_millis(options.deadline_ms),
+        options.min_sites,
+        if *is_base_latest { ", based on the latest committed round" } else { "" },
+    )
+}

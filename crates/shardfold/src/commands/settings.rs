@@ -1,0 +1,53 @@
+//! `settings`: the cluster options that can change after creation.
+
+use std::num::NonZeroU32;
+use std::time::Duration;
+
+use clap::Subcommand;
+use shardfold_config::parse_duration;
+use shardfold_core::settings::ClusterSettings;
+
+use crate::context::Context;
+use crate::output::{CommandResult, format_millis};
+
+#[derive(Subcommand)]
+pub enum SettingsCommand {
+    /// Show the settings
+    Show,
+    /// Change the given settings, with effect on a live round too (operator)
+    #[group(required = true, multiple = true)]
+    Set {
+        /// Drop a site that holds up a round in silence for this long
+        #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
+        site_timeout: Option<Duration>,
+        /// How many committed rounds to keep, besides pinned ones; older ones are deleted
+        #[arg(long, value_parser = parse_retention, value_name = "COUNT|all")]
+        keep_rounds: Option<Retention>,
+    },
+}
+
+/// A count of rounds. `None` keeps all.
+#[derive(Clone, Copy)]
+pub struct Retention(Option<u32>);
+
+fn parse_retention(text: &str) -> Result<Retention, &'static str> {
+    if text == "all" {
+        return Ok(Retention(None));
+    }
+    text.parse().map(|count: NonZeroU32| Retention(Some(count.get()))).map_err(|_| "expected a count from 1, or `all`")
+}
+
+pub async fn run_settings_command(command: SettingsCommand, context: &Context) -> CommandResult {
+    let client = context.create_client()?;
+    if let SettingsCommand::Set { site_timeout, keep_rounds } = command {
+        let site_timeout_ms = site_timeout.map(|timeout| timeout.as_millis() as u64);
+        client.set_settings(site_timeout_ms, keep_rounds.map(|retention| retention.0)).await?;
+    }
+    let (_, settings) = client.get_directory().await?;
+    context.output.finish_command(&settings, format_settings(&settings), None)
+}
+
+pub fn format_settings(settings: &ClusterSettings) -> String {
+    let kept = settings.keep_rounds.map_or_else(|| "all".to_owned(), |count| count.to_string());
+    format!("Settings: site timeout {}, keep {kept} rounds", format_millis(settings.site_timeout_ms))
+}

@@ -1,0 +1,189 @@
+//! The commands that move or read tensors: `submit`, `model publish`, `fetch` and `verify`.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use clap::{Args, Subcommand, ValueEnum};
+use serde_json::json;
+use shardfold_client::{FetchOptions, Phase, Progress, Receipt, SubmitOptions, Until, Update};
+use shardfold_config::{format_size, parse_duration, parse_rate};
+use shardfold_core::arithmetic::MAX_WEIGHT;
+use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::ids::{RoundId, SiteId};
+use shardfold_core::protocol::control::RoundSelector;
+
+use crate::context::Context;
+use crate::output::{CommandResult, format_millis, format_sites, sanitize_text};
+use crate::progress::{ProgressDisplay, ProgressSample};
+
+#[derive(Args)]
+pub struct TransferArguments {
+    /// Limit the payload rate, such as 100MB/s
+    #[arg(long, value_parser = parse_rate, value_name = "RATE")]
+    max_rate: Option<u64>,
+    /// The time between progress events with --json
+    #[arg(long, value_parser = parse_duration, value_name = "DURATION", default_value = "1s")]
+    progress_interval: Duration,
+}
+
+#[derive(Args)]
+pub struct SubmitArguments {
+    /// A safetensors file, a sharded checkpoint directory, or a flat .npy or .f32 vector
+    update: PathBuf,
+    /// The round to submit to
+    #[arg(long, value_name = "N")]
+    round: RoundId,
+    /// The update's weight in the average, an integer from 1 to 2^40
+    #[arg(long, value_name = "W", default_value_t = 1, value_parser = parse_weight, allow_negative_numbers = true)]
+    weight: u64,
+    /// The round that the update was trained from
+    #[arg(long, value_name = "N")]
+    base: Option<RoundId>,
+    /// When to return; after `accepted`, the round can still abort
+    #[arg(long, value_enum, default_value = "committed")]
+    until: Milestone,
+    #[command(flatten)]
+    transfer: TransferArguments,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Milestone {
+    Accepted,
+    Committed,
+}
+
+#[derive(Subcommand)]
+pub enum ModelCommand {
+    /// Commit a file, bit for bit, as the next round: initial weights or a rollback (operator)
+    Publish {
+        /// A safetensors file, a sharded checkpoint directory, or a flat .npy or .f32 vector
+        file: PathBuf,
+        #[command(flatten)]
+        transfer: TransferArguments,
+    },
+}
+
+#[derive(Args)]
+pub struct FetchArguments {
+    /// A .safetensors, .npy or .f32 file, or a directory for a sharded checkpoint; it appears only when verified
+    output: PathBuf,
+    /// The round to download [default: the latest committed round]
+    #[arg(long, value_name = "N", conflicts_with = "after")]
+    round: Option<RoundId>,
+    /// Wait until a round above this one is committed, and download the latest
+    #[arg(long, value_name = "N")]
+    after: Option<RoundId>,
+    #[command(flatten)]
+    transfer: TransferArguments,
+}
+
+#[derive(Args)]
+pub struct VerifyArguments {
+    /// The committed round
+    #[arg(value_name = "N")]
+    round: RoundId,
+    /// One accepted site's update; give one for each
+    #[arg(long = "update", value_name = "SITE=PATH", value_parser = parse_site_update, required = true, num_args = 1..)]
+    updates: Vec<(SiteId, PathBuf)>,
+}
+
+fn parse_weight(text: &str) -> std::result::Result<u64, String> {
+    let weight = text.parse().ok().filter(|weight| (1..=MAX_WEIGHT).contains(weight));
+    weight.ok_or_else(|| format!("the weight must be an integer from 1 to 2^40 ({MAX_WEIGHT})"))
+}
+
+fn parse_site_update(text: &str) -> std::result::Result<(SiteId, PathBuf), &'static str> {
+    let pair = text.split_once('=').and_then(|(site, path)| Some((site.parse().ok()?, path.into())));
+    pair.ok_or("expected SITE=PATH with a numeric site ID, such as 7=update.safetensors")
+}
+
+impl TransferArguments {
+    async fn show_progress<T>(
+        &self,
+        context: &Context,
+        event_key: &'static str,
+        progress: &Progress,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let display = ProgressDisplay { output: context.output, event_interval: self.progress_interval, event_key };
+        let take_sample = || ProgressSample {
+            label: match progress.get_phase() {
+                Phase::Starting => "starting",
+                Phase::Checking => "checking",
+                Phase::Transferring => "transferring",
+                Phase::Accepted => "accepted",
+                Phase::Finished => "finished",
+            },
+            done_bytes: progress.get_transferred_bytes(),
+            total_bytes: progress.get_total_bytes(),
+        };
+        display.show_during(work, take_sample).await
+    }
+}
+
+pub async fn submit_update(arguments: SubmitArguments, context: &Context) -> CommandResult {
+    let SubmitArguments { update, round, weight, base, until, transfer } = arguments;
+    let until = match until {
+        Milestone::Accepted => Until::Accepted,
+        Milestone::Committed => Until::Committed,
+    };
+    let options = SubmitOptions { weight, base, max_rate: transfer.max_rate, until, ..Default::default() };
+    let client = context.create_client()?;
+    let upload = client.submit(round, Update::Path(update), &options);
+    print_receipt(&transfer.show_progress(context, "bytes_sent", &options.progress, upload).await?, context)
+}
+
+pub async fn run_model_command(command: ModelCommand, context: &Context) -> CommandResult {
+    let ModelCommand::Publish { file, transfer } = command;
+    let options = SubmitOptions { max_rate: transfer.max_rate, ..Default::default() };
+    let client = context.create_client()?;
+    let upload = client.publish(Update::Path(file), &options);
+    print_receipt(&transfer.show_progress(context, "bytes_sent", &options.progress, upload).await?, context)
+}
+
+fn print_receipt(receipt: &Receipt, context: &Context) -> CommandResult {
+    let Receipt { round, weight, digest, update_bytes, bytes_sent, .. } = receipt;
+    let state = if receipt.is_committed { "committed" } else { "accepted" };
+    let value = json!({
+        "round": round, "state": state, "weight": weight, "digest": digest,
+        "update_bytes": update_bytes, "bytes_sent": bytes_sent,
+    });
+    let (size, sent) = (format_size(*update_bytes), format_size(*bytes_sent));
+    let text = format!("Update {state} in round {round}: {size} with weight {weight}, {sent} sent.");
+    context.output.finish_command(&value, text, None)
+}
+
+pub async fn fetch_round(arguments: FetchArguments, context: &Context) -> CommandResult {
+    let FetchArguments { output, round, after, transfer } = arguments;
+    let selector = round.map(RoundSelector::Exactly).or(after.map(RoundSelector::After));
+    let client = context.create_client()?;
+    let result = client.find_result(selector.unwrap_or(RoundSelector::Latest)).await?;
+    let options = FetchOptions { max_rate: transfer.max_rate, ..Default::default() };
+    let started_at = Instant::now();
+    let download = client.fetch_to_path(&result, &output, &options);
+    transfer.show_progress(context, "bytes_received", &options.progress, download).await?;
+    let (elapsed, path) = (started_at.elapsed(), output.to_string_lossy());
+    let value = json!({
+        "round": result.round, "output": path, "result_bytes": result.byte_count,
+        "bytes_received": options.progress.get_transferred_bytes(), "seconds": elapsed.as_secs_f64(),
+    });
+    let (size, duration) = (format_size(result.byte_count), format_millis(elapsed.as_millis() as u64));
+    let text = format!("Fetched round {} to {}: {size} in {duration}.", result.round, sanitize_text(&path));
+    context.output.finish_command(&value, text, None)
+}
+
+pub async fn verify_round(arguments: VerifyArguments, context: &Context) -> CommandResult {
+    let mut updates = BTreeMap::new();
+    for (site, path) in arguments.updates {
+        if updates.insert(site, Update::Path(path)).is_some() {
+            return Err(Error::new(ErrorCode::InvalidArgument, format!("--update names site {site} twice")).into());
+        }
+    }
+    let verification = context.create_client()?.verify(arguments.round, updates).await?;
+    let (round, sites, result_bytes) = (verification.round, verification.sites, verification.result_bytes);
+    let value = json!({"round": round, "verified": true, "accepted": sites, "result_bytes": result_bytes});
+    let text =
+        format!("Round {round} is bit-identical to the sequential reference over sites {}.", format_sites(&sites));
+    context.output.finish_command(&value, text, None)
+}
