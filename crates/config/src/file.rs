@@ -11,7 +11,8 @@ use shardfold_core::error::{Error, ErrorCode, Result};
 /// The `format_version` of profiles and node configuration files.
 pub const FORMAT_VERSION: u32 = 1;
 
-fn build_file_error(action: &str, path: &Path, cause: impl std::fmt::Display) -> Error {
+/// Returns the error `cannot ACTION PATH: CAUSE`.
+pub fn build_file_error(action: &str, path: &Path, cause: impl std::fmt::Display) -> Error {
     Error::new(ErrorCode::InvalidFile, format!("cannot {action} {}: {cause}", path.display()))
 }
 
@@ -46,7 +47,8 @@ pub(crate) fn get_directory(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
-pub(crate) fn load_versioned<T: DeserializeOwned>(path: &Path) -> Result<T> {
+/// Reads a TOML file whose `format_version` must be `FORMAT_VERSION`.
+pub fn load_versioned<T: DeserializeOwned>(path: &Path) -> Result<T> {
     #[derive(Deserialize)]
     struct Header {
         format_version: u32,
@@ -60,6 +62,8 @@ pub(crate) fn load_versioned<T: DeserializeOwned>(path: &Path) -> Result<T> {
     parse_toml(path, &text)
 }
 
-pub(crate) fn format_toml(value: &impl Serialize) -> String {
-    toml::to_string_pretty(value).expect("configuration types are representable in TOML")
+/// Writes `value`, which has a `format_version`, as a private TOML file.
+pub fn save_versioned(path: &Path, value: &impl Serialize) -> Result<()> {
+    let text = toml::to_string_pretty(value).map_err(|error| build_file_error("write", path, error))?;
+    write_private_file(path, text.as_bytes())
 }

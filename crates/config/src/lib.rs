@@ -6,7 +6,9 @@ mod profile;
 mod site_list;
 mod units;
 
-pub use file::{FORMAT_VERSION, parse_toml, read_text, write_private_file};
+pub use file::{
+    FORMAT_VERSION, build_file_error, load_versioned, parse_toml, read_text, save_versioned, write_private_file,
+};
 pub use node::{AggregatorConfig, CoordinatorConfig, SpoolPolicy};
 pub use profile::{Credentials, Profile};
 pub use site_list::{MAX_SITE_COUNT, format_site_list, parse_site_list};

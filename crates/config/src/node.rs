@@ -8,7 +8,7 @@ use serde_with::serde_as;
 use shardfold_core::error::Result;
 pub use shardfold_core::settings::SpoolPolicy;
 
-use crate::file::{format_toml, get_directory, load_versioned, write_private_file};
+use crate::file::{get_directory, load_versioned, save_versioned};
 use crate::{ByteRate, ByteSize, Credentials};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -69,7 +69,7 @@ impl CoordinatorConfig {
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {
-        write_private_file(path, format_toml(self).as_bytes())
+        save_versioned(path, self)
     }
 }
 
@@ -81,6 +81,6 @@ impl AggregatorConfig {
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {
-        write_private_file(path, format_toml(self).as_bytes())
+        save_versioned(path, self)
     }
 }

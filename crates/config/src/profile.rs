@@ -5,7 +5,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use shardfold_core::error::Result;
 
-use crate::file::{FORMAT_VERSION, format_toml, load_versioned, write_private_file};
+use crate::file::{FORMAT_VERSION, load_versioned, save_versioned};
 
 /// One identity's PEM texts.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +35,6 @@ impl Profile {
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {
-        write_private_file(path, format_toml(self).as_bytes())
+        save_versioned(path, self)
     }
 }
