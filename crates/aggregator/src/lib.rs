@@ -1,1 +1,45 @@
-//! Fold runtime, spool, sum store, replication and download service.
+//! The aggregator process: runs the fold engine on real sockets and disks, stores and copies sums, serves downloads.
+
+mod budget;
+mod buffer;
+mod control;
+mod copy;
+mod dispatch;
+mod download;
+mod metrics;
+mod node;
+mod planted_bugs;
+mod resources;
+mod scrub;
+mod server;
+mod store;
+mod upload;
+
+use std::sync::Arc;
+
+use anyhow::Context;
+pub use budget::{MIN_MEMORY_LIMIT, choose_thread_count};
+use shardfold_config::AggregatorConfig;
+use shardfold_transport::{ControlClient, TlsContext, bind_listener};
+
+use crate::node::Node;
+use crate::store::DataDirectory;
+
+/// Runs until the aggregator is removed from the cluster or cannot start. Needs a multi-threaded Tokio runtime with
+/// `choose_thread_count` workers.
+pub async fn run_aggregator(config: AggregatorConfig) -> anyhow::Result<()> {
+    budget::validate_memory_limit(config.memory_limit)?;
+    let tls = TlsContext::new(&config.credentials)?;
+    let directory = DataDirectory::open(&config.data_directory, &config.credentials.ca_certificate)?;
+    let listener = bind_listener(config.listen).with_context(|| format!("cannot listen on {}", config.listen))?;
+    let control = ControlClient::new(tls.clone(), config.coordinators.clone());
+    let vector = control::fetch_vector(&control).await?;
+    let node = Arc::new(Node::new(config, tls, control, vector, directory)?);
+    scrub::load_sums(&node).await?;
+    metrics::start_metrics(&node)?;
+    tokio::spawn(server::serve_connections(node.clone(), listener));
+    tokio::spawn(dispatch::run_ticks(node.clone()));
+    tokio::spawn(copy::run_copies(node.clone()));
+    tokio::spawn(scrub::run_scrubber(node.clone()));
+    control::follow_leader(node).await
+}

@@ -152,6 +152,11 @@ impl<B: Clone> Engine<B> {
         self.extra_block_count + self.passes.iter().map(|pass| pass.reserved_block_count).sum::<usize>()
     }
 
+    /// Returns the credit that connected sites hold, in blocks.
+    pub fn count_requested_blocks(&self) -> usize {
+        self.sites.values().filter(|state| state.is_connected).map(|state| state.requests.len()).sum()
+    }
+
     /// Grants what credit it can and returns all pending actions.
     pub fn poll_actions(&mut self, now: Duration) -> Vec<Action<B>> {
         self.now = self.now.max(now);

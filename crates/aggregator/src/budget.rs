@@ -1,0 +1,130 @@
+//! Divides the memory limit among everything that holds memory, kernel socket buffers included.
+//!
+//! Files are written with direct I/O, so there are no dirty pages. Downloads read through the page cache, whose clean
+//! pages the kernel reclaims.
+
+use anyhow::ensure;
+use shardfold_config::AggregatorConfig;
+
+use crate::buffer::PAGE_BYTES;
+
+const KIB: u64 = 1 << 10;
+const MIB: u64 = 1 << 20;
+
+pub const MIN_MEMORY_LIMIT: u64 = 64_000_000;
+/// One disk operation moves at most this much. It is a multiple of every block size.
+pub const DISK_CHUNK_BYTES: usize = 1 << 20;
+/// A download sends this much at a time.
+pub const STREAM_CHUNK_BYTES: usize = 256 << 10;
+/// The most unsent data in a download's socket, and so what a peer that never reads can pin.
+pub const UNSENT_BYTES: u64 = 128 * KIB;
+/// The kernel's receive buffer of a copy, which doubles the requested size.
+pub const COPY_RECEIVE_BYTES: u64 = MIB;
+
+/// The program's code, the round's metadata and allocator slack.
+const BASE_BYTES: u64 = 16 * MIB;
+/// A worker's stack, TLS read buffer and allocator arena.
+const THREAD_BYTES: u64 = MIB;
+/// An idle connection's TLS state, task and socket.
+const CONNECTION_BYTES: u64 = 48 * KIB;
+/// A download's chunk and the ciphertext that waits for the socket.
+const STREAM_USER_BYTES: u64 = STREAM_CHUNK_BYTES as u64 + 80 * KIB;
+/// Linux's default ceiling for a send buffer that it tunes itself.
+const AUTOTUNED_SEND_BYTES: u64 = 4 * MIB;
+/// A row of the largest pass: 128 sites, the totals and the upstream block.
+const MIN_BLOCK_COUNT: u64 = 130;
+
+#[derive(Clone, Debug)]
+pub struct Budget {
+    pub block_count: usize,
+    /// What the leader plans with. A quarter more are admitted, for sites that are about to leave.
+    pub upload_connection_limit: usize,
+    pub upload_connection_count: usize,
+    /// Connections in their handshake or before their first request.
+    pub handshake_count: usize,
+    pub reader_connection_count: usize,
+    pub download_stream_count: usize,
+    /// Copies in progress, in each direction.
+    pub copy_count: usize,
+    /// The kernel's send buffer of a stream. `None` leaves it to the kernel.
+    pub send_buffer_bytes: Option<u64>,
+    /// Concurrent disk operations on sums, and on the spool.
+    pub disk_operation_count: usize,
+}
+
+pub fn validate_memory_limit(memory_limit: u64) -> anyhow::Result<()> {
+    ensure!(
+        memory_limit >= MIN_MEMORY_LIMIT,
+        "memory_limit={memory_limit} is below the minimum of {MIN_MEMORY_LIMIT} bytes"
+    );
+    Ok(())
+}
+
+/// Returns the configured worker count, or one for each core that the memory limit can keep busy.
+pub fn choose_thread_count(config: &AggregatorConfig) -> usize {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    config.thread_count.unwrap_or(core_count.min((config.memory_limit / 32_000_000) as usize)).max(1)
+}
+
+impl Budget {
+    pub fn new(memory_limit: u64, thread_count: usize, block_bytes: usize) -> anyhow::Result<Self> {
+        let upload_connection_limit = (memory_limit / 500_000).clamp(160, 12_000);
+        let upload_connection_count = upload_connection_limit * 5 / 4;
+        let handshake_count = upload_connection_limit / 4;
+        let disk_operation_count = (memory_limit / 32_000_000).clamp(2, 12);
+        let copy_count = (memory_limit / 64_000_000).clamp(1, 8);
+        let download_bytes = memory_limit / 7;
+        let download_stream_count = (download_bytes / (STREAM_USER_BYTES + 400 * KIB)).min(256);
+        let stream_bytes = download_bytes / download_stream_count;
+        let reader_connection_count = download_stream_count * 2;
+        let send_buffer_bytes = stream_bytes - STREAM_USER_BYTES;
+
+        let fixed_bytes = BASE_BYTES
+            + memory_limit / 50 // Metadata grows with the rounds that a larger machine takes on.
+            + thread_count as u64 * THREAD_BYTES
+            + (upload_connection_count + handshake_count + reader_connection_count) * CONNECTION_BYTES
+            + (reader_connection_count - download_stream_count) * UNSENT_BYTES
+            + download_bytes
+            + copy_count * (stream_bytes + DISK_CHUNK_BYTES as u64 + COPY_RECEIVE_BYTES)
+            + disk_operation_count * DISK_CHUNK_BYTES as u64;
+        // A requested block has a buffer, and may also sit in the socket with a quarter of packet overhead.
+        let bytes_per_block = (block_bytes + PAGE_BYTES + block_bytes * 5 / 4) as u64;
+        let block_count = memory_limit.saturating_sub(fixed_bytes) / bytes_per_block;
+        ensure!(
+            block_count >= MIN_BLOCK_COUNT,
+            "memory_limit={memory_limit} is too small for thread_count={thread_count} and this cluster's blocks of \
+             {block_bytes} bytes: it needs at least {}",
+            fixed_bytes + MIN_BLOCK_COUNT * bytes_per_block
+        );
+        Ok(Self {
+            block_count: block_count as usize,
+            upload_connection_limit: upload_connection_limit as usize,
+            upload_connection_count: upload_connection_count as usize,
+            handshake_count: handshake_count as usize,
+            reader_connection_count: reader_connection_count as usize,
+            download_stream_count: download_stream_count as usize,
+            copy_count: copy_count as usize,
+            send_buffer_bytes: (send_buffer_bytes < AUTOTUNED_SEND_BYTES).then_some(send_buffer_bytes),
+            disk_operation_count: disk_operation_count as usize,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fit_the_largest_block_that_each_limit_allows() {
+        for memory_limit in [MIN_MEMORY_LIMIT, 64 * MIB, 128 * MIB, 256_000_000, 256 * MIB, 8_000_000_000] {
+            let block_bytes = 1 << (memory_limit / 1024).min(256 * KIB).ilog2();
+            let budget = Budget::new(memory_limit, (memory_limit / 32_000_000).min(64) as usize, block_bytes).unwrap();
+            assert!(budget.block_count as u64 * block_bytes as u64 * 2 < memory_limit, "{budget:?}");
+        }
+    }
+
+    #[test]
+    fn refuse_blocks_that_do_not_fit() {
+        assert!(Budget::new(MIN_MEMORY_LIMIT, 2, 256 << 10).unwrap_err().to_string().contains("memory_limit=64000000"));
+    }
+}

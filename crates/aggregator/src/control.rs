@@ -1,0 +1,177 @@
+//! The aggregator's calls to the leader: registration, reports and assignments.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::fold::{Engine, Limits};
+use shardfold_core::geometry::{Geometry, VectorSpec};
+use shardfold_core::ids::Holder;
+use shardfold_core::protocol::assignment::{Assignment, RoundAssignment};
+use shardfold_core::protocol::control::{Request, Response};
+use shardfold_core::protocol::data::UploadCommand;
+use shardfold_core::protocol::report::{AggregatorReport, REPORT_INTERVAL_MS};
+use shardfold_transport::ControlClient;
+
+use crate::dispatch::update_state;
+use crate::node::{LiveRound, Node, State};
+use crate::resources::{describe_resources, measure_usage};
+
+const RETRY_DURATION: Duration = Duration::from_secs(10);
+const REPORT_INTERVAL: Duration = Duration::from_millis(REPORT_INTERVAL_MS);
+/// Reports of changes are at least this far apart, so that a burst of changes shares one.
+const MIN_REPORT_GAP: Duration = Duration::from_millis(2);
+
+/// Retries for as long as no leader answers.
+async fn call_leader(control: &ControlClient, request: &Request) -> Result<Response> {
+    loop {
+        match control.call(request, RETRY_DURATION).await {
+            Err(error) if error.code.is_retryable() => tracing::warn!(%error, "no leader answers"),
+            result => return result,
+        }
+    }
+}
+
+fn build_response_error(response: &Response) -> Error {
+    Error::new(ErrorCode::Unavailable, format!("the leader sent an unexpected response: {response:?}"))
+}
+
+pub async fn fetch_vector(control: &ControlClient) -> Result<Arc<VectorSpec>> {
+    match call_leader(control, &Request::GetModel { with_layout: false }).await? {
+        Response::Model { vector, .. } => Ok(vector),
+        response => Err(build_response_error(&response)),
+    }
+}
+
+/// Registers, and again whenever a later registration under this name supersedes it.
+pub async fn follow_leader(node: Arc<Node>) -> anyhow::Result<()> {
+    loop {
+        let disk = node.directory.disk;
+        let incarnation = match call_leader(&node.control, &Request::Register { disk, boot_id: rand::random() }).await?
+        {
+            Response::Registered(incarnation) => incarnation,
+            response => return Err(build_response_error(&response).into()),
+        };
+        tracing::info!(%incarnation, "registered");
+        let holder = Holder { node: node.config.name.clone(), disk, incarnation };
+        let Err(error) = tokio::select! {
+            result = send_reports(&node, &holder) => result,
+            result = poll_assignments(&node, &holder) => result,
+        };
+        if error.code != ErrorCode::Conflict {
+            return Err(error.into());
+        }
+        tracing::warn!(%error, "registering again");
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+}
+
+async fn send_reports(node: &Arc<Node>, holder: &Holder) -> Result<Infallible> {
+    let (mut sequence, mut is_complete) = (0, true);
+    let mut measured_at: Option<Instant> = None;
+    loop {
+        if measured_at.is_none_or(|time| time.elapsed() >= REPORT_INTERVAL / 2) {
+            measured_at = Some(Instant::now());
+            if let Err(error) = measure_usage(node) {
+                tracing::warn!(%error, "cannot measure memory or disk space");
+            }
+        }
+        sequence += 1;
+        let report = update_state(node, |state| {
+            if let Some(round) = &mut state.round {
+                round.engine.handle_disk_space(state.usage.disk_available_bytes);
+            }
+            AggregatorReport {
+                holder: holder.clone(),
+                sequence,
+                applied_version: state.cursor.version,
+                sums: state.index.take_changes(is_complete),
+                resources: describe_resources(node, state),
+                progress: state.round.as_ref().map(|round| round.engine.build_progress()),
+            }
+        });
+        // One attempt only: a report that waited out an election would be stale.
+        is_complete = match node.control.call(&Request::Report(Box::new(report)), Duration::ZERO).await {
+            Ok(Response::Reported { is_resync_needed }) => {
+                node.state.lock().reported_at = Some(Instant::now());
+                is_resync_needed
+            }
+            Ok(response) => return Err(build_response_error(&response)),
+            Err(error) if error.code.is_retryable() => {
+                tokio::time::sleep(REPORT_INTERVAL / 4).await;
+                true
+            }
+            Err(error) => return Err(error),
+        };
+        tokio::time::sleep(MIN_REPORT_GAP).await;
+        if !is_complete {
+            let _ = tokio::time::timeout(REPORT_INTERVAL - MIN_REPORT_GAP, node.report_signal.notified()).await;
+        }
+    }
+}
+
+async fn poll_assignments(node: &Arc<Node>, holder: &Holder) -> Result<Infallible> {
+    loop {
+        let cursor = node.state.lock().cursor;
+        match call_leader(&node.control, &Request::PollAssignment { holder: holder.clone(), cursor }).await? {
+            Response::Pending => {}
+            // Only a deposed leader is behind the registration or an earlier assignment.
+            Response::Assignment(assignment)
+                if assignment.cursor.version.0 < cursor.version.0.max(holder.incarnation.0) =>
+            {
+                tokio::time::sleep(REPORT_INTERVAL).await;
+            }
+            Response::Assignment(assignment) => {
+                update_state(node, |state| apply_assignment(node, state, *assignment));
+                node.assignment_signal.send_replace(());
+                node.report_signal.notify_one();
+            }
+            response => return Err(build_response_error(&response)),
+        }
+    }
+}
+
+fn apply_assignment(node: &Node, state: &mut State, assignment: Assignment) {
+    let assigned_round = assignment.round.as_ref().map(|round| round.shape.round);
+    state.round.take_if(|live| Some(live.engine.get_round()) != assigned_round);
+    if let Some(assigned) = &assignment.round {
+        let mut live = state.round.take().unwrap_or_else(|| start_round(node, state, assigned));
+        live.engine.handle_assignment(assigned);
+        state.round = Some(live);
+    }
+    let live_names = state.round.as_ref().map(|live| live.engine.get_live_names()).unwrap_or_default();
+    state.retention.apply_assignment(&assignment, live_names);
+    state.index.delete_garbage(|name| state.retention.is_garbage(name));
+    state.cursor = assignment.cursor;
+    state.copy_orders = assignment.copies;
+    if let Some(revocations) = assignment.revocations {
+        state.revocations = revocations;
+        close_revoked_uploads(state);
+    }
+}
+
+fn start_round(node: &Node, state: &State, assigned: &RoundAssignment) -> LiveRound {
+    tracing::info!(round = %assigned.shape.round, slice_count = assigned.slices.len(), "starting a round");
+    let limits = Limits {
+        memory_block_count: node.budget.block_count,
+        upload_connection_limit: node.budget.upload_connection_limit,
+        spool_limit_bytes: node.config.spool_limit.unwrap_or(u64::MAX),
+        spool_policy: node.config.spool_policy,
+        max_ingress: node.config.max_ingress,
+    };
+    let geometry = Arc::new(Geometry::new(&node.vector, assigned.shape.kind));
+    let sealed = state.index.iterate_sums().map(|stored| (stored.sum.key, stored.sum.digest));
+    let engine = Engine::new(geometry, assigned.shape.clone(), limits, sealed, node.get_time());
+    LiveRound { engine, uploads: HashMap::new(), writers: HashMap::new(), spool_files: HashMap::new() }
+}
+
+fn close_revoked_uploads(state: &mut State) {
+    let Some(LiveRound { engine, uploads, .. }) = &mut state.round else { return };
+    for (site, upload) in uploads.extract_if(|_, upload| state.revocations.is_revoked(&upload.identity)) {
+        upload
+            .send_command(UploadCommand::Close(Error::new(ErrorCode::Unauthorized, format!("site {site} is revoked"))));
+        engine.handle_disconnected(site);
+    }
+}

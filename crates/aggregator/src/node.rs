@@ -1,0 +1,180 @@
+//! What the aggregator's tasks share.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use shardfold_config::AggregatorConfig;
+use shardfold_core::collect::Retention;
+use shardfold_core::fold::{Engine, TaskId};
+use shardfold_core::geometry::VectorSpec;
+use shardfold_core::identity::Revocations;
+use shardfold_core::ids::SiteId;
+use shardfold_core::protocol::assignment::{AssignmentCursor, CopyOrder};
+use shardfold_transport::{ControlClient, RateLimiter, TlsContext};
+use tokio::sync::{Notify, Semaphore, watch};
+
+use crate::budget::{Budget, DISK_CHUNK_BYTES, STREAM_CHUNK_BYTES, choose_thread_count};
+use crate::buffer::{Block, Buffer, BufferPool};
+use crate::resources::Usage;
+use crate::store::{DataDirectory, StoredSum, SumIndex, SumWriter, WorkFile};
+use crate::upload::UploadHandle;
+
+/// How long a failed write or sync marks the disk as failing.
+const DISK_FAILURE_DURATION: Duration = Duration::from_secs(10);
+/// How long a request may wait for an assignment that its sender has already seen the effect of.
+const ASSIGNMENT_LAG: Duration = Duration::from_secs(1);
+
+pub struct Node {
+    pub config: AggregatorConfig,
+    pub tls: TlsContext,
+    pub control: ControlClient,
+    pub vector: Arc<VectorSpec>,
+    pub directory: Arc<DataDirectory>,
+    pub budget: Budget,
+    pub block_pool: BufferPool,
+    pub disk_chunk_pool: BufferPool,
+    pub stream_chunk_pool: BufferPool,
+    pub ingress: RateLimiter,
+    pub egress: RateLimiter,
+    pub spool_permits: Semaphore,
+    pub download_permits: Semaphore,
+    pub copy_source_permits: Semaphore,
+    pub received_bytes: AtomicU64,
+    pub sent_bytes: AtomicU64,
+    /// Wakes the reporter before its interval ends.
+    pub report_signal: Notify,
+    /// Changes with each applied assignment.
+    pub assignment_signal: watch::Sender<()>,
+    pub state: Mutex<State>,
+    disk_permits: Semaphore,
+    started_at: Instant,
+}
+
+/// One lock covers the applied assignment and the index, so a report never pairs a version with a sum that this
+/// version deletes. No I/O happens under it.
+#[derive(Default)]
+pub struct State {
+    pub cursor: AssignmentCursor,
+    pub retention: Retention,
+    pub revocations: Revocations,
+    pub copy_orders: Vec<CopyOrder>,
+    pub index: SumIndex,
+    pub round: Option<LiveRound>,
+    pub usage: Usage,
+    pub reported_at: Option<Instant>,
+    disk_failed_at: Option<Instant>,
+}
+
+/// Dropping it closes the round's connections and deletes its unsealed files.
+pub struct LiveRound {
+    pub engine: Engine<Block>,
+    pub uploads: HashMap<SiteId, UploadHandle>,
+    pub writers: HashMap<TaskId, Arc<SumWriter>>,
+    pub spool_files: HashMap<SiteId, Arc<WorkFile>>,
+}
+
+impl Node {
+    pub fn new(
+        config: AggregatorConfig,
+        tls: TlsContext,
+        control: ControlClient,
+        vector: Arc<VectorSpec>,
+        directory: DataDirectory,
+    ) -> anyhow::Result<Self> {
+        let block_bytes = vector.block_lane_count as usize * 4;
+        let budget = Budget::new(config.memory_limit, choose_thread_count(&config), block_bytes)?;
+        tracing::info!(?budget, block_bytes, disk = %directory.disk, "starting");
+        Ok(Self {
+            block_pool: BufferPool::new(block_bytes),
+            disk_chunk_pool: BufferPool::new(DISK_CHUNK_BYTES),
+            stream_chunk_pool: BufferPool::new(STREAM_CHUNK_BYTES),
+            ingress: RateLimiter::new(config.max_ingress),
+            egress: RateLimiter::new(config.max_egress),
+            spool_permits: Semaphore::new(budget.disk_operation_count),
+            download_permits: Semaphore::new(budget.download_stream_count),
+            copy_source_permits: Semaphore::new(budget.copy_count),
+            disk_permits: Semaphore::new(budget.disk_operation_count),
+            received_bytes: AtomicU64::new(0),
+            sent_bytes: AtomicU64::new(0),
+            report_signal: Notify::new(),
+            assignment_signal: watch::Sender::new(()),
+            state: Mutex::default(),
+            started_at: Instant::now(),
+            directory: Arc::new(directory),
+            config,
+            tls,
+            control,
+            vector,
+            budget,
+        })
+    }
+
+    /// Returns the engine's clock.
+    pub fn get_time(&self) -> Duration {
+        self.started_at.elapsed()
+    }
+
+    pub fn get_block_bytes(&self) -> usize {
+        self.vector.block_lane_count as usize * 4
+    }
+
+    /// Runs a blocking operation on sums, with a staging buffer of `DISK_CHUNK_BYTES`.
+    pub async fn run_disk_operation<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&mut Buffer) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let pool = self.disk_chunk_pool.clone();
+        run_blocking(&self.disk_permits, move || operation(&mut pool.take_buffer(DISK_CHUNK_BYTES))).await
+    }
+
+    /// Repeats `attempt` after each assignment until it succeeds, for `ASSIGNMENT_LAG` at most.
+    pub async fn retry_on_assignment<T, E>(&self, mut attempt: impl FnMut() -> Result<T, E>) -> Result<T, E> {
+        let mut assignments = self.assignment_signal.subscribe();
+        let deadline = tokio::time::Instant::now() + ASSIGNMENT_LAG;
+        loop {
+            let result = attempt();
+            if result.is_ok() || tokio::time::timeout_at(deadline, assignments.changed()).await.is_err() {
+                return result;
+            }
+        }
+    }
+
+    /// A full disk does not count while the spool can still give space back.
+    pub fn record_disk_failure(&self, error: &io::Error) {
+        tracing::error!(%error, "cannot store a sum");
+        let mut state = self.state.lock();
+        let has_spool = state.round.as_ref().is_some_and(|round| !round.spool_files.is_empty());
+        if error.kind() != io::ErrorKind::StorageFull || !has_spool {
+            state.disk_failed_at = Some(Instant::now());
+        }
+    }
+}
+
+pub async fn run_blocking<T: Send + 'static>(
+    permits: &Semaphore,
+    operation: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    let _permit = permits.acquire().await.map_err(io::Error::other)?;
+    tokio::task::spawn_blocking(operation).await?
+}
+
+impl State {
+    pub fn is_disk_failing(&self) -> bool {
+        self.disk_failed_at.is_some_and(|time| time.elapsed() < DISK_FAILURE_DURATION)
+    }
+
+    /// Indexes a newly sealed sum, or deletes it if it became garbage meanwhile. Returns whether it is kept.
+    pub fn adopt_sum(&mut self, stored: StoredSum) -> bool {
+        let is_garbage = self.retention.is_garbage(&stored.sum.key.name);
+        if is_garbage {
+            stored.delete()
+        } else {
+            self.index.insert_sum(stored)
+        }
+        !is_garbage
+    }
+}

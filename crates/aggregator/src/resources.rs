@@ -1,0 +1,66 @@
+//! Measures the process's memory, CPU time and disk space.
+
+use std::io;
+use std::sync::atomic::Ordering;
+
+use procfs::process::Process;
+use shardfold_core::protocol::report::Resources;
+
+use crate::budget::UNSENT_BYTES;
+use crate::node::{Node, State};
+
+/// The last measurements, which take system calls and so are made outside the lock.
+#[derive(Clone, Copy, Default)]
+pub struct Usage {
+    pub disk_available_bytes: u64,
+    memory_bytes: u64,
+    peak_memory_bytes: u64,
+    cpu_seconds: f64,
+}
+
+pub fn measure_usage(node: &Node) -> io::Result<()> {
+    let status = Process::myself().and_then(|process| process.status()).map_err(io::Error::other)?;
+    let cpu_time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    let free_bytes = node.directory.measure_free_bytes()?;
+    let mut state = node.state.lock();
+
+    let (mut kept_bytes, mut reclaimable_bytes) = (0, node.directory.get_work_bytes());
+    for stored in state.index.iterate_sums().filter(|stored| stored.is_durable()) {
+        let is_kept = state.retention.is_kept_result(&stored.sum.key.name);
+        *(if is_kept { &mut kept_bytes } else { &mut reclaimable_bytes }) += stored.sum.byte_count;
+    }
+    let allowed_bytes = node.config.disk_limit.unwrap_or(u64::MAX).saturating_sub(kept_bytes);
+
+    // Sockets hold at most the outstanding credit, and a send buffer for each download.
+    let credit_count = state.round.as_ref().map_or(0, |round| round.engine.count_requested_blocks());
+    let stream_count = node.budget.download_stream_count - node.download_permits.available_permits();
+    let socket_bytes = (credit_count * node.get_block_bytes()) as u64
+        + stream_count as u64 * node.budget.send_buffer_bytes.unwrap_or(UNSENT_BYTES);
+    let memory_bytes = status.vmrss.unwrap_or(0) * 1024 + socket_bytes;
+    state.usage = Usage {
+        disk_available_bytes: allowed_bytes.min(free_bytes + reclaimable_bytes),
+        memory_bytes,
+        peak_memory_bytes: state.usage.peak_memory_bytes.max(memory_bytes).max(status.vmhwm.unwrap_or(0) * 1024),
+        cpu_seconds: cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9,
+    };
+    Ok(())
+}
+
+pub fn describe_resources(node: &Node, state: &State) -> Resources {
+    let engine = state.round.as_ref().map(|round| &round.engine);
+    let (ingress_rate, ingress_capacity) = engine.map(|engine| engine.get_ingress_rates()).unwrap_or_default();
+    Resources {
+        upload_connection_limit: node.budget.upload_connection_limit as u32,
+        disk_available_bytes: state.usage.disk_available_bytes,
+        spool_bytes: engine.map_or(0, |engine| engine.get_spool_bytes()),
+        is_spooling: engine.is_some_and(|engine| engine.is_spooling()),
+        is_disk_failing: state.is_disk_failing(),
+        memory_limit_bytes: node.config.memory_limit,
+        memory_bytes: state.usage.memory_bytes,
+        peak_memory_bytes: state.usage.peak_memory_bytes,
+        cpu_seconds: state.usage.cpu_seconds,
+        received_bytes: node.received_bytes.load(Ordering::Relaxed),
+        ingress_rate,
+        ingress_capacity,
+    }
+}

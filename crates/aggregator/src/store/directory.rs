@@ -1,0 +1,83 @@
+//! Opens and locks the data directory, and measures its space.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+use shardfold_core::digest::Digest;
+use shardfold_core::ids::DiskId;
+
+use super::record::{decode_record, encode_record};
+use super::work_file::open_direct;
+use crate::buffer::PAGE_BYTES;
+
+/// The file system keeps this much free, or a twentieth of its size if that is less.
+const MAX_RESERVED_BYTES: u64 = 1 << 30;
+
+#[derive(Serialize, Deserialize)]
+struct DiskRecord {
+    disk: DiskId,
+    /// The hash of the cluster's CA certificate. It keeps another cluster's leader from collecting these sums.
+    cluster: Digest,
+}
+
+pub struct DataDirectory {
+    pub disk: DiskId,
+    pub sums_path: PathBuf,
+    pub work_path: PathBuf,
+    /// The bytes in `work/`.
+    pub(super) work_bytes: AtomicU64,
+    /// Holds the lock that keeps a second process out.
+    root: File,
+}
+
+impl DataDirectory {
+    pub fn open(path: &Path, ca_certificate: &str) -> anyhow::Result<Self> {
+        let cluster = Digest::hash_parts(&[ca_certificate.split_whitespace().collect::<String>().as_bytes()]);
+        Self::prepare_directory(path, cluster).with_context(|| format!("cannot use data_directory={}", path.display()))
+    }
+
+    fn prepare_directory(path: &Path, cluster: Digest) -> anyhow::Result<Self> {
+        let (sums_path, work_path, record_path) = (path.join("sums"), path.join("work"), path.join("disk"));
+        fs::create_dir_all(&sums_path)?;
+        let root = File::open(path)?;
+        root.try_lock().context("another aggregator is using it")?;
+        let disk = match fs::read(&record_path).and_then(|page| decode_record::<DiskRecord>(&page)) {
+            Ok(record) => {
+                ensure!(record.cluster == cluster, "it belongs to another cluster");
+                record.disk
+            }
+            Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData) => {
+                let (disk, mut page) = (DiskId(rand::random()), [0; PAGE_BYTES]);
+                encode_record(&DiskRecord { disk, cluster }, &mut page);
+                // A torn record only gives the disk another new ID at the next start.
+                let mut file = File::create(&record_path)?;
+                file.write_all(&page)?;
+                file.sync_all()?;
+                File::open(path.join(".."))?.sync_all()?;
+                disk
+            }
+            Err(error) => return Err(error.into()),
+        };
+        if work_path.exists() {
+            fs::remove_dir_all(&work_path)?;
+        }
+        fs::create_dir(&work_path)?;
+        root.sync_all()?;
+        open_direct(File::options().read(true), &record_path).context("its file system does not support direct I/O")?;
+        Ok(Self { disk, sums_path, work_path, work_bytes: AtomicU64::new(0), root })
+    }
+
+    pub fn get_work_bytes(&self) -> u64 {
+        self.work_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn measure_free_bytes(&self) -> io::Result<u64> {
+        let statistics = rustix::fs::fstatvfs(&self.root)?;
+        let reserved_bytes = (statistics.f_blocks * statistics.f_frsize / 20).min(MAX_RESERVED_BYTES);
+        Ok((statistics.f_bavail * statistics.f_frsize).saturating_sub(reserved_bytes))
+    }
+}

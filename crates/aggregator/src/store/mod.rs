@@ -1,0 +1,15 @@
+//! The data directory.
+//!
+//! `disk` names the directory, `sums/` has the sealed and synced sums, and `work/` has all that a restart discards:
+//! unsealed sums, sums of passes that are not checkpoints, and the spool.
+
+mod directory;
+mod index;
+mod record;
+mod sum_file;
+mod work_file;
+
+pub use directory::DataDirectory;
+pub use index::{StoredSum, SumIndex};
+pub use sum_file::{SumReader, SumWriter};
+pub use work_file::WorkFile;

@@ -1,0 +1,170 @@
+//! A sum's file: a header page, then its content padded to whole pages. Every function here blocks.
+//!
+//! A durable sum is written in `work/`, synced, renamed into `sums/`, and the directory is synced. A failed sync is
+//! never retried, because the kernel may have marked the lost data clean: the file is discarded.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use shardfold_core::chain::SumKey;
+use shardfold_core::fold::ContentHasher;
+use shardfold_core::protocol::assignment::HeldSum;
+
+use super::index::{Location, StoredSum};
+use super::record::{decode_record, encode_record};
+use super::work_file::open_direct;
+use super::{DataDirectory, WorkFile};
+use crate::buffer::{Buffer, PAGE_BYTES};
+
+const HEADER_BYTES: u64 = PAGE_BYTES as u64;
+
+fn get_file_bytes(content_bytes: u64) -> u64 {
+    HEADER_BYTES + content_bytes.next_multiple_of(PAGE_BYTES as u64)
+}
+
+/// Fails if the named failpoint is set to `return`.
+fn inject_fault(name: &str) -> io::Result<()> {
+    fail::fail_point!(name, |_| Err(io::Error::other(format!("failpoint {name}"))));
+    let _ = name;
+    Ok(())
+}
+
+/// Appends a sum's content, while other threads read what is already written.
+pub struct SumWriter {
+    key: SumKey,
+    byte_count: u64,
+    work_file: Arc<WorkFile>,
+    file: OnceLock<File>,
+    cursor: Mutex<Cursor>,
+}
+
+struct Cursor {
+    hasher: ContentHasher,
+    /// The content bytes in whole written pages.
+    offset: u64,
+    /// The bytes after those. They are written with zeros, and again with what follows.
+    tail: Vec<u8>,
+}
+
+impl SumWriter {
+    pub fn new(directory: &Arc<DataDirectory>, key: SumKey, byte_count: u64, block_bytes: usize) -> Self {
+        let label = format!("round-{}-slice-{}-{:?}", key.name.round, key.slice, key.name.kind).to_lowercase();
+        let cursor = Cursor { hasher: ContentHasher::new(key.name.kind, block_bytes), offset: 0, tail: Vec::new() };
+        let work_file = Arc::new(WorkFile::new(directory, &label));
+        Self { key, byte_count, work_file, file: OnceLock::new(), cursor: Mutex::new(cursor) }
+    }
+
+    /// Allocating the whole file first makes a full disk fail early, and later writes cheap.
+    fn get_file(&self) -> io::Result<&File> {
+        if let Some(file) = self.file.get() {
+            return Ok(file);
+        }
+        let file = self.work_file.open()?;
+        match rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::empty(), 0, get_file_bytes(self.byte_count)) {
+            Ok(()) | Err(rustix::io::Errno::OPNOTSUPP) => {
+                self.work_file.add_used_bytes(get_file_bytes(self.byte_count))
+            }
+            Err(error) => return Err(error.into()),
+        }
+        Ok(self.file.get_or_init(|| file))
+    }
+
+    /// Writes `parts` through `staging`, which aligns them. Parts of a partial sum are whole blocks.
+    pub fn append<'a>(&self, parts: impl IntoIterator<Item = &'a [u8]>, staging: &mut Buffer) -> io::Result<()> {
+        inject_fault("aggregator-write")?;
+        let cursor = &mut *self.cursor.lock();
+        let (file, staging) = (self.get_file()?, staging.get_pages_mut());
+        let mut filled_count = cursor.tail.len();
+        staging[..filled_count].copy_from_slice(&cursor.tail);
+        for mut part in parts {
+            cursor.hasher.update(part);
+            while !part.is_empty() {
+                let count = part.len().min(staging.len() - filled_count);
+                staging[filled_count..][..count].copy_from_slice(&part[..count]);
+                (filled_count, part) = (filled_count + count, &part[count..]);
+                if filled_count == staging.len() {
+                    file.write_all_at(staging, HEADER_BYTES + cursor.offset)?;
+                    cursor.offset += std::mem::take(&mut filled_count) as u64;
+                }
+            }
+        }
+        let (whole_count, padded_count) =
+            (filled_count / PAGE_BYTES * PAGE_BYTES, filled_count.next_multiple_of(PAGE_BYTES));
+        staging[filled_count..padded_count].fill(0);
+        file.write_all_at(&staging[..padded_count], HEADER_BYTES + cursor.offset)?;
+        cursor.offset += whole_count as u64;
+        cursor.tail = staging[whole_count..filled_count].to_vec();
+        Ok(())
+    }
+
+    /// Fills `buffer` from the page-aligned `offset` of the written content.
+    pub fn read_at(&self, buffer: &mut Buffer, offset: u64) -> io::Result<()> {
+        self.get_file()?.read_exact_at(buffer.get_pages_mut(), HEADER_BYTES + offset)
+    }
+
+    /// Describes the content, once all of it is appended.
+    pub fn describe_sum(&self) -> HeldSum {
+        HeldSum { key: self.key, digest: self.cursor.lock().hasher.finalize(), byte_count: self.byte_count }
+    }
+
+    pub fn seal(&self, is_durable: bool, staging: &mut Buffer) -> io::Result<StoredSum> {
+        let sum = self.describe_sum();
+        if !is_durable {
+            return Ok(StoredSum { sum, location: Location::Work(self.work_file.clone()) });
+        }
+        let (file, header) = (self.get_file()?, &mut staging.get_pages_mut()[..PAGE_BYTES]);
+        encode_record(&sum, header);
+        file.write_all_at(header, 0)?;
+        inject_fault("aggregator-fsync")?;
+        file.sync_data()?;
+        inject_fault("aggregator-before-rename")?;
+        let sums_path = &self.work_file.directory.sums_path;
+        let path = sums_path.join(self.work_file.path.file_name().expect("a work file has a name"));
+        fs::rename(&self.work_file.path, &path)?;
+        let stored = StoredSum { sum, location: Location::Durable(path) };
+        let synced = inject_fault("aggregator-after-rename")
+            .and_then(|()| File::open(sums_path)?.sync_all())
+            .and_then(|()| inject_fault("aggregator-before-report"));
+        match synced {
+            Ok(()) => Ok(stored),
+            Err(error) => {
+                stored.delete();
+                Err(error)
+            }
+        }
+    }
+}
+
+/// Reads a sealed sum. An open reader outlives the sum's deletion.
+pub struct SumReader {
+    file: File,
+    is_direct: bool,
+}
+
+impl SumReader {
+    /// A direct reader bypasses the page cache and takes only page-aligned offsets.
+    pub fn open(path: &Path, is_direct: bool) -> io::Result<Self> {
+        let file = if is_direct { open_direct(File::options().read(true), path)? } else { File::open(path)? };
+        Ok(Self { file, is_direct })
+    }
+
+    pub fn read_at(&self, buffer: &mut Buffer, offset: u64) -> io::Result<()> {
+        let bytes = if self.is_direct { buffer.get_pages_mut() } else { buffer.get_bytes_mut() };
+        self.file.read_exact_at(bytes, HEADER_BYTES + offset)
+    }
+
+    /// Returns the header of a durable sum, after checking it and the file's length.
+    pub fn read_header(&self, staging: &mut Buffer) -> io::Result<HeldSum> {
+        let header = &mut staging.get_pages_mut()[..PAGE_BYTES];
+        self.file.read_exact_at(header, 0)?;
+        let sum: HeldSum = decode_record(header)?;
+        if self.file.metadata()?.len() != get_file_bytes(sum.byte_count) {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "the file's length differs from its header"));
+        }
+        Ok(sum)
+    }
+}

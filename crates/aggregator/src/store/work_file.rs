@@ -1,0 +1,60 @@
+//! A file in `work/` that is created on first use and deleted when dropped.
+
+use std::fs::{self, File, OpenOptions};
+use std::io;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use super::DataDirectory;
+
+pub(super) fn open_direct(options: &mut OpenOptions, path: &Path) -> io::Result<File> {
+    options.custom_flags(rustix::fs::OFlags::DIRECT.bits() as i32).open(path)
+}
+
+/// Deletes a file without blocking the caller. File names are never reused, so this cannot hit a newer file.
+pub(super) fn delete_in_background(path: PathBuf, on_deleted: impl FnOnce() + Send + 'static) {
+    let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
+    runtime.spawn_blocking(move || {
+        match fs::remove_file(&path) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                tracing::warn!(?path, %error, "cannot delete a file")
+            }
+            _ => {}
+        }
+        on_deleted();
+    });
+}
+
+pub struct WorkFile {
+    pub(super) directory: Arc<DataDirectory>,
+    pub(super) path: PathBuf,
+    used_bytes: AtomicU64,
+}
+
+impl WorkFile {
+    pub fn new(directory: &Arc<DataDirectory>, label: &str) -> Self {
+        let path = directory.work_path.join(format!("{label}-{:016x}", rand::random::<u64>()));
+        Self { directory: directory.clone(), path, used_bytes: AtomicU64::new(0) }
+    }
+
+    /// Opens the file for direct I/O. A spool has too many files to keep each open.
+    pub fn open(&self) -> io::Result<File> {
+        open_direct(File::options().read(true).write(true).create(true), &self.path)
+    }
+
+    pub fn add_used_bytes(&self, byte_count: u64) {
+        self.used_bytes.fetch_add(byte_count, Ordering::Relaxed);
+        self.directory.work_bytes.fetch_add(byte_count, Ordering::Relaxed);
+    }
+}
+
+impl Drop for WorkFile {
+    fn drop(&mut self) {
+        let (directory, used_bytes) = (self.directory.clone(), *self.used_bytes.get_mut());
+        delete_in_background(std::mem::take(&mut self.path), move || {
+            directory.work_bytes.fetch_sub(used_bytes, Ordering::Relaxed);
+        });
+    }
+}

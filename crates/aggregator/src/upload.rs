@@ -1,0 +1,193 @@
+//! One site's upload connection: sends the engine's credit and hands it the blocks that come back.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use shardfold_core::digest::SliceChecksum;
+use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::fold::{BlockAddress, Engine};
+use shardfold_core::geometry::{Geometry, RoundKind, get_length};
+use shardfold_core::identity::Identity;
+use shardfold_core::ids::{RoundId, SiteId};
+use shardfold_core::protocol::data::{PING_INTERVAL_MS, PUBLISHER_SITE, UploadCommand, UploadReply};
+use shardfold_transport::{FrameReader, FrameWriter};
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::time::{MissedTickBehavior, timeout};
+
+use crate::buffer::Block;
+use crate::dispatch::{get_round, update_state};
+use crate::node::{LiveRound, Node, State};
+use crate::server::{MAX_MESSAGE_BYTES, WRITE_TIMEOUT, build_overload_error, send_reply};
+
+static NEXT_CONNECTION_ID: AtomicU64 = AtomicU64::new(0);
+
+/// The current connection of a site. Dropping it ends the connection.
+pub struct UploadHandle {
+    pub identity: Identity,
+    connection_id: u64,
+    /// The engine's memory budget bounds the credit, and so this queue.
+    commands: mpsc::UnboundedSender<UploadCommand>,
+}
+
+impl UploadHandle {
+    pub fn send_command(&self, command: UploadCommand) {
+        // A connection that has just ended leaves its credit with the engine.
+        let _ = self.commands.send(command);
+    }
+}
+
+struct Upload<'a> {
+    node: &'a Arc<Node>,
+    round: RoundId,
+    site: SiteId,
+    connection_id: u64,
+    unanswered_pings: Mutex<VecDeque<Instant>>,
+}
+
+pub async fn serve_upload(
+    node: &Arc<Node>,
+    identity: Identity,
+    round: RoundId,
+    mut reader: FrameReader,
+    mut writer: FrameWriter,
+    admission_permit: OwnedSemaphorePermit,
+) -> io::Result<()> {
+    let (site, kind) = match identity {
+        Identity::Site { site, .. } => (site, RoundKind::Average),
+        Identity::Operator => (PUBLISHER_SITE, RoundKind::Publish),
+        _ => return send_reply(&mut writer, Err(Error::new(ErrorCode::Unauthorized, "a node cannot upload"))).await,
+    };
+    let connection_id = NEXT_CONNECTION_ID.fetch_add(1, Ordering::Relaxed);
+    let upload = Upload { node, round, site, connection_id, unanswered_pings: Mutex::default() };
+    let admission =
+        node.retry_on_assignment(|| update_state(node, |state| upload.register_connection(state, &identity, kind)));
+    let (geometry, commands) = match admission.await {
+        Ok(admitted) => admitted,
+        Err(error) => return send_reply(&mut writer, Err(error)).await,
+    };
+    drop(admission_permit);
+    let result = tokio::select! {
+        result = upload.send_commands(&mut writer, commands) => result,
+        result = upload.receive_replies(&mut reader, &geometry) => result,
+    };
+    update_state(node, |state| {
+        if let Some(live) = upload.get_current_round(state) {
+            live.uploads.remove(&site);
+            live.engine.handle_disconnected(site);
+        }
+    });
+    result
+}
+
+fn build_protocol_error(message: String) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, message)
+}
+
+impl Upload<'_> {
+    fn register_connection(
+        &self,
+        state: &mut State,
+        identity: &Identity,
+        kind: RoundKind,
+    ) -> Result<(Arc<Geometry>, mpsc::UnboundedReceiver<UploadCommand>)> {
+        let Some(live) = get_round(state, self.round).filter(|live| live.engine.get_geometry().kind == kind) else {
+            let message = format!("round {} takes no upload from {identity} on this aggregator now", self.round);
+            return Err(Error::new(ErrorCode::Unavailable, message));
+        };
+        if live.uploads.len() >= self.node.budget.upload_connection_count && !live.uploads.contains_key(&self.site) {
+            return Err(build_overload_error("upload connections"));
+        }
+        live.engine.handle_connected(self.site)?;
+        let (sender, receiver) = mpsc::unbounded_channel();
+        let handle = UploadHandle { identity: identity.clone(), connection_id: self.connection_id, commands: sender };
+        if let Some(replaced) = live.uploads.insert(self.site, handle) {
+            let message = format!("a newer connection of {identity} replaced this one");
+            replaced.send_command(UploadCommand::Close(Error::new(ErrorCode::Conflict, message)));
+        }
+        Ok((live.engine.get_geometry().clone(), receiver))
+    }
+
+    /// Returns the round while this connection is the site's current one.
+    fn get_current_round<'a>(&self, state: &'a mut State) -> Option<&'a mut LiveRound> {
+        let is_current = |upload: &UploadHandle| upload.connection_id == self.connection_id;
+        get_round(state, self.round).filter(|live| live.uploads.get(&self.site).is_some_and(is_current))
+    }
+
+    fn update_engine(&self, event: impl FnOnce(&mut Engine<Block>)) {
+        update_state(self.node, |state| self.get_current_round(state).map(|live| event(&mut live.engine)));
+    }
+
+    async fn send_commands(
+        &self,
+        writer: &mut FrameWriter,
+        mut commands: mpsc::UnboundedReceiver<UploadCommand>,
+    ) -> io::Result<()> {
+        let period = Duration::from_millis(PING_INTERVAL_MS);
+        let mut pings = tokio::time::interval_at(tokio::time::Instant::now() + period, period);
+        pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        writer.queue_message(&Result::Ok(0u64))?;
+        // The first ping precedes all credit, so it measures the bare round trip.
+        let mut next = Some(UploadCommand::Ping);
+        while let Some(first) = next {
+            for command in std::iter::once(first).chain(std::iter::from_fn(|| commands.try_recv().ok())) {
+                if command == UploadCommand::Ping {
+                    self.unanswered_pings.lock().push_back(Instant::now());
+                }
+                writer.queue_message(&command)?;
+            }
+            timeout(WRITE_TIMEOUT, writer.flush()).await??;
+            next = tokio::select! {
+                command = commands.recv() => command,
+                _ = pings.tick() => Some(UploadCommand::Ping),
+            };
+        }
+        Ok(())
+    }
+
+    async fn receive_replies(&self, reader: &mut FrameReader, geometry: &Geometry) -> io::Result<()> {
+        loop {
+            match reader.read_message(MAX_MESSAGE_BYTES).await? {
+                UploadReply::Block { slice, block } => {
+                    self.receive_block(reader, geometry, BlockAddress { site: self.site, slice, block }).await?;
+                }
+                UploadReply::Proof { slice, proof } => {
+                    self.update_engine(|engine| engine.handle_proof(self.site, slice, &proof))
+                }
+                UploadReply::Pong => {
+                    let sent_at = self.unanswered_pings.lock().pop_front();
+                    let round_trip =
+                        sent_at.ok_or_else(|| build_protocol_error("a pong answers no ping".into()))?.elapsed();
+                    self.update_engine(|engine| engine.handle_round_trip(self.site, round_trip));
+                }
+            }
+        }
+    }
+
+    async fn receive_block(
+        &self,
+        reader: &mut FrameReader,
+        geometry: &Geometry,
+        address: BlockAddress,
+    ) -> io::Result<()> {
+        let is_expected =
+            self.get_current_round(&mut self.node.state.lock()).map(|live| live.engine.is_block_expected(address));
+        match is_expected {
+            // `send_commands` delivers the reason and ends the connection.
+            None => std::future::pending().await,
+            Some(false) => return Err(build_protocol_error(format!("{address:?} was not requested next"))),
+            Some(true) => {}
+        }
+        let length = get_length(&geometry.get_input_range(geometry.get_block_lanes(address.slice, address.block)));
+        let mut buffer = self.node.block_pool.take_buffer(length);
+        reader.read_payload(buffer.get_bytes_mut()).await?;
+        let checksum = SliceChecksum::from_block(address.block, buffer.get_bytes());
+        self.node.ingress.acquire(length as u64).await;
+        self.node.received_bytes.fetch_add(length as u64, Ordering::Relaxed);
+        self.update_engine(|engine| engine.handle_block(address, buffer.into(), checksum, self.node.get_time()));
+        Ok(())
+    }
+}
