@@ -36,9 +36,7 @@ pub struct AggregatorArguments {
 impl AggregatorArguments {
     pub fn configure_runtime(&self, builder: &mut tokio::runtime::Builder) -> Result<()> {
         builder.max_blocking_threads(AGGREGATOR_BLOCKING_THREAD_LIMIT);
-        if let Some(thread_count) = AggregatorConfig::load(&self.config)?.thread_count {
-            builder.worker_threads(thread_count.max(1));
-        }
+        builder.worker_threads(shardfold_aggregator::choose_thread_count(&AggregatorConfig::load(&self.config)?));
         Ok(())
     }
 }
@@ -50,7 +48,7 @@ pub async fn serve_coordinator(arguments: CoordinatorArguments, context: &Contex
 
 pub async fn serve_aggregator(arguments: AggregatorArguments, context: &Context) -> CommandResult {
     let config = AggregatorConfig::load(&arguments.config)?;
-    serve_node(async { anyhow::bail!("{} is not linked", config.name) }, context).await
+    serve_node(shardfold_aggregator::run_aggregator(config), context).await
 }
 
 async fn serve_node(node: impl Future<Output = anyhow::Result<()>>, context: &Context) -> CommandResult {
