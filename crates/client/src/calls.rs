@@ -1,0 +1,125 @@
+//! Typed calls to the coordinators. `protocol::control::Request` says who may make each.
+
+use shardfold_core::error::Result;
+use shardfold_core::identity::Identity;
+use shardfold_core::ids::{NodeName, RoundId, SiteId};
+use shardfold_core::protocol::control::{NewSite, Request, Response, RoundChange, RoundOptions, Schedule};
+use shardfold_core::protocol::view::{
+    ClusterStatus, Explanation, NodeStatus, RoundState, RoundSummary, RoundView, SiteInfo,
+};
+use shardfold_core::settings::{ClusterSettings, NodeSpec};
+
+use crate::client::{Client, expect_response};
+
+impl Client {
+    pub async fn open_round(&self, options: RoundOptions) -> Result<RoundView> {
+        self.call_for_round(Request::OpenRound { request_id: rand::random(), options }).await
+    }
+
+    pub async fn change_round(&self, round: RoundId, change: RoundChange) -> Result<RoundView> {
+        self.call_for_round(Request::ChangeRound { round, change }).await
+    }
+
+    pub async fn get_round(&self, round: RoundId) -> Result<RoundView> {
+        self.call_for_round(Request::GetRound { round }).await
+    }
+
+    /// Returns the view once the round is committed or aborted.
+    pub async fn wait_round(&self, round: RoundId) -> Result<RoundView> {
+        let is_final = |response: &Response| {
+            !matches!(response, Response::Round(RoundView { state: RoundState::Open | RoundState::Closed, .. }))
+        };
+        expect_response!(self.poll_until(Request::WaitRound { round }, is_final).await?, Response::Round(view) => view)
+    }
+
+    /// Waits for an open round above `after` that invites the caller.
+    pub async fn wait_next_round(&self, after: RoundId) -> Result<RoundView> {
+        let response = self.poll_until(Request::WaitNextRound { after }, |response| *response != Response::Pending);
+        expect_response!(response.await?, Response::Round(view) => view)
+    }
+
+    pub async fn list_rounds(&self) -> Result<Vec<RoundSummary>> {
+        expect_response!(self.call(Request::ListRounds).await?, Response::Rounds(rounds) => rounds)
+    }
+
+    pub async fn explain_round(&self, round: RoundId) -> Result<Explanation> {
+        let response = self.call(Request::ExplainRound { round }).await?;
+        expect_response!(response, Response::Explanation(explanation) => explanation)
+    }
+
+    pub async fn decline_round(&self, round: RoundId) -> Result<()> {
+        self.call_for_done(Request::Decline { round }).await
+    }
+
+    pub async fn set_schedule(&self, schedule: Option<Schedule>) -> Result<()> {
+        self.call_for_done(Request::SetSchedule(schedule)).await
+    }
+
+    /// `None` leaves a setting unchanged.
+    pub async fn set_settings(&self, site_timeout_ms: Option<u64>, keep_rounds: Option<Option<u32>>) -> Result<()> {
+        self.call_for_done(Request::SetSettings { site_timeout_ms, keep_rounds }).await
+    }
+
+    pub async fn add_sites(&self, sites: Vec<NewSite>) -> Result<()> {
+        self.call_for_done(Request::AddSites(sites)).await
+    }
+
+    pub async fn set_max_weight(&self, site: SiteId, max_weight: Option<u64>) -> Result<()> {
+        self.call_for_done(Request::SetMaxWeight { site, max_weight }).await
+    }
+
+    pub async fn revoke_site(&self, site: SiteId) -> Result<()> {
+        self.call_for_done(Request::RevokeSite { site }).await
+    }
+
+    pub async fn list_sites(&self) -> Result<Vec<SiteInfo>> {
+        expect_response!(self.call(Request::ListSites).await?, Response::Sites(sites) => sites)
+    }
+
+    /// Returns the certificate as PEM.
+    pub async fn issue_certificate(&self, identity: Identity, request_pem: String) -> Result<String> {
+        self.call_for_certificate(Request::IssueCertificate { identity, request_pem }).await
+    }
+
+    /// Returns a new certificate for the caller's identity as PEM.
+    pub async fn renew_certificate(&self, request_pem: String) -> Result<String> {
+        self.call_for_certificate(Request::RenewCertificate { request_pem }).await
+    }
+
+    pub async fn add_node(&self, node: NodeSpec) -> Result<()> {
+        self.call_for_done(Request::AddNode(node)).await
+    }
+
+    pub async fn drain_node(&self, node: NodeName) -> Result<()> {
+        self.call_for_done(Request::DrainNode { node }).await
+    }
+
+    pub async fn remove_node(&self, node: NodeName, force: bool) -> Result<()> {
+        self.call_for_done(Request::RemoveNode { node, force }).await
+    }
+
+    pub async fn list_nodes(&self) -> Result<Vec<NodeStatus>> {
+        expect_response!(self.call(Request::ListNodes).await?, Response::Nodes(nodes) => nodes)
+    }
+
+    pub async fn get_status(&self) -> Result<ClusterStatus> {
+        expect_response!(self.call(Request::GetStatus).await?, Response::Status(status) => *status)
+    }
+
+    pub async fn get_directory(&self) -> Result<(Vec<NodeSpec>, ClusterSettings)> {
+        let response = self.call(Request::GetDirectory).await?;
+        expect_response!(response, Response::Directory { nodes, settings } => (nodes, settings))
+    }
+
+    pub(crate) async fn call_for_round(&self, request: Request) -> Result<RoundView> {
+        expect_response!(self.call(request).await?, Response::Round(view) => view)
+    }
+
+    async fn call_for_done(&self, request: Request) -> Result<()> {
+        expect_response!(self.call(request).await?, Response::Done => ())
+    }
+
+    async fn call_for_certificate(&self, request: Request) -> Result<String> {
+        expect_response!(self.call(request).await?, Response::Certificate { certificate_pem } => certificate_pem)
+    }
+}

@@ -1,0 +1,130 @@
+//! One identity's handle to one cluster.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardfold_config::Profile;
+use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::geometry::VectorSpec;
+use shardfold_core::identity::Identity;
+use shardfold_core::layout::Layout;
+use shardfold_core::protocol::control::{Request, Response};
+use shardfold_core::protocol::view::Endpoint;
+use shardfold_transport::{ControlClient, ExpectedPeer, FrameReader, FrameWriter, RateLimiter, TlsContext};
+use tokio::sync::OnceCell;
+
+use crate::files::TensorSet;
+use crate::parallel::run_blocking;
+use crate::source::{RangeSource, Update};
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a call that has already reached the cluster waits out an outage of the coordinators.
+const OUTAGE_TIMEOUT: Duration = Duration::from_secs(60 * 60);
+/// The largest message from an aggregator.
+pub(crate) const MAX_DATA_MESSAGE_BYTES: usize = 64 << 10;
+
+/// Clones share the connections to the coordinators and the cached model.
+#[derive(Clone)]
+pub struct Client {
+    tls: TlsContext,
+    pub(crate) control: ControlClient,
+    pub(crate) timeout: Duration,
+    vector: Arc<OnceCell<Arc<VectorSpec>>>,
+    layout: Arc<OnceCell<Arc<Layout>>>,
+}
+
+/// Extracts the expected variant from a `Response`.
+macro_rules! expect_response {
+    ($response:expr, $pattern:pat => $value:expr) => {
+        match $response {
+            $pattern => Ok($value),
+            _ => Err($crate::client::build_response_error(stringify!($pattern))),
+        }
+    };
+}
+pub(crate) use expect_response;
+
+pub(crate) fn build_response_error(expected: &str) -> Error {
+    Error::new(ErrorCode::Unavailable, format!("the coordinator's response is not {expected}"))
+}
+
+/// Returns a power of two from 1 KiB to `max_bytes` that is at most 20 ms of traffic, so that a limited rate is even.
+pub(crate) fn choose_chunk_bytes(limiter: &RateLimiter, max_bytes: u64) -> u64 {
+    limiter.get_rate().map_or(max_bytes, |rate| 1 << (rate / 50).clamp(1 << 10, max_bytes).ilog2())
+}
+
+impl Client {
+    /// Opens no connection yet.
+    pub fn new(profile: &Profile) -> Result<Self> {
+        let tls = TlsContext::new(&profile.credentials)?;
+        let control = ControlClient::new(tls.clone(), profile.coordinators.clone());
+        Ok(Self { tls, control, timeout: DEFAULT_TIMEOUT, vector: Arc::default(), layout: Arc::default() })
+    }
+
+    /// Sets how long a call waits for a leader, or a fetch for a holder, before it fails with `Unavailable`.
+    /// A submit or wait that has reached the cluster outlasts an outage of at least an hour.
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    pub fn get_identity(&self) -> &Identity {
+        self.tls.get_identity()
+    }
+
+    pub async fn call(&self, request: Request) -> Result<Response> {
+        self.control.call(&request, self.timeout).await
+    }
+
+    pub async fn get_vector(&self) -> Result<Arc<VectorSpec>> {
+        let request_vector = async || {
+            let response = self.call(Request::GetModel { with_layout: false }).await?;
+            expect_response!(response, Response::Model { vector, .. } => vector)
+        };
+        self.vector.get_or_try_init(request_vector).await.cloned()
+    }
+
+    pub async fn get_layout(&self) -> Result<Arc<Layout>> {
+        let request_layout = async || {
+            let response = self.call(Request::GetModel { with_layout: true }).await?;
+            let (vector, layout) =
+                expect_response!(response, Response::Model { vector, layout: Some(layout) } => (vector, layout))?;
+            self.vector.get_or_init(async || vector).await;
+            Ok(layout)
+        };
+        self.layout.get_or_try_init(request_layout).await.cloned()
+    }
+
+    pub(crate) fn get_outage_timeout(&self) -> Duration {
+        self.timeout.max(OUTAGE_TIMEOUT)
+    }
+
+    /// Repeats a long poll until `is_final` holds for its response.
+    pub(crate) async fn poll_until(&self, request: Request, is_final: fn(&Response) -> bool) -> Result<Response> {
+        let mut response = self.control.call(&request, self.timeout).await?;
+        while !is_final(&response) {
+            response = self.control.call(&request, self.get_outage_timeout()).await?;
+        }
+        Ok(response)
+    }
+
+    /// Opens `update` and matches it to the model. The model's layout is downloaded only if the layout IDs differ.
+    pub(crate) async fn open_update(&self, update: Update) -> Result<Arc<dyn RangeSource>> {
+        let tensors = match update {
+            Update::Source(source) => return Ok(source),
+            Update::Path(path) => run_blocking(move || TensorSet::open(&path)).await?,
+            Update::Tensors(tensors) => run_blocking(move || TensorSet::from_memory(tensors)).await?,
+        };
+        if tensors.describe_tensors().compute_id() == self.get_vector().await?.layout_id {
+            return Ok(tensors.into_source());
+        }
+        let layout = self.get_layout().await?;
+        run_blocking(move || tensors.bind(&layout)).await
+    }
+
+    pub(crate) async fn connect_aggregator(&self, endpoint: &Endpoint) -> io::Result<(FrameReader, FrameWriter)> {
+        // Boxed, so that the handshake's state does not stay in the task for the life of the connection.
+        let connecting = Box::pin(self.tls.connect(&endpoint.address, ExpectedPeer::Aggregator(endpoint.node.clone())));
+        Ok(connecting.await?.split())
+    }
+}

@@ -1,0 +1,130 @@
+//! Where a round's slices are, which holder to ask next, and the idle connections to them.
+
+use std::collections::{HashMap, VecDeque};
+use std::io;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shardfold_core::chain::SumKey;
+use shardfold_core::digest::Digest;
+use shardfold_core::error::{Error, ErrorCode};
+use shardfold_core::ids::SliceIndex;
+use shardfold_core::protocol::control::{READER_PIN_MS, RoundSelector};
+use shardfold_core::protocol::data::DataRequest;
+use shardfold_core::protocol::view::{Download, Endpoint};
+use shardfold_transport::{FrameReader, FrameWriter};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::client::{Client, MAX_DATA_MESSAGE_BYTES};
+
+const PIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(READER_PIN_MS / 6);
+const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(250);
+/// A holder that failed is the last choice for this long.
+const FAILURE_PENALTY: Duration = Duration::from_secs(30);
+const MAX_IDLE_CONNECTION_COUNT: usize = 8;
+
+pub(super) type Channel = (FrameReader, FrameWriter);
+
+pub(super) struct Holders {
+    pub client: Client,
+    state: Mutex<State>,
+    refresh_request: Notify,
+}
+
+struct State {
+    download: Download,
+    usage: HashMap<Endpoint, Usage>,
+    /// Oldest first.
+    idle_channels: VecDeque<(Endpoint, Channel)>,
+}
+
+#[derive(Default)]
+struct Usage {
+    active_count: u32,
+    failed_at: Option<Instant>,
+}
+
+impl Holders {
+    pub fn new(client: Client, download: Download) -> Self {
+        let state = State { download, usage: HashMap::new(), idle_channels: VecDeque::new() };
+        Self { client, state: Mutex::new(state), refresh_request: Notify::new() }
+    }
+
+    pub fn get_key_and_digest(&self, slice: SliceIndex) -> (SumKey, Digest) {
+        let download = &self.state.lock().download;
+        (SumKey { name: download.name, slice }, download.slices[slice.0 as usize].digest)
+    }
+
+    /// Renews the reader's pin and follows moved slices. Returns only when the round can no longer be read.
+    pub async fn refresh_locations(&self) -> Error {
+        let name = self.state.lock().download.name;
+        loop {
+            sleep(MIN_REFRESH_INTERVAL).await;
+            timeout(PIN_RENEWAL_INTERVAL, self.refresh_request.notified()).await.unwrap_or_default();
+            match self.client.get_download(RoundSelector::Exactly(name.round)).await {
+                Ok(download) if download.name == name => self.state.lock().download = download,
+                Ok(_) => return Error::new(ErrorCode::Expired, format!("round {} now has another result", name.round)),
+                // The holders serve reads without the coordinators.
+                Err(error) if error.code.is_retryable() => tracing::debug!("cannot refresh the locations: {error}"),
+                Err(error) => return error,
+            }
+        }
+    }
+
+    /// Chooses the holder of `slice` that failed least recently, and then the one with the fewest reads from this
+    /// process. The caller must call `release_holder`.
+    pub fn acquire_holder(&self, slice: SliceIndex) -> Option<Endpoint> {
+        let State { download, usage, .. } = &mut *self.state.lock();
+        let holders = download.slices[slice.0 as usize].holders.iter();
+        let chosen = holders.filter_map(|&index| download.endpoints.get(index as usize)).min_by_key(|&endpoint| {
+            let Usage { active_count, failed_at } = *usage.entry(endpoint.clone()).or_default();
+            (failed_at.filter(|time| time.elapsed() < FAILURE_PENALTY), active_count, rand::random::<u32>())
+        });
+        let Some(endpoint) = chosen else {
+            self.refresh_request.notify_one();
+            return None;
+        };
+        usage.entry(endpoint.clone()).or_default().active_count += 1;
+        Some(endpoint.clone())
+    }
+
+    pub fn release_holder(&self, endpoint: &Endpoint) {
+        self.state.lock().usage.entry(endpoint.clone()).or_default().active_count -= 1;
+    }
+
+    pub fn record_failure(&self, endpoint: &Endpoint) {
+        self.state.lock().usage.entry(endpoint.clone()).or_default().failed_at = Some(Instant::now());
+        self.refresh_request.notify_one();
+    }
+
+    /// Keeps a connection that has no unread bytes.
+    pub fn return_channel(&self, endpoint: &Endpoint, channel: Channel) {
+        let idle_channels = &mut self.state.lock().idle_channels;
+        if idle_channels.len() == MAX_IDLE_CONNECTION_COUNT {
+            idle_channels.pop_front();
+        }
+        idle_channels.push_back((endpoint.clone(), channel));
+    }
+
+    /// Sends `request`, and returns the connection and the count of payload bytes that follow on it.
+    pub async fn send_request(&self, endpoint: &Endpoint, request: &DataRequest) -> io::Result<(Channel, u64)> {
+        let exchange_messages = async |mut channel: Channel| {
+            channel.1.send_message(request).await?;
+            let reply: Result<u64, Error> = channel.0.read_message(MAX_DATA_MESSAGE_BYTES).await?;
+            io::Result::Ok(reply.map(|byte_count| (channel, byte_count)).map_err(io::Error::other))
+        };
+        let idle_channel = {
+            let idle_channels = &mut self.state.lock().idle_channels;
+            let index = idle_channels.iter().rposition(|(idle_endpoint, _)| idle_endpoint == endpoint);
+            index.and_then(|index| idle_channels.remove(index))
+        };
+        // The holder may have closed an idle connection, which says nothing about its health.
+        if let Some((_, channel)) = idle_channel
+            && let Ok(reply) = exchange_messages(channel).await
+        {
+            return reply;
+        }
+        exchange_messages(self.client.connect_aggregator(endpoint).await?).await?
+    }
+}

@@ -1,0 +1,261 @@
+//! Moves slices from their holders to a sink, with failover and verification.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use shardfold_core::chain::SumKey;
+use shardfold_core::digest::Digest;
+use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::geometry::{Geometry, get_length};
+use shardfold_core::ids::SliceIndex;
+use shardfold_core::protocol::data::DataRequest;
+use shardfold_core::protocol::view::Endpoint;
+use shardfold_transport::{FrameReader, RateLimiter};
+use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::FetchOptions;
+use super::holders::Holders;
+use crate::client::choose_chunk_bytes;
+use crate::files::StagedOutput;
+use crate::parallel::unwrap_join;
+use crate::progress::Progress;
+use crate::source::RangeSink;
+
+/// How many slices are read at once.
+const STREAM_COUNT: usize = 8;
+/// A multiple of the 16 KiB that BLAKE3 hashes in parallel, and small enough to stay in a core's cache.
+const CHUNK_BYTES: u64 = 256 << 10;
+/// How long a holder may send nothing. It grows with each failure of a slice, in case all holders are only busy.
+const STALL_TIMEOUT: Duration = Duration::from_secs(4);
+const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(30);
+const BACKOFF_STEP: Duration = Duration::from_millis(25);
+const MAX_BACKOFF: Duration = Duration::from_millis(500);
+/// Enough for a corrupt copy, a read that mixed it with a good one, and a repair that is still under way.
+const MAX_MISMATCH_COUNT: u32 = 5;
+
+pub(super) struct Transfer {
+    holders: Arc<Holders>,
+    geometry: Arc<Geometry>,
+    sink: Arc<dyn RangeSink>,
+    staged: Option<Arc<StagedOutput>>,
+    limiter: RateLimiter,
+    progress: Progress,
+}
+
+/// The bytes of one slice that have arrived, possibly from several holders.
+struct SliceRead {
+    key: SumKey,
+    range: Range<u64>,
+    hasher: blake3::Hasher,
+    sources: Vec<Endpoint>,
+}
+
+enum ReadError {
+    Holder(io::Error),
+    Sink(Error),
+}
+
+impl From<io::Error> for ReadError {
+    fn from(error: io::Error) -> Self {
+        Self::Holder(error)
+    }
+}
+
+impl Transfer {
+    pub fn new(
+        holders: Arc<Holders>,
+        geometry: Arc<Geometry>,
+        sink: Arc<dyn RangeSink>,
+        staged: Option<Arc<StagedOutput>>,
+        options: &FetchOptions,
+    ) -> Self {
+        Self {
+            holders,
+            geometry,
+            sink,
+            staged,
+            limiter: RateLimiter::new(options.max_rate),
+            progress: options.progress.clone(),
+        }
+    }
+
+    /// The order is random, so that the sites of a round spread over the aggregators.
+    pub async fn download_slices(self, mut slices: Vec<SliceIndex>) -> Result<()> {
+        slices.shuffle(&mut rand::rng());
+        let stream_count = slices.len().min(STREAM_COUNT);
+        let shared = Arc::new((self, Mutex::new(slices)));
+        let mut streams = JoinSet::new();
+        for _ in 0..stream_count {
+            let shared = shared.clone();
+            streams.spawn(async move {
+                let (transfer, slices) = &*shared;
+                let mut writer = SinkWriter { sink: transfer.sink.clone(), buffer: Vec::new(), pending_write: None };
+                let pop_slice = || slices.lock().pop();
+                while let Some(slice) = pop_slice() {
+                    transfer.download_slice(slice, &mut writer).await?;
+                }
+                Ok(())
+            });
+        }
+        while let Some(joined) = streams.join_next().await {
+            if let Err(error) = unwrap_join(joined) {
+                streams.shutdown().await;
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+
+    /// The planted bug `bug-torn-read`: odd slices come from the previous kept round, and nothing checks them
+    /// against this round's manifest.
+    #[cfg(feature = "failpoints")]
+    pub async fn download_torn(self, client: &crate::Client, slices: Vec<SliceIndex>) -> Result<()> {
+        use shardfold_core::protocol::control::RoundSelector;
+        let round = self.holders.get_key_and_digest(SliceIndex(0)).0.name.round;
+        for earlier_round in (1..round.0).rev().map(shardfold_core::ids::RoundId) {
+            if let Ok(download) = client.get_download(RoundSelector::Exactly(earlier_round)).await {
+                let (odd_slices, even_slices) = slices.into_iter().partition(|slice| slice.0 % 2 == 1);
+                let holders = Arc::new(Holders::new(client.clone(), download));
+                let options = FetchOptions { max_rate: self.limiter.get_rate(), progress: self.progress.clone() };
+                let earlier = Self::new(holders, self.geometry.clone(), self.sink.clone(), None, &options);
+                earlier.download_slices(odd_slices).await?;
+                return self.download_slices(even_slices).await;
+            }
+        }
+        self.download_slices(slices).await
+    }
+
+    async fn download_slice(&self, slice: SliceIndex, writer: &mut SinkWriter) -> Result<()> {
+        let (key, expected_digest) = self.holders.get_key_and_digest(slice);
+        let range = self.geometry.get_output_range(self.geometry.get_slice_lanes(slice));
+        for _ in 0..MAX_MISMATCH_COUNT {
+            let mut read = SliceRead { key, range: range.clone(), hasher: blake3::Hasher::new(), sources: Vec::new() };
+            self.read_with_failover(&mut read, writer).await?;
+            writer.wait_for_write().await?;
+            if Digest::from(read.hasher.finalize()) == expected_digest {
+                return self.staged.as_ref().map_or(Ok(()), |staged| staged.record_slice(slice));
+            }
+            for endpoint in &read.sources {
+                tracing::warn!(
+                    "slice {slice} of round {} from {} does not match its digest",
+                    key.name.round,
+                    endpoint.node
+                );
+                self.holders.record_failure(endpoint);
+                let request = DataRequest::Scrub { key };
+                if let Ok(Ok((channel, _))) =
+                    timeout(STALL_TIMEOUT, self.holders.send_request(endpoint, &request)).await
+                {
+                    self.holders.return_channel(endpoint, channel);
+                }
+            }
+        }
+        let message = format!("no copy of slice {slice} of round {} matches the manifest's digest", key.name.round);
+        Err(Error::new(ErrorCode::Unavailable, message))
+    }
+
+    /// Completes `read`. After a failure the next holder continues at the same offset.
+    async fn read_with_failover(&self, read: &mut SliceRead, writer: &mut SinkWriter) -> Result<()> {
+        let (mut failure_count, mut first_failure_at) = (0, None);
+        loop {
+            let start_count = read.hasher.count();
+            let mut cause = "no aggregator holds it".to_owned();
+            if let Some(endpoint) = self.holders.acquire_holder(read.key.slice) {
+                let stall_timeout = (STALL_TIMEOUT * (1 + failure_count / 2)).min(MAX_STALL_TIMEOUT);
+                let outcome = self.read_from_holder(&endpoint, read, writer, stall_timeout).await;
+                self.holders.release_holder(&endpoint);
+                if read.hasher.count() > start_count {
+                    read.sources.push(endpoint.clone());
+                    (failure_count, first_failure_at) = (0, None);
+                }
+                match outcome {
+                    Ok(()) => return Ok(()),
+                    Err(ReadError::Sink(error)) => return Err(error),
+                    Err(ReadError::Holder(error)) => {
+                        cause = format!("{} at {}: {error}", endpoint.node, endpoint.address)
+                    }
+                }
+                self.holders.record_failure(&endpoint);
+            }
+            let message = format!("cannot read slice {} of round {}: {cause}", read.key.slice, read.key.name.round);
+            tracing::debug!("{message}");
+            // Whatever the timeout, both holders get an attempt.
+            if first_failure_at.get_or_insert_with(Instant::now).elapsed() >= self.holders.client.timeout
+                && failure_count > 0
+            {
+                return Err(Error::new(ErrorCode::Unavailable, message));
+            }
+            sleep((BACKOFF_STEP * failure_count).min(MAX_BACKOFF).mul_f64(rand::random_range(0.5..1.0))).await;
+            failure_count += 1;
+        }
+    }
+
+    async fn read_from_holder(
+        &self,
+        endpoint: &Endpoint,
+        read: &mut SliceRead,
+        writer: &mut SinkWriter,
+        stall_timeout: Duration,
+    ) -> std::result::Result<(), ReadError> {
+        let remaining = read.range.start + read.hasher.count()..read.range.end;
+        let request = DataRequest::Read { key: read.key, offset: read.hasher.count() };
+        let reply = timeout(stall_timeout, self.holders.send_request(endpoint, &request)).await;
+        let (mut channel, byte_count) = reply.map_err(io::Error::from)??;
+        if byte_count != remaining.end - remaining.start {
+            let message = format!("it has {byte_count} bytes, expected {}", remaining.end - remaining.start);
+            return Err(io::Error::other(message).into());
+        }
+        let chunk_bytes = choose_chunk_bytes(&self.limiter, CHUNK_BYTES);
+        for offset in remaining.clone().step_by(chunk_bytes as usize) {
+            let length = get_length(&(offset..remaining.end.min(offset + chunk_bytes)));
+            self.limiter.acquire(length as u64).await;
+            writer.buffer.resize(length, 0);
+            read_payload(&mut channel.0, &mut writer.buffer, stall_timeout).await?;
+            read.hasher.update(&writer.buffer);
+            self.progress.add_transferred_bytes(length as u64);
+            writer.write_buffer(offset).await.map_err(ReadError::Sink)?;
+        }
+        self.holders.return_channel(endpoint, channel);
+        Ok(())
+    }
+}
+
+async fn read_payload(reader: &mut FrameReader, mut payload: &mut [u8], stall_timeout: Duration) -> io::Result<()> {
+    while !payload.is_empty() {
+        let byte_count = timeout(stall_timeout, reader.read_partial_payload(payload)).await??;
+        payload = &mut payload[byte_count..];
+    }
+    Ok(())
+}
+
+/// One stream's access to the sink. A blocking write overlaps with the receipt of the next chunk.
+struct SinkWriter {
+    sink: Arc<dyn RangeSink>,
+    buffer: Vec<u8>,
+    pending_write: Option<JoinHandle<Result<Vec<u8>>>>,
+}
+
+impl SinkWriter {
+    async fn write_buffer(&mut self, offset: u64) -> Result<()> {
+        if !self.sink.is_blocking() {
+            return self.sink.write_range(offset, &self.buffer);
+        }
+        let spare_buffer = self.wait_for_write().await?;
+        let (sink, buffer) = (self.sink.clone(), std::mem::replace(&mut self.buffer, spare_buffer));
+        self.pending_write = Some(spawn_blocking(move || sink.write_range(offset, &buffer).map(|()| buffer)));
+        Ok(())
+    }
+
+    /// Returns the buffer of the pending write, for reuse.
+    async fn wait_for_write(&mut self) -> Result<Vec<u8>> {
+        match self.pending_write.take() {
+            Some(write) => unwrap_join(write.await),
+            None => Ok(Vec::new()),
+        }
+    }
+}

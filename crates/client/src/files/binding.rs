@@ -1,0 +1,174 @@
+//! Matches an update's tensors to the model's by name, and explains a mismatch.
+
+use std::collections::HashSet;
+use std::io::IoSliceMut;
+use std::sync::Arc;
+
+use rustix::io::ReadWriteFlags;
+use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::layout::{Layout, TensorSpec};
+
+use super::extents::{ExtentMap, ExtentSource};
+use super::tensor_set::{StoredTensor, TensorSet};
+use super::{FLAT_TENSOR_NAME, format_list};
+use crate::source::RangeSource;
+
+const COMPARISON_CHUNK_BYTES: u64 = 64 << 10;
+/// Bounds the work to find the tensor that an unexpected one duplicates. Real models tie a few tensors.
+const MAX_DUPLICATE_SEARCH_COUNT: usize = 16;
+
+#[derive(Default)]
+struct Differences<'a> {
+    missing: Vec<&'a TensorSpec>,
+    unexpected: Vec<&'a TensorSpec>,
+    /// The update's tensor and the model's.
+    changed: Vec<(&'a TensorSpec, &'a TensorSpec)>,
+}
+
+impl TensorSet {
+    /// Returns the set's bytes in the order of its own names.
+    pub fn into_source(self) -> Arc<dyn RangeSource> {
+        let mut extents = ExtentMap::default();
+        for tensor in &self.tensors {
+            extents.append(tensor.location, tensor.spec.byte_count);
+        }
+        Arc::new(ExtentSource { storages: self.storages, extents })
+    }
+
+    /// Returns the set's bytes in the order of `model`.
+    ///
+    /// A tied tensor may be stored once or under each name, whichever the model does. The tie must be evident: from a
+    /// shared address, from the metadata that `safetensors.torch.save_model` writes, or from equal matrices.
+    pub fn bind(self, model: &Layout) -> Result<Arc<dyn RangeSource>> {
+        let mut differences = Differences::default();
+        let mut extents = ExtentMap::default();
+        let mut bound = Vec::with_capacity(model.tensors.len());
+        for expected in &model.tensors {
+            let Some(tensor) = self.find_tensor(&expected.name).or_else(|| self.find_alias(&expected.name, model))
+            else {
+                differences.missing.push(expected);
+                continue;
+            };
+            if !has_same_type(&tensor.spec, expected) {
+                differences.changed.push((&tensor.spec, expected));
+            }
+            extents.append(tensor.location, tensor.spec.byte_count);
+            bound.push(tensor);
+        }
+        let identify = |tensor: &StoredTensor| (tensor.location, tensor.spec.byte_count);
+        let bound_locations: HashSet<_> = bound.iter().map(|tensor| identify(tensor)).collect();
+        let unbound: Vec<_> =
+            self.tensors.iter().filter(|tensor| !bound_locations.contains(&identify(tensor))).collect();
+        let may_search = differences.missing.is_empty() && unbound.len() <= MAX_DUPLICATE_SEARCH_COUNT;
+        for tensor in unbound {
+            if !(may_search && self.is_duplicate(tensor, &bound)?) {
+                differences.unexpected.push(&tensor.spec);
+            }
+        }
+        if let Some(description) = differences.describe() {
+            let message = format!("{} does not match the cluster's model: {description}", self.origin);
+            return Err(Error::new(ErrorCode::LayoutMismatch, message));
+        }
+        Ok(Arc::new(ExtentSource { storages: self.storages, extents }))
+    }
+
+    /// Finds the stored tensor that is tied to `name`. The metadata maps each omitted name to the stored one.
+    fn find_alias(&self, name: &str, model: &Layout) -> Option<&StoredTensor> {
+        [&self.metadata, &model.metadata].into_iter().find_map(|aliases| {
+            let stored_name = aliases.get(name).map_or(name, String::as_str);
+            let omitted_names = aliases.iter().filter(|(_, target)| *target == stored_name).map(|(alias, _)| alias);
+            self.find_tensor(stored_name).or_else(|| omitted_names.filter_map(|alias| self.find_tensor(alias)).next())
+        })
+    }
+
+    /// Returns whether `tensor` is a copy of a matrix in `bound`. Equal vectors prove no tie: biases start as zeros.
+    fn is_duplicate(&self, tensor: &StoredTensor, bound: &[&StoredTensor]) -> Result<bool> {
+        for candidate in bound.iter().filter(|candidate| has_same_type(&candidate.spec, &tensor.spec)) {
+            if tensor.spec.shape.len() >= 2 && self.has_equal_bytes(tensor, candidate)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn has_equal_bytes(&self, left: &StoredTensor, right: &StoredTensor) -> Result<bool> {
+        for offset in (0..left.spec.byte_count).step_by(COMPARISON_CHUNK_BYTES as usize) {
+            let read_chunk = |tensor: &StoredTensor| {
+                let mut chunk = vec![0; COMPARISON_CHUNK_BYTES.min(tensor.spec.byte_count - offset) as usize];
+                let vectors = &mut [IoSliceMut::new(&mut chunk)];
+                let storage = &self.storages[tensor.location.storage_index];
+                storage.read_vectors(tensor.location.offset + offset, vectors, ReadWriteFlags::empty()).map(|_| chunk)
+            };
+            if read_chunk(left)? != read_chunk(right)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
+
+fn has_same_type(left: &TensorSpec, right: &TensorSpec) -> bool {
+    left.dtype == right.dtype && left.shape == right.shape
+}
+
+impl Differences<'_> {
+    /// Returns `None` if there is no difference.
+    fn describe(&self) -> Option<String> {
+        let list_names = |tensors: &[&TensorSpec]| tensors.iter().map(|tensor| format!("{:?}", tensor.name)).collect();
+        let describe_change = |(actual, expected): &(&TensorSpec, &TensorSpec)| {
+            let TensorSpec { name, dtype, shape, .. } = actual;
+            format!("{name:?} is {dtype} {shape:?} instead of {} {:?}", expected.dtype, expected.shape)
+        };
+        let lists: [(&str, Vec<String>); 3] = [
+            ("it lacks ", list_names(&self.missing)),
+            ("the model does not have ", list_names(&self.unexpected)),
+            ("", self.changed.iter().map(describe_change).collect()),
+        ];
+        let parts: Vec<_> = lists
+            .iter()
+            .filter(|(_, items)| !items.is_empty())
+            .map(|(label, items)| format!("{label}{}", format_list(items)))
+            .collect();
+        (!parts.is_empty()).then(|| format!("{}. Likely cause: {}", parts.join("; "), self.guess_cause()))
+    }
+
+    fn guess_cause(&self) -> String {
+        let is_flat = |tensors: &[&TensorSpec]| matches!(tensors, [tensor] if tensor.name == FLAT_TENSOR_NAME);
+        let has_name_part = |tensors: &[&TensorSpec], part| tensors.iter().any(|tensor| tensor.name.contains(part));
+        if let Some(prefix) = find_extra_prefix(&self.unexpected, &self.missing) {
+            return format!(
+                "the update's names have the extra prefix {prefix:?}; save the model without its wrapper, such as \
+                 DistributedDataParallel or torch.compile"
+            );
+        }
+        if let Some(prefix) = find_extra_prefix(&self.missing, &self.unexpected) {
+            return format!("the update's names lack the prefix {prefix:?}; save the module that the model came from");
+        }
+        let cause = if is_flat(&self.unexpected) {
+            "the update is a flat vector, and the model has named tensors"
+        } else if is_flat(&self.missing) {
+            "the model is a flat vector, so the update must be a .npy or .f32 file"
+        } else if has_name_part(&self.unexpected, "lora_") {
+            "the update has LoRA adapters; merge them, or create the cluster from the adapter file"
+        } else if self.changed.iter().any(|(actual, expected)| actual.shape != expected.shape) {
+            "a different model configuration or vocabulary size, or one rank's part of a sharded model"
+        } else if !self.changed.is_empty() {
+            "the update was saved in a different precision; cast it to the model's dtype"
+        } else if self.unexpected.is_empty() {
+            "frozen parameters, buffers or tied tensors were not saved; submit the whole state dict, or save it with \
+             safetensors.torch.save_model"
+        } else if self.missing.is_empty() {
+            "the update has extra layers or buffers, or tensors that the model ties and the update does not"
+        } else {
+            "a different architecture, or a library version that names tensors differently"
+        };
+        cause.into()
+    }
+}
+
+/// Returns the prefix that turns the first name of `shorter` into a name of `longer`.
+fn find_extra_prefix<'a>(longer: &[&'a TensorSpec], shorter: &[&TensorSpec]) -> Option<&'a str> {
+    let suffix = shorter.first()?.name.as_str();
+    let prefixes = longer.iter().filter_map(|tensor| tensor.name.strip_suffix(suffix));
+    prefixes.filter(|prefix| prefix.ends_with('.')).min_by_key(|prefix| prefix.len())
+}

@@ -1,0 +1,192 @@
+//! The map from offsets in layout order to the files or memory that hold the bytes.
+
+use std::fs::File;
+use std::io::{self, IoSliceMut};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use rustix::io::{Errno, ReadWriteFlags};
+use shardfold_core::error::Result;
+
+use super::build_file_error;
+use crate::source::RangeSource;
+
+/// `IOV_MAX` on Linux.
+const MAX_VECTOR_COUNT: usize = 1024;
+
+/// A position in one of several files or memory buffers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct Location {
+    pub storage_index: usize,
+    pub offset: u64,
+}
+
+impl Location {
+    pub fn advance(self, byte_count: u64) -> Self {
+        Self { offset: self.offset + byte_count, ..self }
+    }
+}
+
+struct Extent {
+    range: Range<u64>,
+    location: Location,
+}
+
+#[derive(Default)]
+pub(super) struct ExtentMap(Vec<Extent>);
+
+impl ExtentMap {
+    /// Appends `byte_count` bytes that are stored at `location`.
+    pub fn append(&mut self, location: Location, byte_count: u64) {
+        let start = self.0.last().map_or(0, |last| last.range.end);
+        match self.0.last_mut() {
+            _ if byte_count == 0 => {}
+            Some(last) if last.location.advance(start - last.range.start) == location => last.range.end += byte_count,
+            _ => self.0.push(Extent { range: start..start + byte_count, location }),
+        }
+    }
+
+    /// Returns the location and length of each consecutive piece of the `byte_count` bytes at `offset`.
+    pub fn iterate_pieces(&self, offset: u64, byte_count: usize) -> impl Iterator<Item = (Location, usize)> {
+        let end = offset + byte_count as u64;
+        assert!(end <= self.0.last().map_or(0, |last| last.range.end), "the range ends at {end}, past the last tensor");
+        let first_index = self.0.partition_point(|extent| extent.range.end <= offset);
+        self.0[first_index..].iter().take_while(move |extent| extent.range.start < end).map(move |extent| {
+            let start = extent.range.start.max(offset);
+            (extent.location.advance(start - extent.range.start), (extent.range.end.min(end) - start) as usize)
+        })
+    }
+
+    /// Splits `buffer` into its pieces, and calls `read` once for each run of pieces that are adjacent in storage.
+    /// It stops at the first `false`.
+    pub fn read_runs(
+        &self,
+        offset: u64,
+        mut buffer: &mut [u8],
+        mut read: impl FnMut(Location, &mut [IoSliceMut<'_>]) -> Result<bool>,
+    ) -> Result<bool> {
+        let mut pieces: Vec<_> = self
+            .iterate_pieces(offset, buffer.len())
+            .map(|(location, length)| (location, buffer.split_off_mut(..length).expect("pieces cover the buffer")))
+            .collect();
+        pieces.sort_by_key(|&(location, _)| location);
+        for run in pieces.chunk_by_mut(|left, right| left.0.advance(left.1.len() as u64) == right.0) {
+            for batch in run.chunks_mut(MAX_VECTOR_COUNT) {
+                let location = batch[0].0;
+                let mut vectors: Vec<_> = batch.iter_mut().map(|(_, piece)| IoSliceMut::new(piece)).collect();
+                if !read(location, &mut vectors)? {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
+    }
+}
+
+/// An open input file. Replacing its path by a rename does not affect it.
+pub(super) struct InputFile {
+    pub path: PathBuf,
+    pub file: File,
+    pub byte_count: u64,
+    modified_at: SystemTime,
+}
+
+impl InputFile {
+    pub fn open(path: &Path) -> Result<Self> {
+        let open = || {
+            // Opening a FIFO would block, so the type is checked first.
+            if !path.metadata()?.is_file() {
+                return Err(io::Error::other("not a regular file; an update is read more than once"));
+            }
+            let file = File::open(path)?;
+            let metadata = file.metadata()?;
+            Ok(Self { path: path.into(), byte_count: metadata.len(), modified_at: metadata.modified()?, file })
+        };
+        open().map_err(|error| build_file_error(path, error))
+    }
+
+    fn check_unchanged(&self) -> Result<()> {
+        let metadata = self.file.metadata().map_err(|error| build_file_error(&self.path, error))?;
+        if metadata.len() != self.byte_count || metadata.modified().ok() != Some(self.modified_at) {
+            return Err(build_file_error(&self.path, "the file changed while it was in use"));
+        }
+        Ok(())
+    }
+
+    /// Returns `false` if `flags` has `NOWAIT` and the bytes are not all in the page cache.
+    fn read_vectors(&self, mut offset: u64, mut vectors: &mut [IoSliceMut<'_>], flags: ReadWriteFlags) -> Result<bool> {
+        while !vectors.is_empty() {
+            match rustix::io::preadv2(&self.file, vectors, offset, flags) {
+                Ok(byte_count) if byte_count > 0 => {
+                    offset += byte_count as u64;
+                    IoSliceMut::advance_slices(&mut vectors, byte_count);
+                }
+                Err(Errno::INTR) => {}
+                _ if flags.contains(ReadWriteFlags::NOWAIT) => return Ok(false),
+                Ok(_) => {
+                    let cause = format!("the file changed while it was in use: it now ends before byte {offset}");
+                    return Err(build_file_error(&self.path, cause));
+                }
+                Err(error) => {
+                    return Err(build_file_error(&self.path, format!("cannot read at byte {offset}: {error}")));
+                }
+            }
+        }
+        Ok(true)
+    }
+}
+
+pub(super) enum Storage {
+    File(InputFile),
+    Memory(Arc<dyn AsRef<[u8]> + Send + Sync>),
+}
+
+impl Storage {
+    pub fn read_vectors(&self, offset: u64, vectors: &mut [IoSliceMut<'_>], flags: ReadWriteFlags) -> Result<bool> {
+        match self {
+            Self::File(file) => file.read_vectors(offset, vectors, flags),
+            Self::Memory(bytes) => {
+                let mut bytes = &(**bytes).as_ref()[offset as usize..];
+                for vector in vectors {
+                    let (head, tail) = bytes.split_at(vector.len());
+                    vector.copy_from_slice(head);
+                    bytes = tail;
+                }
+                Ok(true)
+            }
+        }
+    }
+}
+
+/// A tensor set in layout order.
+pub(super) struct ExtentSource {
+    pub storages: Vec<Storage>,
+    pub extents: ExtentMap,
+}
+
+impl ExtentSource {
+    fn read_with_flags(&self, offset: u64, buffer: &mut [u8], flags: ReadWriteFlags) -> Result<bool> {
+        self.extents.read_runs(offset, buffer, |location, vectors| {
+            self.storages[location.storage_index].read_vectors(location.offset, vectors, flags)
+        })
+    }
+}
+
+impl RangeSource for ExtentSource {
+    fn read_range(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        self.read_with_flags(offset, buffer, ReadWriteFlags::empty()).map(drop)
+    }
+
+    fn try_read_range(&self, offset: u64, buffer: &mut [u8]) -> Result<bool> {
+        self.read_with_flags(offset, buffer, ReadWriteFlags::NOWAIT)
+    }
+
+    fn check_unchanged(&self) -> Result<()> {
+        self.storages.iter().try_for_each(|storage| match storage {
+            Storage::File(file) => file.check_unchanged(),
+            Storage::Memory(_) => Ok(()),
+        })
+    }
+}

@@ -1,0 +1,202 @@
+//! The headers of safetensors, `.npy` and `.f32` files and the index of a checkpoint directory, without I/O.
+//!
+//! An error is the cause as text. The caller adds the file name.
+
+use std::collections::BTreeMap;
+use std::path::{Component, Path};
+
+use npyz::WriterBuilder;
+use safetensors::tensor::{Dtype, Metadata, TensorInfo};
+use serde::Deserialize;
+use serde::de::IntoDeserializer;
+use shardfold_core::layout::TensorSpec;
+
+use super::FLAT_TENSOR_NAME;
+
+/// The limit of the safetensors format. It also applies to an index.
+pub const MAX_HEADER_BYTES: u64 = 100_000_000;
+/// NumPy writes 128 bytes for a flat vector.
+pub const MAX_NPY_HEADER_BYTES: u64 = 4096;
+/// The time to parse a Python literal is exponential in its nesting. A flat vector's header has 2 brackets.
+const MAX_NPY_BRACKET_COUNT: usize = 4;
+/// The size of the integer that starts a safetensors file.
+pub const LENGTH_PREFIX_BYTES: u64 = 8;
+
+pub type ParseResult<T> = Result<T, String>;
+
+/// One tensor of a file.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TensorEntry {
+    pub name: String,
+    pub dtype: Dtype,
+    pub shape: Vec<u64>,
+    /// From the start of the file.
+    pub offset: u64,
+    pub byte_count: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Header {
+    pub tensors: Vec<TensorEntry>,
+    pub metadata: BTreeMap<String, String>,
+}
+
+/// Parses a safetensors dtype name such as `BF16`.
+pub fn parse_dtype(name: &str) -> ParseResult<Dtype> {
+    Dtype::deserialize(name.into_deserializer())
+        .map_err(|_: serde::de::value::Error| format!("{name:?} is not a safetensors dtype"))
+}
+
+/// Returns the offset of a safetensors file's data, given at least the file's first 8 bytes.
+pub fn parse_safetensors_data_offset(prefix: &[u8], file_bytes: u64) -> ParseResult<u64> {
+    let Some(&length_bytes) = prefix.first_chunk() else {
+        return Err(format!("the file has {file_bytes} bytes, too few for a safetensors header"));
+    };
+    let header_bytes = u64::from_le_bytes(length_bytes);
+    if header_bytes > MAX_HEADER_BYTES {
+        return Err(match prefix {
+            [b'P', b'K', 3, 4, ..] | [0x80, 2..=5, ..] => {
+                "this is a zip or pickle file, such as torch.save writes; convert it to safetensors".into()
+            }
+            [0x93, b'N', b'U', b'M', ..] => "this is a NumPy file; its name must end in .npy".into(),
+            _ if prefix.starts_with(b"version ") => "this is a Git LFS pointer; run git lfs pull".into(),
+            _ => format!(
+                "not a safetensors file: its header length {header_bytes} exceeds the limit of {MAX_HEADER_BYTES} \
+                 bytes; the name of a raw float32 vector must end in .f32"
+            ),
+        });
+    }
+    if LENGTH_PREFIX_BYTES + header_bytes > file_bytes {
+        return Err(format!("the file is truncated: it has {file_bytes} bytes and a header of {header_bytes}"));
+    }
+    Ok(LENGTH_PREFIX_BYTES + header_bytes)
+}
+
+/// Parses the header of a safetensors file of `file_bytes` bytes. `prefix` is the file up to its data, or more.
+pub fn parse_safetensors_header(prefix: &[u8], file_bytes: u64) -> ParseResult<Header> {
+    let data_offset = parse_safetensors_data_offset(prefix, file_bytes)?;
+    let json = prefix.get(LENGTH_PREFIX_BYTES as usize..data_offset as usize).ok_or("the header is truncated")?;
+    let parsed: Metadata =
+        serde_json::from_slice(json).map_err(|error| format!("invalid safetensors header: {error}"))?;
+    check_data_length(parsed.data_len() as u128, file_bytes - data_offset)?;
+    let tensors = parsed.tensors().into_iter().map(|(name, info)| TensorEntry {
+        name,
+        dtype: info.dtype,
+        shape: info.shape.iter().map(|&dimension| dimension as u64).collect(),
+        offset: data_offset + info.data_offsets.0 as u64,
+        byte_count: (info.data_offsets.1 - info.data_offsets.0) as u64,
+    });
+    Ok(Header { tensors: tensors.collect(), metadata: parsed.metadata().clone().into_iter().flatten().collect() })
+}
+
+/// Parses the header of a `.npy` file of `file_bytes` bytes. `prefix` is its first `MAX_NPY_HEADER_BYTES` bytes.
+pub fn parse_npy_header(prefix: &[u8], file_bytes: u64) -> ParseResult<Header> {
+    let data_offset = match *prefix {
+        [0x93, b'N', b'U', b'M', b'P', b'Y', 1, _, a, b, ..] => 10 + u64::from(u16::from_le_bytes([a, b])),
+        [0x93, b'N', b'U', b'M', b'P', b'Y', _, _, a, b, c, d, ..] => 12 + u64::from(u32::from_le_bytes([a, b, c, d])),
+        _ => return Err("not a .npy file: it does not start with the NumPy signature".into()),
+    };
+    if data_offset > MAX_NPY_HEADER_BYTES {
+        return Err(format!("the .npy header has {data_offset} bytes; the limit is {MAX_NPY_HEADER_BYTES}"));
+    }
+    let bytes = prefix.get(..data_offset as usize).filter(|_| data_offset <= file_bytes);
+    let bytes = bytes.ok_or("the .npy header is truncated")?;
+    if bytes.iter().filter(|byte| b"([{".contains(byte)).count() > MAX_NPY_BRACKET_COUNT {
+        return Err("the array has a structured dtype; save a flat float32 vector".into());
+    }
+    let header = npyz::NpyHeader::from_reader(bytes).map_err(|error| format!("invalid .npy header: {error}"))?;
+    let dtype = match header.dtype().descr().as_str() {
+        "'<f4'" => Dtype::F32,
+        "'<f2'" => Dtype::F16,
+        other => {
+            return Err(format!(
+                "the array's dtype is {other}, not little-endian float32 or float16; save array.astype('<f4')"
+            ));
+        }
+    };
+    let &[element_count] = header.shape() else {
+        return Err(format!("the array has shape {:?}, not one dimension; save array.ravel()", header.shape()));
+    };
+    check_data_length(u128::from(element_count) * dtype.bitsize() as u128 / 8, file_bytes - data_offset)?;
+    Ok(build_flat_header(dtype, data_offset, file_bytes))
+}
+
+/// Describes a raw little-endian float32 file of `file_bytes` bytes.
+pub fn build_raw_header(file_bytes: u64) -> ParseResult<Header> {
+    if !file_bytes.is_multiple_of(4) {
+        return Err(format!("the file has {file_bytes} bytes, which is not a whole number of float32 values"));
+    }
+    Ok(build_flat_header(Dtype::F32, 0, file_bytes))
+}
+
+fn build_flat_header(dtype: Dtype, offset: u64, file_bytes: u64) -> Header {
+    let byte_count = file_bytes - offset;
+    let shape = vec![byte_count / (dtype.bitsize() as u64 / 8)];
+    let tensor = TensorEntry { name: FLAT_TENSOR_NAME.into(), dtype, shape, offset, byte_count };
+    Header { tensors: vec![tensor], metadata: BTreeMap::new() }
+}
+
+fn check_data_length(expected_bytes: u128, actual_bytes: u64) -> ParseResult<()> {
+    let defect = match u128::from(actual_bytes).cmp(&expected_bytes) {
+        std::cmp::Ordering::Equal => return Ok(()),
+        std::cmp::Ordering::Less => "is truncated",
+        std::cmp::Ordering::Greater => "has trailing bytes",
+    };
+    Err(format!("the file {defect}: its header describes {expected_bytes} data bytes, and it has {actual_bytes}"))
+}
+
+/// Parses a `*.safetensors.index.json` file into a map from tensor name to shard file name.
+pub fn parse_index(bytes: &[u8]) -> ParseResult<BTreeMap<String, String>> {
+    #[derive(Deserialize)]
+    struct Index {
+        weight_map: BTreeMap<String, String>,
+    }
+    let json = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
+    let index: Index = serde_json::from_slice(json).map_err(|error| format!("invalid checkpoint index: {error}"))?;
+    let is_inside =
+        |name: &str| Path::new(name).components().all(|part| matches!(part, Component::Normal(_) | Component::CurDir));
+    match index.weight_map.values().find(|name| !is_inside(name)) {
+        Some(name) => Err(format!("the index names the shard {name:?}, which is outside its directory")),
+        None => Ok(index.weight_map),
+    }
+}
+
+pub(super) fn encode_index(weight_map: &BTreeMap<&str, String>, total_bytes: u64) -> Vec<u8> {
+    let index = serde_json::json!({"metadata": {"total_size": total_bytes}, "weight_map": weight_map});
+    format!("{index:#}\n").into_bytes()
+}
+
+/// Returns the header of a safetensors file whose data is `tensors` in this order. The data starts 8-byte aligned.
+pub(super) fn encode_safetensors_header(
+    tensors: &[&TensorSpec],
+    metadata: &BTreeMap<String, String>,
+) -> ParseResult<Vec<u8>> {
+    #[derive(serde::Serialize)]
+    struct OrderedHeader<'a> {
+        #[serde(rename = "__metadata__", skip_serializing_if = "BTreeMap::is_empty")]
+        metadata: &'a BTreeMap<String, String>,
+        #[serde(flatten)]
+        tensors: BTreeMap<&'a str, TensorInfo>,
+    }
+    let mut header = OrderedHeader { metadata, tensors: BTreeMap::new() };
+    let mut end = 0;
+    for tensor in tensors {
+        let data_offsets = (end, end + tensor.byte_count as usize);
+        end = data_offsets.1;
+        let shape = tensor.shape.iter().map(|&dimension| dimension as usize).collect();
+        header.tensors.insert(&tensor.name, TensorInfo { dtype: parse_dtype(&tensor.dtype)?, shape, data_offsets });
+    }
+    let mut json = serde_json::to_vec(&header).map_err(|error| error.to_string())?;
+    json.resize(json.len().next_multiple_of(8), b' ');
+    if json.len() as u64 > MAX_HEADER_BYTES {
+        return Err(format!("the header needs {} bytes; the format's limit is {MAX_HEADER_BYTES}", json.len()));
+    }
+    Ok([&(json.len() as u64).to_le_bytes(), json.as_slice()].concat())
+}
+
+/// Returns the header of a flat `.npy` vector. `descriptor` is a NumPy type string such as `<f4`.
+pub(super) fn encode_npy_header(descriptor: &str, element_count: u64) -> ParseResult<Vec<u8>> {
+    let dtype = npyz::DType::Plain(descriptor.parse().map_err(|error| format!("{error}"))?);
+    let options = npyz::WriteOptions::new_header_only().dtype(dtype).shape(&[element_count]);
+    options.writer(Vec::new()).write_header_only().map_err(|error| error.to_string())
+}

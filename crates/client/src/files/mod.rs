@@ -1,0 +1,69 @@
+//! Models, updates and results as safetensors files, checkpoint directories, flat vectors and tensors in memory.
+
+mod binding;
+mod extents;
+pub mod formats;
+mod output;
+mod staging;
+mod tensor_set;
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::path::Path;
+
+use shardfold_core::digest::Digest;
+use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::layout::{LaneType, Layout, TensorSpec};
+
+pub(crate) use self::staging::StagedOutput;
+pub use self::tensor_set::TensorSet;
+use crate::source::{MemoryTensor, RangeSink};
+
+/// The name of the one tensor of a `.npy` or `.f32` vector.
+pub const FLAT_TENSOR_NAME: &str = "vector";
+
+/// Reads the layout of the model at `path`. Tensors whose names match one of `copy_globs` are copied, not averaged.
+pub fn read_model(path: &Path, copy_globs: &[String]) -> Result<Layout> {
+    TensorSet::open(path)?.build_layout(copy_globs)
+}
+
+/// Returns the layout of one flat F32 vector.
+pub fn build_flat_layout(element_count: u64) -> Layout {
+    let tensor = TensorSpec {
+        name: FLAT_TENSOR_NAME.into(),
+        dtype: "F32".into(),
+        shape: vec![element_count],
+        byte_count: element_count * 4,
+        lane_type: LaneType::F32,
+    };
+    Layout { tensors: vec![tensor], metadata: BTreeMap::new() }
+}
+
+/// Writes `tensors` to a file or directory of the kind that `path` names. It appears only when whole and synced.
+pub fn write_tensors(path: &Path, mut tensors: Vec<MemoryTensor>, metadata: BTreeMap<String, String>) -> Result<()> {
+    tensors.sort_by(|left, right| left.name.cmp(&right.name));
+    let layout = Layout { metadata, ..TensorSet::from_memory(tensors.clone())?.describe_tensors() };
+    let output = StagedOutput::open(path, &layout, Digest(rand::random()))?;
+    let mut offset = 0;
+    for tensor in &tensors {
+        let bytes = (*tensor.bytes).as_ref();
+        output.write_range(offset, bytes).inspect_err(|_| output.discard())?;
+        offset += bytes.len() as u64;
+    }
+    output.commit().inspect_err(|_| output.discard())
+}
+
+/// Returns an `InvalidFile` error that names `path`.
+fn build_file_error(path: &Path, cause: impl Display) -> Error {
+    Error::new(ErrorCode::InvalidFile, format!("{}: {cause}", path.display()))
+}
+
+/// Joins the first few `items` and counts the rest.
+pub(crate) fn format_list(items: &[String]) -> String {
+    const MAX_LISTED_COUNT: usize = 8;
+    let listed = items[..items.len().min(MAX_LISTED_COUNT)].join(", ");
+    match items.len().saturating_sub(MAX_LISTED_COUNT) {
+        0 => listed,
+        omitted_count => format!("{listed} and {omitted_count} more"),
+    }
+}

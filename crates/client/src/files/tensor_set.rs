@@ -1,0 +1,240 @@
+//! The named tensors of a model or update, and the layout that they define.
+
+use std::collections::{BTreeMap, HashMap};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use safetensors::Dtype;
+use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::layout::{LaneType, Layout, TensorSpec};
+
+use super::extents::{InputFile, Location, Storage};
+use super::formats::{self, Header, TensorEntry};
+use super::{build_file_error, format_list};
+use crate::source::MemoryTensor;
+
+pub(super) const INDEX_NAME: &str = "model.safetensors.index.json";
+pub(super) const SINGLE_FILE_NAME: &str = "model.safetensors";
+
+pub(super) struct StoredTensor {
+    /// `lane_type` follows from the dtype alone.
+    pub spec: TensorSpec,
+    pub location: Location,
+}
+
+/// Tensors in open files or in memory. No tensor byte has been read yet.
+pub struct TensorSet {
+    /// Names the set in messages.
+    pub(super) origin: String,
+    /// Sorted by name.
+    pub(super) tensors: Vec<StoredTensor>,
+    pub(super) storages: Vec<Storage>,
+    pub(super) metadata: BTreeMap<String, String>,
+}
+
+impl TensorSet {
+    /// Opens a safetensors file, a checkpoint directory or its index, or a flat `.npy` or `.f32` vector.
+    pub fn open(path: &Path) -> Result<Self> {
+        let mut set = Self::new(path.display().to_string());
+        let entry_path = if path.is_dir() { find_checkpoint(path)? } else { path.into() };
+        if get_extension(&entry_path) == "json" {
+            set.add_shards(&entry_path)?;
+        } else {
+            let (file, header) = read_header(&entry_path)?;
+            set.add_file(file, header);
+        }
+        set.sort_tensors()
+    }
+
+    /// Borrows the tensors' bytes without a copy.
+    pub fn from_memory(tensors: Vec<MemoryTensor>) -> Result<Self> {
+        let mut set = Self::new("the update".into());
+        let mut storage_indexes = HashMap::new();
+        for MemoryTensor { name, dtype, shape, bytes } in tensors {
+            let build_error = |cause| Error::new(ErrorCode::InvalidArgument, format!("tensor {name:?}: {cause}"));
+            let dtype = formats::parse_dtype(&dtype).map_err(build_error)?;
+            let (address, byte_count) = ((*bytes).as_ref().as_ptr(), (*bytes).as_ref().len() as u64);
+            let bit_count = shape.iter().try_fold(dtype.bitsize() as u64, |product, &size| product.checked_mul(size));
+            if bit_count != Some(byte_count * 8) {
+                return Err(build_error(format!("{byte_count} bytes do not match dtype {dtype} and shape {shape:?}")));
+            }
+            let storage_index = *storage_indexes.entry((address, byte_count)).or_insert_with(|| {
+                set.storages.push(Storage::Memory(bytes));
+                set.storages.len() - 1
+            });
+            set.add_tensor(storage_index, TensorEntry { name, dtype, shape, offset: 0, byte_count });
+        }
+        set.sort_tensors()
+    }
+
+    /// Returns the names, dtypes and shapes, which is enough for the layout ID. It applies no rule on dtypes.
+    pub fn describe_tensors(&self) -> Layout {
+        let tensors = self.tensors.iter().map(|tensor| tensor.spec.clone()).collect();
+        Layout { tensors, metadata: self.metadata.clone() }
+    }
+
+    /// Returns the layout of a cluster for this model. Tensors that match one of `copy_globs` are copied.
+    pub fn build_layout(&self, copy_globs: &[String]) -> Result<Layout> {
+        let mut layout = self.describe_tensors();
+        let mut is_copied: Vec<_> =
+            layout.tensors.iter().map(|tensor| matches!(tensor.dtype.as_str(), "I64" | "BOOL")).collect();
+        for glob in copy_globs {
+            let build_error = |cause| Error::new(ErrorCode::InvalidArgument, format!("--copy {glob:?}: {cause}"));
+            let pattern = glob::Pattern::new(glob).map_err(|error| build_error(error.to_string()))?;
+            let mut match_count = 0;
+            for (tensor, is_copied) in layout.tensors.iter_mut().zip(&mut is_copied) {
+                if tensor.name == *glob || pattern.matches(&tensor.name) {
+                    (tensor.lane_type, *is_copied) = (LaneType::Byte, true);
+                    match_count += 1;
+                }
+            }
+            if match_count == 0 {
+                return Err(build_error(format!("it matches no tensor of {}", self.origin)));
+            }
+        }
+        let unsupported: Vec<_> = std::iter::zip(&layout.tensors, is_copied)
+            .filter(|(tensor, is_copied)| tensor.lane_type == LaneType::Byte && !is_copied)
+            .map(|(tensor, _)| format!("{:?} ({})", tensor.name, tensor.dtype))
+            .collect();
+        let cause = if !unsupported.is_empty() {
+            format!(
+                "cannot average {}: only F32, BF16 and F16 are averaged; convert the tensors, or name them with \
+                 --copy GLOB to take them from the lowest accepted site",
+                format_list(&unsupported)
+            )
+        } else if layout.tensors.iter().all(|tensor| tensor.byte_count == 0) {
+            "the model has no tensor data".into()
+        } else {
+            return Ok(layout);
+        };
+        Err(Error::new(ErrorCode::InvalidFile, format!("{}: {cause}", self.origin)))
+    }
+
+    pub(super) fn find_tensor(&self, name: &str) -> Option<&StoredTensor> {
+        let index = self.tensors.binary_search_by(|tensor| tensor.spec.name.as_str().cmp(name));
+        index.ok().map(|index| &self.tensors[index])
+    }
+
+    fn new(origin: String) -> Self {
+        Self { origin, tensors: Vec::new(), storages: Vec::new(), metadata: BTreeMap::new() }
+    }
+
+    fn add_tensor(&mut self, storage_index: usize, entry: TensorEntry) {
+        let TensorEntry { name, dtype, shape, offset, byte_count } = entry;
+        let lane_type = match dtype {
+            Dtype::F32 => LaneType::F32,
+            Dtype::BF16 => LaneType::BF16,
+            Dtype::F16 => LaneType::F16,
+            _ => LaneType::Byte,
+        };
+        let spec = TensorSpec { name, dtype: dtype.to_string(), shape, byte_count, lane_type };
+        self.tensors.push(StoredTensor { spec, location: Location { storage_index, offset } });
+    }
+
+    fn add_file(&mut self, file: InputFile, header: Header) {
+        for entry in header.tensors {
+            self.add_tensor(self.storages.len(), entry);
+        }
+        self.storages.push(Storage::File(file));
+        self.metadata.extend(header.metadata);
+    }
+
+    /// The index decides: a tensor that it does not assign to a shard is not part of the checkpoint.
+    fn add_shards(&mut self, index_path: &Path) -> Result<()> {
+        let weight_map = read_index(index_path)?;
+        let mut shards: BTreeMap<&str, Vec<&str>> = BTreeMap::new();
+        for (tensor_name, shard_name) in &weight_map {
+            shards.entry(shard_name).or_default().push(tensor_name);
+        }
+        for (shard_name, tensor_names) in shards {
+            let shard_path = index_path.with_file_name(shard_name);
+            let (file, mut header) = read_header(&shard_path).map_err(|error| {
+                Error::new(error.code, format!("{error}; {} lists this shard", index_path.display()))
+            })?;
+            header.tensors.retain(|entry| tensor_names.binary_search(&entry.name.as_str()).is_ok());
+            if header.tensors.len() < tensor_names.len() {
+                header.tensors.sort_by(|left, right| left.name.cmp(&right.name));
+                let missing: Vec<_> = tensor_names
+                    .iter()
+                    .filter(|name| header.tensors.binary_search_by(|entry| entry.name.as_str().cmp(name)).is_err())
+                    .map(|name| format!("{name:?}"))
+                    .collect();
+                let cause =
+                    format!("the shard lacks {}, which {} assigns to it", format_list(&missing), index_path.display());
+                return Err(build_file_error(&shard_path, cause));
+            }
+            self.add_file(file, header);
+        }
+        Ok(())
+    }
+
+    fn sort_tensors(mut self) -> Result<Self> {
+        self.tensors.sort_unstable_by(|left, right| left.spec.name.cmp(&right.spec.name));
+        match self.tensors.windows(2).find(|pair| pair[0].spec.name == pair[1].spec.name) {
+            None => Ok(self),
+            Some(pair) => {
+                let message = format!("{} has two tensors named {:?}", self.origin, pair[0].spec.name);
+                Err(Error::new(ErrorCode::InvalidArgument, message))
+            }
+        }
+    }
+}
+
+/// Returns the lowercase extension, or an empty string.
+pub(super) fn get_extension(path: &Path) -> String {
+    path.extension().unwrap_or_default().to_string_lossy().to_lowercase()
+}
+
+/// Returns the index of the checkpoint in `directory` or, without an index, its only safetensors file.
+fn find_checkpoint(directory: &Path) -> Result<PathBuf> {
+    let names: Vec<String> = directory
+        .read_dir()
+        .and_then(|entries| entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect())
+        .map_err(|error| build_file_error(directory, error))?;
+    for (default_name, suffix) in [(INDEX_NAME, ".safetensors.index.json"), (SINGLE_FILE_NAME, ".safetensors")] {
+        let mut candidates: Vec<_> =
+            names.iter().filter(|name| name.ends_with(suffix) && !name.starts_with('.')).cloned().collect();
+        candidates.sort();
+        let cause = match candidates.as_slice() {
+            [] => continue,
+            _ if candidates.iter().any(|name| name == default_name) => return Ok(directory.join(default_name)),
+            [name, ..] if name.contains("-of-") => format!("it has the shard {name} but no {INDEX_NAME}"),
+            [name] => return Ok(directory.join(name)),
+            _ => format!("it has no {INDEX_NAME}, and several candidates: {}; name one", format_list(&candidates)),
+        };
+        return Err(build_file_error(directory, cause));
+    }
+    Err(build_file_error(directory, format!("the directory has neither {INDEX_NAME} nor a .safetensors file")))
+}
+
+pub(super) fn read_index(path: &Path) -> Result<BTreeMap<String, String>> {
+    let file = InputFile::open(path)?;
+    if file.byte_count > formats::MAX_HEADER_BYTES {
+        let cause = format!("the index has {} bytes; the limit is {}", file.byte_count, formats::MAX_HEADER_BYTES);
+        return Err(build_file_error(path, cause));
+    }
+    let bytes = read_prefix(&file, file.byte_count);
+    bytes.and_then(|bytes| formats::parse_index(&bytes)).map_err(|cause| build_file_error(path, cause))
+}
+
+fn read_header(path: &Path) -> Result<(InputFile, Header)> {
+    let file = InputFile::open(path)?;
+    let parse = || match get_extension(path).as_str() {
+        "f32" => formats::build_raw_header(file.byte_count),
+        "npy" => formats::parse_npy_header(&read_prefix(&file, formats::MAX_NPY_HEADER_BYTES)?, file.byte_count),
+        _ => {
+            let prefix = read_prefix(&file, formats::LENGTH_PREFIX_BYTES)?;
+            let data_offset = formats::parse_safetensors_data_offset(&prefix, file.byte_count)?;
+            formats::parse_safetensors_header(&read_prefix(&file, data_offset)?, file.byte_count)
+        }
+    };
+    let header = parse().map_err(|cause| build_file_error(path, cause))?;
+    Ok((file, header))
+}
+
+/// Reads the first `byte_count` bytes, or the whole file if it is shorter.
+fn read_prefix(file: &InputFile, byte_count: u64) -> formats::ParseResult<Vec<u8>> {
+    let mut bytes = vec![0; byte_count.min(file.byte_count) as usize];
+    file.file.read_exact_at(&mut bytes, 0).map_err(|error| error.to_string())?;
+    Ok(bytes)
+}

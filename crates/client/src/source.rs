@@ -1,0 +1,61 @@
+//! Where an update's bytes come from and where a result's bytes go.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use shardfold_core::error::Result;
+
+/// An update's bytes in layout order. Every range can be read any number of times, from any thread.
+pub trait RangeSource: Send + Sync {
+    /// Fills `buffer` with the bytes from `offset` on.
+    fn read_range(&self, offset: u64, buffer: &mut [u8]) -> Result<()>;
+
+    /// Like `read_range`, but returns `false` where it would wait for a device. It runs on the async runtime's threads.
+    fn try_read_range(&self, offset: u64, buffer: &mut [u8]) -> Result<bool> {
+        self.read_range(offset, buffer).map(|()| true)
+    }
+
+    /// Fails if the bytes are known to have changed since the source was opened.
+    fn check_unchanged(&self) -> Result<()> {
+        Ok(())
+    }
+}
+
+/// Receives a result's bytes in layout order. A range is written again after a failed verification.
+pub trait RangeSink: Send + Sync {
+    /// Concurrent calls have disjoint ranges.
+    fn write_range(&self, offset: u64, bytes: &[u8]) -> Result<()>;
+
+    /// Returns whether `write_range` can wait for a device, and so must not run on the async runtime's threads.
+    fn is_blocking(&self) -> bool {
+        false
+    }
+}
+
+/// Discards the result, which is still verified.
+pub struct DiscardSink;
+
+impl RangeSink for DiscardSink {
+    fn write_range(&self, _offset: u64, _bytes: &[u8]) -> Result<()> {
+        Ok(())
+    }
+}
+
+/// Contiguous little-endian bytes that the caller owns. Tied tensors have the same address.
+#[derive(Clone)]
+pub struct MemoryTensor {
+    pub name: String,
+    /// The safetensors spelling, such as `F32` or `I64`.
+    pub dtype: String,
+    pub shape: Vec<u64>,
+    pub bytes: Arc<dyn AsRef<[u8]> + Send + Sync>,
+}
+
+#[derive(Clone)]
+pub enum Update {
+    /// A safetensors file, a checkpoint directory, or a flat `.npy` or `.f32` vector.
+    Path(PathBuf),
+    Tensors(Vec<MemoryTensor>),
+    /// Bytes that already have the cluster's layout.
+    Source(Arc<dyn RangeSource>),
+}

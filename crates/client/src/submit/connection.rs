@@ -1,0 +1,203 @@
+//! The upload connection to one aggregator: it reconnects, and answers commands in their order.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicI32, Ordering};
+use std::time::Duration;
+
+use shardfold_core::error::{Error, ErrorCode};
+use shardfold_core::geometry::get_length;
+use shardfold_core::ids::SliceIndex;
+use shardfold_core::protocol::data::{DataRequest, PING_INTERVAL_MS, UploadCommand, UploadReply};
+use shardfold_core::protocol::view::Endpoint;
+use shardfold_transport::{FrameReader, FrameWriter};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::session::Session;
+use crate::client::{MAX_DATA_MESSAGE_BYTES, choose_chunk_bytes};
+use crate::parallel::run_blocking;
+
+/// A connection holds this much plaintext while it sends, and none while it is idle.
+const CHUNK_BYTES: u64 = 64 << 10;
+const UNREACHABLE_TICK_COUNT: i32 = 4;
+/// A connection without a message for this long is replaced.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(8 * PING_INTERVAL_MS);
+const MIN_BACKOFF: Duration = Duration::from_millis(4);
+const MAX_BACKOFF: Duration = Duration::from_millis(500);
+/// Another process of this site has the connection. Taking it back at once would starve both.
+const CONFLICT_BACKOFF: Duration = Duration::from_secs(6);
+
+/// Whether an aggregator answers.
+#[derive(Default)]
+pub(super) struct Liveness {
+    /// The ping intervals since the last message. It is negative during a backoff that the aggregator caused.
+    silent_tick_count: AtomicI32,
+    has_answered: AtomicBool,
+}
+
+impl Liveness {
+    pub fn record_tick(&self) {
+        self.silent_tick_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Returns `None` while the first attempts to connect are under way.
+    pub fn is_reachable(&self) -> Option<bool> {
+        if self.silent_tick_count.load(Ordering::Relaxed) >= UNREACHABLE_TICK_COUNT {
+            return Some(false);
+        }
+        self.has_answered.load(Ordering::Relaxed).then_some(true)
+    }
+
+    /// No further message is expected for `expected_silence`.
+    fn record_answer(&self, expected_silence: Duration) {
+        let tick_count = expected_silence.as_millis() as u64 / PING_INTERVAL_MS;
+        self.silent_tick_count.store(-(tick_count as i32), Ordering::Relaxed);
+        self.has_answered.store(true, Ordering::Relaxed);
+    }
+}
+
+/// Why a connection ended.
+enum Disconnect {
+    Network(io::Error),
+    /// The aggregator gave a reason. Only the coordinators decide the outcome, so the site dials again.
+    Refused(Error),
+    /// The update cannot be read.
+    Fatal(Error),
+}
+
+impl From<io::Error> for Disconnect {
+    fn from(error: io::Error) -> Self {
+        Self::Network(error)
+    }
+}
+
+type ConnectionResult<T> = Result<T, Disconnect>;
+
+/// Keeps a connection to `endpoint` until the task is aborted. Returns only an error that ends the submit.
+pub(super) async fn serve_target(session: Arc<Session>, endpoint: Endpoint, liveness: Arc<Liveness>) -> Error {
+    let mut backoff = MIN_BACKOFF;
+    loop {
+        let started_at = Instant::now();
+        let Err(disconnect) = serve_connection(&session, &endpoint, &liveness).await;
+        backoff =
+            if started_at.elapsed() > 2 * MAX_BACKOFF { MIN_BACKOFF } else { backoff.mul_f64(1.5).min(MAX_BACKOFF) };
+        match disconnect {
+            Disconnect::Fatal(error) => return error,
+            Disconnect::Network(error) => tracing::debug!("upload to {}: {error}", endpoint.node),
+            Disconnect::Refused(error) => {
+                tracing::debug!("{} closed the upload: {error}", endpoint.node);
+                if error.code == ErrorCode::Conflict {
+                    backoff = CONFLICT_BACKOFF;
+                }
+                liveness.record_answer(backoff);
+            }
+        }
+        sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
+    }
+}
+
+async fn serve_connection(session: &Session, endpoint: &Endpoint, liveness: &Liveness) -> ConnectionResult<Infallible> {
+    session.wait_while_paused().await;
+    let (mut reader, mut writer) = session.client.connect_aggregator(endpoint).await?;
+    writer.send_message(&DataRequest::Upload { round: session.round }).await?;
+    read_message::<Result<u64, Error>>(&mut reader).await?.map_err(Disconnect::Refused)?;
+    liveness.record_answer(Duration::ZERO);
+    // Commands are read while blocks are sent, so that pings prove liveness even behind a long queue of credit.
+    let (sender, receiver) = mpsc::unbounded_channel();
+    let reading = read_commands(&mut reader, sender, liveness);
+    tokio::pin!(reading);
+    tokio::select! {
+        result = &mut reading => result,
+        result = answer_commands(session, &mut writer, receiver) => match result {
+            // A write fails when the aggregator has closed the connection, and its reason may still be unread.
+            Err(Disconnect::Network(_)) => reading.await,
+            result => result,
+        },
+    }
+}
+
+async fn read_message<T: serde::de::DeserializeOwned>(reader: &mut FrameReader) -> io::Result<T> {
+    timeout(SILENCE_TIMEOUT, reader.read_message(MAX_DATA_MESSAGE_BYTES)).await?
+}
+
+async fn read_commands(
+    reader: &mut FrameReader,
+    sender: mpsc::UnboundedSender<(Instant, UploadCommand)>,
+    liveness: &Liveness,
+) -> ConnectionResult<Infallible> {
+    loop {
+        let command = read_message(reader).await?;
+        liveness.record_answer(Duration::ZERO);
+        if let UploadCommand::Close(error) = command {
+            return Err(Disconnect::Refused(error));
+        }
+        sender.send((Instant::now(), command)).map_err(|_| io::Error::from(io::ErrorKind::BrokenPipe))?;
+    }
+}
+
+async fn answer_commands(
+    session: &Session,
+    writer: &mut FrameWriter,
+    mut commands: mpsc::UnboundedReceiver<(Instant, UploadCommand)>,
+) -> ConnectionResult<Infallible> {
+    let geometry = &session.update.geometry;
+    let mut buffer = Vec::new();
+    while let Some((arrived_at, command)) = commands.recv().await {
+        if !session.options.added_round_trip.is_zero() {
+            sleep_until(arrived_at + session.options.added_round_trip).await;
+        }
+        session.wait_while_paused().await;
+        match command {
+            UploadCommand::Pull { slice, first_block, block_count }
+                if slice.0 < geometry.slice_count
+                    && first_block.saturating_add(block_count) <= geometry.get_block_count(slice) =>
+            {
+                for block in first_block..first_block + block_count {
+                    send_block(session, writer, slice, block, &mut buffer).await?;
+                }
+            }
+            UploadCommand::Prove { slice } if slice.0 < geometry.slice_count => {
+                let proof = session.update.tree.build_proof(slice.0);
+                writer.send_message(&UploadReply::Proof { slice, proof }).await?;
+            }
+            UploadCommand::Ping => writer.send_message(&UploadReply::Pong).await?,
+            command => {
+                let message = format!("the command {command:?} is outside the model");
+                return Err(Disconnect::Refused(Error::new(ErrorCode::InvalidArgument, message)));
+            }
+        }
+        if commands.is_empty() {
+            buffer = Vec::new();
+        }
+    }
+    Err(io::Error::from(io::ErrorKind::UnexpectedEof).into())
+}
+
+async fn send_block(
+    session: &Session,
+    writer: &mut FrameWriter,
+    slice: SliceIndex,
+    block: u32,
+    buffer: &mut Vec<u8>,
+) -> ConnectionResult<()> {
+    let (geometry, source) = (&session.update.geometry, &session.update.source);
+    let range = geometry.get_input_range(geometry.get_block_lanes(slice, block));
+    let chunk_bytes = choose_chunk_bytes(&session.limiter, CHUNK_BYTES);
+    writer.queue_message(&UploadReply::Block { slice, block })?;
+    for offset in range.clone().step_by(chunk_bytes as usize) {
+        let length = get_length(&(offset..range.end.min(offset + chunk_bytes)));
+        session.limiter.acquire(length as u64).await;
+        session.wait_while_paused().await;
+        buffer.resize(length, 0);
+        if !source.try_read_range(offset, buffer).map_err(Disconnect::Fatal)? {
+            let (source, mut owned) = (source.clone(), std::mem::take(buffer));
+            let reading = run_blocking(move || source.read_range(offset, &mut owned).map(|()| owned));
+            *buffer = reading.await.map_err(Disconnect::Fatal)?;
+        }
+        session.record_payload(length as u64).map_err(Disconnect::Fatal)?;
+        writer.write_payload(buffer).await?;
+    }
+    Ok(())
+}

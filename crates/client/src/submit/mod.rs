@@ -1,0 +1,153 @@
+//! Submitting an update: validate and checksum, offer, then serve the aggregators until the outcome is known.
+
+mod connection;
+mod prepare;
+mod session;
+
+use std::time::Duration;
+
+use shardfold_core::chain::Offer;
+use shardfold_core::digest::Digest;
+use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::geometry::{Geometry, RoundKind};
+use shardfold_core::identity::Identity;
+use shardfold_core::ids::RoundId;
+use shardfold_core::protocol::control::{Request, RoundChange};
+use shardfold_core::protocol::view::RoundState;
+
+pub use self::prepare::PreparedUpdate;
+use self::prepare::{check_weight, count_update_bytes};
+use crate::client::Client;
+use crate::progress::{Phase, Progress};
+use crate::source::{RangeSource, Update};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Until {
+    Accepted,
+    #[default]
+    Committed,
+}
+
+/// Makes a site hang once it has sent `after_bytes`: it sends no payload, pong or heartbeat.
+#[derive(Clone, Copy, Debug)]
+pub struct Pause {
+    pub after_bytes: u64,
+    /// `None` never resumes.
+    pub duration: Option<Duration>,
+}
+
+#[derive(Clone)]
+pub struct SubmitOptions {
+    pub weight: u64,
+    /// The round that the update was trained from.
+    pub base: Option<RoundId>,
+    /// Bytes per second, over all connections.
+    pub max_rate: Option<u64>,
+    pub until: Until,
+    pub progress: Progress,
+    /// For benchmarks: each upload command is answered this long after its arrival.
+    pub added_round_trip: Duration,
+    /// For benchmarks.
+    pub pause: Option<Pause>,
+    /// For benchmarks: the call closes its connections and fails with `Unavailable` after this many payload bytes.
+    pub stop_after_bytes: Option<u64>,
+}
+
+impl Default for SubmitOptions {
+    fn default() -> Self {
+        Self {
+            weight: 1,
+            base: None,
+            max_rate: None,
+            until: Until::default(),
+            progress: Progress::default(),
+            added_round_trip: Duration::ZERO,
+            pause: None,
+            stop_after_bytes: None,
+        }
+    }
+}
+
+/// The outcome of an accepted update.
+#[derive(Clone, Debug)]
+pub struct Receipt {
+    pub round: RoundId,
+    pub is_committed: bool,
+    pub weight: u64,
+    pub digest: Digest,
+    pub update_bytes: u64,
+    /// This call's payload bytes, resends included.
+    pub bytes_sent: u64,
+}
+
+impl Client {
+    /// Submits `update` to `round`. Repeating the call resumes the upload, or reports the outcome.
+    pub async fn submit(&self, round: RoundId, update: Update, options: &SubmitOptions) -> Result<Receipt> {
+        check_weight(options.weight)?;
+        let source = self.open_update(update).await?;
+        self.check_admission(round, options).await?;
+        let prepared = self.prepare_with_progress(source, RoundKind::Average, options.weight, options).await?;
+        self.submit_prepared(round, &prepared, options).await
+    }
+
+    /// The first step of `submit`, which does not need an open round.
+    pub async fn prepare_update(&self, update: Update, weight: u64) -> Result<PreparedUpdate> {
+        check_weight(weight)?;
+        self.prepare_source(self.open_update(update).await?, RoundKind::Average, weight).await
+    }
+
+    /// The second step of `submit`. It uses the prepared weight, not `options.weight`.
+    pub async fn submit_prepared(
+        &self,
+        round: RoundId,
+        update: &PreparedUpdate,
+        options: &SubmitOptions,
+    ) -> Result<Receipt> {
+        options.progress.set_total_bytes(count_update_bytes(&update.geometry));
+        session::run_session(self, round, update, options).await
+    }
+
+    /// Commits `update`, bit for bit, as the next round.
+    pub async fn publish(&self, update: Update, options: &SubmitOptions) -> Result<Receipt> {
+        let source = self.open_update(update).await?;
+        let prepared = self.prepare_with_progress(source, RoundKind::Publish, 1, options).await?;
+        let round = self.call_for_round(Request::OpenPublish { request_id: rand::random() }).await?.round;
+        let result = self.submit_prepared(round, &prepared, options).await;
+        if result.as_ref().is_err_and(|error| error.code == ErrorCode::InvalidFile)
+            && let Err(error) = self.change_round(round, RoundChange::Abort).await
+        {
+            tracing::warn!("cannot abort round {round} after a failed read: {error}");
+        }
+        result
+    }
+
+    async fn prepare_with_progress(
+        &self,
+        source: std::sync::Arc<dyn RangeSource>,
+        kind: RoundKind,
+        weight: u64,
+        options: &SubmitOptions,
+    ) -> Result<PreparedUpdate> {
+        options.progress.set_total_bytes(count_update_bytes(&Geometry::new(&*self.get_vector().await?, kind)));
+        options.progress.set_phase(Phase::Checking);
+        self.prepare_source(source, kind, weight).await
+    }
+
+    /// Fails, before the update is read, if `round` can no longer admit it.
+    async fn check_admission(&self, round: RoundId, options: &SubmitOptions) -> Result<()> {
+        let Identity::Site { site, .. } = self.get_identity() else {
+            let message = format!("the profile is for the {}; submitting needs a site's profile", self.get_identity());
+            return Err(Error::new(ErrorCode::Unauthorized, message));
+        };
+        let view = self.get_round(round).await?;
+        let has_offered = view.offered.contains(site) || view.refused.iter().any(|refusal| refusal.site == *site);
+        if has_offered || (view.state == RoundState::Open && view.invited.contains(site)) {
+            return Ok(());
+        }
+        // A round never reopens or invites more sites, so this offer is refused whatever its digest. Making it
+        // records the refusal for the operator, and returns the coordinator's own reason.
+        let offer = Offer { weight: options.weight, digest: Digest::default() };
+        let layout_id = self.get_vector().await?.layout_id;
+        self.call(Request::Offer { round, offer, layout_id, base: options.base }).await.map(drop)
+    }
+}

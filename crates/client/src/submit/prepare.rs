@@ -1,0 +1,121 @@
+//! The one pass over an update, before its offer, that validates its values and computes its digests.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use shardfold_core::arithmetic::{InvalidLane, MAX_WEIGHT, validate_update};
+use shardfold_core::chain::Offer;
+use shardfold_core::digest::{Digest, DigestTree, SliceChecksum};
+use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::geometry::{Geometry, RoundKind, get_length};
+use shardfold_core::ids::SliceIndex;
+use shardfold_core::layout::Layout;
+
+use crate::client::Client;
+use crate::parallel::map_parallel;
+use crate::source::RangeSource;
+
+/// One thread reads about this many consecutive bytes at a time, so that the kernel's readahead applies.
+const BATCH_BYTES: usize = 32 << 20;
+
+/// A validated and checksummed update. It can be submitted to any number of rounds.
+#[derive(Clone)]
+pub struct PreparedUpdate {
+    pub(super) source: Arc<dyn RangeSource>,
+    pub(super) geometry: Arc<Geometry>,
+    pub(super) tree: Arc<DigestTree>,
+    pub(super) layout_id: Digest,
+    pub(super) offer: Offer,
+}
+
+pub(super) fn check_weight(weight: u64) -> Result<()> {
+    if (1..=MAX_WEIGHT).contains(&weight) {
+        return Ok(());
+    }
+    Err(Error::new(ErrorCode::InvalidArgument, format!("the weight {weight} is not from 1 to 2^40 ({MAX_WEIGHT})")))
+}
+
+pub(super) fn count_update_bytes(geometry: &Geometry) -> u64 {
+    geometry.get_input_range(0..geometry.lane_count).end
+}
+
+impl Client {
+    pub(super) async fn prepare_source(
+        &self,
+        source: Arc<dyn RangeSource>,
+        kind: RoundKind,
+        weight: u64,
+    ) -> Result<PreparedUpdate> {
+        let vector = self.get_vector().await?;
+        let geometry = Arc::new(Geometry::new(&vector, kind));
+        let (digests, invalid_lane) = scan_update(source.clone(), geometry.clone(), weight).await?;
+        source.check_unchanged()?;
+        if let Some(lane) = invalid_lane {
+            return Err(describe_invalid_lane(&*self.get_layout().await?, &geometry, &*source, lane, weight)?);
+        }
+        let tree = Arc::new(DigestTree::new(digests));
+        let offer = Offer { weight, digest: tree.get_root() };
+        Ok(PreparedUpdate { source, geometry, tree, layout_id: vector.layout_id, offer })
+    }
+}
+
+/// Returns the slice digests and the first invalid lane.
+async fn scan_update(
+    source: Arc<dyn RangeSource>,
+    geometry: Arc<Geometry>,
+    weight: u64,
+) -> Result<(Vec<Digest>, Option<InvalidLane>)> {
+    let blocks_per_batch = BATCH_BYTES / geometry.get_max_block_bytes();
+    let mut batches: Vec<(SliceIndex, Range<u32>)> = Vec::new();
+    for slice in geometry.iterate_slices() {
+        let block_count = geometry.get_block_count(slice);
+        let starts = (0..block_count).step_by(blocks_per_batch);
+        batches.extend(starts.map(|start| (slice, start..block_count.min(start + blocks_per_batch as u32))));
+    }
+    let mut checksums = vec![SliceChecksum::default(); geometry.slice_count as usize];
+    let results = map_parallel(batches, move |(slice, blocks), worker| {
+        worker.buffer.resize(geometry.get_max_block_bytes(), 0);
+        let mut checksum = SliceChecksum::default();
+        for block in blocks.clone() {
+            let lanes = geometry.get_block_lanes(*slice, block);
+            let range = geometry.get_input_range(lanes.clone());
+            let bytes = &mut worker.buffer[..get_length(&range)];
+            source.read_range(range.start, bytes)?;
+            if let Err(lane) = validate_update(&geometry, lanes, bytes, weight) {
+                return Ok(Err(lane));
+            }
+            checksum.add(SliceChecksum::from_block(block, bytes));
+        }
+        Ok(Ok((*slice, checksum)))
+    });
+    for result in results.await? {
+        match result {
+            Ok((slice, checksum)) => checksums[slice.0 as usize].add(checksum),
+            Err(lane) => return Ok((Vec::new(), Some(lane))),
+        }
+    }
+    Ok((checksums.into_iter().map(SliceChecksum::to_digest).collect(), None))
+}
+
+fn describe_invalid_lane(
+    layout: &Layout,
+    geometry: &Geometry,
+    source: &dyn RangeSource,
+    InvalidLane(lane): InvalidLane,
+    weight: u64,
+) -> Result<Error> {
+    let (tensor, index) = layout.locate_lane(lane).expect("the lane is in the vector");
+    let range = geometry.get_input_range(lane..lane + 1);
+    let mut bytes = vec![0; get_length(&range)];
+    source.read_range(range.start, &mut bytes)?;
+    let mut values = [0.0];
+    crate::verify::decode_values(tensor.lane_type, &bytes, &mut values);
+    let cause = match values[0] {
+        value if value.is_nan() => "NaN".into(),
+        value if value.is_infinite() => format!("{}infinity", if value < 0.0 { "-" } else { "" }),
+        value => format!("{value:e}, and its product with the weight {weight} exceeds 2^100"),
+    };
+    let message =
+        format!("tensor {:?} of shape {:?}: the value at flat index {index} is {cause}", tensor.name, tensor.shape);
+    Ok(Error::new(ErrorCode::InvalidValue, message))
+}

@@ -1,0 +1,204 @@
+//! One site's part in one round after its update is prepared: the offer, the heartbeat and the set of connections.
+
+use std::collections::{HashMap, HashSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::ids::RoundId;
+use shardfold_core::protocol::control::{Request, Response};
+use shardfold_core::protocol::data::PING_INTERVAL_MS;
+use shardfold_core::protocol::report::SiteReport;
+use shardfold_core::protocol::view::{Endpoint, SiteOutcome, SiteView};
+use shardfold_transport::RateLimiter;
+use tokio::sync::{OnceCell, mpsc};
+use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::connection::{Liveness, serve_target};
+use super::prepare::{PreparedUpdate, count_update_bytes};
+use super::{Receipt, SubmitOptions, Until};
+use crate::client::{Client, expect_response};
+use crate::progress::Phase;
+
+/// How long one heartbeat is retried before it is rebuilt with a current report.
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(5);
+const REPEATED_OFFER_DELAY: Duration = Duration::from_millis(200);
+
+/// What a session shares with its connections.
+pub(super) struct Session {
+    pub client: Client,
+    pub round: RoundId,
+    pub update: PreparedUpdate,
+    pub options: SubmitOptions,
+    pub limiter: RateLimiter,
+    bytes_sent: AtomicU64,
+    /// Set when `options.pause` is over.
+    pause_end: OnceCell<()>,
+}
+
+struct Target {
+    liveness: Arc<Liveness>,
+    _task: AbortOnDropHandle<()>,
+}
+
+type Targets = Mutex<HashMap<Endpoint, Target>>;
+
+pub(super) async fn run_session(
+    client: &Client,
+    round: RoundId,
+    update: &PreparedUpdate,
+    options: &SubmitOptions,
+) -> Result<Receipt> {
+    let session = Arc::new(Session {
+        client: client.clone(),
+        round,
+        update: update.clone(),
+        options: options.clone(),
+        limiter: RateLimiter::new(options.max_rate),
+        bytes_sent: AtomicU64::new(0),
+        pause_end: OnceCell::new(),
+    });
+    session.send_offer().await?;
+    options.progress.set_phase(Phase::Transferring);
+    let targets = Targets::default();
+    let (failure_sender, mut failures) = mpsc::unbounded_channel();
+    let is_committed = tokio::select! {
+        outcome = follow_outcome(&session, &targets, &failure_sender) => outcome?,
+        Some(error) = failures.recv() => return Err(error),
+        never = count_silence(&targets) => match never {},
+    };
+    options.progress.set_phase(Phase::Finished);
+    Ok(Receipt {
+        round,
+        is_committed,
+        weight: update.offer.weight,
+        digest: update.offer.digest,
+        update_bytes: count_update_bytes(&update.geometry),
+        bytes_sent: session.get_bytes_sent(),
+    })
+}
+
+/// Sends heartbeats and keeps `targets` equal to the leader's list. Returns whether the round has committed.
+async fn follow_outcome(
+    session: &Arc<Session>,
+    targets: &Targets,
+    failure_sender: &mpsc::UnboundedSender<Error>,
+) -> Result<bool> {
+    let mut known_serial = 0;
+    loop {
+        let view = session.send_heartbeat(known_serial, targets).await?;
+        known_serial = view.serial;
+        match view.outcome {
+            SiteOutcome::Committed => return Ok(true),
+            SiteOutcome::Accepted if session.options.until == Until::Accepted => return Ok(false),
+            SiteOutcome::Accepted => session.options.progress.set_phase(Phase::Accepted),
+            SiteOutcome::Failed(error) => return Err(session.explain_failure(error)),
+            SiteOutcome::Uploading => {}
+            // The view is from a deposed leader. Repeating an offer is harmless, and finds the current one.
+            SiteOutcome::NotOffered => {
+                sleep(REPEATED_OFFER_DELAY).await;
+                session.send_offer().await?;
+            }
+        }
+        let endpoints: HashSet<_> = view.targets.into_iter().collect();
+        let mut targets = targets.lock();
+        targets.retain(|endpoint, _| endpoints.contains(endpoint));
+        for endpoint in endpoints {
+            targets.entry(endpoint).or_insert_with_key(|endpoint| start_target(session, endpoint, failure_sender));
+        }
+    }
+}
+
+fn start_target(session: &Arc<Session>, endpoint: &Endpoint, failure_sender: &mpsc::UnboundedSender<Error>) -> Target {
+    let liveness = Arc::new(Liveness::default());
+    let (serving, failure_sender) =
+        (serve_target(session.clone(), endpoint.clone(), liveness.clone()), failure_sender.clone());
+    let task = tokio::spawn(async move { failure_sender.send(serving.await).unwrap_or_default() });
+    Target { liveness, _task: AbortOnDropHandle::new(task) }
+}
+
+/// Silence is counted in ticks, not read from the clock, so that a suspended site does not blame its targets.
+async fn count_silence(targets: &Targets) -> Infallible {
+    loop {
+        sleep(Duration::from_millis(PING_INTERVAL_MS)).await;
+        targets.lock().values().for_each(|target| target.liveness.record_tick());
+    }
+}
+
+impl Session {
+    fn get_bytes_sent(&self) -> u64 {
+        self.bytes_sent.load(Ordering::Relaxed)
+    }
+
+    /// Counts `byte_count` payload bytes that are about to be sent. Fails at `options.stop_after_bytes`.
+    pub fn record_payload(&self, byte_count: u64) -> Result<()> {
+        if let Some(limit) = self.options.stop_after_bytes.filter(|&limit| self.get_bytes_sent() >= limit) {
+            return Err(Error::new(ErrorCode::Unavailable, format!("stopped at stop_after_bytes = {limit}")));
+        }
+        self.bytes_sent.fetch_add(byte_count, Ordering::Relaxed);
+        self.options.progress.add_transferred_bytes(byte_count);
+        Ok(())
+    }
+
+    pub async fn wait_while_paused(&self) {
+        match self.options.pause.filter(|pause| self.get_bytes_sent() >= pause.after_bytes) {
+            None => {}
+            Some(pause) => *self.pause_end.get_or_init(|| sleep(pause.duration.unwrap_or(Duration::MAX))).await,
+        }
+    }
+
+    async fn send_offer(&self) -> Result<()> {
+        let PreparedUpdate { offer, layout_id, .. } = self.update;
+        let request = Request::Offer { round: self.round, offer, layout_id, base: self.options.base };
+        let response = self.client.control.call(&request, self.client.get_outage_timeout()).await;
+        expect_response!(response.map_err(|error| self.explain_failure(error))?, Response::Done => ())
+    }
+
+    async fn send_heartbeat(&self, known_serial: u64, targets: &Targets) -> Result<SiteView> {
+        self.wait_while_paused().await;
+        let started_at = Instant::now();
+        loop {
+            let request = Request::PollSite { round: self.round, known_serial, report: self.build_report(targets) };
+            match self.client.control.call(&request, HEARTBEAT_TIMEOUT).await {
+                Ok(response) => return expect_response!(response, Response::Site(view) => view),
+                Err(error)
+                    if error.code == ErrorCode::Unavailable
+                        && started_at.elapsed() < self.client.get_outage_timeout() =>
+                {
+                    tracing::warn!("round {}: waiting for the coordinators: {error}", self.round);
+                }
+                Err(error) => return Err(self.explain_failure(error)),
+            }
+        }
+    }
+
+    fn build_report(&self, targets: &Targets) -> SiteReport {
+        let mut report = SiteReport { bytes_sent: self.get_bytes_sent(), ..SiteReport::default() };
+        for (endpoint, target) in targets.lock().iter() {
+            match target.liveness.is_reachable() {
+                Some(true) => report.reachable_count += 1,
+                Some(false) => report.unreachable.push(endpoint.node.clone()),
+                None => {}
+            }
+        }
+        report.unreachable.sort();
+        report
+    }
+
+    /// Adds what only the site knows to an error from the coordinators.
+    fn explain_failure(&self, error: Error) -> Error {
+        let addition = match error.code {
+            ErrorCode::DroppedBadData => self.update.source.check_unchanged().err().map(|cause| cause.message),
+            ErrorCode::Unavailable => Some("the outcome is unknown; repeat the submit to resume or to learn it".into()),
+            _ => None,
+        };
+        match addition {
+            Some(addition) => Error::new(error.code, format!("{error}; {addition}")),
+            None => error,
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! Replays the sequential reference from the sites' updates and compares it with a round's manifest.
+//!
+//! The arithmetic here is written from the contract, and deliberately shares no code with `core::arithmetic`.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
+
+use futures::{StreamExt, TryStreamExt};
+use half::{bf16, f16};
+use shardfold_core::digest::{Digest, DigestTree, SliceChecksum};
+use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::geometry::{Geometry, RoundKind, get_length};
+use shardfold_core::identity::Identity;
+use shardfold_core::ids::{RoundId, SiteId, SliceIndex};
+use shardfold_core::layout::LaneType;
+use shardfold_core::protocol::control::RoundSelector;
+use shardfold_core::protocol::view::Download;
+
+use crate::client::Client;
+use crate::files::format_list;
+use crate::parallel::{Worker, map_parallel};
+use crate::source::{RangeSource, Update};
+
+const CONCURRENT_OPEN_COUNT: usize = 8;
+
+/// A round whose result equals the reference.
+#[derive(Clone, Debug)]
+pub struct Verification {
+    pub round: RoundId,
+    pub sites: Vec<SiteId>,
+    pub slice_count: u32,
+    pub result_bytes: u64,
+}
+
+struct SliceReplay {
+    result_digest: Digest,
+    /// One for each site, in ID order.
+    input_checksums: Vec<SliceChecksum>,
+}
+
+impl Client {
+    /// Fails with `VerificationFailed` if an update is not the offered one, or the result is not their mean.
+    /// The updates of sites that were not accepted are ignored.
+    pub async fn verify(&self, round: RoundId, mut updates: BTreeMap<SiteId, Update>) -> Result<Verification> {
+        if *self.get_identity() != Identity::Operator {
+            return Err(Error::new(ErrorCode::Unauthorized, "verifying a round needs the operator's profile"));
+        }
+        let mut download = self.get_download(RoundSelector::Exactly(round)).await?;
+        download.accepted.sort_by_key(|&(site, _)| site);
+        let sites: Vec<_> = download.accepted.iter().map(|&(site, _)| site).collect();
+        let missing: Vec<_> = sites.iter().filter(|site| !updates.contains_key(site)).map(SiteId::to_string).collect();
+        if !missing.is_empty() {
+            let message =
+                format!("round {round} accepted sites for which no update is given: {}", format_list(&missing));
+            return Err(Error::new(ErrorCode::InvalidArgument, message));
+        }
+        let openings: Vec<_> =
+            sites.iter().filter_map(|site| updates.remove(site)).map(|update| self.open_update(update)).collect();
+        let sources: Vec<_> = futures::stream::iter(openings).buffered(CONCURRENT_OPEN_COUNT).try_collect().await?;
+        let inputs: Vec<_> = sources.into_iter().zip(download.accepted.iter().map(|(_, offer)| offer.weight)).collect();
+
+        let geometry = Geometry::new(&*self.get_vector().await?, download.kind);
+        let (slice_count, result_bytes) = (geometry.slice_count, geometry.get_output_range(0..geometry.lane_count).end);
+        let slices = geometry.iterate_slices().collect();
+        let replays =
+            map_parallel(slices, move |&slice, worker| replay_slice(&geometry, slice, &inputs, worker)).await?;
+        compare_with_manifest(&download, &replays)?;
+        Ok(Verification { round, sites, slice_count, result_bytes })
+    }
+}
+
+fn compare_with_manifest(download: &Download, replays: &[SliceReplay]) -> Result<()> {
+    let compute_root = |site_index: usize| {
+        DigestTree::new(replays.iter().map(|replay| replay.input_checksums[site_index].to_digest()).collect())
+            .get_root()
+    };
+    let wrong_sites: Vec<_> = (download.accepted.iter().enumerate())
+        .filter(|(index, (_, offer))| compute_root(*index) != offer.digest)
+        .map(|(_, (site, _))| format!("site {site}"))
+        .collect();
+    let wrong_slices: Vec<_> = (replays.iter().zip(&download.slices).enumerate())
+        .filter(|(_, (replay, location))| replay.result_digest != location.digest)
+        .map(|(index, _)| index.to_string())
+        .collect();
+    let round = download.name.round;
+    let message = if !wrong_sites.is_empty() {
+        format!("the given update is not the one offered in round {round} by {}", format_list(&wrong_sites))
+    } else if !wrong_slices.is_empty() {
+        format!("the result of round {round} differs from the reference in slices {}", format_list(&wrong_slices))
+    } else {
+        return Ok(());
+    };
+    Err(Error::new(ErrorCode::VerificationFailed, message))
+}
+
+/// `inputs` has each accepted site's update and weight, in ID order.
+fn replay_slice(
+    geometry: &Geometry,
+    slice: SliceIndex,
+    inputs: &[(Arc<dyn RangeSource>, u64)],
+    worker: &mut Worker,
+) -> Result<SliceReplay> {
+    let total_weight = inputs.iter().map(|(_, weight)| weight).sum::<u64>() as f32;
+    let mut input_checksums = vec![SliceChecksum::default(); inputs.len()];
+    let mut hasher = blake3::Hasher::new();
+    let (mut totals, mut values, mut output) = (Vec::new(), Vec::new(), Vec::new());
+    for block in 0..geometry.get_block_count(slice) {
+        worker.check_cancellation()?;
+        let lanes = geometry.get_block_lanes(slice, block);
+        let input_range = geometry.get_input_range(lanes.clone());
+        let (averaged_runs, copied_runs): (Vec<_>, Vec<_>) = geometry
+            .iterate_runs(lanes.clone())
+            .partition(|run| geometry.kind == RoundKind::Average && run.lane_type != LaneType::Byte);
+        totals.clear();
+        totals.resize(get_length(&lanes), 0.0f32);
+        values.resize(totals.len(), 0.0);
+        output.resize(get_length(&geometry.get_output_range(lanes)), 0);
+        worker.buffer.resize(get_length(&input_range), 0);
+        for (site_index, (source, weight)) in inputs.iter().enumerate() {
+            source.read_range(input_range.start, &mut worker.buffer)?;
+            input_checksums[site_index].add(SliceChecksum::from_block(block, &worker.buffer));
+            for run in &averaged_runs {
+                let values = &mut values[run.lane_offset as usize..][..run.lane_count as usize];
+                decode_values(run.lane_type, &worker.buffer[run.input_offset as usize..], values);
+            }
+            let weight = *weight as f32;
+            for (total, value) in totals.iter_mut().zip(&values) {
+                *total += weight * value;
+            }
+            for run in copied_runs.iter().filter(|_| site_index == 0) {
+                let byte_count = (run.lane_count * run.lane_type.get_byte_width()) as usize;
+                let bytes = &worker.buffer[run.input_offset as usize..][..byte_count];
+                output[run.output_offset as usize..][..byte_count].copy_from_slice(bytes);
+            }
+        }
+        totals.iter_mut().for_each(|total| *total /= total_weight);
+        for run in &averaged_runs {
+            let means = &totals[run.lane_offset as usize..][..run.lane_count as usize];
+            encode_values(run.output_type, means, &mut output[run.output_offset as usize..]);
+        }
+        hasher.update(&output);
+    }
+    Ok(SliceReplay { result_digest: hasher.finalize().into(), input_checksums })
+}
+
+/// Fills `values` from the start of `bytes`.
+pub(crate) fn decode_values(lane_type: LaneType, bytes: &[u8], values: &mut [f32]) {
+    static F16_VALUES: LazyLock<Vec<f32>> =
+        LazyLock::new(|| (0..=u16::MAX).map(|bits| f16::from_bits(bits).to_f32()).collect());
+    fn decode_each<const WIDTH: usize>(bytes: &[u8], values: &mut [f32], decode: impl Fn([u8; WIDTH]) -> f32) {
+        values.iter_mut().zip(bytes.as_chunks().0).for_each(|(value, &bytes)| *value = decode(bytes));
+    }
+    match lane_type {
+        LaneType::BF16 => {
+            decode_each(bytes, values, |bytes| f32::from_bits(u32::from(u16::from_le_bytes(bytes)) << 16))
+        }
+        LaneType::F16 => {
+            let table = F16_VALUES.as_slice();
+            decode_each(bytes, values, |bytes| table[usize::from(u16::from_le_bytes(bytes))]);
+        }
+        LaneType::F32 | LaneType::Byte => decode_each(bytes, values, f32::from_le_bytes),
+    }
+}
+
+/// Rounds `values` to `lane_type`, to nearest even, and writes them to the start of `bytes`.
+fn encode_values(lane_type: LaneType, values: &[f32], bytes: &mut [u8]) {
+    fn encode_each<const WIDTH: usize>(values: &[f32], bytes: &mut [u8], encode: impl Fn(f32) -> [u8; WIDTH]) {
+        bytes.as_chunks_mut().0.iter_mut().zip(values).for_each(|(bytes, &value)| *bytes = encode(value));
+    }
+    match lane_type {
+        LaneType::BF16 => encode_each(values, bytes, |value| bf16::from_f32(value).to_le_bytes()),
+        LaneType::F16 => encode_each(values, bytes, |value| f16::from_f32(value).to_le_bytes()),
+        LaneType::F32 | LaneType::Byte => encode_each(values, bytes, f32::to_le_bytes),
+    }
+}
