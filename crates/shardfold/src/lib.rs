@@ -1,5 +1,6 @@
 //! The `shardfold` command line.
 
+mod bench;
 mod commands;
 mod context;
 pub mod deploy;
@@ -46,6 +47,8 @@ struct CommandLine {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run one verified round on a temporary local cluster
+    Demo(bench::DemoArguments),
     /// Open, follow and manage rounds
     #[command(subcommand)]
     Round(round::RoundCommand),
@@ -72,6 +75,11 @@ enum Command {
     Coordinator(server::CoordinatorArguments),
     /// Run an aggregator node
     Aggregator(server::AggregatorArguments),
+    /// Time and verify rounds of synthetic sites
+    Bench(Box<bench::BenchArguments>),
+    /// Run some of the sites of `bench`, which controls this process through standard input
+    #[command(hide = true)]
+    BenchWorker(bench::WorkerArguments),
 }
 
 /// Runs one command and returns its exit code. `arguments` does not include the program name.
@@ -105,6 +113,7 @@ fn run_until_signal(command_line: CommandLine) -> CommandResult {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     match &command_line.command {
         Command::Aggregator(arguments) => arguments.configure_runtime(&mut builder)?,
+        Command::BenchWorker(arguments) => arguments.configure_runtime(&mut builder)?,
         _ => {}
     }
     let runtime = builder.enable_all().build().expect("the runtime starts");
@@ -126,6 +135,7 @@ fn run_until_signal(command_line: CommandLine) -> CommandResult {
 
 async fn run_command(command: Command, context: &Context) -> CommandResult {
     match command {
+        Command::Demo(arguments) => bench::run_demo(arguments, context).await,
         Command::Round(command) => round::run_round_command(command, context).await,
         Command::Submit(arguments) => transfer::submit_update(arguments, context).await,
         Command::Fetch(arguments) => transfer::fetch_round(arguments, context).await,
@@ -137,6 +147,8 @@ async fn run_command(command: Command, context: &Context) -> CommandResult {
         Command::Deploy(command) => Ok(deploy::run_deploy_command(command, context).await?),
         Command::Coordinator(arguments) => server::serve_coordinator(arguments, context).await,
         Command::Aggregator(arguments) => server::serve_aggregator(arguments, context).await,
+        Command::Bench(arguments) => bench::run_bench(*arguments, context).await,
+        Command::BenchWorker(_) => bench::run_worker().await,
     }
 }
 
@@ -155,4 +167,14 @@ async fn wait_for_signal() -> i32 {
 fn raise_descriptor_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    #[test]
+    fn defines_consistent_arguments() {
+        super::CommandLine::command().debug_assert();
+    }
 }

@@ -1,0 +1,132 @@
+//! The options of `bench`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::{Args, ValueEnum};
+use shardfold_config::parse_duration;
+use shardfold_core::error::{Error, ErrorCode, Result};
+
+use super::local::{CoreList, LocalArguments, parse_core_list};
+use super::plan::{Capacity, Workload, parse_fraction};
+use crate::deploy::LocalClusterOptions;
+
+/// The default cutoff is this long after the last ready time if some sites never offer.
+const ABSENCE_CUTOFF_MARGIN: Duration = Duration::from_secs(5);
+/// A cutoff or deadline that a benchmark does not reach.
+pub const UNREACHED_TIME: Duration = Duration::from_secs(12 * 3600);
+
+#[derive(Args)]
+pub struct BenchArguments {
+    #[command(flatten)]
+    pub workload: Workload,
+    /// How many processes run the sites [default: as many as the descriptor limit requires]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
+    pub site_processes: Option<u16>,
+    /// Run the sites on these cores, such as 0-7,16
+    #[arg(long, value_name = "LIST", value_parser = parse_core_list)]
+    pub site_cores: Option<CoreList>,
+    #[command(flatten)]
+    pub rounds: RoundArguments,
+    #[command(flatten)]
+    pub local: LocalArguments,
+    #[command(flatten)]
+    pub existing: ExistingClusterArguments,
+    #[command(flatten)]
+    pub capacity: Capacity,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Rounds")]
+#[group(id = "bench_rounds")]
+pub struct RoundArguments {
+    /// How many rounds to run, each with new data
+    #[arg(long = "rounds", value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
+    pub round_count: u64,
+    /// The cutoff [default: none, or with absent sites 5s after the last ready time]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    cutoff: Option<Duration>,
+    /// The deadline [default: none]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    deadline: Option<Duration>,
+    /// Sites per pass [default: chosen from the site count]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
+    pub pass_size: Option<u32>,
+    /// Time a download of each result by all sites
+    #[arg(long, value_name = "WHEN", num_args = 0..=1, default_missing_value = "after")]
+    pub download: Option<DownloadMode>,
+    /// Kill one aggregator once this fraction of the round's bytes is sent; it returns after the round
+    #[arg(long, value_name = "FRACTION", value_parser = parse_fraction, conflicts_with = "site_profiles")]
+    pub kill_aggregator_at: Option<f64>,
+    /// Kill the leader once this fraction of the round's bytes is sent; it returns after the round
+    #[arg(long, value_name = "FRACTION", value_parser = parse_fraction, conflicts_with = "site_profiles")]
+    pub kill_leader_at: Option<f64>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+pub enum DownloadMode {
+    /// After the commit, on an idle cluster
+    After,
+    /// During the next round
+    Concurrent,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Existing cluster")]
+pub struct ExistingClusterArguments {
+    /// Use an existing cluster and its model. The directory has a profile ID.toml for each site of this share, and
+    /// --profile is the operator's. The synthetic results become the cluster's latest rounds
+    #[arg(long, value_name = "DIR")]
+    pub site_profiles: Option<PathBuf>,
+    /// Run only the sites whose ID - 1 is INDEX modulo COUNT. Start every share with the same options; share 0
+    /// opens the rounds
+    #[arg(long, value_name = "INDEX/COUNT", default_value = "0/1", value_parser = parse_share, requires = "site_profiles")]
+    pub share: Share,
+    /// Compare the result with the reference on this share too, which needs the operator's profile; share 0 always does
+    #[arg(long, requires = "site_profiles")]
+    pub verify: bool,
+}
+
+#[derive(Clone, Copy)]
+pub struct Share {
+    pub index: u64,
+    pub count: u64,
+}
+
+fn parse_share(text: &str) -> std::result::Result<Share, &'static str> {
+    let numbers = text.split_once('/').and_then(|(index, count)| index.parse().ok().zip(count.parse().ok()));
+    let share = numbers.map(|(index, count)| Share { index, count }).filter(|share| share.index < share.count);
+    share.ok_or("expected INDEX/COUNT with INDEX below COUNT, such as 0/4")
+}
+
+impl BenchArguments {
+    pub fn check_consistency(&self) -> Result<()> {
+        let (share_count, site_count) = (self.existing.share.count, self.workload.site_count);
+        let message = if share_count > site_count {
+            format!("--share has {share_count} shares, more than --sites {site_count}")
+        } else if self.existing.site_profiles.is_some() && self.local.options != LocalClusterOptions::default() {
+            "--site-profiles uses an existing cluster, so the options of a local cluster do not apply".to_owned()
+        } else if self.is_download_concurrent() && self.rounds.round_count < 2 {
+            "--download concurrent needs --rounds 2 or more".to_owned()
+        } else if self.get_cutoff() <= self.workload.ready_spread {
+            "--cutoff and --deadline must be later than --ready-spread".to_owned()
+        } else {
+            return self.workload.check_fault_counts();
+        };
+        Err(Error::new(ErrorCode::InvalidArgument, message))
+    }
+
+    pub fn is_download_concurrent(&self) -> bool {
+        self.rounds.download == Some(DownloadMode::Concurrent)
+    }
+
+    pub fn get_cutoff(&self) -> Duration {
+        let margin = if self.workload.absent_fraction > 0.0 { ABSENCE_CUTOFF_MARGIN } else { UNREACHED_TIME };
+        let default_cutoff = (self.workload.ready_spread + margin).min(self.rounds.deadline.unwrap_or(Duration::MAX));
+        self.rounds.cutoff.unwrap_or(default_cutoff)
+    }
+
+    pub fn get_deadline(&self) -> Duration {
+        self.rounds.deadline.unwrap_or(self.get_cutoff() + UNREACHED_TIME)
+    }
+}

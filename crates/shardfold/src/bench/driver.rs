@@ -1,0 +1,288 @@
+//! Runs one share of a benchmark's rounds: prepares, opens or joins, times, injects node faults and verifies.
+
+use std::cell::Cell;
+use std::path::PathBuf;
+use std::time::{Duration, Instant, SystemTime};
+
+use shardfold_client::Client;
+use shardfold_core::error::Result;
+use shardfold_core::geometry::{Geometry, RoundKind};
+use shardfold_core::ids::{NodeName, RoundId, SiteId};
+use shardfold_core::protocol::control::RoundOptions;
+use shardfold_core::protocol::view::RoundView;
+use shardfold_core::settings::NodeRole;
+
+use super::arguments::{BenchArguments, DownloadMode, UNREACHED_TIME};
+use super::check::{check_memory, check_outcomes, check_result};
+use super::local::TemporaryCluster;
+use super::plan::{Capacity, SitePlan};
+use super::pool::{WorkerPool, compute_process_count};
+use super::report::{DownloadReport, RoundReport};
+use super::synthetic::UpdateGenerator;
+use super::usage::Counters;
+use super::worker::create_site_client;
+use crate::commands::round::get_abort_error;
+use crate::context::Context;
+use crate::progress::{ProgressDisplay, ProgressSample};
+
+const SENT_BYTES_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const PROGRESS_EVENT_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct Driver<'a> {
+    arguments: &'a BenchArguments,
+    cluster: Option<&'a TemporaryCluster>,
+    profile_directory: PathBuf,
+    /// Present on the shares that verify.
+    operator: Option<Client>,
+    /// This share's lowest site.
+    first_site: Client,
+    pool: WorkerPool,
+    generator: UpdateGenerator,
+    result_bytes: u64,
+    aggregators: Vec<NodeName>,
+    capacity: Capacity,
+    display: ProgressDisplay,
+    /// The last round that this share took part in.
+    last_round: RoundId,
+}
+
+/// The end of a round, as this share saw it.
+struct RoundEnd {
+    view: RoundView,
+    elapsed: Duration,
+    time: SystemTime,
+}
+
+impl<'a> Driver<'a> {
+    pub async fn new(
+        arguments: &'a BenchArguments,
+        cluster: Option<&'a TemporaryCluster>,
+        profile_directory: PathBuf,
+        context: &Context,
+    ) -> Result<Self> {
+        let share = arguments.existing.share;
+        let operator = (share.index == 0 || arguments.existing.verify).then(|| context.create_client()).transpose()?;
+        let first_site = create_site_client(&profile_directory, SiteId(share.index + 1))?;
+        let vector = first_site.get_vector().await?;
+        let geometry = Geometry::new(&vector, RoundKind::Average);
+        let nodes = first_site.get_directory().await?.0.into_iter();
+        let aggregators: Vec<_> =
+            nodes.filter(|node| node.role == NodeRole::Aggregator).map(|node| node.name).collect();
+        let site_count = arguments.workload.site_count.div_ceil(share.count) as usize;
+        let process_count =
+            arguments.site_processes.map_or_else(|| compute_process_count(site_count, aggregators.len()), usize::from);
+        Ok(Self {
+            arguments,
+            cluster,
+            profile_directory,
+            operator,
+            first_site,
+            pool: WorkerPool::start(process_count, arguments.site_cores.as_deref().unwrap_or_default())?,
+            generator: UpdateGenerator::new(&vector.segments),
+            result_bytes: geometry.get_output_range(0..geometry.lane_count).end,
+            aggregators,
+            capacity: arguments.local.complete_capacity(arguments.capacity),
+            display: ProgressDisplay {
+                output: context.output,
+                event_interval: PROGRESS_EVENT_INTERVAL,
+                event_key: "bytes_sent",
+            },
+            last_round: RoundId(0),
+        })
+    }
+
+    pub async fn run_round(&mut self, round_index: u64) -> Result<RoundReport> {
+        let (workload, share) = (&self.arguments.workload, self.arguments.existing.share);
+        let (update_bytes, data_seed) = (self.generator.get_update_bytes(), workload.get_data_seed(round_index));
+        let plans = workload.build_plans(round_index, update_bytes);
+        let own_plans: Vec<_> =
+            plans.iter().skip(share.index as usize).step_by(share.count as usize).cloned().collect();
+        let mut report = RoundReport { site_count: workload.site_count, update_bytes, ..Default::default() };
+
+        if let Some(cluster) = self.cluster {
+            cluster.restore_nodes(self.get_operator()).await?;
+        }
+        let started_at = Instant::now();
+        self.show_phase("preparing", self.pool.prepare_updates(&self.profile_directory, data_seed, &own_plans)).await?;
+        report.preparation_seconds = started_at.elapsed().as_secs_f64();
+        let previous_round = self.last_round;
+        if share.count > 1 {
+            self.last_round = self.show_phase("joining", self.pass_barrier()).await?;
+        }
+
+        let download_round = (self.arguments.is_download_concurrent() && round_index > 0).then_some(previous_round);
+        let (view, accepted_own_count) = self.time_round(&plans, &own_plans, download_round, &mut report).await?;
+        self.last_round = view.round;
+        if self.arguments.rounds.download == Some(DownloadMode::After) {
+            report.download = Some(self.show_phase("downloading", self.time_download(view.round, &plans)).await?);
+        }
+
+        // A site sees only its own ID in a round's lists.
+        report.accepted_count = if self.operator.is_some() { view.accepted.len() as u64 } else { accepted_own_count };
+        report.accepted_bytes = report.accepted_count * update_bytes;
+        report.accepted_bytes_per_second = report.accepted_bytes as f64 / report.round_seconds;
+        report.accepted_bytes_per_cpu_second =
+            report.usage.aggregator_cpu_seconds.map(|seconds| report.accepted_bytes as f64 / seconds);
+        report.sent_bytes_per_accepted_byte =
+            (accepted_own_count > 0).then(|| report.sent_bytes as f64 / (accepted_own_count * update_bytes) as f64);
+        report.lower_bound_seconds = self.capacity.compute_round_bound(&plans, update_bytes, self.result_bytes);
+        report.lower_bound_ratio = report.lower_bound_seconds.map(|bound| report.round_seconds / bound);
+
+        if let Some(operator) = &self.operator {
+            report.explanation = operator.explain_round(view.round).await.ok();
+            let started_at = Instant::now();
+            let check = check_result(operator, &view, &plans, |site| self.generator.build_update(data_seed, site));
+            report.problems.extend(self.show_phase("verifying", check).await?);
+            report.verification_seconds = Some(started_at.elapsed().as_secs_f64());
+        }
+        report.problems.extend(check_memory(&report.usage));
+        if let Some(cluster) = self.cluster {
+            report.problems.extend(cluster.check_nodes(&report.killed_nodes)?);
+        }
+        report.verified = if report.problems.is_empty() { self.operator.as_ref().map(|_| true) } else { Some(false) };
+        Ok(report)
+    }
+
+    /// Only share 0 may call this.
+    fn get_operator(&self) -> &Client {
+        self.operator.as_ref().expect("share 0 has the operator's profile")
+    }
+
+    async fn show_phase<T>(&self, label: &'static str, work: impl Future<Output = T>) -> T {
+        self.display.show_during(work, || ProgressSample { label, done_bytes: 0, total_bytes: 0 }).await
+    }
+
+    async fn open_or_join_round(&self, site_count: u64, cutoff: Duration, deadline: Duration) -> Result<RoundId> {
+        let options = RoundOptions {
+            sites: Some((1..=site_count).map(SiteId).collect()),
+            cutoff_ms: cutoff.as_millis() as u64,
+            deadline_ms: deadline.as_millis() as u64,
+            min_sites: 1,
+            base: None,
+            pass_size: self.arguments.rounds.pass_size,
+        };
+        let view = match self.arguments.existing.share.index {
+            0 => self.get_operator().open_round(options).await?,
+            _ => self.first_site.wait_next_round(self.last_round).await?,
+        };
+        Ok(view.round)
+    }
+
+    /// Waits until every share has prepared its updates, with the cluster as the only channel between them: a round
+    /// invites each share's first site, and aborts when the last of them declines.
+    async fn pass_barrier(&self) -> Result<RoundId> {
+        let round =
+            self.open_or_join_round(self.arguments.existing.share.count, UNREACHED_TIME, UNREACHED_TIME).await?;
+        self.first_site.decline_round(round).await?;
+        self.first_site.wait_round(round).await.map(|view| view.round)
+    }
+
+    /// Fills in the measured fields of `report`. Returns the committed round and this share's accepted site count.
+    async fn time_round(
+        &self,
+        plans: &[SitePlan],
+        own_plans: &[SitePlan],
+        download_round: Option<RoundId>,
+        report: &mut RoundReport,
+    ) -> Result<(RoundView, u64)> {
+        let arguments = self.arguments;
+        let mut counters = Counters::default();
+        if let Some(operator) = &self.operator {
+            counters.update_after_reports(operator, self.cluster).await?;
+        }
+        let start_counters = counters.clone();
+
+        let requested_at = Instant::now();
+        let round =
+            self.open_or_join_round(report.site_count, arguments.get_cutoff(), arguments.get_deadline()).await?;
+        let opened_at = if arguments.existing.share.index == 0 { requested_at } else { Instant::now() };
+        let download = async {
+            let Some(round) = download_round else { return Ok(None) };
+            self.time_download(round, plans).await.map(Some)
+        };
+        let transfers = async {
+            tokio::try_join!(self.pool.upload_updates(round), self.wait_for_commit(round, opened_at), download)
+        };
+        let total_bytes = own_plans.iter().filter(|plan| plan.is_healthy()).count() as u64 * report.update_bytes;
+        let sent_bytes = Cell::new(0);
+        let take_sample = || ProgressSample { label: "uploading", done_bytes: sent_bytes.get(), total_bytes };
+        let (upload, end, download) = tokio::select! {
+            results = self.display.show_during(transfers, take_sample) => results?,
+            Err(error) = self.watch_upload(&sent_bytes, total_bytes, &mut counters, &mut report.killed_nodes) => {
+                return Err(error);
+            }
+        };
+
+        if let Some(operator) = &self.operator {
+            counters.update_after_reports(operator, self.cluster).await?;
+        }
+        report.round = round;
+        report.round_seconds = end.elapsed.as_secs_f64();
+        report.sent_bytes = upload.sent_bytes;
+        report.last_byte_to_commit_seconds =
+            end.time.duration_since(upload.last_byte_at).unwrap_or_default().as_secs_f64();
+        report.usage = counters.compute_usage_since(&start_counters);
+        report.download = download;
+        report.problems = check_outcomes(plans, &upload.outcomes);
+        Ok((end.view, upload.outcomes.iter().filter(|(_, error)| error.is_none()).count() as u64))
+    }
+
+    async fn wait_for_commit(&self, round: RoundId, opened_at: Instant) -> Result<RoundEnd> {
+        let view = self.operator.as_ref().unwrap_or(&self.first_site).wait_round(round).await?;
+        get_abort_error(&view).map_or(Ok(RoundEnd { view, elapsed: opened_at.elapsed(), time: SystemTime::now() }), Err)
+    }
+
+    /// Keeps `sent_bytes` current, and kills nodes at their fractions of `total_bytes`. Returns only with an error.
+    async fn watch_upload(
+        &self,
+        sent_bytes: &Cell<u64>,
+        total_bytes: u64,
+        counters: &mut Counters,
+        killed_nodes: &mut Vec<NodeName>,
+    ) -> Result<()> {
+        let rounds = &self.arguments.rounds;
+        let mut kills =
+            [(rounds.kill_aggregator_at, NodeRole::Aggregator), (rounds.kill_leader_at, NodeRole::Coordinator)];
+        loop {
+            tokio::time::sleep(SENT_BYTES_POLL_INTERVAL).await;
+            sent_bytes.set(self.pool.get_sent_bytes().await?);
+            for (fraction, role) in &mut kills {
+                if let Some(cluster) = self.cluster
+                    && fraction.take_if(|fraction| sent_bytes.get() as f64 >= *fraction * total_bytes as f64).is_some()
+                {
+                    counters.update_counters(self.get_operator(), self.cluster).await?;
+                    let node = self.choose_victim(*role).await?;
+                    cluster.kill_node(&node)?;
+                    killed_nodes.push(node);
+                }
+            }
+        }
+    }
+
+    async fn choose_victim(&self, role: NodeRole) -> Result<NodeName> {
+        if role == NodeRole::Aggregator {
+            let index = self.arguments.workload.get_data_seed(self.last_round.0) % self.aggregators.len() as u64;
+            return Ok(self.aggregators[index as usize].clone());
+        }
+        loop {
+            if let Some(leader) = self.get_operator().get_status().await?.leader {
+                return Ok(leader);
+            }
+            tokio::time::sleep(SENT_BYTES_POLL_INTERVAL).await;
+        }
+    }
+
+    async fn time_download(&self, round: RoundId, plans: &[SitePlan]) -> Result<DownloadReport> {
+        let started_at = Instant::now();
+        let download_bytes = self.pool.download_result(round).await?;
+        let download_seconds = started_at.elapsed().as_secs_f64();
+        let bound = self.capacity.compute_download_bound(plans, self.result_bytes);
+        Ok(DownloadReport {
+            download_round: round,
+            download_seconds,
+            download_bytes,
+            download_lower_bound_seconds: bound,
+            download_lower_bound_ratio: bound.map(|bound| download_seconds / bound),
+        })
+    }
+}

@@ -1,0 +1,209 @@
+//! The local cluster that a benchmark starts for itself, and removes when it is dropped.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use clap::{Args, ValueEnum};
+use procfs::process::Process;
+use rustix::process::{Pid, Signal, kill_process};
+use rustix::thread::CpuSet;
+use serde_json::json;
+use shardfold_client::{Client, FLAT_TENSOR_NAME};
+use shardfold_config::{build_file_error, parse_site_list, parse_size};
+use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::ids::{NodeName, SiteId};
+use shardfold_core::layout::{LaneType, Layout, TensorSpec};
+use tempfile::TempDir;
+
+use super::plan::{Capacity, parse_fraction};
+use crate::deploy::{AggregatorOptions, LocalCluster, LocalClusterOptions};
+use crate::output::{Output, format_variant};
+
+/// Unlike `/tmp`, this directory is on a disk by convention.
+pub const DEFAULT_PARENT_DIRECTORY: &str = "/var/tmp";
+/// A concurrent download reads the previous round while the next one commits.
+const DEFAULT_KEEP_ROUNDS: u32 = 2;
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(600);
+const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The alias keeps clap from reading a `Vec` as a repeated option.
+pub type CoreList = Vec<usize>;
+
+#[derive(Args)]
+#[command(next_help_heading = "Local cluster")]
+pub struct LocalArguments {
+    /// The size of each site's update
+    #[arg(long, value_name = "SIZE", default_value = "64MB", value_parser = parse_size, conflicts_with = "site_profiles")]
+    update_size: u64,
+    /// The update's element type
+    #[arg(long, default_value = "f32", ignore_case = true, conflicts_with = "site_profiles")]
+    dtype: Dtype,
+    #[command(flatten)]
+    pub options: LocalClusterOptions,
+    /// Give aggregator-0 this fraction of --max-ingress and --max-egress
+    #[arg(long, value_name = "FRACTION", value_parser = parse_fraction, requires = "max_ingress")]
+    slow_aggregator: Option<f64>,
+    /// Run the aggregators on these cores, such as 8-15
+    #[arg(long, value_name = "LIST", value_parser = parse_core_list, conflicts_with = "site_profiles")]
+    aggregator_cores: Option<CoreList>,
+    /// Where to create the temporary cluster; it must be on a disk, because aggregators use direct I/O
+    #[arg(long, value_name = "DIR", default_value = DEFAULT_PARENT_DIRECTORY, conflicts_with = "site_profiles")]
+    directory: PathBuf,
+    /// Keep the stopped cluster's directory, with its logs
+    #[arg(long, conflicts_with = "site_profiles")]
+    keep_directory: bool,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Dtype {
+    F32,
+    Bf16,
+    F16,
+}
+
+pub fn parse_core_list(text: &str) -> std::result::Result<CoreList, String> {
+    let cores = parse_site_list(text).ok().map(|ids| ids.into_iter().map(|id| id.0 as usize).collect::<Vec<_>>());
+    let cores = cores.filter(|cores| cores.iter().all(|core| *core < CpuSet::MAX_CPU));
+    cores.ok_or_else(|| format!("expected core numbers below {}, such as 0-7,16", CpuSet::MAX_CPU))
+}
+
+impl LocalArguments {
+    /// Returns one flat tensor of `update_size` bytes, rounded down to whole elements.
+    fn build_layout(&self) -> Result<Layout> {
+        let lane_type = match self.dtype {
+            Dtype::F32 => LaneType::F32,
+            Dtype::Bf16 => LaneType::BF16,
+            Dtype::F16 => LaneType::F16,
+        };
+        let element_count = self.update_size / lane_type.get_byte_width();
+        if element_count == 0 {
+            let message = format!("--update-size {} is less than one element", self.update_size);
+            return Err(Error::new(ErrorCode::InvalidArgument, message));
+        }
+        let tensor = TensorSpec {
+            name: FLAT_TENSOR_NAME.to_owned(),
+            dtype: format_variant(&lane_type),
+            shape: vec![element_count],
+            byte_count: element_count * lane_type.get_byte_width(),
+            lane_type,
+        };
+        Ok(Layout { tensors: vec![tensor], metadata: Default::default() })
+    }
+
+    fn build_options(&self) -> LocalClusterOptions {
+        let mut options = self.options.clone();
+        options.stops_with_parent = true;
+        options.cluster.keep_rounds.get_or_insert(DEFAULT_KEEP_ROUNDS);
+        options.aggregator_cores = self.aggregator_cores.clone().unwrap_or_default();
+        let (max_ingress, max_egress) = self.get_rates(0);
+        options.aggregator_overrides.insert(0, AggregatorOptions { max_ingress, max_egress, ..Default::default() });
+        options
+    }
+
+    /// Returns an aggregator's ingress and egress limits.
+    fn get_rates(&self, aggregator_index: u32) -> (Option<u64>, Option<u64>) {
+        let factor = self.slow_aggregator.filter(|_| aggregator_index == 0).unwrap_or(1.0);
+        let scale = |rate: u64| ((rate as f64 * factor) as u64).max(1);
+        (self.options.aggregator.max_ingress.map(scale), self.options.aggregator.max_egress.map(scale))
+    }
+
+    /// Takes the rates that `capacity` lacks from the aggregators' limits.
+    pub fn complete_capacity(&self, capacity: Capacity) -> Capacity {
+        let rates = || (0..self.options.aggregator_count).map(|index| self.get_rates(index));
+        Capacity {
+            total_ingress: capacity.total_ingress.or(rates().map(|(ingress, _)| ingress).sum()),
+            total_egress: capacity.total_egress.or(rates().map(|(_, egress)| egress).sum()),
+            ..capacity
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct CoordinatorUsage {
+    pub cpu_seconds: f64,
+    pub peak_memory_bytes: u64,
+    /// The size of the files in the data directory: the Raft log and its snapshot.
+    pub log_bytes: u64,
+}
+
+pub struct TemporaryCluster {
+    pub local: LocalCluster,
+    directory: TempDir,
+}
+
+impl TemporaryCluster {
+    pub async fn start(arguments: &LocalArguments, site_count: u64, output: Output) -> Result<Self> {
+        let (options, layout) = (arguments.build_options(), arguments.build_layout()?);
+        let directory = tempfile::Builder::new()
+            .prefix("shardfold-")
+            .disable_cleanup(arguments.keep_directory)
+            .tempdir_in(&arguments.directory)
+            .map_err(|error| build_file_error("create a directory in", &arguments.directory, error))?;
+        let path = directory.path().to_string_lossy();
+        let text = format!(
+            "Starting {} coordinators and {} aggregators for {site_count} sites in {path}",
+            options.coordinator_count, options.aggregator_count
+        );
+        output.print_event(&json!({"event": "cluster", "directory": path}), text);
+        let sites: Vec<_> = (1..=site_count).map(SiteId).collect();
+        let cluster = Self { local: LocalCluster::create(directory.path(), &options, layout, &sites)?, directory };
+        cluster.local.start(None).await?;
+        Ok(cluster)
+    }
+
+    pub fn get_site_profile_directory(&self) -> PathBuf {
+        self.local.get_site_profile_path(SiteId(1)).parent().map(Path::to_owned).expect("a profile is in a directory")
+    }
+
+    /// Starts the nodes that were killed, and waits until every kept slice has two copies again.
+    pub async fn restore_nodes(&self, operator: &Client) -> Result<()> {
+        self.local.start(None).await?;
+        let started_at = Instant::now();
+        while !operator.get_status().await?.healthy {
+            if started_at.elapsed() > REPAIR_TIMEOUT {
+                let message = format!("the cluster is not healthy after {REPAIR_TIMEOUT:?}");
+                return Err(Error::new(ErrorCode::Unavailable, message));
+            }
+            tokio::time::sleep(HEALTH_POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    pub fn kill_node(&self, name: &str) -> Result<()> {
+        let Some(pid) = self.local.get_pid(name)?.and_then(|pid| Pid::from_raw(pid as i32)) else { return Ok(()) };
+        kill_process(pid, Signal::KILL)
+            .map_err(|error| Error::new(ErrorCode::Unavailable, format!("cannot kill {name}: {error}")))
+    }
+
+    /// Describes each node that has exited and is not in `killed_nodes`. Recovery would otherwise hide a crash.
+    pub fn check_nodes(&self, killed_nodes: &[NodeName]) -> Result<Vec<String>> {
+        let mut problems = Vec::new();
+        for name in self.local.list_nodes()? {
+            if !killed_nodes.contains(&name) && self.local.get_pid(&name)?.is_none() {
+                let is_out_of_memory = self.local.read_oom_kill_count(&name)?.is_some_and(|count| count > 0);
+                let cause = if is_out_of_memory { "at its memory limit" } else { "(--keep-directory keeps its log)" };
+                problems.push(format!("{name} exited {cause}"));
+            }
+        }
+        Ok(problems)
+    }
+
+    /// Returns `None` if the coordinator is not running.
+    pub fn read_coordinator_usage(&self, name: &str) -> Option<CoordinatorUsage> {
+        let process = Process::new(self.local.get_pid(name).ok()?? as i32).ok()?;
+        let stat = process.stat().ok()?;
+        let entries = std::fs::read_dir(self.directory.path().join("nodes").join(name).join("data")).ok()?;
+        Some(CoordinatorUsage {
+            cpu_seconds: (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64,
+            peak_memory_bytes: process.status().ok()?.vmhwm? * 1024,
+            log_bytes: entries.filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len())).sum(),
+        })
+    }
+}
+
+impl Drop for TemporaryCluster {
+    fn drop(&mut self) {
+        // A node that does not stop now is killed when this process exits.
+        let _ = self.local.stop();
+    }
+}

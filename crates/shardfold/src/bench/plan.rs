@@ -1,0 +1,261 @@
+//! What each synthetic site does in a round, as a function of the options and the seed, and the round's lower bound.
+//!
+//! Every share of a benchmark computes the same plans.
+
+use std::time::Duration;
+
+use clap::Args;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use serde::{Deserialize, Serialize};
+use shardfold_config::{MAX_SITE_COUNT, parse_duration, parse_rate};
+use shardfold_core::arithmetic::MAX_WEIGHT;
+use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::ids::SiteId;
+
+use super::synthetic::mix_seeds;
+
+#[derive(Args)]
+#[command(next_help_heading = "Sites")]
+pub struct Workload {
+    /// How many sites take part; their IDs count from 1
+    #[arg(long = "sites", value_name = "COUNT", default_value_t = 32)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=MAX_SITE_COUNT as u64))]
+    pub site_count: u64,
+    /// Decides the data, the weights, the uplinks, the ready times and the faults
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+    /// Weights are log-uniform from 1 to this
+    #[arg(long, value_name = "W", default_value_t = 1000, value_parser = clap::value_parser!(u64).range(1..=MAX_WEIGHT))]
+    max_weight: u64,
+    /// The slowest site's rate in each direction [default: unlimited]
+    #[arg(long, value_name = "RATE", value_parser = parse_rate)]
+    uplink: Option<u64>,
+    /// Rates are log-uniform from --uplink to this multiple of it
+    #[arg(long, value_name = "FACTOR", default_value_t = 1.0, value_parser = parse_factor, requires = "uplink")]
+    uplink_spread: f64,
+    /// Sites offer at uniform times up to this long after the opening, the lowest ID last
+    #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = parse_duration)]
+    pub ready_spread: Duration,
+    /// The shortest round trip that is added between a credit and its block
+    #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = parse_duration)]
+    round_trip: Duration,
+    /// Round trips are log-uniform from --round-trip to this multiple of it
+    #[arg(long, value_name = "FACTOR", default_value_t = 1.0, value_parser = parse_factor)]
+    round_trip_spread: f64,
+    /// The fraction of sites that hang once, for --stall-time
+    #[arg(long, value_name = "FRACTION", default_value_t = 0.0, value_parser = parse_fraction)]
+    stall_fraction: f64,
+    /// The fraction of sites that close their connections once, and resume after --stall-time
+    #[arg(long, value_name = "FRACTION", default_value_t = 0.0, value_parser = parse_fraction)]
+    restart_fraction: f64,
+    /// How long a stall or a restart takes
+    #[arg(long, value_name = "DURATION", default_value = "2s", value_parser = parse_duration)]
+    stall_time: Duration,
+    /// The fraction of sites that hang for good in mid-upload, with their connections open
+    #[arg(long, value_name = "FRACTION", default_value_t = 0.0, value_parser = parse_fraction)]
+    dropout_fraction: f64,
+    /// The fraction of sites that never offer
+    #[arg(long, value_name = "FRACTION", default_value_t = 0.0, value_parser = parse_fraction)]
+    pub absent_fraction: f64,
+    /// Give the faults to the same sites in every round
+    #[arg(long)]
+    repeat_faults: bool,
+}
+
+pub fn parse_fraction(text: &str) -> std::result::Result<f64, &'static str> {
+    text.parse().ok().filter(|value| (0.0..=1.0).contains(value)).ok_or("expected a number from 0 to 1")
+}
+
+fn parse_factor(text: &str) -> std::result::Result<f64, &'static str> {
+    text.parse().ok().filter(|value| (1.0..=1e6).contains(value)).ok_or("expected a number from 1 to 1000000")
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Fault {
+    Stall { after_bytes: u64, duration: Duration },
+    Restart { after_bytes: u64, duration: Duration },
+    Dropout { after_bytes: u64 },
+    Absent,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SitePlan {
+    pub site: SiteId,
+    pub weight: u64,
+    /// Bytes per second.
+    pub uplink: Option<u64>,
+    pub ready_after: Duration,
+    pub round_trip: Duration,
+    pub fault: Option<Fault>,
+}
+
+impl SitePlan {
+    /// A healthy site must be accepted.
+    pub fn is_healthy(&self) -> bool {
+        !matches!(self.fault, Some(Fault::Dropout { .. } | Fault::Absent))
+    }
+}
+
+impl Workload {
+    pub fn check_fault_counts(&self) -> Result<()> {
+        let [stall_count, restart_count, dropout_count, absent_count] = self.get_fault_counts();
+        let lost_count = dropout_count + absent_count;
+        if lost_count >= self.site_count || lost_count + stall_count + restart_count > self.site_count {
+            let message = format!(
+                "--sites {} is too few for {stall_count} stalls, {restart_count} restarts, {dropout_count} dropouts \
+                 and {absent_count} absent sites: each site has at most one fault, and one site must finish",
+                self.site_count
+            );
+            return Err(Error::new(ErrorCode::InvalidArgument, message));
+        }
+        Ok(())
+    }
+
+    /// A positive fraction is at least one site.
+    fn get_fault_counts(&self) -> [u64; 4] {
+        [self.stall_fraction, self.restart_fraction, self.dropout_fraction, self.absent_fraction]
+            .map(|fraction| ((fraction * self.site_count as f64).round() as u64).max(u64::from(fraction > 0.0)))
+    }
+
+    pub fn get_data_seed(&self, round_index: u64) -> u64 {
+        mix_seeds(self.seed, round_index)
+    }
+
+    /// Weights, uplinks and round trips are the same in every round.
+    pub fn build_plans(&self, round_index: u64, update_bytes: u64) -> Vec<SitePlan> {
+        let mut site_random = StdRng::seed_from_u64(self.seed);
+        let mut round_random = StdRng::seed_from_u64(self.get_data_seed(round_index));
+        let [weights, uplinks, round_trips] = [(); 3].map(|()| self.draw_quantiles(&mut site_random));
+        let mut ready_times = self.draw_quantiles(&mut round_random);
+        let last_index = ready_times.iter().position(|&quantile| quantile == 1.0).unwrap_or(0);
+        ready_times.swap(0, last_index);
+        let faults =
+            self.draw_faults(if self.repeat_faults { &mut site_random } else { &mut round_random }, update_bytes);
+        let build_plan = |index: usize| SitePlan {
+            site: SiteId(index as u64 + 1),
+            weight: ((self.max_weight as f64).powf(weights[index]).round() as u64).min(self.max_weight),
+            uplink: self.uplink.map(|rate| (rate as f64 * self.uplink_spread.powf(uplinks[index])) as u64),
+            ready_after: self.ready_spread.mul_f64(ready_times[index]),
+            round_trip: self.round_trip.mul_f64(self.round_trip_spread.powf(round_trips[index])),
+            fault: faults[index],
+        };
+        (0..self.site_count as usize).map(build_plan).collect()
+    }
+
+    /// Returns evenly spaced values from 0 to 1 in random order, so that each seed has the same extremes.
+    fn draw_quantiles(&self, random: &mut StdRng) -> Vec<f64> {
+        let last_index = (self.site_count - 1).max(1) as f64;
+        let mut quantiles: Vec<_> = (0..self.site_count).map(|index| index as f64 / last_index).collect();
+        quantiles.shuffle(random);
+        quantiles
+    }
+
+    fn draw_faults(&self, random: &mut StdRng, update_bytes: u64) -> Vec<Option<Fault>> {
+        let mut faults = Vec::new();
+        let duration = self.stall_time;
+        for (kind_index, count) in self.get_fault_counts().into_iter().enumerate() {
+            for _ in 0..count {
+                let after_bytes = (update_bytes as f64 * random.random_range(0.05..0.95)) as u64;
+                let kinds = [
+                    Fault::Stall { after_bytes, duration },
+                    Fault::Restart { after_bytes, duration },
+                    Fault::Dropout { after_bytes },
+                    Fault::Absent,
+                ];
+                faults.push(Some(kinds[kind_index]));
+            }
+        }
+        faults.resize(self.site_count as usize, None);
+        faults.shuffle(random);
+        faults
+    }
+}
+
+/// The rates of all aggregators together, in bytes per second. An unknown rate does not enter a bound.
+#[derive(Args, Clone, Copy, Default)]
+#[command(next_help_heading = "Lower bound")]
+pub struct Capacity {
+    /// The aggregators' total ingress rate [default: the sum of the local cluster's limits]
+    #[arg(long, value_name = "RATE", value_parser = parse_rate)]
+    pub total_ingress: Option<u64>,
+    /// The aggregators' total egress rate [default: the sum of the local cluster's limits]
+    #[arg(long, value_name = "RATE", value_parser = parse_rate)]
+    pub total_egress: Option<u64>,
+    /// The aggregators' total disk write rate
+    #[arg(long, value_name = "RATE", value_parser = parse_rate)]
+    pub total_disk_rate: Option<u64>,
+}
+
+fn compute_seconds(byte_count: f64, rate: Option<u64>) -> Option<f64> {
+    rate.map(|rate| byte_count / rate as f64)
+}
+
+impl Capacity {
+    /// Returns the least time for a round of the healthy sites, or `None` if no rate is known.
+    pub fn compute_round_bound(self, plans: &[SitePlan], update_bytes: u64, result_bytes: u64) -> Option<f64> {
+        let mut healthy: Vec<_> = plans.iter().filter(|plan| plan.is_healthy()).collect();
+        healthy.sort_by_key(|plan| std::cmp::Reverse(plan.ready_after));
+        let site_bounds = healthy.iter().enumerate().flat_map(|(later_count, plan)| {
+            let own_seconds = compute_seconds(update_bytes as f64, plan.uplink);
+            let ingress_seconds = compute_seconds((later_count + 1) as f64 * update_bytes as f64, self.total_ingress);
+            own_seconds.into_iter().chain(ingress_seconds).map(|seconds| plan.ready_after.as_secs_f64() + seconds)
+        });
+        site_bounds.chain(compute_seconds(2.0 * result_bytes as f64, self.total_disk_rate)).reduce(f64::max)
+    }
+
+    /// Returns the least time for every site to download a result, or `None` if no rate is known.
+    pub fn compute_download_bound(self, plans: &[SitePlan], result_bytes: u64) -> Option<f64> {
+        let egress_seconds = compute_seconds(plans.len() as f64 * result_bytes as f64, self.total_egress);
+        let site_bounds = plans.iter().filter_map(|plan| compute_seconds(result_bytes as f64, plan.uplink));
+        site_bounds.chain(egress_seconds).reduce(f64::max)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::FromArgMatches;
+
+    use super::*;
+
+    fn parse_workload(options: &str) -> Workload {
+        let command = Workload::augment_args(clap::Command::new("bench").no_binary_name(true));
+        Workload::from_arg_matches(&command.get_matches_from(options.split(' '))).unwrap()
+    }
+
+    #[test]
+    fn spreads_sites_over_the_requested_ranges() {
+        let workload = parse_workload(
+            "--sites 100 --uplink 1MB/s --uplink-spread 20 --ready-spread 10s --stall-fraction 0.2 \
+             --dropout-fraction 0.001 --absent-fraction 0.02",
+        );
+        let plans = workload.build_plans(0, 1000);
+        assert_eq!(plans, workload.build_plans(0, 1000));
+        assert_ne!(plans, workload.build_plans(1, 1000));
+        assert_eq!(plans[0].ready_after, Duration::from_secs(10));
+        assert_eq!(plans.iter().filter_map(|plan| plan.uplink).min(), Some(1_000_000));
+        assert_eq!(plans.iter().filter_map(|plan| plan.uplink).max(), Some(20_000_000));
+        assert_eq!(plans.iter().map(|plan| plan.weight).max(), Some(1000));
+        assert_eq!(plans.iter().filter(|plan| plan.fault.is_some()).count(), 23);
+        assert_eq!(plans.iter().filter(|plan| !plan.is_healthy()).count(), 3);
+    }
+
+    #[test]
+    fn takes_the_largest_term_as_the_bound() {
+        let mut plans = parse_workload("--sites 3 --ready-spread 10s").build_plans(0, 100);
+        let mut capacity = Capacity::default();
+        assert_eq!(capacity.compute_round_bound(&plans, 100, 100), None);
+        // The sites are ready at 0, 5 and 10 s.
+        for (total_ingress, expected) in [(10, 30.0), (50, 12.0)] {
+            capacity.total_ingress = Some(total_ingress);
+            assert_eq!(capacity.compute_round_bound(&plans, 100, 100), Some(expected));
+        }
+        plans[0].uplink = Some(4);
+        assert_eq!(capacity.compute_round_bound(&plans, 100, 100), Some(35.0));
+        plans[0].fault = Some(Fault::Absent);
+        assert_eq!(capacity.compute_round_bound(&plans, 100, 100), Some(7.0));
+        capacity.total_disk_rate = Some(5);
+        assert_eq!(capacity.compute_round_bound(&plans, 100, 100), Some(40.0));
+    }
+}
