@@ -1,1 +1,97 @@
 //! Raft replication of metadata and the control service.
+
+mod consensus;
+mod monitor;
+mod service;
+mod storage;
+mod types;
+
+use std::sync::Arc;
+
+use anyhow::{Context, bail, ensure};
+use consensus::{Peers, Replica};
+use monitor::Metrics;
+use service::{Service, serve_connections};
+use shardfold_config::CoordinatorConfig;
+use shardfold_core::identity::Identity;
+use shardfold_core::settings::Genesis;
+use shardfold_transport::pki::CertificateAuthority;
+use shardfold_transport::{TlsContext, bind_listener};
+use storage::{Storage, StorageError};
+
+/// Writes the first state of a new cluster to `config.data_directory`. Call it once for each coordinator in `genesis`.
+///
+/// Nothing else forms a cluster: a coordinator that starts on an empty directory can only join an existing one.
+pub fn format_coordinator(config: &CoordinatorConfig, genesis: &Genesis) -> anyhow::Result<()> {
+    storage::format_directory(&config.data_directory, &config.name, genesis)
+        .with_context(|| format!("cannot format data_directory={}", config.data_directory.display()))
+}
+
+/// Runs a coordinator until it fails. A failed write to its data directory exits the process.
+///
+/// `trust_disk` overrides the restart gate. It can lose committed rounds if the data directory is an old copy.
+pub async fn run_coordinator(config: CoordinatorConfig, trust_disk: bool) -> anyhow::Result<()> {
+    let tls = TlsContext::new(&config.credentials)?;
+    let identity = tls.get_identity();
+    ensure!(
+        *identity == Identity::Coordinator(config.name.clone()),
+        "the certificate is for {identity}, but name={}",
+        config.name
+    );
+    let authority = CertificateAuthority::from_pem(&config.credentials.ca_certificate, &config.ca_private_key)?;
+    let metrics = Metrics::default();
+    let peers = Arc::new(Peers::new(tls.clone(), config.coordinators.clone()));
+    let service = Arc::new(Service::new(open_replica(&config, &peers, &metrics).await?, authority, metrics));
+    let listener = bind_listener(config.listen)?;
+    tracing::info!(name = config.name, listen = %config.listen, "coordinator started");
+
+    let run_replicas = async {
+        loop {
+            let replica = service.get_replica();
+            tokio::select! {
+                result = run_replica(&service, &replica, trust_disk) => result.context("Raft has stopped")?,
+                result = replica.wait_until_retired() => result?,
+            }
+            tracing::warn!("this disk was replaced earlier, so its Raft state is discarded and fetched again");
+            replica.shut_down().await;
+            storage::discard_directory(&config.data_directory)?;
+            service.replace_replica(open_replica(&config, &peers, &service.metrics).await?);
+        }
+    };
+    // A task of its own, so that a burst of connections does not delay the leader's reads.
+    let mut server = tokio::task::JoinSet::new();
+    server.spawn(serve_connections(listener, tls, service.clone()));
+    tokio::select! {
+        result = run_replicas => result,
+        result = monitor::run_monitor(&config, &service) => result,
+        result = server.join_next() => bail!("the listener has stopped: {result:?}"),
+    }
+}
+
+async fn run_replica(service: &Service, replica: &Replica, trust_disk: bool) -> anyhow::Result<()> {
+    let raft = replica.start_raft(trust_disk).await?;
+    let result = tokio::try_join!(replica.enable_elections(), service.lead_when_elected(raft));
+    consensus::get_metrics(raft).running_state?;
+    result.map(drop)
+}
+
+/// Opens the data directory. Corrupt Raft state is set aside if another coordinator can replace it.
+async fn open_replica(
+    config: &CoordinatorConfig,
+    peers: &Arc<Peers>,
+    metrics: &Metrics,
+) -> anyhow::Result<Arc<Replica>> {
+    let (directory, name) = (config.data_directory.clone(), config.name.clone());
+    let (commit_seconds, has_peers) = (metrics.log_commit_seconds.clone(), config.coordinators.len() > 1);
+    let open = move || match Storage::open_directory(&directory, &name, commit_seconds.clone()) {
+        Err(error @ StorageError::Corrupt(_)) if has_peers => {
+            tracing::error!("discarding the Raft state and fetching it from the other coordinators: {error}");
+            storage::discard_directory(&directory)?;
+            Storage::open_directory(&directory, &name, commit_seconds)
+        }
+        result => result,
+    };
+    let storage = tokio::task::spawn_blocking(open).await?;
+    let storage = storage.with_context(|| format!("cannot use data_directory={}", config.data_directory.display()))?;
+    Ok(Arc::new(Replica::new(config.name.clone(), storage, peers.clone())))
+}

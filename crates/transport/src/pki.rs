@@ -59,9 +59,7 @@ impl CertificateAuthority {
 
     /// Returns a PEM certificate for `identity`. Only the public key is taken from the request.
     pub fn sign_request(&self, request_pem: &str, identity: &Identity) -> Result<String> {
-        let request = CertificateSigningRequestParams::from_pem(request_pem)
-            .map_err(|error| build_credential_error("certificate request", error))?;
-        self.sign_key(&request.public_key, identity, CERTIFICATE_VALIDITY)
+        self.sign_key(&parse_request(request_pem)?.public_key, identity, CERTIFICATE_VALIDITY)
     }
 
     /// Generates a key and signs it for `identity`.
@@ -92,6 +90,16 @@ impl CertificateAuthority {
         let certificate = parameters.signed_by(key, &self.issuer);
         Ok(certificate.map_err(|error| build_credential_error("certificate request", error))?.pem())
     }
+}
+
+/// Returns the error that `sign_request` would give for a malformed request.
+pub fn check_request(request_pem: &str) -> Result<()> {
+    parse_request(request_pem).map(drop)
+}
+
+fn parse_request(request_pem: &str) -> Result<CertificateSigningRequestParams> {
+    CertificateSigningRequestParams::from_pem(request_pem)
+        .map_err(|error| build_credential_error("certificate request", error))
 }
 
 /// A private key and a certificate request for it.

@@ -43,7 +43,7 @@ impl AggregatorArguments {
 
 pub async fn serve_coordinator(arguments: CoordinatorArguments, context: &Context) -> CommandResult {
     let config = CoordinatorConfig::load(&arguments.config)?;
-    serve_node(async { anyhow::bail!("{} is not linked ({})", config.name, arguments.trust_disk) }, context).await
+    serve_node(shardfold_coordinator::run_coordinator(config, arguments.trust_disk), context).await
 }
 
 pub async fn serve_aggregator(arguments: AggregatorArguments, context: &Context) -> CommandResult {

@@ -143,7 +143,7 @@ impl ClusterDirectory {
             self.write_node(&authority, plan, &genesis.nodes)?;
             if plan.spec.role == NodeRole::Coordinator {
                 let config = CoordinatorConfig::load(&self.get_node_path(&plan.spec.name).join(CONFIG_FILE_NAME))?;
-                format_coordinator(&config, genesis).map_err(|error| {
+                shardfold_coordinator::format_coordinator(&config, genesis).map_err(|error| {
                     Error::new(ErrorCode::InvalidFile, format!("cannot format {}: {error:#}", config.name))
                 })?;
             }
@@ -203,8 +203,4 @@ pub fn plan_genesis(
     let aggregators = plans.iter().filter(|plan| plan.spec.role == NodeRole::Aggregator);
     let memory_limit = aggregators.map(|plan| plan.resources.get_memory_limit()).min().unwrap_or_default();
     options.build_genesis(layout, sites, plans.iter().map(|plan| plan.spec.clone()).collect(), memory_limit)
-}
-
-fn format_coordinator(_config: &CoordinatorConfig, _genesis: &Genesis) -> anyhow::Result<()> {
-    anyhow::bail!("the coordinator is not implemented")
 }

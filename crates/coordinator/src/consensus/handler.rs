@@ -1,0 +1,126 @@
+//! Answers the calls of other coordinators.
+
+use anyhow::{bail, ensure};
+use openraft::raft::{AppendEntriesRequest, VoteRequest};
+use shardfold_core::gate::Floor;
+use shardfold_core::identity::Identity;
+use shardfold_core::ids::NodeName;
+
+use super::Replica;
+use super::peer::{PeerRequest, PeerResponse, RaftRequest};
+use crate::storage::{decode_record, encode_record, verify_record};
+use crate::types::{self, NO_RAFT_ID, RaftId, Snapshot, Types, Vote};
+
+/// The state of one connection from another coordinator.
+pub struct PeerSession {
+    /// From the certificate.
+    peer: NodeName,
+    snapshot_bytes: Vec<u8>,
+}
+
+impl PeerSession {
+    pub fn new(peer: NodeName) -> Self {
+        Self { peer, snapshot_bytes: Vec::new() }
+    }
+
+    /// Returns the encoded response to an encoded request.
+    pub async fn handle_frame(&mut self, replica: &Replica, frame: &[u8]) -> Vec<u8> {
+        let result = self.handle_request(replica, frame).await;
+        encode_record(&result.unwrap_or_else(|error| PeerResponse::Refused(error.to_string())))
+    }
+
+    async fn handle_request(&mut self, replica: &Replica, frame: &[u8]) -> anyhow::Result<PeerResponse> {
+        match decode_record(frame)? {
+            PeerRequest::Raft { target, request } => {
+                self.check_revocation(replica)?;
+                self.handle_raft_request(replica, target, *request).await
+            }
+            PeerRequest::GetReport { fence_term } => {
+                self.check_revocation(replica)?;
+                if let Some(term) = fence_term {
+                    raise_term(replica, term).await?;
+                }
+                let (report, members) = replica.storage.build_report().await?;
+                Ok(PeerResponse::Report { report, members })
+            }
+            PeerRequest::Join { raft_id, is_new } => {
+                Ok(PeerResponse::Joined(replica.handle_join(&self.peer, raft_id, is_new).await))
+            }
+        }
+    }
+
+    /// A removed coordinator takes part until the membership change that excludes it is complete.
+    fn check_revocation(&self, replica: &Replica) -> anyhow::Result<()> {
+        let machine = &replica.storage.machine;
+        let is_revoked = machine.read_state().get_revocations().is_revoked(&Identity::Coordinator(self.peer.clone()));
+        ensure!(!is_revoked || machine.has_member(&self.peer), "{} was removed from the cluster.", self.peer);
+        Ok(())
+    }
+
+    async fn handle_raft_request(
+        &mut self,
+        replica: &Replica,
+        target: RaftId,
+        request: RaftRequest,
+    ) -> anyhow::Result<PeerResponse> {
+        let own_id = replica.storage.log.get_raft_id();
+        let Some((raft, floor)) = replica.running.get().filter(|_| target == own_id) else {
+            let warning = replica.get_warning();
+            bail!(warning.unwrap_or_else(|| format!("{} has restarted and does not vote yet.", replica.name)));
+        };
+        Ok(match request {
+            RaftRequest::Append(request) => {
+                PeerResponse::Appended(raft.append_entries(request).await?.map_err(Into::into))
+            }
+            RaftRequest::Vote(request) => {
+                check_candidate(replica, floor, &request)?;
+                PeerResponse::Voted(raft.vote(request).await?)
+            }
+            RaftRequest::PreVote(request) => {
+                check_candidate(replica, floor, &request)?;
+                PeerResponse::Voted(raft.pre_vote(request).await?)
+            }
+            RaftRequest::TransferLeader(request) => {
+                ensure!(raft.runtime_config().is_elect_enabled(), "{} is catching up.", replica.name);
+                PeerResponse::LeaderTransferred(raft.handle_transfer_leader(request).await?)
+            }
+            RaftRequest::SnapshotChunk { offset, bytes } => {
+                self.snapshot_bytes.truncate(offset);
+                self.snapshot_bytes.extend_from_slice(&bytes);
+                PeerResponse::ChunkReceived
+            }
+            RaftRequest::InstallSnapshot { vote, meta } => {
+                let bytes = std::mem::take(&mut self.snapshot_bytes);
+                verify_record(&bytes)?;
+                let snapshot = Snapshot { meta, snapshot: bytes.into() };
+                PeerResponse::SnapshotInstalled(raft.install_full_snapshot(vote, snapshot).await?)
+            }
+        })
+    }
+}
+
+fn check_candidate(replica: &Replica, floor: &Floor, request: &VoteRequest<Types>) -> anyhow::Result<()> {
+    ensure!(
+        floor.admits_candidate(request.last_log_id.map(types::convert_to_position)),
+        "{} has restarted, and votes only for a log as recent as the newest that was reported to it. Start the \
+         coordinators that are down.",
+        replica.name
+    );
+    Ok(())
+}
+
+/// Makes `replica` refuse every term below `term` from now on.
+async fn raise_term(replica: &Replica, term: u64) -> anyhow::Result<()> {
+    let _guard = replica.vote_lock.lock().await;
+    match replica.get_raft() {
+        None => replica.storage.log.raise_vote(Vote::new(term, NO_RAFT_ID)).await?,
+        // A follower rejects a vote request during its leader's lease, but never a heartbeat of a higher term.
+        Some(raft) => {
+            let vote = Vote::new_committed(term, NO_RAFT_ID);
+            let heartbeat = AppendEntriesRequest { vote, prev_log_id: None, entries: Vec::new(), leader_commit: None };
+            // A rejection means that the term is higher already.
+            let _ = raft.append_entries(heartbeat).await?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,181 @@
+//! Keeps Raft's membership equal to the cluster's list of coordinators.
+//!
+//! A coordinator with an empty disk, whether new or wiped, asks the leader to add its fresh Raft ID as a learner. Once
+//! it has caught up, one joint change makes it a voter and removes the previous ID of its name.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use openraft::{ChangeMembers, LogIdOptionExt, RaftMetrics, ReadPolicy};
+use shardfold_core::ids::NodeName;
+use shardfold_core::protocol::view::NodeState;
+use shardfold_core::settings::NodeRole;
+
+use super::peer::{JoinOutcome, PeerClient, PeerRequest, PeerResponse};
+use super::{LEADER_TIMEOUT, Replica, get_metrics};
+use crate::types::{Member, Raft, RaftId, Types};
+
+const JOIN_INTERVAL: Duration = Duration::from_millis(200);
+/// A member has caught up when it lacks at most this many applied entries.
+const MAX_LAG_ENTRIES: u64 = 256;
+
+type Change = ChangeMembers<RaftId, Member>;
+
+impl Replica {
+    /// Asks for this coordinator's membership whenever no leader replicates to it. Returns once its Raft ID is retired.
+    pub async fn wait_until_retired(&self) -> anyhow::Result<()> {
+        let mut is_new = self.storage.is_fresh;
+        if is_new {
+            self.set_warning(Some(format!(
+                "{} has an empty disk, and does not vote until a majority of the coordinators has admitted it.",
+                self.name
+            )));
+        }
+        loop {
+            if !is_new {
+                tokio::time::sleep(LEADER_TIMEOUT).await;
+                if self.find_remote_leader().is_some() || self.get_raft().is_some_and(Raft::is_leader) {
+                    continue;
+                }
+            }
+            match self.request_join(is_new).await? {
+                JoinOutcome::Retired => return Ok(()),
+                JoinOutcome::Member if is_new => {
+                    is_new = false;
+                    self.set_warning(None);
+                }
+                JoinOutcome::Unlisted => self.set_warning(Some(format!(
+                    "{} is not a coordinator of this cluster. Stop it, or add it with `shardfold node add`.",
+                    self.name
+                ))),
+                JoinOutcome::Member | JoinOutcome::Undecided => {}
+            }
+            tokio::time::sleep(JOIN_INTERVAL).await;
+        }
+    }
+
+    async fn request_join(&self, is_new: bool) -> anyhow::Result<JoinOutcome> {
+        let request = &PeerRequest::Join { raft_id: self.storage.log.get_raft_id(), is_new };
+        let member_addresses = self.storage.build_report().await?.1.into_iter().map(|member| member.address);
+        let addresses: BTreeSet<_> = member_addresses.chain(self.peers.configured_addresses.clone()).collect();
+        let call = |address| async move { PeerClient::new(self.peers.clone(), address).call_peer(request).await };
+        let mut calls: FuturesUnordered<_> = addresses.into_iter().map(call).collect();
+        while let Some(reply) = calls.next().await {
+            match reply {
+                Ok((_, PeerResponse::Joined(outcome))) if outcome != JoinOutcome::Undecided => return Ok(outcome),
+                Ok(_) => {}
+                Err(error) => tracing::debug!("join request failed: {error:#}"),
+            }
+        }
+        Ok(JoinOutcome::Undecided)
+    }
+
+    pub(super) async fn handle_join(&self, name: &str, raft_id: RaftId, is_new: bool) -> JoinOutcome {
+        let Some(raft) = self.get_raft().filter(|raft| raft.is_leader()) else { return JoinOutcome::Undecided };
+        let decided = tokio::time::timeout(LEADER_TIMEOUT, self.decide_join(raft, name, raft_id, is_new)).await;
+        decided.ok().and_then(Result::ok).unwrap_or(JoinOutcome::Undecided)
+    }
+
+    async fn decide_join(&self, raft: &Raft, name: &str, raft_id: RaftId, is_new: bool) -> anyhow::Result<JoinOutcome> {
+        let _guard = self.membership_lock.lock().await;
+        // After this, the applied membership reflects every change that was confirmed to the caller.
+        raft.ensure_linearizable(ReadPolicy::ReadIndex).await?;
+        let Some(address) = self.list_coordinators().remove(name) else { return Ok(JoinOutcome::Unlisted) };
+        let applied = self.storage.machine.get_membership();
+        if applied.get_node(&raft_id).is_some() {
+            return Ok(JoinOutcome::Member);
+        }
+        if !is_new {
+            return Ok(JoinOutcome::Retired);
+        }
+        // Any change would also complete a joint membership, which is `reconcile_membership`'s decision.
+        if get_metrics(raft).membership_config.get_joint_config().len() > 1 {
+            return Ok(JoinOutcome::Undecided);
+        }
+        let is_superseded = |learner: &RaftId| applied.get_node(learner).is_some_and(|member| member.name == name);
+        let change = Change::Batch(vec![
+            Change::RemoveNodes(applied.membership().non_write_voter_ids().filter(is_superseded).collect()),
+            Change::AddNodes(BTreeMap::from([(raft_id, Member { name: name.into(), address })])),
+        ]);
+        tracing::info!(name, raft_id, "adding a learner");
+        raft.change_membership(change, true).await?;
+        fail::fail_point!("coordinator-after-learner-added");
+        Ok(JoinOutcome::Member)
+    }
+
+    /// Makes the next membership change, if one is due. Only the leader calls this.
+    pub async fn reconcile_membership(&self, raft: &Raft) {
+        let _guard = self.membership_lock.lock().await;
+        if let Some(change) = self.plan_change(&get_metrics(raft)) {
+            tracing::info!(?change, "changing the Raft membership");
+            if let Err(error) = raft.change_membership(change, false).await {
+                tracing::warn!("the membership change is incomplete: {error}");
+            }
+        }
+    }
+
+    fn plan_change(&self, metrics: &RaftMetrics<Types>) -> Option<Change> {
+        if metrics.membership_config.log_id() != self.storage.machine.get_membership().log_id() {
+            return None;
+        }
+        let membership = metrics.membership_config.membership();
+        let voters = membership.get_joint_config().last()?;
+        if membership.get_joint_config().len() > 1 {
+            return Some(Change::ReplaceAllVoters(voters.clone()));
+        }
+
+        let coordinators = self.list_coordinators();
+        let get_name = |raft_id: &RaftId| membership.get_node(raft_id).map_or("", |member| &member.name);
+        let is_listed = |raft_id: &RaftId| coordinators.contains_key(get_name(raft_id));
+        if let Some(learner) = membership.non_write_voter_ids().find(|learner| !is_listed(learner)) {
+            return Some(Change::RemoveNodes(BTreeSet::from([learner])));
+        }
+        let is_current = |raft_id: &RaftId| self.is_current(metrics, *raft_id);
+        let mut target: BTreeSet<RaftId> = voters.iter().copied().filter(is_listed).collect();
+        for learner in membership.non_write_voter_ids().filter(is_current) {
+            target.retain(|voter| get_name(voter) != get_name(&learner));
+            target.insert(learner);
+        }
+        // A membership without a responsive majority could not commit anything, its own correction included.
+        let has_quorum = target.iter().copied().filter(is_current).count() > target.len() / 2;
+        (target != *voters && has_quorum).then_some(Change::ReplaceAllVoters(target))
+    }
+
+    /// Returns whether the member `raft_id` answers this leader and has its membership and nearly all of its log.
+    fn is_current(&self, metrics: &RaftMetrics<Types>, raft_id: RaftId) -> bool {
+        let matched = metrics.replication.as_ref().and_then(|replication| *replication.get(&raft_id)?);
+        let acknowledged_at = metrics.heartbeat.as_ref().and_then(|heartbeat| *heartbeat.get(&raft_id)?);
+        raft_id == metrics.id
+            || acknowledged_at.is_some_and(|time| openraft::Instant::elapsed(&*time) < LEADER_TIMEOUT)
+                && matched >= *metrics.membership_config.log_id()
+                && matched.next_index() + MAX_LAG_ENTRIES >= metrics.last_applied.next_index()
+    }
+
+    /// Returns the state of each coordinator as this leader sees it.
+    pub fn get_coordinator_states(&self, raft: &Raft) -> BTreeMap<NodeName, NodeState> {
+        let metrics = get_metrics(raft);
+        let membership = &metrics.membership_config;
+        let get_state = |name: &str| {
+            // A name has two Raft IDs while its disk is being replaced.
+            let mut members = membership.nodes().filter(|(_, member)| member.name == name);
+            let is_settled = |(raft_id, _): (&RaftId, _)| {
+                membership.voter_ids().any(|voter| voter == *raft_id) && self.is_current(&metrics, *raft_id)
+            };
+            match self.peers.get_state(name) {
+                _ if name == self.name => NodeState::Up,
+                NodeState::Up if !members.all(is_settled) => NodeState::CatchingUp,
+                state => state,
+            }
+        };
+        membership.nodes().map(|(_, member)| (member.name.clone(), get_state(&member.name))).collect()
+    }
+
+    /// Returns the private address of each coordinator that the cluster should have.
+    fn list_coordinators(&self) -> BTreeMap<NodeName, String> {
+        let state = self.storage.machine.read_state();
+        let coordinators = state.iterate_nodes().filter(|node| node.role == NodeRole::Coordinator);
+        coordinators.map(|node| (node.name.clone(), node.private_address.clone())).collect()
+    }
+}

@@ -1,0 +1,111 @@
+//! openraft's network, over the calls between coordinators.
+
+use std::sync::Arc;
+
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse, VoteRequest,
+    VoteResponse,
+};
+use openraft::{AnyError, RaftNetworkFactory, RaftNetworkV2};
+
+use super::peer::{PeerClient, PeerRequest, PeerResponse, Peers, RaftRequest};
+use crate::types::{Member, RaftId, Snapshot, Types, Vote};
+
+const SNAPSHOT_CHUNK_BYTES: usize = 1 << 20;
+
+type CallResult<T> = Result<T, RPCError<Types>>;
+
+pub struct Network(pub Arc<Peers>);
+
+impl RaftNetworkFactory<Types> for Network {
+    type Network = RaftClient;
+
+    async fn new_client(&mut self, target: RaftId, member: &Member) -> RaftClient {
+        let client = PeerClient::new(self.0.clone(), member.address.clone());
+        RaftClient { target, name: member.name.clone(), client }
+    }
+}
+
+pub struct RaftClient {
+    target: RaftId,
+    name: String,
+    client: PeerClient,
+}
+
+/// Sends a `RaftRequest`, and evaluates to the payload of the expected `PeerResponse` variant.
+macro_rules! call_raft {
+    ($client:expr, $request:expr, $pattern:pat => $payload:expr) => {
+        match $client.send_request($request).await? {
+            $pattern => $payload,
+            PeerResponse::Refused(reason) => return Err(build_unreachable(reason).into()),
+            _ => return Err(build_unreachable("the response does not match the request").into()),
+        }
+    };
+}
+
+fn build_unreachable(reason: impl ToString) -> Unreachable<Types> {
+    Unreachable::new(&AnyError::error(reason))
+}
+
+impl RaftClient {
+    async fn send_request(&mut self, request: RaftRequest) -> Result<PeerResponse, Unreachable<Types>> {
+        let request = PeerRequest::Raft { target: self.target, request: Box::new(request) };
+        let result = self.client.call_peer(&request).await.map(|(_, response)| response);
+        self.client.peers.record_response(&self.name, result.as_ref().ok());
+        result.map_err(|error| {
+            tracing::debug!(peer = self.name, "Raft call failed: {error:#}");
+            build_unreachable(error)
+        })
+    }
+}
+
+impl RaftNetworkV2<Types> for RaftClient {
+    type SnapshotData = Arc<[u8]>;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> CallResult<AppendResult<Types>> {
+        Ok(call_raft!(self, RaftRequest::Append(request), PeerResponse::Appended(result) => result.map_err(Into::into)))
+    }
+
+    async fn vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> CallResult<VoteResponse<Types>> {
+        Ok(call_raft!(self, RaftRequest::Vote(request), PeerResponse::Voted(response) => response))
+    }
+
+    async fn pre_vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> CallResult<VoteResponse<Types>> {
+        Ok(call_raft!(self, RaftRequest::PreVote(request), PeerResponse::Voted(response) => response))
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> CallResult<TransferLeaderResponse<Types>> {
+        Ok(call_raft!(self, RaftRequest::TransferLeader(request), PeerResponse::LeaderTransferred(result) => result))
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let transfer = async {
+            for (index, chunk) in snapshot.snapshot.chunks(SNAPSHOT_CHUNK_BYTES).enumerate() {
+                let (offset, bytes) = (index * SNAPSHOT_CHUNK_BYTES, chunk.to_vec().into());
+                call_raft!(self, RaftRequest::SnapshotChunk { offset, bytes }, PeerResponse::ChunkReceived => ());
+            }
+            let request = RaftRequest::InstallSnapshot { vote, meta: snapshot.meta };
+            Ok(call_raft!(self, request, PeerResponse::SnapshotInstalled(response) => response))
+        };
+        tokio::select! {
+            result = transfer => result,
+            closed = cancel => Err(closed.into()),
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! Drives the restart gate (`core::gate`), then starts Raft.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use openraft::async_runtime::WatchReceiver;
+use shardfold_core::gate::{Decision, Floor, Gate};
+use shardfold_core::ids::NodeName;
+
+use super::network::Network;
+use super::peer::{PeerClient, PeerRequest, PeerResponse};
+use super::{Replica, build_config};
+use crate::types::{self, Raft, Vote};
+
+/// The pause between two requests to one peer doubles within this range.
+const REPORT_INTERVAL: std::ops::Range<Duration> = Duration::from_millis(10)..Duration::from_millis(100);
+/// How long the gate waits for every voter before it fences or obeys `trust_disk`.
+const GRACE_PERIOD: Duration = Duration::from_secs(2);
+const FIRST_CAMPAIGN_INTERVAL: Duration = Duration::from_millis(50);
+
+impl Replica {
+    /// Passes the restart gate and starts Raft. `trust_disk` opens the gate whoever is silent.
+    pub async fn start_raft(&self, trust_disk: bool) -> anyhow::Result<&Raft> {
+        let floor = if self.storage.is_fresh { Floor::default() } else { self.wait_for_gate(trust_disk).await? };
+        let _guard = self.vote_lock.lock().await;
+        let (log, machine) = (self.storage.log.clone(), self.storage.machine.clone());
+        log.raise_vote(Vote::new(floor.ballot.term, floor.ballot.raft_id)).await?;
+        let (raft_id, config) = (log.get_raft_id(), Arc::new(build_config().validate()?));
+        let raft = Raft::new(raft_id, config, Network(self.peers.clone()), log, machine).await?;
+        tracing::info!(raft_id, term = floor.ballot.term, "Raft started");
+        Ok(&self.running.get_or_init(|| (raft, floor)).0)
+    }
+
+    /// Lets this coordinator campaign once its log has reached the floor.
+    pub async fn enable_elections(&self) -> anyhow::Result<()> {
+        let (raft, floor) = self.running.get().expect("start_raft has returned");
+        let mut receiver = raft.metrics();
+        while !floor.admits_candidate(self.storage.log.get_last_log_id().map(types::convert_to_position)) {
+            receiver.changed().await?;
+        }
+        raft.runtime_config().elect(true);
+
+        // A starting cluster need not wait for an election timeout. Pre-votes leave an existing leader alone, and the
+        // voters take turns so that they do not compete.
+        let Some(rank) = raft.voter_ids().position(|raft_id| raft_id == *raft.node_id()) else { return Ok(()) };
+        let initial_vote = self.storage.log.get_vote();
+        tokio::time::sleep(FIRST_CAMPAIGN_INTERVAL * 5 * rank as u32).await;
+        for _ in 0..5 {
+            if self.storage.log.get_vote() != initial_vote || self.find_remote_leader().is_some() {
+                break;
+            }
+            raft.trigger().elect(true).await?;
+            tokio::time::sleep(FIRST_CAMPAIGN_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    async fn wait_for_gate(&self, trust_disk: bool) -> anyhow::Result<Floor> {
+        let started_at = Instant::now();
+        let (own_report, mut members) = self.storage.build_report().await?;
+        let mut gate = Gate::new(self.name.clone(), own_report);
+        let mut called_addresses = BTreeSet::new();
+        let mut configured_addresses = self.peers.configured_addresses.clone();
+        let mut calls = FuturesUnordered::new();
+        let mut is_logged = false;
+        let floor = loop {
+            let is_overdue = started_at.elapsed() > GRACE_PERIOD;
+            match gate.decide() {
+                Decision::Open(floor) => break floor,
+                Decision::MayFence if is_overdue => gate.start_fence(),
+                Decision::MayFence => {}
+                Decision::Wait { silent, .. } if trust_disk && is_overdue => {
+                    tracing::warn!(?silent, "--trust-disk: voting without the reports of the silent coordinators");
+                    break gate.compute_floor();
+                }
+                Decision::Wait { silent, required_count } => {
+                    let warning = describe_gate(&self.name, &silent, required_count);
+                    // A short wait is normal: `status` shows it, and the log does not.
+                    if is_overdue && !std::mem::replace(&mut is_logged, true) {
+                        tracing::warn!("{warning}");
+                    }
+                    *self.warning.lock() = Some(warning);
+                }
+            }
+            for address in members.drain(..).map(|member| member.address).chain(configured_addresses.drain(..)) {
+                if called_addresses.insert(address.clone()) {
+                    calls.push(request_report(PeerClient::new(self.peers.clone(), address), Duration::ZERO, None));
+                }
+            }
+            let (client, delay, reply) = calls.next().await.expect("a closed gate has a voter to call");
+            if let Some((name, PeerResponse::Report { report, members: reported_members })) = reply
+                && name != self.name
+            {
+                gate.record_report(name, report);
+                members = reported_members;
+            }
+            let delay = (delay * 2).clamp(REPORT_INTERVAL.start, REPORT_INTERVAL.end);
+            calls.push(request_report(client, delay, gate.get_fence_term()));
+        };
+        self.set_warning(None);
+        Ok(floor)
+    }
+}
+
+async fn request_report(
+    mut client: PeerClient,
+    delay: Duration,
+    fence_term: Option<u64>,
+) -> (PeerClient, Duration, Option<(NodeName, PeerResponse)>) {
+    tokio::time::sleep(delay).await;
+    let reply = client.call_peer(&PeerRequest::GetReport { fence_term }).await;
+    (client, delay, reply.inspect_err(|error| tracing::debug!("no report: {error:#}")).ok())
+}
+
+fn describe_gate(name: &str, silent: &BTreeSet<NodeName>, required_count: usize) -> String {
+    let silent = silent.iter().map(String::as_str).collect::<Vec<_>>().join(", ");
+    format!(
+        "{name} has restarted and does not vote until {required_count} of these coordinators can confirm that its \
+         disk is not an old copy: {silent}. Start them. If they are lost and the disk of {name} was not restored \
+         from a backup, restart it once with `shardfold coordinator --config FILE --trust-disk`."
+    )
+}

@@ -1,0 +1,88 @@
+//! The read-only status page: three static files, and `/status.json`, which the page's script polls.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use axum::Router;
+use axum::extract::State;
+use axum::http::{HeaderName, header};
+use axum::routing::get;
+use shardfold_config::CoordinatorConfig;
+use shardfold_core::identity::Identity;
+use shardfold_core::protocol::control::{Request, Response};
+use shardfold_transport::{ControlClient, TlsContext};
+use tokio::sync::Mutex;
+
+use crate::service::Service;
+
+/// However many browsers poll, the leader is asked at most once in this time.
+const CACHE_LIFETIME: Duration = Duration::from_millis(500);
+const HISTORY_ROUND_COUNT: usize = 20;
+const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; frame-ancestors 'none'";
+
+struct Page {
+    service: Arc<Service>,
+    /// Has an operator's certificate, which never leaves this process, so that a follower can show the leader's status.
+    client: ControlClient,
+    cache: Mutex<Option<(Instant, String)>>,
+}
+
+pub fn build_routes(config: &CoordinatorConfig, service: Arc<Service>) -> anyhow::Result<Router> {
+    let tls = TlsContext::new(&service.authority.issue_credentials(&Identity::Operator)?)?;
+    let page = Page { service, client: ControlClient::new(tls, config.coordinators.clone()), cache: Mutex::default() };
+    let serve_file = |content_type, text: &'static str| get(move || async move { (build_headers(content_type), text) });
+    Ok(Router::new()
+        .route("/", serve_file("text/html; charset=utf-8", include_str!("page.html")))
+        .route("/page.css", serve_file("text/css; charset=utf-8", include_str!("page.css")))
+        .route("/page.js", serve_file("text/javascript; charset=utf-8", include_str!("page.js")))
+        .route("/status.json", get(serve_status))
+        .with_state(Arc::new(page)))
+}
+
+fn build_headers(content_type: &'static str) -> [(HeaderName, &'static str); 4] {
+    [
+        (header::CONTENT_TYPE, content_type),
+        (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::CACHE_CONTROL, "no-store"),
+    ]
+}
+
+async fn serve_status(State(page): State<Arc<Page>>) -> impl axum::response::IntoResponse {
+    let mut cache = page.cache.lock().await;
+    let (built_at, json) = match cache.take().filter(|(built_at, _)| built_at.elapsed() < CACHE_LIFETIME) {
+        Some(cached) => cached,
+        None => {
+            let json = page.build_json().await;
+            (Instant::now(), json)
+        }
+    };
+    *cache = Some((built_at, json.clone()));
+    (build_headers("application/json"), json)
+}
+
+impl Page {
+    /// `status` is null during a change of leader.
+    async fn build_json(&self) -> String {
+        let status = match self.call_leader(&Request::GetStatus).await {
+            Some(Response::Status(status)) => Some(status),
+            _ => None,
+        };
+        let mut rounds = match self.call_leader(&Request::ListRounds).await {
+            Some(Response::Rounds(rounds)) => rounds,
+            _ => Vec::new(),
+        };
+        rounds.sort_by_key(|summary| std::cmp::Reverse(summary.round));
+        rounds.truncate(HISTORY_ROUND_COUNT);
+        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let node = self.service.get_replica().name.clone();
+        serde_json::json!({ "node": node, "now_ms": now_ms, "status": status, "rounds": rounds }).to_string()
+    }
+
+    async fn call_leader(&self, request: &Request) -> Option<Response> {
+        match self.service.handle_request(Some(&Identity::Operator), request).await {
+            Response::NotLeader(leader) => self.client.call_address(&leader?.private_address, request).await.ok(),
+            response => Some(response),
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! Bounds the open connections. A full pool closes its oldest connection, so silent peers cannot keep out new ones.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use shardfold_core::identity::Identity;
+use tokio_util::sync::CancellationToken;
+
+/// Handshakes and enrollments, which anyone who can reach the port may start.
+const MAX_UNAUTHENTICATED_COUNT: usize = 4096;
+const MAX_COUNT_PER_SITE: usize = 256;
+const MAX_COUNT_PER_OTHER_IDENTITY: usize = 1024;
+const MAX_SITE_COUNT: usize = 100_000;
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub enum Pool {
+    Unauthenticated,
+    AllSites,
+    Identity(Identity),
+}
+
+#[derive(Default)]
+struct Pools {
+    /// Serial numbers rise, so each pool's first entry is its oldest connection.
+    members: HashMap<Pool, BTreeMap<u64, CancellationToken>>,
+    last_serial: u64,
+}
+
+#[derive(Clone)]
+pub struct ConnectionTable {
+    pools: Arc<Mutex<Pools>>,
+    descriptor_limit: usize,
+}
+
+/// Counts a connection in one pool until it is dropped.
+pub struct Admission {
+    table: ConnectionTable,
+    pool: Pool,
+    serial: u64,
+}
+
+impl ConnectionTable {
+    /// Sites and unauthenticated peers together get at most 7/8 of `descriptor_limit`. The rest is for the cluster's
+    /// own nodes, operators and files.
+    pub fn new(descriptor_limit: usize) -> Self {
+        Self { pools: Arc::default(), descriptor_limit }
+    }
+
+    /// Adds a connection to `pool`. `closed` is cancelled when newer connections displace it.
+    pub fn admit_connection(&self, pool: Pool, closed: &CancellationToken) -> Admission {
+        let limit = match &pool {
+            Pool::Unauthenticated => MAX_UNAUTHENTICATED_COUNT.min(self.descriptor_limit / 8),
+            Pool::AllSites => MAX_SITE_COUNT.min(self.descriptor_limit / 4 * 3),
+            Pool::Identity(Identity::Site { .. }) => MAX_COUNT_PER_SITE,
+            Pool::Identity(_) => MAX_COUNT_PER_OTHER_IDENTITY,
+        };
+        let mut pools = self.pools.lock();
+        pools.last_serial += 1;
+        let serial = pools.last_serial;
+        let members = pools.members.entry(pool.clone()).or_default();
+        if members.len() >= limit
+            && let Some((_, oldest)) = members.pop_first()
+        {
+            oldest.cancel();
+        }
+        members.insert(serial, closed.clone());
+        Admission { table: self.clone(), pool, serial }
+    }
+}
+
+impl Drop for Admission {
+    fn drop(&mut self) {
+        let mut pools = self.table.pools.lock();
+        if let Some(members) = pools.members.get_mut(&self.pool) {
+            members.remove(&self.serial);
+            if members.is_empty() {
+                pools.members.remove(&self.pool);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn closes_the_oldest_connection_of_the_full_pool_only() {
+        let table = ConnectionTable::new(16);
+        let tokens: [_; 4] = std::array::from_fn(|_| CancellationToken::new());
+        let pools = [Pool::AllSites, Pool::Unauthenticated, Pool::Unauthenticated, Pool::Unauthenticated];
+        let admissions: Vec<_> =
+            pools.into_iter().zip(&tokens).map(|(pool, token)| table.admit_connection(pool, token)).collect();
+        assert_eq!(tokens.each_ref().map(CancellationToken::is_cancelled), [false, true, false, false]);
+        drop(admissions);
+        assert!(table.pools.lock().members.is_empty());
+    }
+}

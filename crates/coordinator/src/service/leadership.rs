@@ -1,0 +1,261 @@
+//! Runs `core::leader::Leader` for as long as this coordinator leads and a quorum confirms it.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use openraft::ReadPolicy;
+use openraft::async_runtime::WatchReceiver;
+use shardfold_core::cluster::{ClusterState, Command, Outcome};
+use shardfold_core::error::Result;
+use shardfold_core::identity::Identity;
+use shardfold_core::ids::UnixMillis;
+use shardfold_core::leader::{self, Leader, Step, TICK_INTERVAL_MS, Topic};
+use shardfold_core::protocol::control::{LONG_POLL_MS, Request};
+use tokio::sync::{Mutex, Notify, oneshot, watch};
+use tokio::time::{sleep, timeout, timeout_at};
+use tokio_util::sync::CancellationToken;
+
+use crate::consensus::{LEADER_TIMEOUT, Replica};
+use crate::monitor::Metrics;
+use crate::types::{Proposal, Raft, Vote};
+
+/// How often leadership is confirmed when no read needs it.
+const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(200);
+const MEMBERSHIP_INTERVAL: Duration = Duration::from_millis(50);
+/// After a tick that took longer than this, requests get as much time before the next one.
+const LONG_TICK: Duration = Duration::from_millis(1);
+
+struct Decisions {
+    leader: Leader,
+    /// Dropping a sender wakes the long polls that wait for its topic.
+    topics: HashMap<Topic, watch::Sender<()>>,
+}
+
+pub struct Leadership {
+    replica: Arc<Replica>,
+    raft: Raft,
+    vote: Vote,
+    metrics: Metrics,
+    /// An asynchronous lock, so that thousands of waiting requests leave the threads to Raft's heartbeats.
+    decisions: Mutex<Decisions>,
+    started_at: (Instant, UnixMillis),
+    tick_needed: Notify,
+    /// The reads that wait for the next confirmation.
+    reads: parking_lot::Mutex<Vec<oneshot::Sender<()>>>,
+    read_added: Notify,
+    ended: CancellationToken,
+}
+
+impl Leadership {
+    /// Waits until this coordinator leads and has applied every entry of earlier terms.
+    pub async fn acquire(replica: &Arc<Replica>, raft: &Raft, metrics: &Metrics) -> anyhow::Result<Self> {
+        let mut receiver = raft.server_metrics();
+        let vote = loop {
+            let vote = receiver.borrow_watched().vote;
+            if !raft.is_leader() {
+                // The two metrics channels are not updated together, so a change can be missed for a moment.
+                timeout(CONFIRMATION_INTERVAL, receiver.changed()).await.unwrap_or(Ok(()))?;
+            } else if confirm_leadership(raft, vote).await {
+                break vote;
+            } else {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as UnixMillis;
+        let mut leader =
+            Leader::new(replica.name.clone(), &replica.storage.machine.read_state(), now_ms, rand::random());
+        leader.set_coordinator_states(replica.get_coordinator_states(raft));
+        tracing::info!(term = vote.leader_id.term, "leading");
+        Ok(Self {
+            replica: replica.clone(),
+            raft: raft.clone(),
+            vote,
+            metrics: metrics.clone(),
+            decisions: Mutex::new(Decisions { leader, topics: HashMap::new() }),
+            started_at: (Instant::now(), now_ms),
+            tick_needed: Notify::new(),
+            reads: Default::default(),
+            read_added: Notify::new(),
+            ended: CancellationToken::new(),
+        })
+    }
+
+    /// Returns when the leadership ends.
+    pub async fn run_until_lost(self: Arc<Self>) {
+        let _end = self.ended.clone().drop_guard();
+        // Ticks have a task of their own, because a long one must not delay reads.
+        let leadership = self.clone();
+        let ticks = tokio::spawn(async move { leadership.ended.run_until_cancelled(leadership.run_ticks()).await });
+        tokio::select! {
+            result = ticks => drop(result.inspect_err(|error| tracing::error!("the leader failed: {error}"))),
+            () = self.confirm_reads() => {}
+            () = self.maintain_membership() => {}
+        }
+        tracing::info!(term = self.vote.leader_id.term, "no longer leading");
+    }
+
+    /// Returns `Step::Respond` or `Step::Sign`, or `None` if the leadership ends first.
+    pub async fn handle_request(&self, identity: Option<&Identity>, request: &Request) -> Option<Step> {
+        self.ended.run_until_cancelled(self.run_steps(identity, request)).await.flatten()
+    }
+
+    async fn run_steps(&self, identity: Option<&Identity>, request: &Request) -> Option<Step> {
+        let poll_deadline = tokio::time::Instant::now() + Duration::from_millis(LONG_POLL_MS);
+        if leader::is_linearizable(request) {
+            let (sender, receiver) = oneshot::channel();
+            self.reads.lock().push(sender);
+            self.read_added.notify_one();
+            receiver.await.ok()?;
+        }
+        loop {
+            let handle = |decisions: &mut Decisions, state: &ClusterState, now_ms| {
+                let may_wait = tokio::time::Instant::now() < poll_deadline;
+                let step = decisions.leader.handle_request(state, now_ms, identity, request, may_wait);
+                // Subscribing under the lock means that no tick can come between the decision and the wait.
+                let subscription = match &step {
+                    Step::Wait(topic) => Some(decisions.topics.entry(topic.clone()).or_default().subscribe()),
+                    _ => None,
+                };
+                (step, subscription)
+            };
+            match self.update_decisions(handle).await {
+                (_, Some(mut subscription)) => drop(timeout_at(poll_deadline, subscription.changed()).await),
+                (Step::Propose(command), _) => {
+                    let result = self.propose_command(command).await?;
+                    fail::fail_point!("coordinator-before-reply");
+                    let complete = |decisions: &mut Decisions, state: &ClusterState, _| {
+                        decisions.leader.complete_request(state, request, result)
+                    };
+                    return Some(self.update_decisions(complete).await);
+                }
+                (step, _) => return Some(step),
+            }
+        }
+    }
+
+    /// Calls `update` with the applied state and the time, and schedules a tick if that left urgent work.
+    async fn update_decisions<T>(&self, update: impl FnOnce(&mut Decisions, &ClusterState, UnixMillis) -> T) -> T {
+        let mut decisions = self.decisions.lock().await;
+        let state = self.replica.storage.machine.read_state();
+        let result = update(&mut decisions, &state, self.get_time());
+        if decisions.leader.is_tick_needed(&state) {
+            self.tick_needed.notify_one();
+        }
+        result
+    }
+
+    /// Advances with the monotonic clock, so that a step of the system clock cannot expire a timer.
+    fn get_time(&self) -> UnixMillis {
+        self.started_at.1 + self.started_at.0.elapsed().as_millis() as UnixMillis
+    }
+
+    /// Returns the result of applying `command`, or `None` if its outcome is unknown.
+    async fn propose_command(&self, command: Command) -> Option<Result<Outcome>> {
+        let is_acceptance = matches!(command, Command::Accept(_));
+        if is_acceptance {
+            fail::fail_point!("coordinator-before-accept");
+        }
+        let started_at = Instant::now();
+        let response = self.raft.client_write(Proposal { now_ms: self.get_time(), command: Arc::new(command) }).await;
+        self.metrics.proposal_seconds.observe(started_at.elapsed().as_secs_f64());
+        if is_acceptance {
+            fail::fail_point!("coordinator-after-accept");
+        }
+        response.ok()?.data
+    }
+
+    async fn run_ticks(&self) {
+        let mut proposals = FuturesUnordered::new();
+        let mut finished = Vec::new();
+        loop {
+            let tick = |decisions: &mut Decisions, state: &ClusterState, now_ms| {
+                let started_at = Instant::now();
+                finished.drain(..).for_each(|proposal| decisions.leader.finish_proposal(proposal));
+                let actions = decisions.leader.tick(state, now_ms);
+                actions.changed_topics.iter().for_each(|topic| drop(decisions.topics.remove(topic)));
+                (actions.proposals, started_at.elapsed())
+            };
+            let (commands, duration) = self.update_decisions(tick).await;
+            self.metrics.tick_seconds.observe(duration.as_secs_f64());
+            proposals.extend(commands.into_iter().map(|(proposal, command)| async move {
+                if let Some(Err(error)) = self.propose_command(command).await {
+                    tracing::debug!("a decision of the leader no longer applies: {error}");
+                }
+                proposal
+            }));
+
+            let mut pause = std::pin::pin!(async {
+                if duration > LONG_TICK {
+                    sleep(duration).await;
+                }
+                tokio::select! {
+                    () = self.tick_needed.notified() => {}
+                    () = self.replica.storage.machine.wait_for_change() => {}
+                    () = sleep(Duration::from_millis(TICK_INTERVAL_MS).saturating_sub(duration * 2)) => {}
+                }
+            });
+            loop {
+                tokio::select! {
+                    biased;
+                    Some(proposal) = proposals.next() => {
+                        finished.push(proposal);
+                        self.tick_needed.notify_one();
+                    }
+                    () = &mut pause => break,
+                }
+            }
+        }
+    }
+
+    /// Confirms the leadership once for all the reads that arrived before. Returns when it cannot.
+    async fn confirm_reads(&self) {
+        let mut receiver = self.raft.server_metrics();
+        loop {
+            tokio::select! {
+                () = self.read_added.notified() => {}
+                () = sleep(CONFIRMATION_INTERVAL) => {}
+                _ = receiver.changed() => {}
+            }
+            let reads = std::mem::take(&mut *self.reads.lock());
+            let started_at = Instant::now();
+            // Two attempts at least, so that a pause of this process alone does not end the leadership.
+            for attempt in 1.. {
+                if confirm_leadership(&self.raft, self.vote).await {
+                    break;
+                }
+                let is_deposed = !self.raft.is_leader() || receiver.borrow_watched().vote != self.vote;
+                if is_deposed || attempt > 1 && started_at.elapsed() > LEADER_TIMEOUT {
+                    return;
+                }
+                sleep(Duration::from_millis(10)).await;
+            }
+            reads.into_iter().for_each(|read| _ = read.send(()));
+        }
+    }
+
+    async fn maintain_membership(&self) {
+        let reconcile = async {
+            loop {
+                self.replica.reconcile_membership(&self.raft).await;
+                sleep(MEMBERSHIP_INTERVAL).await;
+            }
+        };
+        let report = async {
+            loop {
+                sleep(MEMBERSHIP_INTERVAL).await;
+                let states = self.replica.get_coordinator_states(&self.raft);
+                self.update_decisions(|decisions, _, _| decisions.leader.set_coordinator_states(states)).await;
+            }
+        };
+        tokio::join!(reconcile, report);
+    }
+}
+
+/// Returns whether a quorum follows `vote` now. The state then reflects every entry that was committed before the call.
+async fn confirm_leadership(raft: &Raft, vote: Vote) -> bool {
+    let confirmation = timeout(LEADER_TIMEOUT / 2, raft.ensure_linearizable(ReadPolicy::ReadIndex)).await;
+    matches!(confirmation, Ok(Ok(read)) if *read.committed_leader_id() == vote.leader_id)
+}

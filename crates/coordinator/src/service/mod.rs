@@ -1,0 +1,118 @@
+//! The control service: answers sites, operators and aggregators as the leader, or redirects them.
+
+mod connections;
+mod leadership;
+mod server;
+
+use std::sync::Arc;
+
+use leadership::Leadership;
+use parking_lot::RwLock;
+pub use server::serve_connections;
+use shardfold_core::identity::Identity;
+use shardfold_core::leader::{Step, build_leaderless_status};
+use shardfold_core::protocol::control::{Request, Response};
+use shardfold_core::protocol::view::{ClusterStatus, NodeState};
+use shardfold_core::settings::NodeRole;
+use shardfold_transport::pki::CertificateAuthority;
+
+use crate::consensus::Replica;
+use crate::monitor::Metrics;
+use crate::types::Raft;
+
+pub struct Service {
+    /// Replaced when the Raft ID is retired.
+    replica: RwLock<Arc<Replica>>,
+    leadership: RwLock<Option<Arc<Leadership>>>,
+    pub authority: CertificateAuthority,
+    pub metrics: Metrics,
+}
+
+impl Service {
+    pub fn new(replica: Arc<Replica>, authority: CertificateAuthority, metrics: Metrics) -> Self {
+        Self { replica: RwLock::new(replica), leadership: RwLock::default(), authority, metrics }
+    }
+
+    pub fn get_replica(&self) -> Arc<Replica> {
+        self.replica.read().clone()
+    }
+
+    pub fn replace_replica(&self, replica: Arc<Replica>) {
+        *self.leadership.write() = None;
+        *self.replica.write() = replica;
+    }
+
+    pub fn is_leading(&self) -> bool {
+        self.leadership.read().is_some()
+    }
+
+    /// Acts as the leader whenever `raft` elects this coordinator. Returns only if Raft has stopped.
+    pub async fn lead_when_elected(&self, raft: &Raft) -> anyhow::Result<()> {
+        loop {
+            let leadership = Arc::new(Leadership::acquire(&self.get_replica(), raft, &self.metrics).await?);
+            *self.leadership.write() = Some(leadership.clone());
+            self.metrics.leaderships.inc();
+            leadership.run_until_lost().await;
+            *self.leadership.write() = None;
+        }
+    }
+
+    /// `identity` is `None` for a peer without a certificate. `Leader` authorizes every request.
+    pub async fn handle_request(&self, identity: Option<&Identity>, request: &Request) -> Response {
+        let leadership = self.leadership.read().clone();
+        let Some(leadership) = leadership else { return self.redirect_request(identity, request) };
+        // A malformed certificate request must not use up the invitation.
+        if let Request::Enroll { request_pem, .. } = request
+            && let Err(error) = shardfold_transport::pki::check_request(request_pem)
+        {
+            return Response::Error(error);
+        }
+        match leadership.handle_request(identity, request).await {
+            None => self.redirect_request(identity, request),
+            Some(Step::Respond(Response::Status(mut status))) => {
+                status.warnings.extend(self.get_replica().list_warnings());
+                Response::Status(status)
+            }
+            Some(Step::Respond(response)) => response,
+            Some(Step::Sign { identity, request_pem }) => match self.authority.sign_request(&request_pem, &identity) {
+                Ok(certificate_pem) => {
+                    tracing::info!("issued a certificate for {identity}");
+                    Response::Certificate { certificate_pem }
+                }
+                Err(error) => Response::Error(error),
+            },
+            Some(Step::Propose(_) | Step::Wait(_)) => unreachable!("the leadership runs these steps"),
+        }
+    }
+
+    fn is_revoked(&self, identity: &Identity) -> bool {
+        self.replica.read().storage.machine.read_state().get_revocations().is_revoked(identity)
+    }
+
+    fn redirect_request(&self, identity: Option<&Identity>, request: &Request) -> Response {
+        let replica = self.get_replica();
+        let leader = replica.find_remote_leader().and_then(|leader| {
+            replica.storage.machine.read_state().iterate_nodes().find(|node| node.name == leader.name).cloned()
+        });
+        match (leader, identity, request) {
+            (None, Some(Identity::Operator), Request::GetStatus) => {
+                Response::Status(Box::new(build_own_status(&replica)))
+            }
+            (leader, ..) => Response::NotLeader(leader),
+        }
+    }
+}
+
+/// Returns what `replica` knows without a leader.
+fn build_own_status(replica: &Replica) -> ClusterStatus {
+    let mut status = build_leaderless_status(&replica.storage.machine.read_state());
+    for node in status.nodes.iter_mut().filter(|node| node.role == NodeRole::Coordinator) {
+        node.state = match node.name == replica.name {
+            true if replica.is_voting() => NodeState::Up,
+            true => NodeState::CatchingUp,
+            false => replica.peers.get_state(&node.name),
+        };
+    }
+    status.warnings.extend(replica.list_warnings());
+    status
+}

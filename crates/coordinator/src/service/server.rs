@@ -1,0 +1,114 @@
+//! Accepts connections and passes their frames to the service, one request at a time.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustix::process::{Resource, getrlimit};
+use serde_bytes::ByteBuf;
+use shardfold_core::identity::Identity;
+use shardfold_core::protocol::control::Request;
+use shardfold_transport::{Connection, MAX_CONTROL_MESSAGE_BYTES, TlsContext};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+use super::Service;
+use super::connections::{ConnectionTable, Pool};
+use crate::consensus::PeerSession;
+
+const MAX_ENROLLMENT_BYTES: usize = 16 << 10;
+/// A heartbeat that lists 1,024 unreachable aggregators fits.
+const MAX_SITE_REQUEST_BYTES: usize = 128 << 10;
+/// The time within which the next request must arrive whole.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+const ENROLLMENT_TIMEOUT: Duration = Duration::from_secs(10);
+/// The time within which the peer must take a response, which can be a model's whole layout.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(120);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Serves until the future is dropped, which closes every connection.
+pub async fn serve_connections(listener: TcpListener, tls: TlsContext, service: Arc<Service>) {
+    let table = ConnectionTable::new(getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize));
+    let mut tasks = JoinSet::new();
+    loop {
+        let accepted = tokio::select! {
+            accepted = listener.accept() => accepted,
+            Some(_) = tasks.join_next() => {
+                service.metrics.connection_count.set(tasks.len() as i64);
+                continue;
+            }
+        };
+        let (socket, address) = match accepted {
+            Ok(accepted) => accepted,
+            Err(error) => {
+                tracing::warn!("cannot accept a connection: {error}");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        let (tls, service, table) = (tls.clone(), service.clone(), table.clone());
+        service.metrics.connection_count.inc();
+        tasks.spawn(async move {
+            let closed = CancellationToken::new();
+            match closed.run_until_cancelled(serve_socket(socket, &tls, &service, &table, &closed)).await {
+                None => service.metrics.evicted_connections.inc(),
+                Some(result) => return tracing::trace!(%address, ?result, "connection closed"),
+            };
+        });
+        // In a burst of reconnects, this lets Raft's heartbeats run between the handshakes.
+        tokio::task::yield_now().await;
+    }
+}
+
+async fn serve_socket(
+    socket: TcpStream,
+    tls: &TlsContext,
+    service: &Service,
+    table: &ConnectionTable,
+    closed: &CancellationToken,
+) -> io::Result<()> {
+    let unauthenticated = table.admit_connection(Pool::Unauthenticated, closed);
+    let connection = tls.accept_allowing_anonymous(socket).await?;
+    let Some(identity) = connection.get_peer_identity().cloned() else {
+        return serve_requests(connection, service, MAX_ENROLLMENT_BYTES, ENROLLMENT_TIMEOUT).await;
+    };
+    drop(unauthenticated);
+    let _own_pool = table.admit_connection(Pool::Identity(identity.clone()), closed);
+    let (_site_pool, max_bytes) = match identity {
+        Identity::Coordinator(name) => return serve_peer(connection, service, PeerSession::new(name)).await,
+        Identity::Site { .. } => (Some(table.admit_connection(Pool::AllSites, closed)), MAX_SITE_REQUEST_BYTES),
+        Identity::Operator | Identity::Aggregator(_) => (None, MAX_CONTROL_MESSAGE_BYTES),
+    };
+    serve_requests(connection, service, max_bytes, REQUEST_TIMEOUT).await
+}
+
+async fn serve_requests(
+    connection: Connection,
+    service: &Service,
+    max_bytes: usize,
+    request_timeout: Duration,
+) -> io::Result<()> {
+    let identity = connection.get_peer_identity().cloned();
+    let (mut reader, mut writer) = connection.split();
+    loop {
+        let request: Request = timeout(request_timeout, reader.read_message(max_bytes)).await??;
+        service.metrics.requests.inc();
+        writer.queue_message(&service.handle_request(identity.as_ref(), &request).await)?;
+        timeout(RESPONSE_TIMEOUT, writer.flush()).await??;
+        if identity.as_ref().is_none_or(|identity| service.is_revoked(identity)) {
+            return Ok(());
+        }
+    }
+}
+
+async fn serve_peer(connection: Connection, service: &Service, mut session: PeerSession) -> io::Result<()> {
+    let (mut reader, mut writer) = connection.split();
+    loop {
+        let request: ByteBuf = timeout(REQUEST_TIMEOUT, reader.read_message(MAX_CONTROL_MESSAGE_BYTES)).await??;
+        // Boxed, so that the tasks of site connections do not reserve the memory of this future.
+        let response = Box::pin(session.handle_frame(&service.get_replica(), &request)).await;
+        timeout(RESPONSE_TIMEOUT, writer.send_message(&ByteBuf::from(response))).await??;
+    }
+}

@@ -1,0 +1,147 @@
+//! A coordinator's durable state: `raft/log.redb` and `raft/snapshot` in its data directory.
+
+mod database;
+mod log_store;
+mod record;
+mod state_machine;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use database::{Change, Database, Header};
+pub use log_store::LogStore;
+use prometheus_client::metrics::histogram::Histogram;
+pub use record::{StorageError, decode_record, encode_record, verify_record};
+use shardfold_config::write_private_file;
+use shardfold_core::cluster::{ClusterState, Command};
+use shardfold_core::gate::{Report, Voters};
+use shardfold_core::ids::{NodeName, Version};
+use shardfold_core::settings::{Genesis, NodeRole};
+use state_machine::Applied;
+pub use state_machine::StateMachine;
+
+use crate::types::{self, LogId, Member, Membership, NO_RAFT_ID, RaftId, SnapshotMeta, StoredMembership, Vote};
+
+const RAFT_DIRECTORY: &str = "raft";
+/// The last Raft directory that was given up, which is kept for inspection.
+const DISCARDED_DIRECTORY: &str = "raft.discarded";
+const LOG_FILE: &str = "log.redb";
+const SNAPSHOT_FILE: &str = "snapshot";
+/// The first coordinators have IDs from 1. A replacement draws its ID from this range.
+const RANDOM_RAFT_IDS: std::ops::Range<RaftId> = 1 << 32..RaftId::MAX;
+
+#[derive(Clone)]
+pub struct Storage {
+    pub log: LogStore,
+    pub machine: StateMachine,
+    /// Whether this process drew the Raft ID, because the directory held no Raft state.
+    pub is_fresh: bool,
+}
+
+impl Storage {
+    /// Opens the Raft state of the coordinator `name`. A directory without any gets a new Raft ID and no membership,
+    /// so it can only join an existing cluster.
+    pub fn open_directory(data_directory: &Path, name: &str, commit_seconds: Histogram) -> Result<Self, StorageError> {
+        let database = open_database(data_directory)?;
+        let snapshot_path = data_directory.join(RAFT_DIRECTORY).join(SNAPSHOT_FILE);
+        let machine = StateMachine::load_snapshot(&snapshot_path)?;
+        let snapshot_log_id = machine.get_snapshot_meta().last_log_id;
+        let stored = database.read_contents()?;
+        if let Some((header, _)) = &stored {
+            if header.name != name {
+                return Err(io::Error::other(format!("it belongs to {}, not to {name}", header.name)).into());
+            }
+            if header.last_purged > snapshot_log_id {
+                return Err(StorageError::Corrupt("the snapshot is missing, or older than the log".into()));
+            }
+        } else if snapshot_log_id.is_some() {
+            return Err(StorageError::Corrupt("the log is missing".into()));
+        }
+
+        // Every member has received a snapshot, because the log begins after the one that `init` wrote.
+        let stored = stored.filter(|_| snapshot_log_id.is_some());
+        let is_fresh = stored.is_none();
+        let (header, entries) = stored.unwrap_or_else(|| {
+            let raft_id = rand::random_range(RANDOM_RAFT_IDS);
+            (Header { name: name.into(), raft_id, vote: None, last_purged: None }, BTreeMap::new())
+        });
+        if is_fresh {
+            database.commit_changes([Change::Truncate(0), Change::SetHeader(header.clone())])?;
+        }
+        Ok(Self { log: LogStore::start_writer(database, header, entries, commit_seconds)?, machine, is_fresh })
+    }
+
+    /// Returns the durable Raft state for a restart gate, and the newest membership.
+    pub async fn build_report(&self) -> io::Result<(Report<NodeName>, Vec<Member>)> {
+        let (vote, last_log_id, log_membership) = self.log.read_durable_state().await?;
+        let snapshot = self.machine.get_snapshot_meta();
+        let stored = std::cmp::max_by_key(log_membership, snapshot.last_membership, |stored| *stored.log_id());
+        let get_name = |raft_id| stored.get_node(raft_id).map(|member| member.name.clone());
+        let voters = stored.log_id().map(|log_id| Voters {
+            position: types::convert_to_position(log_id),
+            sets: stored.get_joint_config().iter().map(|set| set.iter().filter_map(get_name).collect()).collect(),
+        });
+        let report = Report {
+            ballot: vote.map(|vote| types::convert_to_ballot(vote.leader_id)).unwrap_or_default(),
+            last_log: last_log_id.max(snapshot.last_log_id).map(types::convert_to_position),
+            voters,
+        };
+        Ok((report, stored.nodes().map(|(_, member)| member.clone()).collect()))
+    }
+}
+
+/// Writes the first state of the cluster `genesis` for its coordinator `name`: a snapshot that is the same on every
+/// coordinator, and an empty log after it.
+pub fn format_directory(data_directory: &Path, name: &str, genesis: &Genesis) -> anyhow::Result<()> {
+    let coordinators = genesis.nodes.iter().filter(|node| node.role == NodeRole::Coordinator);
+    let members = coordinators.map(|node| Member { name: node.name.clone(), address: node.private_address.clone() });
+    let members: BTreeMap<RaftId, Member> = (1..).zip(members).collect();
+    let own = members.iter().find(|(_, member)| member.name == name);
+    let raft_id = *own.with_context(|| format!("{name} is not one of the cluster's first coordinators"))?.0;
+
+    let log_id = LogId::new(Vote::new(0, NO_RAFT_ID).leader_id, 1);
+    let mut state = ClusterState::default();
+    state.apply(Version(log_id.index), 0, Command::Genesis(genesis.clone()))?;
+    let last_membership = StoredMembership::new(Some(log_id), Membership::from(members));
+    let applied = Applied { meta: SnapshotMeta { last_log_id: Some(log_id), last_membership }, state };
+
+    let directory = data_directory.join(RAFT_DIRECTORY);
+    ensure!(!directory.try_exists()?, "{} already exists", directory.display());
+    let database = open_database(data_directory)?;
+    write_private_file(&directory.join(SNAPSHOT_FILE), &encode_record(&applied))?;
+    let header = Header { name: name.into(), raft_id, vote: None, last_purged: Some(log_id) };
+    Ok(database.commit_changes([Change::SetHeader(header)])?)
+}
+
+/// Moves the Raft state aside, so that the next `Storage::open_directory` starts empty.
+pub fn discard_directory(data_directory: &Path) -> io::Result<()> {
+    let discarded = data_directory.join(DISCARDED_DIRECTORY);
+    if discarded.try_exists()? {
+        fs::remove_dir_all(&discarded)?;
+    }
+    fs::rename(data_directory.join(RAFT_DIRECTORY), discarded)?;
+    File::open(data_directory)?.sync_all()
+}
+
+fn open_database(data_directory: &Path) -> Result<Database, StorageError> {
+    let directory = std::path::absolute(data_directory)?.join(RAFT_DIRECTORY);
+    fs::create_dir_all(&directory)?;
+    let database = Database::open_file(&directory.join(LOG_FILE))?;
+    for created in directory.ancestors().take(2) {
+        File::open(created)?.sync_all()?;
+    }
+    Ok(database)
+}
+
+/// After a failed fsync the kernel marks the pages clean, so a retry can succeed with the data gone.
+fn exit_on_write_error(subject: &str, result: Result<(), impl std::fmt::Display>) {
+    if let Err(error) = result {
+        tracing::error!("exiting, because writing {subject} failed: {error}");
+        std::process::exit(1);
+    }
+}

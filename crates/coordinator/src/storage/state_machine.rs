@@ -1,0 +1,177 @@
+//! openraft's state machine: a `ClusterState` in memory, and one snapshot file from which a restart begins.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use futures::{Stream, TryStreamExt};
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder};
+use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard};
+use serde::{Deserialize, Serialize};
+use shardfold_core::cluster::ClusterState;
+use shardfold_core::ids::Version;
+use tokio::sync::Notify;
+use tokio::task::spawn_blocking;
+
+use super::exit_on_write_error;
+use super::record::{StorageError, decode_record, encode_record};
+use crate::types::{LogId, Snapshot, SnapshotMeta, StoredMembership, Types};
+
+/// About the encoded size of an offer, the most frequent entry.
+const TYPICAL_ENTRY_BYTES: u64 = 256;
+
+/// The state and the last entry that it reflects. A snapshot is this value as one record.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Applied {
+    pub meta: SnapshotMeta,
+    pub state: ClusterState,
+}
+
+struct Shared {
+    applied: RwLock<Applied>,
+    snapshot: Mutex<Option<Snapshot>>,
+    /// Locked while the file is replaced.
+    snapshot_path: Mutex<PathBuf>,
+    changed: Notify,
+}
+
+#[derive(Clone)]
+pub struct StateMachine(Arc<Shared>);
+
+impl StateMachine {
+    /// Starts from the snapshot at `path`, or from the empty state if there is none.
+    pub(super) fn load_snapshot(path: &Path) -> Result<Self, StorageError> {
+        let (applied, snapshot) = match std::fs::read(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => (Applied::default(), None),
+            bytes => {
+                let bytes = bytes?;
+                let applied: Applied = decode_record(&bytes)?;
+                let snapshot = Snapshot { meta: applied.meta.clone(), snapshot: bytes.into() };
+                (applied, Some(snapshot))
+            }
+        };
+        Ok(Self(Arc::new(Shared {
+            applied: RwLock::new(applied),
+            snapshot: Mutex::new(snapshot),
+            snapshot_path: Mutex::new(path.to_owned()),
+            changed: Notify::new(),
+        })))
+    }
+
+    /// Blocks the application of entries until the guard is dropped.
+    pub fn read_state(&self) -> MappedRwLockReadGuard<'_, ClusterState> {
+        RwLockReadGuard::map(self.0.applied.read(), |applied| &applied.state)
+    }
+
+    pub fn get_membership(&self) -> StoredMembership {
+        self.0.applied.read().meta.last_membership.clone()
+    }
+
+    /// Returns whether the applied membership has a coordinator called `name`.
+    pub fn has_member(&self, name: &str) -> bool {
+        self.0.applied.read().meta.last_membership.nodes().any(|(_, member)| member.name == name)
+    }
+
+    /// Returns once entries were applied since the previous return. Only one task may wait.
+    pub async fn wait_for_change(&self) {
+        self.0.changed.notified().await;
+    }
+
+    pub(super) fn get_snapshot_meta(&self) -> SnapshotMeta {
+        self.0.snapshot.lock().as_ref().map(|snapshot| snapshot.meta.clone()).unwrap_or_default()
+    }
+
+    /// Replaces the snapshot file, unless a later snapshot was installed while this one was built.
+    fn store_snapshot(&self, snapshot: Snapshot) {
+        let path = self.0.snapshot_path.lock();
+        if snapshot.meta.last_log_id >= self.get_snapshot_meta().last_log_id {
+            fail::fail_point!("coordinator-before-snapshot-write");
+            exit_on_write_error("the snapshot", shardfold_config::write_private_file(&path, &snapshot.snapshot));
+            fail::fail_point!("coordinator-after-snapshot-write");
+            *self.0.snapshot.lock() = Some(snapshot);
+        }
+    }
+}
+
+impl RaftSnapshotBuilder<Types> for StateMachine {
+    type SnapshotData = Arc<[u8]>;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        let machine = self.clone();
+        let build = move || {
+            let applied = machine.0.applied.read().clone();
+            let snapshot = Snapshot { snapshot: encode_record(&applied).into(), meta: applied.meta };
+            machine.store_snapshot(snapshot.clone());
+            snapshot
+        };
+        Ok(spawn_blocking(build).await?)
+    }
+}
+
+impl RaftStateMachine<Types> for StateMachine {
+    type SnapshotData = Arc<[u8]>;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
+        let meta = self.0.applied.read().meta.clone();
+        Ok((meta.last_log_id, meta.last_membership))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            let mut applied = self.0.applied.write();
+            applied.meta.last_log_id = Some(entry.log_id);
+            let result = match entry.payload {
+                EntryPayload::Blank => None,
+                EntryPayload::Normal(proposal) => {
+                    let command = Arc::unwrap_or_clone(proposal.command);
+                    Some(applied.state.apply(Version(entry.log_id.index), proposal.now_ms, command))
+                }
+                EntryPayload::Membership(membership) => {
+                    applied.meta.last_membership = StoredMembership::new(Some(entry.log_id), membership);
+                    None
+                }
+            };
+            drop(applied);
+            if let Some(responder) = responder {
+                responder.send(result);
+            }
+        }
+        self.0.changed.notify_one();
+        Ok(())
+    }
+
+    /// Defers a snapshot until the log is about as large as the last one, so that each entry costs a constant
+    /// amount of snapshot writing however large the state is.
+    async fn try_create_snapshot_builder(&mut self, force: bool) -> Option<Self> {
+        let entry_count = self.0.applied.read().meta.last_log_id.next_index();
+        let is_due = self.0.snapshot.lock().as_ref().is_none_or(|last| {
+            entry_count.saturating_sub(last.meta.last_log_id.next_index())
+                >= last.snapshot.len() as u64 / TYPICAL_ENTRY_BYTES
+        });
+        (force || is_due).then(|| self.clone())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn install_snapshot(&mut self, meta: &SnapshotMeta, bytes: Arc<[u8]>) -> io::Result<()> {
+        let (machine, meta) = (self.clone(), meta.clone());
+        let install = move || {
+            let applied = decode_record(&bytes).map_err(io::Error::other)?;
+            machine.store_snapshot(Snapshot { meta, snapshot: bytes });
+            *machine.0.applied.write() = applied;
+            Ok(())
+        };
+        spawn_blocking(install).await?
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        Ok(self.0.snapshot.lock().clone())
+    }
+}
