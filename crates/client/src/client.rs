@@ -54,6 +54,13 @@ pub(crate) fn choose_chunk_bytes(limiter: &RateLimiter, max_bytes: u64) -> u64 {
     limiter.get_rate().map_or(max_bytes, |rate| 1 << (rate / 50).clamp(1 << 10, max_bytes).ilog2())
 }
 
+/// Sleeps for half to all of `backoff`, so that sites that failed together do not retry together.
+pub(crate) async fn sleep_with_jitter(backoff: Duration) {
+    if !backoff.is_zero() {
+        tokio::time::sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
+    }
+}
+
 impl Client {
     /// Opens no connection yet.
     pub fn new(profile: &Profile) -> Result<Self> {

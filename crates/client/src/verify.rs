@@ -24,7 +24,7 @@ use crate::source::{RangeSource, Update};
 const CONCURRENT_OPEN_COUNT: usize = 8;
 
 /// A round whose result equals the reference.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize)]
 pub struct Verification {
     pub round: RoundId,
     pub sites: Vec<SiteId>,

@@ -1,13 +1,13 @@
-//! Where a round's slices are, which holder to ask next, and the idle connections to them.
+//! Where a round's slices are, and which holder to ask next.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::io;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardfold_core::chain::SumKey;
 use shardfold_core::digest::Digest;
-use shardfold_core::error::{Error, ErrorCode};
+use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::SliceIndex;
 use shardfold_core::protocol::control::{READER_PIN_MS, RoundSelector};
 use shardfold_core::protocol::data::DataRequest;
@@ -22,9 +22,13 @@ const PIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(READER_PIN_MS / 6);
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(250);
 /// A holder that failed is the last choice for this long.
 const FAILURE_PENALTY: Duration = Duration::from_secs(30);
-const MAX_IDLE_CONNECTION_COUNT: usize = 8;
 
-pub(super) type Channel = (FrameReader, FrameWriter);
+/// A connection to a holder.
+pub(super) struct Channel {
+    pub endpoint: Endpoint,
+    pub reader: FrameReader,
+    writer: FrameWriter,
+}
 
 pub(super) struct Holders {
     pub client: Client,
@@ -35,8 +39,6 @@ pub(super) struct Holders {
 struct State {
     download: Download,
     usage: HashMap<Endpoint, Usage>,
-    /// Oldest first.
-    idle_channels: VecDeque<(Endpoint, Channel)>,
 }
 
 #[derive(Default)]
@@ -47,7 +49,7 @@ struct Usage {
 
 impl Holders {
     pub fn new(client: Client, download: Download) -> Self {
-        let state = State { download, usage: HashMap::new(), idle_channels: VecDeque::new() };
+        let state = State { download, usage: HashMap::new() };
         Self { client, state: Mutex::new(state), refresh_request: Notify::new() }
     }
 
@@ -98,33 +100,26 @@ impl Holders {
         self.refresh_request.notify_one();
     }
 
-    /// Keeps a connection that has no unread bytes.
-    pub fn return_channel(&self, endpoint: &Endpoint, channel: Channel) {
-        let idle_channels = &mut self.state.lock().idle_channels;
-        if idle_channels.len() == MAX_IDLE_CONNECTION_COUNT {
-            idle_channels.pop_front();
-        }
-        idle_channels.push_back((endpoint.clone(), channel));
-    }
-
-    /// Sends `request`, and returns the connection and the count of payload bytes that follow on it.
-    pub async fn send_request(&self, endpoint: &Endpoint, request: &DataRequest) -> io::Result<(Channel, u64)> {
+    /// Sends `request`, on `idle_channel` if that leads to `endpoint`. The reply is the count of payload bytes that
+    /// follow on the returned connection.
+    pub async fn send_request(
+        &self,
+        endpoint: &Endpoint,
+        idle_channel: Option<Channel>,
+        request: &DataRequest,
+    ) -> io::Result<(Channel, Result<u64>)> {
         let exchange_messages = async |mut channel: Channel| {
-            channel.1.send_message(request).await?;
-            let reply: Result<u64, Error> = channel.0.read_message(MAX_DATA_MESSAGE_BYTES).await?;
-            io::Result::Ok(reply.map(|byte_count| (channel, byte_count)).map_err(io::Error::other))
-        };
-        let idle_channel = {
-            let idle_channels = &mut self.state.lock().idle_channels;
-            let index = idle_channels.iter().rposition(|(idle_endpoint, _)| idle_endpoint == endpoint);
-            index.and_then(|index| idle_channels.remove(index))
+            channel.writer.send_message(request).await?;
+            let reply = channel.reader.read_message(MAX_DATA_MESSAGE_BYTES).await?;
+            Ok((channel, reply))
         };
         // The holder may have closed an idle connection, which says nothing about its health.
-        if let Some((_, channel)) = idle_channel
-            && let Ok(reply) = exchange_messages(channel).await
+        if let Some(channel) = idle_channel.filter(|channel| channel.endpoint == *endpoint)
+            && let Ok(exchanged) = exchange_messages(channel).await
         {
-            return reply;
+            return Ok(exchanged);
         }
-        exchange_messages(self.client.connect_aggregator(endpoint).await?).await?
+        let (reader, writer) = self.client.connect_aggregator(endpoint).await?;
+        exchange_messages(Channel { endpoint: endpoint.clone(), reader, writer }).await
     }
 }

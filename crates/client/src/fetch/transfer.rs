@@ -16,18 +16,20 @@ use shardfold_core::protocol::data::DataRequest;
 use shardfold_core::protocol::view::Endpoint;
 use shardfold_transport::{FrameReader, RateLimiter};
 use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::FetchOptions;
-use super::holders::Holders;
-use crate::client::choose_chunk_bytes;
+use super::holders::{Channel, Holders};
+use crate::client::{choose_chunk_bytes, sleep_with_jitter};
 use crate::files::StagedOutput;
 use crate::parallel::unwrap_join;
 use crate::progress::Progress;
 use crate::source::RangeSink;
 
-/// How many slices are read at once.
-const STREAM_COUNT: usize = 8;
+/// How many slices are read at once. An aggregator admits 8 connections from a site, its upload included.
+const MAX_STREAM_COUNT: u64 = 6;
+/// A reader with a rate limit opens one stream for this many bytes per second, since holders have few to give.
+const RATE_PER_STREAM: u64 = 25_000_000;
 /// A multiple of the 16 KiB that BLAKE3 hashes in parallel, and small enough to stay in a core's cache.
 const CHUNK_BYTES: u64 = 256 << 10;
 /// How long a holder may send nothing. It grows with each failure of a slice, in case all holders are only busy.
@@ -35,6 +37,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(30);
 const BACKOFF_STEP: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
+const MAX_OVERLOAD_BACKOFF: Duration = Duration::from_secs(3);
 /// Enough for a corrupt copy, a read that mixed it with a good one, and a repair that is still under way.
 const MAX_MISMATCH_COUNT: u32 = 5;
 
@@ -57,6 +60,7 @@ struct SliceRead {
 
 enum ReadError {
     Holder(io::Error),
+    Refused(Error),
     Sink(Error),
 }
 
@@ -87,17 +91,19 @@ impl Transfer {
     /// The order is random, so that the sites of a round spread over the aggregators.
     pub async fn download_slices(self, mut slices: Vec<SliceIndex>) -> Result<()> {
         slices.shuffle(&mut rand::rng());
-        let stream_count = slices.len().min(STREAM_COUNT);
+        let useful_stream_count = self.limiter.get_rate().map_or(u64::MAX, |rate| 1 + rate.div_ceil(RATE_PER_STREAM));
+        let stream_count = slices.len().min(useful_stream_count.min(MAX_STREAM_COUNT) as usize);
         let shared = Arc::new((self, Mutex::new(slices)));
         let mut streams = JoinSet::new();
         for _ in 0..stream_count {
             let shared = shared.clone();
             streams.spawn(async move {
                 let (transfer, slices) = &*shared;
-                let mut writer = SinkWriter { sink: transfer.sink.clone(), buffer: Vec::new(), pending_write: None };
+                let mut stream =
+                    Stream { sink: transfer.sink.clone(), idle_channel: None, buffer: Vec::new(), pending_write: None };
                 let pop_slice = || slices.lock().pop();
                 while let Some(slice) = pop_slice() {
-                    transfer.download_slice(slice, &mut writer).await?;
+                    transfer.download_slice(slice, &mut stream).await?;
                 }
                 Ok(())
             });
@@ -130,13 +136,13 @@ impl Transfer {
         self.download_slices(slices).await
     }
 
-    async fn download_slice(&self, slice: SliceIndex, writer: &mut SinkWriter) -> Result<()> {
+    async fn download_slice(&self, slice: SliceIndex, stream: &mut Stream) -> Result<()> {
         let (key, expected_digest) = self.holders.get_key_and_digest(slice);
         let range = self.geometry.get_output_range(self.geometry.get_slice_lanes(slice));
         for _ in 0..MAX_MISMATCH_COUNT {
             let mut read = SliceRead { key, range: range.clone(), hasher: blake3::Hasher::new(), sources: Vec::new() };
-            self.read_with_failover(&mut read, writer).await?;
-            writer.wait_for_write().await?;
+            self.read_with_failover(&mut read, stream).await?;
+            stream.wait_for_write().await?;
             if Digest::from(read.hasher.finalize()) == expected_digest {
                 return self.staged.as_ref().map_or(Ok(()), |staged| staged.record_slice(slice));
             }
@@ -148,10 +154,9 @@ impl Transfer {
                 );
                 self.holders.record_failure(endpoint);
                 let request = DataRequest::Scrub { key };
-                if let Ok(Ok((channel, _))) =
-                    timeout(STALL_TIMEOUT, self.holders.send_request(endpoint, &request)).await
-                {
-                    self.holders.return_channel(endpoint, channel);
+                let scrubbing = self.holders.send_request(endpoint, stream.idle_channel.take(), &request);
+                if !matches!(timeout(STALL_TIMEOUT, scrubbing).await, Ok(Ok((_, Ok(_))))) {
+                    tracing::debug!("{} did not confirm the scrub of slice {slice}", endpoint.node);
                 }
             }
         }
@@ -160,37 +165,42 @@ impl Transfer {
     }
 
     /// Completes `read`. After a failure the next holder continues at the same offset.
-    async fn read_with_failover(&self, read: &mut SliceRead, writer: &mut SinkWriter) -> Result<()> {
-        let (mut failure_count, mut first_failure_at) = (0, None);
+    async fn read_with_failover(&self, read: &mut SliceRead, stream: &mut Stream) -> Result<()> {
+        let (mut failure_count, mut overload_count, mut first_failure_at) = (0, 0, None);
         loop {
-            let start_count = read.hasher.count();
             let mut cause = "no aggregator holds it".to_owned();
             if let Some(endpoint) = self.holders.acquire_holder(read.key.slice) {
+                let start_count = read.hasher.count();
                 let stall_timeout = (STALL_TIMEOUT * (1 + failure_count / 2)).min(MAX_STALL_TIMEOUT);
-                let outcome = self.read_from_holder(&endpoint, read, writer, stall_timeout).await;
+                let outcome = self.read_from_holder(&endpoint, read, stream, stall_timeout).await;
                 self.holders.release_holder(&endpoint);
                 if read.hasher.count() > start_count {
                     read.sources.push(endpoint.clone());
                     (failure_count, first_failure_at) = (0, None);
                 }
-                match outcome {
+                let error = match outcome {
                     Ok(()) => return Ok(()),
                     Err(ReadError::Sink(error)) => return Err(error),
-                    Err(ReadError::Holder(error)) => {
-                        cause = format!("{} at {}: {error}", endpoint.node, endpoint.address)
+                    // Waiting behind other readers is no failure, however long it takes.
+                    Err(ReadError::Refused(error)) if error.code == ErrorCode::Overloaded => {
+                        (overload_count, first_failure_at) = (overload_count + 1, None);
+                        sleep_with_jitter((BACKOFF_STEP * overload_count).min(MAX_OVERLOAD_BACKOFF)).await;
+                        continue;
                     }
-                }
+                    Err(ReadError::Refused(error)) => error.to_string(),
+                    Err(ReadError::Holder(error)) => error.to_string(),
+                };
+                cause = format!("{} at {}: {error}", endpoint.node, endpoint.address);
                 self.holders.record_failure(&endpoint);
             }
             let message = format!("cannot read slice {} of round {}: {cause}", read.key.slice, read.key.name.round);
             tracing::debug!("{message}");
             // Whatever the timeout, both holders get an attempt.
-            if first_failure_at.get_or_insert_with(Instant::now).elapsed() >= self.holders.client.timeout
-                && failure_count > 0
-            {
+            let failing_for = first_failure_at.get_or_insert_with(Instant::now).elapsed();
+            if failing_for >= self.holders.client.timeout && failure_count > 0 {
                 return Err(Error::new(ErrorCode::Unavailable, message));
             }
-            sleep((BACKOFF_STEP * failure_count).min(MAX_BACKOFF).mul_f64(rand::random_range(0.5..1.0))).await;
+            sleep_with_jitter((BACKOFF_STEP * failure_count).min(MAX_BACKOFF)).await;
             failure_count += 1;
         }
     }
@@ -199,13 +209,15 @@ impl Transfer {
         &self,
         endpoint: &Endpoint,
         read: &mut SliceRead,
-        writer: &mut SinkWriter,
+        stream: &mut Stream,
         stall_timeout: Duration,
     ) -> std::result::Result<(), ReadError> {
         let remaining = read.range.start + read.hasher.count()..read.range.end;
         let request = DataRequest::Read { key: read.key, offset: read.hasher.count() };
-        let reply = timeout(stall_timeout, self.holders.send_request(endpoint, &request)).await;
-        let (mut channel, byte_count) = reply.map_err(io::Error::from)??;
+        let reply =
+            timeout(stall_timeout, self.holders.send_request(endpoint, stream.idle_channel.take(), &request)).await;
+        let (mut channel, reply) = reply.map_err(io::Error::from)??;
+        let byte_count = reply.map_err(ReadError::Refused)?;
         if byte_count != remaining.end - remaining.start {
             let message = format!("it has {byte_count} bytes, expected {}", remaining.end - remaining.start);
             return Err(io::Error::other(message).into());
@@ -214,13 +226,13 @@ impl Transfer {
         for offset in remaining.clone().step_by(chunk_bytes as usize) {
             let length = get_length(&(offset..remaining.end.min(offset + chunk_bytes)));
             self.limiter.acquire(length as u64).await;
-            writer.buffer.resize(length, 0);
-            read_payload(&mut channel.0, &mut writer.buffer, stall_timeout).await?;
-            read.hasher.update(&writer.buffer);
+            stream.buffer.resize(length, 0);
+            read_payload(&mut channel.reader, &mut stream.buffer, stall_timeout).await?;
+            read.hasher.update(&stream.buffer);
             self.progress.add_transferred_bytes(length as u64);
-            writer.write_buffer(offset).await.map_err(ReadError::Sink)?;
+            stream.write_buffer(offset).await.map_err(ReadError::Sink)?;
         }
-        self.holders.return_channel(endpoint, channel);
+        stream.idle_channel = Some(channel);
         Ok(())
     }
 }
@@ -233,14 +245,15 @@ async fn read_payload(reader: &mut FrameReader, mut payload: &mut [u8], stall_ti
     Ok(())
 }
 
-/// One stream's access to the sink. A blocking write overlaps with the receipt of the next chunk.
-struct SinkWriter {
+/// Reads one slice at a time. A blocking write overlaps with the receipt of the next chunk.
+struct Stream {
     sink: Arc<dyn RangeSink>,
+    idle_channel: Option<Channel>,
     buffer: Vec<u8>,
     pending_write: Option<JoinHandle<Result<Vec<u8>>>>,
 }
 
-impl SinkWriter {
+impl Stream {
     async fn write_buffer(&mut self, offset: u64) -> Result<()> {
         if !self.sink.is_blocking() {
             return self.sink.write_range(offset, &self.buffer);

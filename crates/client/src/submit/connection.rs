@@ -13,10 +13,10 @@ use shardfold_core::protocol::data::{DataRequest, PING_INTERVAL_MS, UploadComman
 use shardfold_core::protocol::view::Endpoint;
 use shardfold_transport::{FrameReader, FrameWriter};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::session::Session;
-use crate::client::{MAX_DATA_MESSAGE_BYTES, choose_chunk_bytes};
+use crate::client::{MAX_DATA_MESSAGE_BYTES, choose_chunk_bytes, sleep_with_jitter};
 use crate::parallel::run_blocking;
 
 /// A connection holds this much plaintext while it sends, and none while it is idle.
@@ -94,7 +94,7 @@ pub(super) async fn serve_target(session: Arc<Session>, endpoint: Endpoint, live
                 liveness.record_answer(backoff);
             }
         }
-        sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
+        sleep_with_jitter(backoff).await;
     }
 }
 

@@ -69,7 +69,7 @@ impl Default for SubmitOptions {
 }
 
 /// The outcome of an accepted update.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize)]
 pub struct Receipt {
     pub round: RoundId,
     pub is_committed: bool,
