@@ -14,7 +14,7 @@ mod verify;
 
 pub use client::Client;
 pub use fetch::{FetchOptions, RoundResult};
-pub use files::{FLAT_TENSOR_NAME, build_flat_layout, read_model, write_tensors};
+pub use files::{FLAT_TENSOR_NAME, bind_targets, build_flat_layout, read_model};
 pub use progress::{Phase, Progress};
 pub use source::{DiscardSink, MemoryTensor, RangeSink, RangeSource, Update};
 pub use submit::{Pause, PreparedUpdate, Receipt, SubmitOptions, Until};

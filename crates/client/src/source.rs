@@ -41,14 +41,15 @@ impl RangeSink for DiscardSink {
     }
 }
 
-/// Contiguous little-endian bytes that the caller owns. Tied tensors have the same address.
+/// A tensor that the caller owns.
 #[derive(Clone)]
 pub struct MemoryTensor {
     pub name: String,
     /// The safetensors spelling, such as `F32` or `I64`.
     pub dtype: String,
     pub shape: Vec<u64>,
-    pub bytes: Arc<dyn AsRef<[u8]> + Send + Sync>,
+    /// The little-endian elements in row-major order. Tied tensors share one `Arc`.
+    pub bytes: Arc<dyn RangeSource>,
 }
 
 #[derive(Clone)]

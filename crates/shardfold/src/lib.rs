@@ -17,6 +17,7 @@ use shardfold_config::parse_duration;
 use shardfold_core::error::{Error, ErrorCode};
 use tokio::signal::unix::{SignalKind, signal};
 
+pub use crate::commands::round::resolve_round_times;
 use crate::commands::{round, server, settings, status, transfer};
 pub use crate::context::{Context, build_self_command, set_self_command};
 use crate::output::{CommandResult, Output};
@@ -164,7 +165,7 @@ async fn wait_for_signal() -> i32 {
 }
 
 /// Nodes and sites hold one connection for each peer, which exceeds the usual soft limit of 1,024.
-fn raise_descriptor_limit() {
+pub fn raise_descriptor_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }

@@ -37,11 +37,19 @@ impl TensorSet {
 
     /// Returns the set's bytes in the order of `model`.
     ///
-    /// A tied tensor may be stored once or under each name, whichever the model does. The tie must be evident: from a
-    /// shared address, from the metadata that `safetensors.torch.save_model` writes, or from equal matrices.
+    /// A tied tensor may be stored once or under each name, whichever the model does. The tie must be evident: from
+    /// shared memory, from the metadata that `safetensors.torch.save_model` writes, or from equal matrices.
     pub fn bind(self, model: &Layout) -> Result<Arc<dyn RangeSource>> {
-        let mut differences = Differences::default();
         let mut extents = ExtentMap::default();
+        for tensor in self.match_tensors(model, true)? {
+            extents.append(tensor.location, tensor.spec.byte_count);
+        }
+        Ok(Arc::new(ExtentSource { storages: self.storages, extents }))
+    }
+
+    /// Returns the tensor for each of the model's. With `may_skip_copies`, an extra tensor may be a copy of another.
+    pub(super) fn match_tensors(&self, model: &Layout, may_skip_copies: bool) -> Result<Vec<&StoredTensor>> {
+        let mut differences = Differences::default();
         let mut bound = Vec::with_capacity(model.tensors.len());
         for expected in &model.tensors {
             let Some(tensor) = self.find_tensor(&expected.name).or_else(|| self.find_alias(&expected.name, model))
@@ -52,14 +60,14 @@ impl TensorSet {
             if !has_same_type(&tensor.spec, expected) {
                 differences.changed.push((&tensor.spec, expected));
             }
-            extents.append(tensor.location, tensor.spec.byte_count);
             bound.push(tensor);
         }
         let identify = |tensor: &StoredTensor| (tensor.location, tensor.spec.byte_count);
         let bound_locations: HashSet<_> = bound.iter().map(|tensor| identify(tensor)).collect();
         let unbound: Vec<_> =
             self.tensors.iter().filter(|tensor| !bound_locations.contains(&identify(tensor))).collect();
-        let may_search = differences.missing.is_empty() && unbound.len() <= MAX_DUPLICATE_SEARCH_COUNT;
+        let may_search =
+            may_skip_copies && differences.missing.is_empty() && unbound.len() <= MAX_DUPLICATE_SEARCH_COUNT;
         for tensor in unbound {
             if !(may_search && self.is_duplicate(tensor, &bound)?) {
                 differences.unexpected.push(&tensor.spec);
@@ -69,7 +77,7 @@ impl TensorSet {
             let message = format!("{} does not match the cluster's model: {description}", self.origin);
             return Err(Error::new(ErrorCode::LayoutMismatch, message));
         }
-        Ok(Arc::new(ExtentSource { storages: self.storages, extents }))
+        Ok(bound)
     }
 
     /// Finds the stored tensor that is tied to `name`. The metadata maps each omitted name to the stored one.

@@ -140,7 +140,7 @@ impl InputFile {
 
 pub(super) enum Storage {
     File(InputFile),
-    Memory(Arc<dyn AsRef<[u8]> + Send + Sync>),
+    Memory(Arc<dyn RangeSource>),
 }
 
 impl Storage {
@@ -148,11 +148,10 @@ impl Storage {
         match self {
             Self::File(file) => file.read_vectors(offset, vectors, flags),
             Self::Memory(bytes) => {
-                let mut bytes = &(**bytes).as_ref()[offset as usize..];
+                let mut offset = offset;
                 for vector in vectors {
-                    let (head, tail) = bytes.split_at(vector.len());
-                    vector.copy_from_slice(head);
-                    bytes = tail;
+                    bytes.read_range(offset, vector)?;
+                    offset += vector.len() as u64;
                 }
                 Ok(true)
             }

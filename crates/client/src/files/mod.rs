@@ -5,19 +5,19 @@ mod extents;
 pub mod formats;
 mod output;
 mod staging;
+mod targets;
 mod tensor_set;
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::path::Path;
 
-use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::layout::{LaneType, Layout, TensorSpec};
 
 pub(crate) use self::staging::StagedOutput;
+pub use self::targets::bind_targets;
 pub use self::tensor_set::TensorSet;
-use crate::source::{MemoryTensor, RangeSink};
 
 /// The name of the one tensor of a `.npy` or `.f32` vector.
 pub const FLAT_TENSOR_NAME: &str = "vector";
@@ -37,20 +37,6 @@ pub fn build_flat_layout(element_count: u64) -> Layout {
         lane_type: LaneType::F32,
     };
     Layout { tensors: vec![tensor], metadata: BTreeMap::new() }
-}
-
-/// Writes `tensors` to a file or directory of the kind that `path` names. It appears only when whole and synced.
-pub fn write_tensors(path: &Path, mut tensors: Vec<MemoryTensor>, metadata: BTreeMap<String, String>) -> Result<()> {
-    tensors.sort_by(|left, right| left.name.cmp(&right.name));
-    let layout = Layout { metadata, ..TensorSet::from_memory(tensors.clone())?.describe_tensors() };
-    let output = StagedOutput::open(path, &layout, Digest(rand::random()))?;
-    let mut offset = 0;
-    for tensor in &tensors {
-        let bytes = (*tensor.bytes).as_ref();
-        output.write_range(offset, bytes).inspect_err(|_| output.discard())?;
-        offset += bytes.len() as u64;
-    }
-    output.commit().inspect_err(|_| output.discard())
 }
 
 /// Returns an `InvalidFile` error that names `path`.

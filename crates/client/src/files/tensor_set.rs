@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use safetensors::Dtype;
 use shardfold_core::error::{Error, ErrorCode, Result};
@@ -53,12 +54,9 @@ impl TensorSet {
         for MemoryTensor { name, dtype, shape, bytes } in tensors {
             let build_error = |cause| Error::new(ErrorCode::InvalidArgument, format!("tensor {name:?}: {cause}"));
             let dtype = formats::parse_dtype(&dtype).map_err(build_error)?;
-            let (address, byte_count) = ((*bytes).as_ref().as_ptr(), (*bytes).as_ref().len() as u64);
             let bit_count = shape.iter().try_fold(dtype.bitsize() as u64, |product, &size| product.checked_mul(size));
-            if bit_count != Some(byte_count * 8) {
-                return Err(build_error(format!("{byte_count} bytes do not match dtype {dtype} and shape {shape:?}")));
-            }
-            let storage_index = *storage_indexes.entry((address, byte_count)).or_insert_with(|| {
+            let byte_count = bit_count.ok_or_else(|| build_error(format!("the shape {shape:?} is too large")))? / 8;
+            let storage_index = *storage_indexes.entry(Arc::as_ptr(&bytes).cast::<()>()).or_insert_with(|| {
                 set.storages.push(Storage::Memory(bytes));
                 set.storages.len() - 1
             });

@@ -85,15 +85,21 @@ pub struct RoundArguments {
     pass_size: Option<u32>,
 }
 
+/// Applies the defaults, and returns the cutoff and the deadline in milliseconds.
+pub fn resolve_round_times(cutoff: Option<Duration>, deadline: Option<Duration>) -> (u64, u64) {
+    let cutoff = cutoff.unwrap_or(DEFAULT_CUTOFF.min(deadline.unwrap_or(DEFAULT_DEADLINE)));
+    let default_deadline =
+        if cutoff < DEFAULT_DEADLINE { DEFAULT_DEADLINE } else { cutoff + (DEFAULT_DEADLINE - DEFAULT_CUTOFF) };
+    (cutoff.as_millis() as u64, deadline.unwrap_or(default_deadline).as_millis() as u64)
+}
+
 impl RoundArguments {
     fn build_options(self, base: Option<RoundId>) -> RoundOptions {
-        let cutoff = self.cutoff.unwrap_or(DEFAULT_CUTOFF.min(self.deadline.unwrap_or(DEFAULT_DEADLINE)));
-        let default_deadline =
-            if cutoff < DEFAULT_DEADLINE { DEFAULT_DEADLINE } else { cutoff + (DEFAULT_DEADLINE - DEFAULT_CUTOFF) };
+        let (cutoff_ms, deadline_ms) = resolve_round_times(self.cutoff, self.deadline);
         RoundOptions {
             sites: self.sites,
-            cutoff_ms: cutoff.as_millis() as u64,
-            deadline_ms: self.deadline.unwrap_or(default_deadline).as_millis() as u64,
+            cutoff_ms,
+            deadline_ms,
             min_sites: self.min_sites,
             base,
             pass_size: self.pass_size,

@@ -1,0 +1,46 @@
+//! Writes a result into the caller's own tensors.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use shardfold_core::error::Result;
+use shardfold_core::layout::Layout;
+
+use super::extents::{ExtentMap, Location};
+use super::tensor_set::TensorSet;
+use crate::source::{DiscardSink, MemoryTensor, RangeSink};
+
+struct TargetSink {
+    /// One for each tensor of the result.
+    sinks: Vec<Arc<dyn RangeSink>>,
+    extents: ExtentMap,
+}
+
+/// Returns the sink that overwrites `targets` with a result of `layout`. Each target comes with the sink for its bytes.
+///
+/// Names match as they do for an update, except that a copy of a tied tensor is refused: it would keep its old values.
+pub fn bind_targets(targets: Vec<(MemoryTensor, Arc<dyn RangeSink>)>, layout: &Layout) -> Result<Arc<dyn RangeSink>> {
+    let sink_by_name: HashMap<_, _> =
+        targets.iter().map(|(tensor, sink)| (tensor.name.clone(), sink.clone())).collect();
+    let mut set = TensorSet::from_memory(targets.into_iter().map(|(tensor, _)| tensor).collect())?;
+    set.origin = "the target".into();
+    let mut target_sink = TargetSink { sinks: Vec::new(), extents: ExtentMap::default() };
+    let mut written_locations = HashSet::new();
+    for (storage_index, tensor) in set.match_tensors(layout, false)?.into_iter().enumerate() {
+        // Memory that two of the result's tensors share is written once.
+        let is_first = written_locations.insert(tensor.location);
+        target_sink.sinks.push(if is_first { sink_by_name[&tensor.spec.name].clone() } else { Arc::new(DiscardSink) });
+        target_sink.extents.append(Location { storage_index, offset: 0 }, tensor.spec.byte_count);
+    }
+    Ok(Arc::new(target_sink))
+}
+
+impl RangeSink for TargetSink {
+    fn write_range(&self, offset: u64, mut bytes: &[u8]) -> Result<()> {
+        for (location, length) in self.extents.iterate_pieces(offset, bytes.len()) {
+            let piece = bytes.split_off(..length).expect("pieces cover the range");
+            self.sinks[location.storage_index].write_range(location.offset, piece)?;
+        }
+        Ok(())
+    }
+}
