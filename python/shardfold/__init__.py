@@ -1,0 +1,40 @@
+"""Averages federated training updates that are too big for one machine."""
+
+from shardfold._command import run_command
+from shardfold._native import __version__
+from shardfold._progress import Progress
+from shardfold.client import Client, Operator
+from shardfold.errors import (
+    AbortedError,
+    DroppedError,
+    InvalidInputError,
+    InvalidValueError,
+    LateError,
+    LayoutMismatchError,
+    MissedRoundError,
+    RefusedError,
+    ShardfoldError,
+    StaleBaseError,
+    UnavailableError,
+)
+from shardfold.local import LocalCluster
+
+__all__ = [
+    "AbortedError",
+    "Client",
+    "DroppedError",
+    "InvalidInputError",
+    "InvalidValueError",
+    "LateError",
+    "LayoutMismatchError",
+    "LocalCluster",
+    "MissedRoundError",
+    "Operator",
+    "Progress",
+    "RefusedError",
+    "ShardfoldError",
+    "StaleBaseError",
+    "UnavailableError",
+    "__version__",
+    "run_command",
+]

@@ -1,0 +1,19 @@
+"""The `shardfold` command."""
+
+import signal
+import sys
+
+from shardfold import _native
+from shardfold._command import SELF_COMMAND
+
+
+def run_main() -> int:
+    """Runs the command line in this process and returns its exit code."""
+    # The interpreter's handler only sets a flag, which it cannot read until the command returns.
+    if signal.getsignal(signal.SIGINT) is signal.default_int_handler:
+        signal.signal(signal.SIGINT, signal.SIG_DFL)
+    return _native.run_command_line(SELF_COMMAND, sys.argv[1:])
+
+
+if __name__ == "__main__":
+    sys.exit(run_main())

@@ -1,0 +1,43 @@
+"""The extension module. Structured arguments and results are JSON text."""
+
+from pathlib import Path
+from typing import Self, final
+
+from shardfold._progress import PollCallback
+from shardfold._tensors import TensorView
+
+__version__: str
+FLAT_TENSOR_NAME: str
+
+def run_command_line(self_command: list[str], arguments: list[str]) -> int: ...
+
+@final
+class TensorSet:
+    def __new__(cls, views: list[tuple[str, TensorView]], owner: object) -> Self: ...
+    @property
+    def is_modified(self) -> bool: ...
+
+@final
+class RoundResult:
+    @property
+    def round(self) -> int: ...
+    def encode_tensor_specs(self) -> str: ...
+
+@final
+class Client:
+    def __new__(cls, profile_path: Path, connect_timeout: str | None) -> Self: ...
+    @property
+    def is_inherited(self) -> bool: ...
+    @property
+    def site(self) -> int | None: ...
+    def call(self, call: str, on_poll: PollCallback | None) -> str: ...
+    def upload(self, source: Path | TensorSet, options: str, on_poll: PollCallback | None) -> str: ...
+    def find_result(self, selector: str, on_poll: PollCallback | None) -> RoundResult: ...
+    def download(
+        self,
+        result: RoundResult,
+        target: Path | TensorSet,
+        max_rate: str | None,
+        on_poll: PollCallback | None,
+    ) -> None: ...
+    def verify(self, round: int, sources: dict[int, Path | TensorSet]) -> str: ...

@@ -1,0 +1,211 @@
+"""Describes NumPy arrays and PyTorch tensors to the extension module by address and strides.
+
+Neither library is imported to recognize a value: a caller that holds one has imported it already.
+"""
+
+import json
+import math
+import os
+import sys
+import zipfile
+from collections.abc import Mapping
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, NamedTuple, TypeAlias, Union
+
+from shardfold import _native
+from shardfold.errors import InvalidInputError, build_argument_error
+from shardfold.views import TensorSpec
+
+if TYPE_CHECKING:
+    import torch
+    from numpy.typing import NDArray
+
+FilePath: TypeAlias = str | os.PathLike[str]
+Tensor: TypeAlias = Union["NDArray[Any]", "torch.Tensor"]
+Tensors: TypeAlias = Tensor | Mapping[str, Tensor]
+Update: TypeAlias = FilePath | Tensors
+
+PICKLE_SUFFIXES = (".pt", ".pth", ".bin", ".ckpt")
+
+# The keys are the names that NumPy (with ml_dtypes) and PyTorch share.
+SAFETENSORS_DTYPES = {
+    "bool": "BOOL",
+    "bfloat16": "BF16",
+    "complex64": "C64",
+    "float8_e4m3fn": "F8_E4M3",
+    "float8_e5m2": "F8_E5M2",
+    "float8_e8m0fnu": "F8_E8M0",
+    **{f"float{bit_count}": f"F{bit_count}" for bit_count in (16, 32, 64)},
+    **{f"int{bit_count}": f"I{bit_count}" for bit_count in (8, 16, 32, 64)},
+    **{f"uint{bit_count}": f"U{bit_count}" for bit_count in (8, 16, 32, 64)},
+}
+LIBRARY_DTYPES = {safetensors_name: name for name, safetensors_name in SAFETENSORS_DTYPES.items()}
+
+
+class TensorView(NamedTuple):
+    """Elements in host memory. Views with equal fields are tied."""
+
+    dtype: str
+    item_size: int
+    address: int
+    shape: tuple[int, ...]
+    byte_strides: tuple[int, ...]
+
+
+def is_instance(value: object, module_name: str, class_name: str) -> bool:
+    return isinstance(value, getattr(sys.modules.get(module_name), class_name, ()))
+
+
+def convert_dtype(name: str, dtype_name: str) -> str:
+    if dtype_name not in SAFETENSORS_DTYPES:
+        raise build_argument_error(f"tensor {name!r} has the unsupported dtype {dtype_name}")
+    return SAFETENSORS_DTYPES[dtype_name]
+
+
+def has_overlapping_elements(view: TensorView) -> bool:
+    """Returns False if each stride spans all dimensions with smaller strides, as after any slicing."""
+    span = view.item_size
+    for stride, size in sorted(zip(map(abs, view.byte_strides), view.shape, strict=True)):
+        if size > 1 and stride < span:
+            return 0 not in view.shape
+        span += stride * (size - 1)
+    return False
+
+
+class HostTensors:
+    """Views of `tensors`, and the references that keep their memory allocated.
+
+    A tensor on another device gets a buffer in host memory, one for each set of tied tensors.
+    """
+
+    def __init__(self, tensors: Tensors, *, is_target: bool = False) -> None:
+        self._is_target = is_target
+        self._arrays: list[NDArray[Any]] = []
+        self._torch_tensors: list[torch.Tensor] = []
+        self._buffers: dict[object, tuple[torch.Tensor, torch.Tensor]] = {}
+        named_tensors = tensors if isinstance(tensors, Mapping) else {_native.FLAT_TENSOR_NAME: tensors}
+        self.views = {name: self._build_view(name, tensor) for name, tensor in named_tensors.items()}
+        owners = [self._arrays, self._torch_tensors, self._buffers]
+        self.native = _native.TensorSet(list(self.views.items()), owners)
+
+    def _build_view(self, name: object, tensor: Any) -> TensorView:
+        if not isinstance(name, str):
+            raise build_argument_error(f"tensor name {name!r} is not a str")
+        if is_instance(tensor, "numpy", "ndarray"):
+            view = self._build_array_view(name, tensor)
+        elif is_instance(tensor, "numpy", "generic") and not self._is_target:
+            view = self._build_array_view(name, tensor[...])
+        elif is_instance(tensor, "torch", "Tensor"):
+            view = self._build_torch_view(name, tensor.detach())
+        else:
+            raise build_argument_error(
+                f"{name!r} has type {type(tensor).__name__}; expected a NumPy array, a PyTorch tensor, "
+                "or a flat mapping of them such as model.state_dict()"
+            )
+        if self._is_target and has_overlapping_elements(view):
+            raise build_argument_error(f"target tensor {name!r} has elements that share memory")
+        return view
+
+    def _build_array_view(self, name: str, array: "NDArray[Any]") -> TensorView:
+        if not array.dtype.isnative:
+            raise build_argument_error(f"array {name!r} has dtype {array.dtype.str}; expected little-endian")
+        if self._is_target and not array.flags.writeable:
+            raise build_argument_error(f"target array {name!r} is read-only")
+        self._arrays.append(array)
+        dtype = convert_dtype(name, array.dtype.name)
+        return TensorView(dtype, array.itemsize, array.ctypes.data, array.shape, array.strides)
+
+    def _build_torch_view(self, name: str, tensor: "torch.Tensor") -> TensorView:
+        import torch
+
+        dtype = convert_dtype(name, str(tensor.dtype).removeprefix("torch."))
+        is_dense = type(tensor) is torch.Tensor and tensor.layout == torch.strided and not tensor.is_nested
+        if not is_dense or tensor.is_meta or tensor.is_conj() or tensor.is_neg():
+            raise build_argument_error(
+                f"tensor {name!r} ({type(tensor).__name__}, {tensor.layout}, device {tensor.device}) does "
+                "not store its values as one dense array; gather or materialize it first"
+            )
+        self._torch_tensors.append(tensor)
+        if not tensor.is_cpu:
+            key = (tensor.device, tensor.data_ptr(), dtype, tensor.shape, tensor.stride())
+            if key not in self._buffers:
+                buffer = torch.empty_like(tensor, device="cpu") if self._is_target else tensor.cpu()
+                self._buffers[key] = (tensor, buffer)
+            tensor = self._buffers[key][1]
+        item_size = tensor.element_size()
+        byte_strides = tuple(stride * item_size for stride in tensor.stride())
+        return TensorView(dtype, item_size, tensor.data_ptr(), tuple(tensor.shape), byte_strides)
+
+    def copy_buffers_to_devices(self) -> None:
+        for tensor, buffer in self._buffers.values():
+            tensor.copy_(buffer)
+
+    def mark_modified(self) -> None:
+        """Makes autograd refuse a backward pass that needs the overwritten values."""
+        for tensor in self._torch_tensors:
+            sys.modules["torch"].autograd.graph.increment_version(tensor)
+
+    def write_model_file(self, path: Path) -> None:
+        """Writes a sparse safetensors file with these names, dtypes and shapes, and with zeros as values.
+
+        Tied tensors are stored once under the first name, as `save_pretrained` stores them.
+        """
+        header: dict[str, object] = {"__metadata__": {"format": "pt"}} if self._torch_tensors else {}
+        stored_views: set[TensorView] = set()
+        end_offset = 0
+        for name, view in self.views.items():
+            byte_count = math.prod(view.shape) * view.item_size
+            if byte_count == 0 or view not in stored_views:
+                stored_views.add(view)
+                offsets = [end_offset, end_offset := end_offset + byte_count]
+                header[name] = {"dtype": view.dtype, "shape": view.shape, "data_offsets": offsets}
+        encoded_header = json.dumps(header).encode()
+        with path.open("wb") as file:
+            file.write(len(encoded_header).to_bytes(8, "little") + encoded_header)
+            file.truncate(file.tell() + end_offset)
+
+
+def load_pickle_checkpoint(path: Path) -> Tensors:
+    """Loads a file of `torch.save` without running code from it. The zip format is mapped, not copied."""
+    try:
+        import torch
+
+        tensors: Tensors = torch.load(path, "cpu", weights_only=True, mmap=zipfile.is_zipfile(path))
+    except Exception as error:  # A damaged pickle can raise an exception of any class.
+        message = f"cannot load {path} with torch.load(weights_only=True): {error}"
+        raise InvalidInputError(message, "invalid_file") from error
+    return tensors
+
+
+def open_update(update: Update) -> Path | HostTensors:
+    """Returns the path of a file that the Rust client reads itself, or views of tensors in memory."""
+    if not isinstance(update, str | os.PathLike):
+        return HostTensors(update)
+    path = Path(update)
+    return HostTensors(load_pickle_checkpoint(path)) if path.suffix in PICKLE_SUFFIXES else path
+
+
+def convert_update(update: Update) -> Path | _native.TensorSet:
+    source = open_update(update)
+    return source if isinstance(source, Path) else source.native
+
+
+def get_library_dtype(spec: TensorSpec) -> str:
+    if spec["dtype"] not in LIBRARY_DTYPES:
+        raise build_argument_error(f"tensor {spec['name']!r} has dtype {spec['dtype']}; fetch it into a file")
+    return LIBRARY_DTYPES[spec["dtype"]]
+
+
+def allocate_array(spec: TensorSpec) -> "NDArray[Any]":
+    import numpy as np
+
+    dtype_name = get_library_dtype(spec)
+    if dtype_name.startswith(("bfloat", "float8")):
+        import ml_dtypes  # noqa: F401 (registers these dtypes with NumPy)
+    return np.empty(spec["shape"], dtype_name)
+
+
+def allocate_torch_tensor(spec: TensorSpec) -> "torch.Tensor":
+    import torch
+
+    return torch.empty(spec["shape"], dtype=getattr(torch, get_library_dtype(spec)), device="cpu")

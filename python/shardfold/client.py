@@ -1,0 +1,389 @@
+"""The calls of sites and operators."""
+
+import json
+import os
+from collections.abc import Callable, Iterable, Mapping
+from operator import index
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Literal, Self, TypeAlias, TypeVar, cast
+
+from shardfold import _native
+from shardfold._progress import ProgressOption, build_timeout_check, report_progress
+from shardfold._tensors import (
+    PICKLE_SUFFIXES,
+    FilePath,
+    HostTensors,
+    Tensor,
+    Tensors,
+    Update,
+    allocate_array,
+    allocate_torch_tensor,
+    convert_update,
+)
+from shardfold.errors import AbortedError, build_argument_error
+from shardfold.views import (
+    ClusterStatus,
+    Explanation,
+    NodeStatus,
+    Receipt,
+    RoundSummary,
+    RoundView,
+    SiteInfo,
+    TensorSpec,
+    Verification,
+)
+
+if TYPE_CHECKING:
+    import torch
+    from numpy.typing import NDArray
+
+Duration: TypeAlias = float | str
+"""Seconds, or text such as "5m"."""
+Rate: TypeAlias = float | str
+"""Bytes per second, or text such as "100MB/s"."""
+TensorType = TypeVar("TensorType", bound=Tensor)
+
+
+def _encode_arguments(arguments: object) -> str:
+    def convert_integer(value: Any) -> int:
+        try:
+            return index(value)  # NumPy and PyTorch integers.
+        except TypeError:
+            raise build_argument_error(f"argument {value!r} is not an integer") from None
+
+    return json.dumps(arguments, default=convert_integer)
+
+
+def _format_duration(duration: Duration | None) -> str | None:
+    return duration if duration is None or isinstance(duration, str) else f"{duration * 1000:.0f}ms"
+
+
+def _format_rate(rate: Rate | None) -> str | None:
+    return rate if rate is None or isinstance(rate, str) else f"{rate:.0f}B/s"
+
+
+class Client:
+    """A site's connection to a cluster. It can be shared by threads, pickled, and used after a fork.
+
+    `profile` defaults to `SHARDFOLD_PROFILE`. `connect_timeout` is how long a call waits for a leader before
+    it raises `UnavailableError`. Every call releases the GIL, and Ctrl-C cancels it.
+    """
+
+    def __init__(self, profile: FilePath | None = None, *, connect_timeout: Duration | None = None) -> None:
+        profile = os.environ.get("SHARDFOLD_PROFILE") if profile is None else profile
+        if not profile:
+            raise build_argument_error("no profile: pass profile=FILE or set SHARDFOLD_PROFILE")
+        self.profile = Path(profile).absolute()
+        self._connect_timeout = _format_duration(connect_timeout)
+        self._native_client: _native.Client | None = None
+        self._get_native()
+
+    def _get_native(self) -> _native.Client:
+        native = self._native_client
+        if native is None or native.is_inherited:
+            native = self._native_client = _native.Client(self.profile, self._connect_timeout)
+        return native
+
+    def __getstate__(self) -> dict[str, object]:
+        return {**self.__dict__, "_native_client": None}
+
+    def close(self) -> None:
+        """Releases the connections and threads once running calls end. A later call connects again."""
+        self._native_client = None
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_exception: object) -> None:
+        self.close()
+
+    @property
+    def site(self) -> int | None:
+        """The site ID in the profile, or None for an operator."""
+        return self._get_native().site
+
+    def _call(self, name: str, timeout: float | None = None, /, **arguments: object) -> Any:
+        check_timeout = build_timeout_check(timeout, f"result of {name}")
+        return json.loads(self._get_native().call(_encode_arguments({name: arguments}), check_timeout))
+
+    def _upload(
+        self, update: Update, progress: ProgressOption, description: str, **options: object
+    ) -> Receipt:
+        source = convert_update(update)
+        with report_progress(progress, description) as on_poll:
+            receipt = self._get_native().upload(source, _encode_arguments(options), on_poll)
+        return cast(Receipt, json.loads(receipt))
+
+    def submit(
+        self,
+        update: Update,
+        round: int,
+        *,
+        weight: int = 1,
+        base: int | None = None,
+        max_rate: Rate | None = None,
+        until: Literal["accepted", "committed"] = "committed",
+        progress: ProgressOption = None,
+    ) -> Receipt:
+        """Offers `update` to `round`, uploads it, and returns once it is accepted or committed.
+
+        `update` is a path, a mapping of arrays or tensors such as a state dict, or one flat vector. Tensors
+        in host memory are read in place and must not change until the call returns. Calling again with the
+        same update resumes the upload or reports its outcome.
+        """
+        if round is None:
+            raise build_argument_error("round=None; expected the number of an open round")
+        return self._upload(
+            update,
+            progress,
+            f"submit round {round}",
+            round=round,
+            weight=weight,
+            base=base,
+            max_rate=_format_rate(max_rate),
+            until=until,
+        )
+
+    def _find_result(
+        self, round: int | None, after: int | None, timeout: float | None
+    ) -> _native.RoundResult:
+        if round is not None and after is not None:
+            raise build_argument_error(f"round={round} and after={after} exclude each other")
+        selector = (
+            {"Exactly": round} if round is not None else "Latest" if after is None else {"After": after}
+        )
+        check_timeout = build_timeout_check(timeout, "committed round")
+        return self._get_native().find_result(_encode_arguments(selector), check_timeout)
+
+    def _download(
+        self,
+        result: _native.RoundResult,
+        target: Path | _native.TensorSet,
+        max_rate: Rate | None,
+        progress: ProgressOption,
+    ) -> int:
+        with report_progress(progress, f"fetch round {result.round}") as on_poll:
+            self._get_native().download(result, target, _format_rate(max_rate), on_poll)
+        return result.round
+
+    def fetch(
+        self,
+        output: FilePath,
+        round: int | None = None,
+        *,
+        after: int | None = None,
+        timeout: float | None = None,
+        max_rate: Rate | None = None,
+        progress: ProgressOption = None,
+    ) -> int:
+        """Writes a committed round to `output`, which appears only when whole and verified.
+
+        Returns the round's number. The default is the latest committed round. With `after`, the call waits
+        for a committed round above that number, for at most `timeout` seconds.
+        """
+        if Path(output).suffix in PICKLE_SUFFIXES:
+            raise build_argument_error(f"output={output} names a pickle file; use the suffix .safetensors")
+        return self._download(self._find_result(round, after, timeout), Path(output), max_rate, progress)
+
+    def fetch_into(
+        self,
+        target: Tensors,
+        round: int | None = None,
+        *,
+        after: int | None = None,
+        timeout: float | None = None,
+        max_rate: Rate | None = None,
+        progress: ProgressOption = None,
+    ) -> int:
+        """Like `fetch`, but overwrites `target`, such as `model.state_dict()`, in place.
+
+        Bytes are written before they are verified. If the call fails or is interrupted after its first
+        write, `target` holds a mix of old and unverified values until a later fetch succeeds; the exception
+        then has a note that says so. Names, shapes and dtypes are checked before the first write, and
+        nothing is written after the call ends.
+        """
+        tensors = HostTensors(target, is_target=True)
+        result = self._find_result(round, after, timeout)
+        try:
+            self._download(result, tensors.native, max_rate, progress)
+            tensors.copy_buffers_to_devices()
+        except BaseException as error:
+            if tensors.native.is_modified:
+                error.add_note(
+                    f"fetch_into wrote part of round {result.round}: the target holds a mix of old and "
+                    "unverified values. Fetch again before you use it."
+                )
+            raise
+        finally:
+            if tensors.native.is_modified:
+                tensors.mark_modified()
+        return result.round
+
+    def _fetch_new(
+        self,
+        allocate: Callable[[TensorSpec], TensorType],
+        result: _native.RoundResult,
+        max_rate: Rate | None,
+        progress: ProgressOption,
+    ) -> tuple[int, dict[str, TensorType]]:
+        tensors = {spec["name"]: allocate(spec) for spec in json.loads(result.encode_tensor_specs())}
+        return self._download(
+            result, HostTensors(tensors, is_target=True).native, max_rate, progress
+        ), tensors
+
+    def fetch_arrays(
+        self,
+        round: int | None = None,
+        *,
+        after: int | None = None,
+        timeout: float | None = None,
+        max_rate: Rate | None = None,
+        progress: ProgressOption = None,
+    ) -> tuple[int, dict[str, "NDArray[Any]"]]:
+        """Like `fetch`, but returns the round's number and new NumPy arrays. BF16 needs `ml_dtypes`."""
+        return self._fetch_new(allocate_array, self._find_result(round, after, timeout), max_rate, progress)
+
+    def fetch_state_dict(
+        self,
+        round: int | None = None,
+        *,
+        after: int | None = None,
+        timeout: float | None = None,
+        max_rate: Rate | None = None,
+        progress: ProgressOption = None,
+    ) -> tuple[int, dict[str, "torch.Tensor"]]:
+        """Like `fetch`, but returns the round's number and new PyTorch tensors under the model's names."""
+        result = self._find_result(round, after, timeout)
+        return self._fetch_new(allocate_torch_tensor, result, max_rate, progress)
+
+    def list_tensors(self) -> list[TensorSpec]:
+        """Returns the model's tensors, sorted by name."""
+        return cast(list[TensorSpec], self._call("list_tensors"))
+
+    def get_round(self, round: int) -> RoundView:
+        return cast(RoundView, self._call("get_round", round=round))
+
+    def list_rounds(self) -> list[RoundSummary]:
+        return cast(list[RoundSummary], self._call("list_rounds"))
+
+    def wait_for_round(self, round: int, *, timeout: float | None = None) -> RoundView:
+        """Returns once `round` is committed. Raises `AbortedError` if it aborts."""
+        view = cast(RoundView, self._call("wait_round", timeout, round=round))
+        if view["state"] == "aborted":
+            raise AbortedError(f"round {round} was aborted: {view['abort_reason']}", "aborted")
+        return view
+
+    def wait_for_next_round(self, after: int = 0, *, timeout: float | None = None) -> RoundView:
+        """Returns an open round above `after` that invites this site, and waits until there is one."""
+        return cast(RoundView, self._call("wait_next_round", timeout, after=after))
+
+    def decline_round(self, round: int) -> None:
+        """Tells `round` not to wait for this site."""
+        self._call("decline_round", round=round)
+
+
+class Operator(Client):
+    """An operator's connection. It can also fetch. An option that is None has the command's default."""
+
+    def publish(
+        self, model: Update, *, max_rate: Rate | None = None, progress: ProgressOption = None
+    ) -> Receipt:
+        """Commits `model`, bit for bit, as the next round."""
+        return self._upload(
+            model, progress, "publish", weight=1, max_rate=_format_rate(max_rate), until="committed"
+        )
+
+    def open_round(
+        self,
+        sites: Iterable[int] | None = None,
+        *,
+        cutoff: Duration | None = None,
+        deadline: Duration | None = None,
+        min_sites: int = 2,
+        base: int | None = None,
+    ) -> RoundView:
+        """Opens the next round for `sites`, or for all. `cutoff` and `deadline` count from the opening."""
+        options = _build_round_options(sites, cutoff, deadline, min_sites)
+        return cast(RoundView, self._call("open_round", options=options, base=base))
+
+    def _change_round(self, round: int, change: str) -> RoundView:
+        return cast(RoundView, self._call("change_round", round=round, change=change))
+
+    def cut_off_round(self, round: int) -> RoundView:
+        """Refuses further offers to `round`."""
+        return self._change_round(round, "Cutoff")
+
+    def abort_round(self, round: int) -> RoundView:
+        return self._change_round(round, "Abort")
+
+    def pin_round(self, round: int) -> RoundView:
+        """Exempts `round` from `keep_rounds`."""
+        return self._change_round(round, "Pin")
+
+    def unpin_round(self, round: int) -> RoundView:
+        return self._change_round(round, "Unpin")
+
+    def delete_round(self, round: int) -> RoundView:
+        return self._change_round(round, "Delete")
+
+    def explain_round(self, round: int) -> Explanation:
+        """Says what `round` is waiting for, or what it waited for longest."""
+        return cast(Explanation, self._call("explain_round", round=round))
+
+    def verify_round(self, round: int, updates: Mapping[int, Update]) -> Verification:
+        """Replays the reference over each accepted site's update. A difference raises `ShardfoldError`."""
+        sources = {site: convert_update(update) for site, update in updates.items()}
+        return cast(Verification, json.loads(self._get_native().verify(round, sources)))
+
+    def set_schedule(
+        self,
+        every: Duration,
+        sites: Iterable[int] | None = None,
+        *,
+        cutoff: Duration | None = None,
+        deadline: Duration | None = None,
+        min_sites: int = 2,
+        base: Literal["latest"] | None = None,
+    ) -> None:
+        """Opens a round at most once in `every`. `base="latest"` bases each on the latest committed round."""
+        if base not in ("latest", None):
+            raise build_argument_error(f"base={base!r}; expected 'latest' or None")
+        options = _build_round_options(sites, cutoff, deadline, min_sites)
+        self._call("set_schedule", every=_format_duration(every), options=options, is_base_latest=bool(base))
+
+    def clear_schedule(self) -> None:
+        self._call("clear_schedule")
+
+    def get_status(self) -> ClusterStatus:
+        return cast(ClusterStatus, self._call("get_status"))
+
+    def list_sites(self) -> list[SiteInfo]:
+        return cast(list[SiteInfo], self._call("list_sites"))
+
+    def set_max_weight(self, site: int, max_weight: int | None) -> None:
+        """Limits the weight that `site` can offer. None removes the limit."""
+        self._call("set_max_weight", site=site, max_weight=max_weight)
+
+    def revoke_site(self, site: int) -> None:
+        self._call("revoke_site", site=site)
+
+    def list_nodes(self) -> list[NodeStatus]:
+        return cast(list[NodeStatus], self._call("list_nodes"))
+
+    def drain_node(self, node: str) -> None:
+        self._call("drain_node", node=node)
+
+    def remove_node(self, node: str, *, force: bool = False) -> None:
+        """Removes `node`. Without `force`, it is refused while the node has the last copy of a sum."""
+        self._call("remove_node", node=node, force=force)
+
+
+def _build_round_options(
+    sites: Iterable[int] | None, cutoff: Duration | None, deadline: Duration | None, min_sites: int
+) -> dict[str, object]:
+    return {
+        "sites": None if sites is None else list(sites),
+        "cutoff": _format_duration(cutoff),
+        "deadline": _format_duration(deadline),
+        "min_sites": min_sites,
+    }

@@ -1,0 +1,333 @@
+"""Moves a Flower app's tensors through shardfold. Flower still carries configuration and metrics.
+
+The ServerApp uses `ShardfoldFedAvg` in place of `FedAvg`, and the ClientApp has `offload_arrays` as its first
+mod. They exchange one extra `ConfigRecord`, which the app's own functions never see.
+"""
+
+import io
+import math
+import time
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
+from logging import INFO, WARNING
+from typing import Any, cast
+
+import numpy as np
+from flwr.app import Array, ArrayRecord, ConfigRecord, Context, Message, MessageType, MetricRecord, RecordDict
+from flwr.common import log
+from flwr.serverapp import Grid
+from flwr.serverapp.strategy import FedAvg, Result
+from numpy.typing import NDArray
+
+from shardfold._tensors import FilePath
+from shardfold.client import Client, Operator
+from shardfold.errors import AbortedError, LayoutMismatchError, ShardfoldError, build_argument_error
+from shardfold.views import RoundView
+
+__all__ = ["ShardfoldFedAvg", "offload_arrays"]
+
+PROFILE_KEY = "shardfold-profile"
+RECORD_KEY = "shardfold"
+POLL_INTERVAL_SECONDS = 0.5
+
+
+def _view_array(array: Array) -> NDArray[Any]:
+    """Returns the values without the copy that `Array.numpy` makes."""
+    stream = io.BytesIO(array.data)
+    if array.stype != "numpy.ndarray" or np.lib.format.read_magic(stream) != (1, 0):
+        return array.numpy()
+    shape, is_fortran_order, dtype = np.lib.format.read_array_header_1_0(stream)
+    values = np.frombuffer(array.data, dtype, math.prod(shape), stream.tell())
+    return values.reshape(shape, order="F" if is_fortran_order else "C")
+
+
+def _view_record(record: ArrayRecord, stored_names: Mapping[str, str]) -> dict[str, NDArray[Any]]:
+    """Returns the arrays that the cluster stores. `stored_names` maps a tied name to the stored one."""
+    arrays = {}
+    for name, array in record.items():
+        stored_name = stored_names.get(name, name)
+        if stored_name == name or stored_name not in record:
+            arrays[stored_name] = _view_array(array)
+        elif array.data != record[stored_name].data:
+            message = f"arrays {name!r} and {stored_name!r} differ, but the cluster's model stores them once"
+            raise LayoutMismatchError(message, "layout_mismatch")
+    return arrays
+
+
+def _find_stored_names(record: ArrayRecord, model_names: set[str]) -> dict[str, str]:
+    """Maps each name of `record`, in order, to its name in the cluster's model.
+
+    An `ArrayRecord` holds tied tensors as copies. A name that the model lacks is tied to the one array of
+    the model that has the same bytes.
+    """
+    stored_names = {name: name for name in record}
+    for name in record.keys() - model_names:
+        matches = [other for other in model_names & record.keys() if record[other].data == record[name].data]
+        if len(matches) == 1:
+            stored_names[name] = matches[0]
+    return stored_names
+
+
+def _fetch_record(client: Client, round: int, stored_names: Mapping[str, str]) -> ArrayRecord:
+    _, arrays = client.fetch_arrays(round, progress=False)
+    # Each array is released once it is serialized, so that only one exists twice.
+    stored = {name: Array(arrays.pop(name)) for name in list(arrays)}
+    return ArrayRecord({name: stored[stored_name] for name, stored_name in stored_names.items()})
+
+
+def _get_weight(content: RecordDict, weight_key: str) -> int:
+    weights = [record[weight_key] for record in content.metric_records.values() if weight_key in record]
+    if len(weights) != 1 or isinstance(weights[0], list) or not float(weights[0]).is_integer():
+        raise build_argument_error(f"the reply has {weight_key}={weights}; expected one integer metric")
+    return int(weights[0])
+
+
+def offload_arrays(
+    message: Message, context: Context, call_next: Callable[[Message, Context], Message]
+) -> Message:
+    """A ClientApp mod that fetches the model into the message and submits the reply's arrays.
+
+    The site's profile is `shardfold-profile` of the node's configuration, or `SHARDFOLD_PROFILE`.
+    """
+    if RECORD_KEY not in message.content.config_records:
+        return call_next(message, context)
+    settings = cast(Mapping[str, Any], message.content.pop(RECORD_KEY))
+    with Client(cast(str | None, context.node_config.get(PROFILE_KEY))) as client:
+        if "base" not in settings:
+            # Text, because a site ID can exceed Flower's signed integers.
+            return Message(
+                RecordDict({RECORD_KEY: ConfigRecord({"site": str(client.site)})}), reply_to=message
+            )
+
+        stored_names = dict(zip(settings["names"], settings["stored-names"], strict=True))
+        message.content[settings["arrays-key"]] = _fetch_record(client, settings["base"], stored_names)
+        reply = call_next(message, context)
+        if "round" not in settings or reply.has_error():
+            return reply
+
+        records = reply.content.array_records
+        if len(records) != 1:
+            raise build_argument_error(f"the reply has the ArrayRecords {list(records)}; expected one")
+        [(key, record)] = records.items()
+        weight = _get_weight(reply.content, settings["weight-key"])
+        if weight != 0:
+            update = _view_record(record, stored_names)
+            client.submit(
+                update,
+                settings["round"],
+                weight=weight,
+                base=settings["base"],
+                until="accepted",
+                progress=False,
+            )
+        reply.content[key] = ArrayRecord()
+        return reply
+
+
+class _ObservedGrid:
+    """A `Grid` that reports which nodes have not replied yet while `send_and_receive` waits."""
+
+    def __init__(self, grid: Grid, on_poll: Callable[[set[int]], None]) -> None:
+        self._grid = grid
+        self._on_poll = on_poll
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._grid, name)
+
+    def send_and_receive(self, messages: Iterable[Message], *, timeout: float | None = None) -> list[Message]:
+        messages = list(messages)
+        message_ids = self._grid.push_messages(messages) if messages else []
+        pending_nodes = {
+            message_id: message.metadata.dst_node_id
+            for message_id, message in zip(message_ids, messages, strict=True)
+            if message_id
+        }
+        deadline = math.inf if timeout is None else time.monotonic() + timeout
+        replies = []
+        while pending_nodes and time.monotonic() < deadline:
+            time.sleep(POLL_INTERVAL_SECONDS)
+            for reply in self._grid.pull_messages(list(pending_nodes)):
+                replies.append(reply)
+                del pending_nodes[reply.metadata.reply_to_message_id]
+            self._on_poll(set(pending_nodes.values()))
+        return replies
+
+
+class ShardfoldFedAvg(FedAvg):
+    """`FedAvg` whose arrays are averaged by a shardfold cluster. Other arguments are those of `FedAvg`.
+
+    `profile` is the operator's profile and defaults to `SHARDFOLD_PROFILE`. A round with fewer than
+    `min_sites` accepted sites aborts and leaves the model unchanged. With `fetch_results=False` the ServerApp
+    downloads nothing, and `evaluate_fn` and the result get empty arrays. `rounds` maps each Flower round that
+    committed to the cluster's record of it.
+    """
+
+    def __init__(
+        self,
+        *arguments: Any,
+        profile: FilePath | None = None,
+        min_sites: int = 2,
+        fetch_results: bool = True,
+        **options: Any,
+    ) -> None:
+        super().__init__(*arguments, **options)
+        self.operator = Operator(profile)
+        self.min_sites = min_sites
+        self.fetch_results = fetch_results
+        self.rounds: dict[int, RoundView] = {}
+        self._timeout_seconds = 3600.0
+        self._site_by_node: dict[int, int] = {}
+        self._open_round: int | None = None
+        # The committed round that holds the global model, and that model as the ServerApp last saw it.
+        self._base: int | None = None
+        self._base_data: dict[str, bytes] = {}
+        self._stored_names: dict[str, str] = {}
+
+    def start(
+        self,
+        grid: Grid,
+        initial_arrays: ArrayRecord,
+        num_rounds: int = 3,
+        timeout: float = 3600,
+        *arguments: Any,
+        **options: Any,
+    ) -> Result:
+        """Runs `FedAvg.start`. `timeout` is each round's cutoff, and its deadline is twice that.
+
+        Empty `initial_arrays` continue from the cluster's latest committed round.
+        """
+        self._timeout_seconds = timeout
+        observed_grid = cast(Grid, _ObservedGrid(grid, self._cut_off_when_decided))
+        try:
+            return super().start(observed_grid, initial_arrays, num_rounds, timeout, *arguments, **options)
+        finally:
+            # A round that stays open would block the next run.
+            if self._open_round is not None:
+                with suppress(ShardfoldError):
+                    self.operator.abort_round(self._open_round)
+                self._open_round = None
+
+    def _cut_off_when_decided(self, pending_nodes: set[int]) -> None:
+        """Sites reply after acceptance, which needs the cutoff if another site failed before its offer."""
+        if self._open_round is None:
+            return
+        view = self.operator.get_round(self._open_round)
+        pending_sites = {self._site_by_node[node] for node in pending_nodes}
+        if view["state"] == "open" and pending_sites <= set(view["offered"]):
+            self.operator.cut_off_round(self._open_round)
+
+    def _set_base(self, round: int, arrays: ArrayRecord) -> None:
+        self._base = round
+        self._base_data = {name: array.data for name, array in arrays.items()}
+
+    def _publish_if_changed(self, arrays: ArrayRecord) -> int:
+        """Returns the committed round that holds `arrays`."""
+        if self._base is not None and self._base_data == {name: array.data for name, array in arrays.items()}:
+            return self._base
+        model_names = {spec["name"] for spec in self.operator.list_tensors()}
+        if arrays:
+            self._stored_names = _find_stored_names(arrays, model_names)
+            base = self.operator.publish(_view_record(arrays, self._stored_names), progress=False)["round"]
+        elif latest_round := self.operator.get_status()["latest_committed_round"]:
+            # Flower names the arrays of a list "0", "1" and so on, and relies on their order.
+            names = sorted(model_names, key=lambda name: (len(name), name))
+            self._stored_names = {name: name for name in names}
+            base = latest_round
+        else:
+            raise build_argument_error("initial_arrays is empty and the cluster has no committed round")
+        self._set_base(base, arrays)
+        return base
+
+    def _identify_sites(self, nodes: set[int], grid: Grid) -> None:
+        """Asks new nodes for their site IDs. Flower's node IDs are random."""
+        content = RecordDict({RECORD_KEY: ConfigRecord()})
+        # A mod runs only for a message type that the ClientApp handles.
+        queries = [Message(content, node, MessageType.TRAIN) for node in nodes - self._site_by_node.keys()]
+        for reply in grid.send_and_receive(queries, timeout=self._timeout_seconds):
+            node = reply.metadata.src_node_id
+            if not reply.has_error() and RECORD_KEY in reply.content:
+                self._site_by_node[node] = int(cast(str, reply.content[RECORD_KEY]["site"]))
+            else:
+                reason = reply.error.reason if reply.has_error() else "its reply has no site ID"
+                log(WARNING, "Node %d needs the offload_arrays mod and a site profile: %s", node, reason)
+
+    def _build_settings(self, arrays: ArrayRecord) -> ConfigRecord:
+        return ConfigRecord(
+            {
+                "base": self._publish_if_changed(arrays),
+                "names": list(self._stored_names),
+                "stored-names": list(self._stored_names.values()),
+                "arrays-key": self.arrayrecord_key,
+                "weight-key": self.weighted_by_key,
+            }
+        )
+
+    def configure_train(
+        self, server_round: int, arrays: ArrayRecord, config: ConfigRecord, grid: Grid
+    ) -> Iterable[Message]:
+        """Publishes `arrays` unless the cluster has them, and opens a round for the sampled nodes' sites."""
+        messages = list(super().configure_train(server_round, ArrayRecord(), config, grid))
+        if not messages:
+            return []
+        settings = self._build_settings(arrays)
+        self._identify_sites({message.metadata.dst_node_id for message in messages}, grid)
+        message_by_site: dict[int, Message] = {}
+        for message in messages:
+            node = message.metadata.dst_node_id
+            site = self._site_by_node.get(node)
+            if site is not None and message_by_site.setdefault(site, message) is not message:
+                log(WARNING, "Node %d is left out: another node has the profile of site %d", node, site)
+        if len(message_by_site) < self.min_sites:
+            log(WARNING, "Skipping the round: %d sites, min_sites=%d", len(message_by_site), self.min_sites)
+            return []
+        self._open_round = settings["round"] = self.operator.open_round(
+            message_by_site,
+            cutoff=self._timeout_seconds,
+            deadline=2 * self._timeout_seconds,
+            min_sites=self.min_sites,
+            base=self._base,
+        )["round"]
+        for message in message_by_site.values():
+            message.content[RECORD_KEY] = settings
+        return list(message_by_site.values())
+
+    def aggregate_train(
+        self, server_round: int, replies: Iterable[Message]
+    ) -> tuple[ArrayRecord | None, MetricRecord | None]:
+        """Waits for the commit. The cluster's accepted list decides whose metrics count."""
+        if self._open_round is None:
+            return None, None
+        valid_replies, _ = self._check_and_log_replies(replies, is_train=True)
+        self._cut_off_when_decided(set())
+        try:
+            view = self.operator.wait_for_round(self._open_round)
+        except AbortedError as error:
+            log(WARNING, "The model is unchanged: shardfold %s", error)
+            self._open_round = None
+            return None, None
+        self._open_round = None
+        self.rounds[server_round] = view
+        log(INFO, "shardfold round %d committed with %d sites", view["round"], len(view["accepted"]))
+
+        arrays = ArrayRecord()
+        if self.fetch_results:
+            arrays = _fetch_record(self.operator, view["round"], self._stored_names)
+        self._set_base(view["round"], arrays)
+        accepted_sites = set(view["accepted"])
+        contents = [
+            reply.content
+            for reply in valid_replies
+            if self._site_by_node[reply.metadata.src_node_id] in accepted_sites
+        ]
+        return arrays, self.train_metrics_aggr_fn(contents, self.weighted_by_key) if contents else None
+
+    def configure_evaluate(
+        self, server_round: int, arrays: ArrayRecord, config: ConfigRecord, grid: Grid
+    ) -> Iterable[Message]:
+        """Tells the sampled nodes which round to fetch."""
+        messages = list(super().configure_evaluate(server_round, ArrayRecord(), config, grid))
+        if messages:
+            settings = self._build_settings(arrays)
+            for message in messages:
+                message.content[RECORD_KEY] = settings
+        return messages

@@ -1,0 +1,114 @@
+"""What calls return. The keys are those of the command's JSON output; times are Unix milliseconds."""
+
+from typing import Any, Literal, TypedDict
+
+RoundState = Literal["open", "closed", "committed", "aborted"]
+RoundKind = Literal["average", "publish"]
+
+
+class Receipt(TypedDict):
+    round: int
+    is_committed: bool
+    weight: int
+    digest: str
+    update_bytes: int
+    bytes_sent: int
+
+
+class TensorSpec(TypedDict):
+    """`dtype` has the safetensors spelling. A tensor that is not averaged is copied from the lowest site."""
+
+    name: str
+    dtype: str
+    shape: list[int]
+    is_averaged: bool
+
+
+class Refusal(TypedDict):
+    site: int
+    reason: str
+    message: str
+
+
+class _RoundBase(TypedDict):
+    round: int
+    state: RoundState
+    kind: RoundKind
+    opened_at_ms: int
+    ended_at_ms: int | None
+    is_pinned: bool
+    is_deleted: bool
+
+
+class RoundView(_RoundBase):
+    """A site sees only its own ID in the lists."""
+
+    base: int | None
+    min_sites: int
+    cutoff_at_ms: int
+    deadline_at_ms: int
+    invited: list[int]
+    offered: list[int]
+    accepted: list[int]
+    refused: list[Refusal]
+    abort_reason: str | None
+
+
+class RoundSummary(_RoundBase):
+    offered_count: int
+    accepted_count: int
+    refused_count: int
+
+
+class Straggler(TypedDict):
+    site: int
+    lag_ms: int
+
+
+class Explanation(TypedDict):
+    round: int
+    state: RoundState
+    elapsed_ms: int
+    findings: list[str]
+    stragglers: list[Straggler]
+    aggregators: list[Any]
+    received_bytes: int
+    resent_bytes: int
+
+
+class Verification(TypedDict):
+    round: int
+    sites: list[int]
+    slice_count: int
+    result_bytes: int
+
+
+class SiteInfo(TypedDict):
+    site: int
+    name: str | None
+    max_weight: int | None
+    is_revoked: bool
+    has_open_invitation: bool
+    consecutive_drop_count: int
+
+
+class NodeStatus(TypedDict):
+    name: str
+    role: Literal["coordinator", "aggregator"]
+    state: Literal["up", "down", "catching_up", "draining", "drained"]
+    public_address: str
+    failure_domain: str
+    slice_count: int
+    resources: dict[str, Any] | None
+
+
+class ClusterStatus(TypedDict):
+    leader: str | None
+    healthy: bool
+    settings: dict[str, Any] | None
+    schedule: dict[str, Any] | None
+    nodes: list[NodeStatus]
+    live_round: dict[str, Any] | None
+    latest_committed_round: int | None
+    under_replicated_slice_count: int
+    warnings: list[str]

@@ -1,0 +1,86 @@
+//! The calls that move no tensor. Their arguments and results cross the boundary as JSON.
+
+use serde::Deserialize;
+use serde_json::{Value, json};
+use shardfold::resolve_round_times;
+use shardfold_client::Client;
+use shardfold_config::parse_duration;
+use shardfold_core::error::Result;
+use shardfold_core::ids::{NodeName, RoundId, SiteId};
+use shardfold_core::layout::{LaneType, Layout};
+use shardfold_core::protocol::control::{RoundChange, RoundOptions, Schedule};
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Call {
+    ListTensors {},
+    GetRound { round: RoundId },
+    ListRounds {},
+    WaitRound { round: RoundId },
+    WaitNextRound { after: RoundId },
+    DeclineRound { round: RoundId },
+    OpenRound { options: RoundArguments, base: Option<RoundId> },
+    ChangeRound { round: RoundId, change: RoundChange },
+    ExplainRound { round: RoundId },
+    SetSchedule { every: String, options: RoundArguments, is_base_latest: bool },
+    ClearSchedule {},
+    GetStatus {},
+    ListSites {},
+    SetMaxWeight { site: SiteId, max_weight: Option<u64> },
+    RevokeSite { site: SiteId },
+    ListNodes {},
+    DrainNode { node: NodeName },
+    RemoveNode { node: NodeName, force: bool },
+}
+
+#[derive(Deserialize)]
+pub struct RoundArguments {
+    sites: Option<Vec<SiteId>>,
+    cutoff: Option<String>,
+    deadline: Option<String>,
+    min_sites: u32,
+}
+
+impl RoundArguments {
+    fn build_options(self, base: Option<RoundId>) -> Result<RoundOptions> {
+        let parse_time = |text: Option<String>| text.as_deref().map(parse_duration).transpose();
+        let (cutoff_ms, deadline_ms) = resolve_round_times(parse_time(self.cutoff)?, parse_time(self.deadline)?);
+        Ok(RoundOptions { sites: self.sites, cutoff_ms, deadline_ms, min_sites: self.min_sites, base, pass_size: None })
+    }
+}
+
+pub async fn run_call(client: Client, call: Call) -> Result<Value> {
+    Ok(match call {
+        Call::ListTensors {} => describe_tensors(&*client.get_layout().await?),
+        Call::GetRound { round } => json!(client.get_round(round).await?),
+        Call::ListRounds {} => json!(client.list_rounds().await?),
+        Call::WaitRound { round } => json!(client.wait_round(round).await?),
+        Call::WaitNextRound { after } => json!(client.wait_next_round(after).await?),
+        Call::DeclineRound { round } => json!(client.decline_round(round).await?),
+        Call::OpenRound { options, base } => json!(client.open_round(options.build_options(base)?).await?),
+        Call::ChangeRound { round, change } => json!(client.change_round(round, change).await?),
+        Call::ExplainRound { round } => json!(client.explain_round(round).await?),
+        Call::SetSchedule { every, options, is_base_latest } => {
+            let every_ms = parse_duration(&every)?.as_millis() as u64;
+            let schedule = Schedule { every_ms, options: options.build_options(None)?, is_base_latest };
+            json!(client.set_schedule(Some(schedule)).await?)
+        }
+        Call::ClearSchedule {} => json!(client.set_schedule(None).await?),
+        Call::GetStatus {} => json!(client.get_status().await?),
+        Call::ListSites {} => json!(client.list_sites().await?),
+        Call::SetMaxWeight { site, max_weight } => json!(client.set_max_weight(site, max_weight).await?),
+        Call::RevokeSite { site } => json!(client.revoke_site(site).await?),
+        Call::ListNodes {} => json!(client.list_nodes().await?),
+        Call::DrainNode { node } => json!(client.drain_node(node).await?),
+        Call::RemoveNode { node, force } => json!(client.remove_node(node, force).await?),
+    })
+}
+
+/// Returns a list of `shardfold.views.TensorSpec`.
+pub fn describe_tensors(layout: &Layout) -> Value {
+    let tensors = layout.tensors.iter().map(|tensor| {
+        let is_averaged = tensor.lane_type != LaneType::Byte;
+        json!({"name": tensor.name, "dtype": tensor.dtype, "shape": tensor.shape, "is_averaged": is_averaged})
+    });
+    tensors.collect()
+}

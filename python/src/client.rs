@@ -1,0 +1,253 @@
+//! Runs the async client's calls for a Python thread.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use pyo3::prelude::*;
+use serde::Deserialize;
+use serde_json::json;
+use shardfold_client::{FetchOptions, Phase, Progress, SubmitOptions, Until, Update, bind_targets};
+use shardfold_config::{Profile, parse_duration, parse_rate};
+use shardfold_core::error::Result;
+use shardfold_core::identity::Identity;
+use shardfold_core::ids::{RoundId, SiteId};
+use tokio::runtime::Runtime;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::calls::{describe_tensors, run_call};
+use crate::errors::{convert_error, parse_arguments};
+use crate::tensors::{Lease, TensorSet};
+
+/// How often a waiting thread takes the GIL to handle signals and report progress.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+type PollCallback<'py> = Option<Bound<'py, PyAny>>;
+
+#[derive(FromPyObject)]
+enum Location<'py> {
+    Memory(Bound<'py, TensorSet>),
+    Path(PathBuf),
+}
+
+impl Location<'_> {
+    /// The update can be read while the returned lease exists.
+    fn build_update(&self) -> (Update, Option<Lease<'_>>) {
+        match self {
+            Self::Path(path) => (Update::Path(path.clone()), None),
+            Self::Memory(set) => {
+                let lease = set.get().lease();
+                (Update::Tensors(lease.build_tensors().into_iter().map(|(tensor, _)| tensor).collect()), Some(lease))
+            }
+        }
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(remote = "Until", rename_all = "snake_case")]
+enum UntilArgument {
+    Accepted,
+    Committed,
+}
+
+#[derive(Deserialize)]
+struct UploadArguments {
+    /// `None` publishes.
+    round: Option<RoundId>,
+    weight: u64,
+    base: Option<RoundId>,
+    max_rate: Option<String>,
+    #[serde(with = "UntilArgument")]
+    until: Until,
+}
+
+#[pyclass(frozen, module = "shardfold._native")]
+pub struct RoundResult(shardfold_client::RoundResult);
+
+#[pymethods]
+impl RoundResult {
+    #[getter]
+    fn get_round(&self) -> u64 {
+        self.0.round.0
+    }
+
+    fn encode_tensor_specs(&self) -> String {
+        describe_tensors(&self.0.layout).to_string()
+    }
+}
+
+/// Each client has its own runtime, so that one created after a fork has live threads.
+#[pyclass(frozen, module = "shardfold._native")]
+pub struct Client {
+    /// `None` only during `drop`.
+    state: Option<(shardfold_client::Client, Runtime)>,
+    process_id: u32,
+}
+
+#[pymethods]
+impl Client {
+    #[new]
+    fn new(profile_path: PathBuf, connect_timeout: Option<&str>) -> PyResult<Self> {
+        shardfold::raise_descriptor_limit();
+        let runtime = Runtime::new()?;
+        let build_client = || {
+            let _context = runtime.enter();
+            let client = shardfold_client::Client::new(&Profile::load(&profile_path)?)?;
+            Ok(match connect_timeout {
+                Some(timeout) => client.with_timeout(parse_duration(timeout)?),
+                None => client,
+            })
+        };
+        let client = build_client().map_err(convert_error)?;
+        Ok(Self { state: Some((client, runtime)), process_id: std::process::id() })
+    }
+
+    /// Whether this process is a fork of the one that created the client. Such a client must not be called.
+    #[getter]
+    fn is_inherited(&self) -> bool {
+        self.process_id != std::process::id()
+    }
+
+    #[getter]
+    fn get_site(&self) -> Option<u64> {
+        match self.clone_client().get_identity() {
+            Identity::Site { site, .. } => Some(site.0),
+            _ => None,
+        }
+    }
+
+    fn call(&self, py: Python<'_>, call: &str, on_poll: PollCallback<'_>) -> PyResult<String> {
+        let future = run_call(self.clone_client(), parse_arguments(call)?);
+        Ok(self.wait_for_future(py, future, &Progress::default(), on_poll)?.to_string())
+    }
+
+    fn upload(
+        &self,
+        py: Python<'_>,
+        source: Location<'_>,
+        options: &str,
+        on_poll: PollCallback<'_>,
+    ) -> PyResult<String> {
+        let UploadArguments { round, weight, base, max_rate, until } = parse_arguments(options)?;
+        let options = SubmitOptions { weight, base, max_rate: parse_max_rate(max_rate)?, until, ..Default::default() };
+        let (client, progress) = (self.clone_client(), options.progress.clone());
+        let (update, _lease) = source.build_update();
+        let future = async move {
+            match round {
+                Some(round) => client.submit(round, update, &options).await,
+                None => client.publish(update, &options).await,
+            }
+        };
+        Ok(json!(self.wait_for_future(py, future, &progress, on_poll)?).to_string())
+    }
+
+    fn find_result(&self, py: Python<'_>, selector: &str, on_poll: PollCallback<'_>) -> PyResult<RoundResult> {
+        let (client, selector) = (self.clone_client(), parse_arguments(selector)?);
+        let future = async move { client.find_result(selector).await };
+        self.wait_for_future(py, future, &Progress::default(), on_poll).map(RoundResult)
+    }
+
+    fn download(
+        &self,
+        py: Python<'_>,
+        result: &RoundResult,
+        target: Location<'_>,
+        max_rate: Option<String>,
+        on_poll: PollCallback<'_>,
+    ) -> PyResult<()> {
+        let options = FetchOptions { max_rate: parse_max_rate(max_rate)?, progress: Progress::default() };
+        let (client, result, progress) = (self.clone_client(), result.0.clone(), options.progress.clone());
+        match target {
+            Location::Path(path) => {
+                let future = async move { client.fetch_to_path(&result, &path, &options).await };
+                self.wait_for_future(py, future, &progress, on_poll)
+            }
+            Location::Memory(set) => {
+                let lease = set.get().lease();
+                let sink = bind_targets(lease.build_tensors(), &result.layout).map_err(convert_error)?;
+                let future = async move { client.fetch_to_sink(&result, sink, &options).await };
+                self.wait_for_future(py, future, &progress, on_poll)
+            }
+        }
+    }
+
+    fn verify(&self, py: Python<'_>, round: u64, sources: BTreeMap<u64, Location<'_>>) -> PyResult<String> {
+        let (updates, _leases): (BTreeMap<_, _>, Vec<_>) = sources
+            .iter()
+            .map(|(&site, source)| {
+                let (update, lease) = source.build_update();
+                ((SiteId(site), update), lease)
+            })
+            .unzip();
+        let client = self.clone_client();
+        let future = async move { client.verify(RoundId(round), updates).await };
+        Ok(json!(self.wait_for_future(py, future, &Progress::default(), None)?).to_string())
+    }
+}
+
+impl Client {
+    fn get_state(&self) -> &(shardfold_client::Client, Runtime) {
+        self.state.as_ref().expect("the state is present until the drop")
+    }
+
+    fn clone_client(&self) -> shardfold_client::Client {
+        self.get_state().0.clone()
+    }
+
+    /// Runs `future` on the runtime's threads, so that it never waits for the GIL. An exception from a signal handler or
+    /// from `on_poll` cancels it.
+    fn wait_for_future<T: Send + 'static>(
+        &self,
+        py: Python<'_>,
+        future: impl Future<Output = Result<T>> + Send + 'static,
+        progress: &Progress,
+        on_poll: PollCallback<'_>,
+    ) -> PyResult<T> {
+        let runtime = &self.get_state().1;
+        let mut task = AbortOnDropHandle::new(runtime.spawn(future));
+        loop {
+            let outcome =
+                py.detach(|| runtime.block_on(async { tokio::time::timeout(POLL_INTERVAL, &mut task).await }));
+            let output = match outcome {
+                Ok(Ok(result)) => Some(result.map_err(convert_error)?),
+                Ok(Err(join_error)) => std::panic::resume_unwind(join_error.into_panic()),
+                Err(_elapsed) => None,
+            };
+            // A transfer reports its final counters. A finished wait must not raise its timeout.
+            if output.is_none() || progress.get_total_bytes() > 0 {
+                py.check_signals()?;
+                if let Some(on_poll) = &on_poll {
+                    let phase = format_phase(progress.get_phase());
+                    on_poll.call1((phase, progress.get_transferred_bytes(), progress.get_total_bytes()))?;
+                }
+            }
+            if let Some(output) = output {
+                return Ok(output);
+            }
+        }
+    }
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        match self.state.take() {
+            Some((_, runtime)) if !self.is_inherited() => runtime.shutdown_background(),
+            // A fork shares the parent's epoll instance, from which a drop would remove the parent's sockets.
+            state => std::mem::forget(state),
+        }
+    }
+}
+
+fn parse_max_rate(text: Option<String>) -> PyResult<Option<u64>> {
+    text.as_deref().map(parse_rate).transpose().map_err(convert_error)
+}
+
+fn format_phase(phase: Phase) -> &'static str {
+    match phase {
+        Phase::Starting => "starting",
+        Phase::Checking => "checking",
+        Phase::Transferring => "transferring",
+        Phase::Accepted => "accepted",
+        Phase::Finished => "finished",
+    }
+}

@@ -1,0 +1,114 @@
+//! Gives the client's threads access to Python's tensors, for the duration of one call and without the GIL.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::{RwLock, RwLockReadGuard};
+use pyo3::prelude::*;
+use shardfold_client::{MemoryTensor, RangeSink, RangeSource};
+use shardfold_core::error::{Error, ErrorCode, Result};
+
+use crate::strided::StridedMemory;
+
+/// `shardfold._tensors.TensorView`. Equal views are tied.
+#[derive(FromPyObject, PartialEq, Eq, Hash)]
+struct TensorView {
+    dtype: String,
+    item_size: usize,
+    address: usize,
+    shape: Vec<u64>,
+    byte_strides: Vec<isize>,
+}
+
+/// Named views, and the object that keeps their memory allocated.
+#[pyclass(frozen, module = "shardfold._native")]
+pub struct TensorSet {
+    views: Vec<(String, TensorView)>,
+    is_modified: Arc<AtomicBool>,
+    _owner: Py<PyAny>,
+}
+
+#[pymethods]
+impl TensorSet {
+    #[new]
+    fn new(views: Vec<(String, TensorView)>, owner: Py<PyAny>) -> Self {
+        Self { views, is_modified: Arc::default(), _owner: owner }
+    }
+
+    /// Whether a download has written to any tensor.
+    #[getter]
+    fn is_modified(&self) -> bool {
+        self.is_modified.load(Ordering::Relaxed)
+    }
+}
+
+impl TensorSet {
+    pub fn lease(&self) -> Lease<'_> {
+        Lease { set: self, is_valid: Arc::new(RwLock::new(true)) }
+    }
+}
+
+/// Dropping the lease waits for running copies and fails later ones. The tasks of a cancelled call can outlive it, and
+/// must then touch no memory that Python uses or frees.
+pub struct Lease<'a> {
+    set: &'a TensorSet,
+    is_valid: Arc<RwLock<bool>>,
+}
+
+impl Lease<'_> {
+    /// Returns each tensor and the sink that overwrites it.
+    pub fn build_tensors(&self) -> Vec<(MemoryTensor, Arc<dyn RangeSink>)> {
+        let mut memories = HashMap::new();
+        let tensors = self.set.views.iter().map(|(name, view)| {
+            let memory = memories.entry(view).or_insert_with(|| {
+                Arc::new(LeasedMemory {
+                    memory: StridedMemory::new(view.address, view.item_size, &view.shape, &view.byte_strides),
+                    is_valid: self.is_valid.clone(),
+                    is_modified: self.set.is_modified.clone(),
+                })
+            });
+            let (name, dtype, shape) = (name.clone(), view.dtype.clone(), view.shape.clone());
+            (MemoryTensor { name, dtype, shape, bytes: memory.clone() }, memory.clone() as Arc<dyn RangeSink>)
+        });
+        tensors.collect()
+    }
+}
+
+impl Drop for Lease<'_> {
+    fn drop(&mut self) {
+        *self.is_valid.write() = false;
+    }
+}
+
+struct LeasedMemory {
+    memory: StridedMemory,
+    is_valid: Arc<RwLock<bool>>,
+    is_modified: Arc<AtomicBool>,
+}
+
+impl LeasedMemory {
+    fn lock_lease(&self) -> Result<RwLockReadGuard<'_, bool>> {
+        let guard = Some(self.is_valid.read()).filter(|is_valid| **is_valid);
+        guard.ok_or_else(|| Error::new(ErrorCode::InvalidArgument, "the call that passed these tensors has ended"))
+    }
+}
+
+impl RangeSource for LeasedMemory {
+    fn read_range(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        let _guard = self.lock_lease()?;
+        // SAFETY: A valid lease borrows the `TensorSet`, whose owner keeps the memory allocated.
+        unsafe { self.memory.read_bytes(offset as usize, buffer) };
+        Ok(())
+    }
+}
+
+impl RangeSink for LeasedMemory {
+    fn write_range(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        let _guard = self.lock_lease()?;
+        self.is_modified.store(true, Ordering::Relaxed);
+        // SAFETY: As for reading. `HostTensors` has checked that a target is writable.
+        unsafe { self.memory.write_bytes(offset as usize, bytes) };
+        Ok(())
+    }
+}

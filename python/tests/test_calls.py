@@ -1,0 +1,210 @@
+"""Errors, cancellation, progress and the operator's calls."""
+
+import copy
+import multiprocessing
+import os
+import pickle
+import signal
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+
+import numpy as np
+import pytest
+from support import SITES, TIMEOUT_SECONDS, assert_same_tensors, build_model, run_round
+
+import shardfold
+from shardfold import views
+
+
+def test_errors_have_a_class_and_a_code(cluster, operator):
+    state, client = build_model(1).state_dict(), cluster.connect_site(1)
+    base = operator.publish(state)["round"]
+    round = operator.open_round(base=base)["round"]
+    with pytest.raises(shardfold.LayoutMismatchError, match=r"module\."):
+        client.submit({f"module.{name}": tensor for name, tensor in state.items()}, round, base=base)
+    with pytest.raises(shardfold.InvalidValueError, match="scale"):
+        client.submit({**state, "scale": np.float32("nan")}, round, base=base)
+    with pytest.raises(shardfold.StaleBaseError):
+        client.submit(state, round, base=base + 100)
+    for options in ({"weight": 0}, {"weight": -1}, {"weight": 1.5}, {"until": "sent"}, {"max_rate": "fast"}):
+        with pytest.raises(shardfold.InvalidInputError):
+            client.submit(state, round, base=base, **options)
+    with pytest.raises(shardfold.RefusedError) as refusal:
+        operator.open_round()
+    restored = pickle.loads(pickle.dumps(refusal.value))
+    assert (restored.code, restored.retryable, str(restored)) == (
+        "round_in_progress",
+        True,
+        str(refusal.value),
+    )
+
+    operator.abort_round(round)
+    with pytest.raises(shardfold.AbortedError):
+        client.wait_for_round(round)
+    with pytest.raises(TimeoutError):
+        client.wait_for_next_round(round, timeout=0.2)
+    with pytest.raises(TimeoutError):
+        client.fetch_arrays(after=round, timeout=0.2)
+    with pytest.raises(shardfold.InvalidInputError, match=r"absent\.toml"):
+        shardfold.Client("absent.toml")
+
+
+def test_offer_after_the_cutoff_raises_late_error(cluster, operator):
+    state = build_model(1).state_dict()
+    round = operator.open_round(min_sites=1)["round"]
+
+    def cut_off_after_offer(_progress):
+        view = operator.get_round(round)
+        if view["state"] == "open" and view["offered"]:
+            operator.cut_off_round(round)
+
+    assert (
+        cluster.connect_site(1).submit(state, round, weight=np.int64(4), progress=cut_off_after_offer)[
+            "weight"
+        ]
+        == 4
+    )
+    with pytest.raises(shardfold.LateError):
+        cluster.connect_site(2).submit(state, round)
+
+
+def test_sigint_cancels_a_submit_that_then_resumes(cluster, operator):
+    state, client = build_model(1).state_dict(), cluster.connect_site(1)
+    round = operator.open_round([1, 2], min_sites=1)["round"]
+
+    def interrupt_after_offer():
+        # This thread runs only if the waiting one has released the GIL.
+        while not operator.get_round(round)["offered"]:
+            time.sleep(0.05)
+        os.kill(os.getpid(), signal.SIGINT)
+
+    previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    threading.Thread(target=interrupt_after_offer, daemon=True).start()
+    with pytest.raises(KeyboardInterrupt):
+        client.submit(state, round, progress=False)
+    signal.signal(signal.SIGINT, previous_handler)
+    cluster.connect_site(2).decline_round(round)
+    assert client.submit(state, round)["is_committed"]
+    assert operator.get_round(round)["accepted"] == [1]
+
+
+def test_interrupted_fetch_says_what_it_left_and_stops_writing(operator):
+    expected, target = build_model(1).state_dict(), build_model(2).state_dict()
+    operator.publish(expected)
+    original = copy.deepcopy(target)
+
+    def interrupt_after_first_write(_progress):
+        if any(not target[name].equal(original[name]) for name in target):
+            raise KeyboardInterrupt
+
+    with pytest.raises(KeyboardInterrupt) as error:
+        operator.fetch_into(target, max_rate="100kB/s", progress=interrupt_after_first_write)
+    snapshot = copy.deepcopy(target)
+    assert "mix of old and unverified values" in error.value.__notes__[0]
+    time.sleep(2)
+    assert_same_tensors(target, snapshot)
+    operator.fetch_into(target)
+    assert_same_tensors(target, expected)
+
+
+def test_progress_reaches_the_total(operator, capfd):
+    events = []
+    receipt = operator.publish(build_model(1).state_dict(), progress=events.append)
+    assert events[-1] == shardfold.Progress("finished", receipt["bytes_sent"], receipt["update_bytes"])
+    operator.fetch_arrays()
+    assert capfd.readouterr().err == ""
+    operator.fetch_arrays(progress=True)
+    assert f"fetch round {receipt['round']}: 100%" in capfd.readouterr().err
+
+
+def test_client_works_after_fork_and_pickle(operator):
+    expected = operator.list_rounds()
+
+    def check_rounds():
+        assert operator.list_rounds() == expected
+
+    process = multiprocessing.get_context("fork").Process(target=check_rounds)
+    process.start()
+    process.join(TIMEOUT_SECONDS)
+    assert process.exitcode == 0
+    check_rounds()
+    assert pickle.loads(pickle.dumps(operator)).list_rounds() == expected
+
+
+def test_views_declare_the_keys_that_calls_return(cluster, operator):
+    updates = {site: build_model(site).state_dict() for site in (1, 2)}
+    round = run_round(cluster, updates)
+    for view_class, value in [
+        (views.RoundView, operator.get_round(round)),
+        (views.RoundSummary, operator.list_rounds()[0]),
+        (views.Explanation, operator.explain_round(round)),
+        (views.Verification, operator.verify_round(round, updates)),
+        (views.ClusterStatus, operator.get_status()),
+        (views.NodeStatus, operator.list_nodes()[0]),
+        (views.SiteInfo, operator.list_sites()[0]),
+        (views.TensorSpec, operator.list_tensors()[0]),
+        (views.Receipt, operator.publish(updates[1])),
+    ]:
+        assert view_class.__required_keys__ <= value.keys(), view_class
+
+
+def test_operator_manages_a_cluster_that_restarts(tmp_path):
+    vector = np.arange(1000, dtype=np.float32)
+    with shardfold.LocalCluster(vector, SITES, directory=tmp_path / "cluster", aggregators=3) as cluster:
+        operator = cluster.connect_operator()
+        assert (operator.site, cluster.connect_site(SITES[2]).site) == (None, SITES[2])
+        first_round = operator.publish(vector + 1)["round"]
+        assert operator.pin_round(first_round)["is_pinned"]
+        assert not operator.unpin_round(first_round)["is_pinned"]
+        base = operator.publish(vector)["round"]
+        assert operator.delete_round(first_round)["is_deleted"]
+
+        operator.set_max_weight(1, 10)
+        operator.revoke_site(2)
+        sites = {info["site"]: (info["max_weight"], info["is_revoked"]) for info in operator.list_sites()}
+        assert sites == {1: (10, False), 2: (None, True), SITES[2]: (None, False)}
+        shardfold.run_command("site", "add", 7, output_directory=tmp_path, profile=cluster.operator_profile)
+
+        operator.set_schedule("1h", [1, 7], cutoff=90.5, base="latest")
+        view = shardfold.Client(tmp_path / "7.toml").wait_for_next_round(timeout=TIMEOUT_SECONDS)
+        assert (view["base"], view["cutoff_at_ms"] - view["opened_at_ms"]) == (base, 90_500)
+        operator.clear_schedule()
+        assert operator.get_status()["schedule"] is None
+        operator.abort_round(view["round"])
+
+        operator.drain_node("aggregator-2")
+        while {node["name"]: node["state"] for node in operator.list_nodes()}["aggregator-2"] != "drained":
+            time.sleep(0.1)
+        operator.remove_node("aggregator-2")
+        assert "aggregator-2" not in [node["name"] for node in operator.list_nodes()]
+
+    with pytest.raises(shardfold.UnavailableError):
+        shardfold.Operator(cluster.operator_profile, connect_timeout=0.5).list_rounds()
+    with shardfold.LocalCluster(directory=tmp_path / "cluster") as cluster:
+        target = np.empty_like(vector)
+        assert cluster.connect_site(1).fetch_into(target) == base
+        np.testing.assert_array_equal(target, vector)
+
+
+def test_failed_start_raises_and_removes_the_temporary_directory():
+    cluster = shardfold.LocalCluster({"counts": np.zeros(4, np.int32)}, [1, 2])
+    with pytest.raises(shardfold.InvalidInputError, match="counts"), cluster:
+        pass
+    assert not cluster.directory.exists()
+
+
+def test_command_returns_exit_codes_and_ends_on_sigint(cluster):
+    command = Path(sys.executable).with_name("shardfold")
+    assert subprocess.run([command, "unknown"], capture_output=True).returncode == 2
+    process = subprocess.Popen(
+        [command, "round", "next", "--profile", cluster.get_site_profile(1)],
+        preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
+    )
+    while len(os.listdir(f"/proc/{process.pid}/task")) == 1:  # The runtime has not started yet.
+        assert process.poll() is None
+        time.sleep(0.05)
+    process.send_signal(signal.SIGINT)
+    assert process.wait(TIMEOUT_SECONDS) in (-signal.SIGINT, 128 + signal.SIGINT)

@@ -1,0 +1,176 @@
+"""Every form of update and of fetch target gives the reference's bits."""
+
+import subprocess
+import sys
+
+import ml_dtypes
+import numpy as np
+import pytest
+import safetensors.torch
+import torch
+from support import SITES, assert_same_tensors, build_model, compute_mean, remove_tied_name, run_round
+
+import shardfold
+
+
+def convert_to_arrays(state_dict):
+    return {
+        name: tensor.view(torch.int16).numpy().view(ml_dtypes.bfloat16)
+        if tensor.dtype == torch.bfloat16
+        else tensor.numpy()
+        for name, tensor in state_dict.items()
+    }
+
+
+def test_state_dicts_arrays_and_files_average_together(cluster, operator, tmp_path):
+    states = {site: build_model(seed).state_dict() for seed, site in enumerate(SITES, 1)}
+    first, second, third = states.values()
+    path = tmp_path / "update.safetensors"
+    safetensors.torch.save_file(
+        {name: value.contiguous() for name, value in remove_tied_name(third).items()}, path
+    )
+    updates = dict(zip(SITES, [first, convert_to_arrays(second), path], strict=True))
+    round = run_round(cluster, updates)
+    expected = compute_mean(states)
+    client = cluster.connect_site(1)
+
+    model = build_model(9)
+    assert client.fetch_into(model.state_dict()) == round
+    assert_same_tensors(model.state_dict(), expected)
+    assert model.head.weight is model.embedding.weight
+
+    assert_same_tensors(client.fetch_state_dict(round)[1], remove_tied_name(expected))
+    assert client.fetch(tmp_path / "result.safetensors", after=round - 1) == round
+    assert_same_tensors(
+        safetensors.torch.load_file(tmp_path / "result.safetensors"), remove_tied_name(expected)
+    )
+    arrays = client.fetch_arrays()[1]
+    for name, array in convert_to_arrays(remove_tied_name(expected)).items():
+        assert (arrays[name].dtype, arrays[name].tobytes()) == (array.dtype, array.tobytes()), name
+    assert operator.verify_round(round, updates)["sites"] == SITES
+
+
+@pytest.mark.parametrize("is_zip_format", [True, False])
+def test_pickle_checkpoint_is_submitted(operator, tmp_path, is_zip_format):
+    state = build_model(4).state_dict()
+    torch.save(state, tmp_path / "model.pt", _use_new_zipfile_serialization=is_zip_format)
+    operator.publish(tmp_path / "model.pt")
+    assert_same_tensors(operator.fetch_state_dict()[1], remove_tied_name(state))
+
+
+def test_pickle_with_more_than_tensors_is_refused(operator, tmp_path):
+    torch.save(build_model(4), tmp_path / "module.pt")
+    with pytest.raises(shardfold.InvalidInputError, match=r"module\.pt.*weights_only=True"):
+        operator.publish(tmp_path / "module.pt")
+    torch.save({"model": build_model(4).state_dict(), "epoch": 3}, tmp_path / "nested.pt")
+    with pytest.raises(shardfold.InvalidInputError, match="'model' has type OrderedDict"):
+        operator.publish(tmp_path / "nested.pt")
+
+
+def test_model_that_stores_a_tied_tensor_twice_takes_a_live_state_dict():
+    like = {name: tensor.clone() for name, tensor in build_model(0).state_dict().items()}
+    states = {site: build_model(site).state_dict() for site in (1, 2)}
+    with shardfold.LocalCluster(like, [1, 2], aggregators=2, coordinators=1) as cluster:
+        run_round(cluster, states)
+        model = build_model(9)
+        cluster.connect_site(1).fetch_into(model.state_dict())
+        assert_same_tensors(model.state_dict(), compute_mean(states))
+        assert_same_tensors(cluster.connect_site(1).fetch_state_dict()[1], compute_mean(states))
+
+
+def test_untied_target_is_refused_rather_than_left_stale(operator):
+    operator.publish(build_model(1).state_dict())
+    target = {name: tensor.clone() for name, tensor in build_model(2).state_dict().items()}
+    with pytest.raises(shardfold.LayoutMismatchError, match=r"head\.weight") as error:
+        operator.fetch_into(target)
+    assert not hasattr(error.value, "__notes__")
+    assert_same_tensors(target, build_model(2).state_dict())
+
+
+def build_strided_array(generator, shape, dtype):
+    """Returns a view with permuted, reversed and stepped dimensions, and the array that it views."""
+    order = generator.permutation(len(shape))
+    steps = generator.choice([1, 1, -1, 2, -3], len(shape))
+    base = generator.standard_normal([shape[axis] * abs(steps[axis]) for axis in order]).astype(dtype)
+    return base.transpose(np.argsort(order))[tuple(slice(None, None, step) for step in steps)], base
+
+
+def test_arrays_with_any_strides_are_read_and_written_in_place():
+    generator = np.random.default_rng(1)
+    specs = {
+        f"tensor{index}": (
+            generator.integers(1, 24, index % 4 + 1),
+            [np.float32, np.float16, np.int64][index % 3],
+        )
+        for index in range(60)
+    }
+    sources = {name: build_strided_array(generator, *spec)[0] for name, spec in specs.items()}
+    targets = {name: build_strided_array(generator, *spec) for name, spec in specs.items()}
+    with shardfold.LocalCluster(sources, [1], aggregators=2, coordinators=1) as cluster:
+        operator = cluster.connect_operator()
+        operator.publish(sources)
+        for _, base in targets.values():
+            base[...] = 100
+        operator.fetch_into({name: view for name, (view, _) in targets.items()})
+        contiguous = operator.fetch_arrays()[1]
+    for name, (view, base) in targets.items():
+        np.testing.assert_array_equal(contiguous[name], sources[name])
+        np.testing.assert_array_equal(view, sources[name])
+        assert np.count_nonzero(base == 100) == base.size - view.size
+
+
+@pytest.mark.parametrize(
+    ("tensor", "message"),
+    [
+        (torch.zeros(203).to_sparse(), "dense"),
+        (torch.zeros(203, device="meta"), "dense"),
+        (torch.zeros(1).expand(203), "share memory"),
+        (np.frombuffer(bytes(812), np.float32), "read-only"),
+        (np.zeros(203, ">f4"), "little-endian"),
+        (np.zeros(203, object), "unsupported dtype"),
+        (np.zeros(203, np.float64), "F64"),
+        (np.zeros(204, np.float32), "204"),
+        ([0.0] * 203, "has type list"),
+    ],
+)
+def test_unusable_target_is_refused_by_name(operator, tensor, message):
+    operator.publish(build_model(1).state_dict())
+    with pytest.raises(shardfold.InvalidInputError, match=rf"projection\.bias.*{message}"):
+        operator.fetch_into({**build_model(2).state_dict(), "projection.bias": tensor})
+
+
+def test_fetch_invalidates_a_pending_backward_pass(operator):
+    operator.publish(build_model(1).state_dict())
+    model = build_model(2)
+    loss = (model.projection.weight**2).sum()
+    operator.fetch_into(model.state_dict())
+    with pytest.raises(RuntimeError, match="modified by an inplace operation"):
+        loss.backward()
+
+
+MEMORY_SCRIPT = """
+import resource, sys
+import numpy as np
+import shardfold
+
+def get_peak_bytes():
+    return resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024
+
+arrays = {"contiguous": np.full(50_000_000, 2, "f4"), "transposed": np.full((500, 100_000), 3, "f4").T}
+with shardfold.LocalCluster(arrays, [1], aggregators=2, coordinators=1) as cluster:
+    operator = cluster.connect_operator()
+    before_bytes = get_peak_bytes()
+    operator.publish(arrays)
+    for array in arrays.values():
+        array[...] = 0
+    operator.fetch_into(arrays)
+    print(get_peak_bytes() - before_bytes)
+assert [(array.min(), array.max()) for array in arrays.values()] == [(2, 2), (3, 3)]
+assert "torch" not in sys.modules
+"""
+
+
+def test_upload_and_fetch_copy_neither_of_two_200_mb_tensors():
+    # The launcher is a small process, because a child inherits its parent's `ru_maxrss`.
+    command = ["sh", "-c", '"$@"; exit $?', "sh", sys.executable, "-c", MEMORY_SCRIPT]
+    assert int(subprocess.check_output(command)) < 150e6
