@@ -1,34 +1,152 @@
-//! The replicated state.
+//! The replicated state: a deterministic function of the log.
+//!
+//! Invariants:
+//! - Only the last round can be live.
+//! - A live round can still reach `min_sites`.
+//! - No site at or below the last accepted group is undecided, and none of them is dropped afterwards.
 
 mod command;
+mod groups;
+mod lifecycle;
+mod nodes;
+mod round;
+mod sites;
+#[cfg(test)]
+pub(crate) mod tests;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
 pub use command::{Acceptance, Command, Outcome, SliceCopies, SliceMove};
+pub use nodes::{Node, Registration, Shard};
+pub use round::Round;
 use serde::{Deserialize, Serialize};
+pub use sites::Site;
 
-use crate::error::Result;
+use crate::chain::SumName;
+use crate::error::{Error, ErrorCode, Result};
+use crate::geometry::VectorSpec;
 use crate::identity::Revocations;
-use crate::ids::{UnixMillis, Version};
-use crate::settings::NodeSpec;
+use crate::ids::{NodeName, RoundId, SiteId, UnixMillis, Version};
+use crate::layout::Layout;
+use crate::protocol::control::Schedule;
+use crate::settings::{ClusterSettings, Genesis, NodeSpec};
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+/// Returns the number of machines that must hold each slice of an accepted sum.
+pub(crate) fn get_required_copy_count() -> usize {
+    fail::fail_point!("bug-one-copy", |_| 1);
+    2
+}
+
+/// Returns an `InvalidArgument` error with `message` unless `condition` holds.
+fn check_argument(condition: bool, message: impl FnOnce() -> String) -> Result<()> {
+    if condition { Ok(()) } else { Err(Error::new(ErrorCode::InvalidArgument, message())) }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Model {
+    pub layout: Arc<Layout>,
+    pub vector: Arc<VectorSpec>,
+}
+
+/// Cloning shares the rounds, so a snapshot can be serialized outside a lock.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClusterState {
-    version: Version,
-    revocations: Revocations,
-    nodes: Vec<NodeSpec>,
+    pub(crate) version: Version,
+    /// The time in the last applied entry.
+    pub(crate) applied_at_ms: UnixMillis,
+    model: Option<Model>,
+    pub(crate) settings: ClusterSettings,
+    pub(crate) schedule: Option<Schedule>,
+    /// When the schedule last opened a round.
+    pub(crate) scheduled_at_ms: Option<UnixMillis>,
+    pub(crate) sites: BTreeMap<SiteId, Site>,
+    pub(crate) nodes: BTreeMap<NodeName, Node>,
+    /// Indexed by slice.
+    pub(crate) shards: Vec<Shard>,
+    /// The last change of `nodes` or `shards`.
+    pub(crate) nodes_changed_at: Version,
+    pub(crate) revocations: Revocations,
+    pub(crate) revocations_changed_at: Version,
+    pub(crate) last_round: RoundId,
+    /// The live round, the kept rounds and a bounded history of the others.
+    pub(crate) rounds: BTreeMap<RoundId, Arc<Round>>,
+    /// The last commit or deletion.
+    pub(crate) kept_changed_at: Version,
+}
+
+impl Default for ClusterState {
+    fn default() -> Self {
+        Self {
+            version: Version::default(),
+            applied_at_ms: 0,
+            model: None,
+            settings: ClusterSettings { site_timeout_ms: 0, keep_rounds: None },
+            schedule: None,
+            scheduled_at_ms: None,
+            sites: BTreeMap::new(),
+            nodes: BTreeMap::new(),
+            shards: Vec::new(),
+            nodes_changed_at: Version::default(),
+            revocations: Revocations::default(),
+            revocations_changed_at: Version::default(),
+            last_round: RoundId::default(),
+            rounds: BTreeMap::new(),
+            kept_changed_at: Version::default(),
+        }
+    }
 }
 
 impl ClusterState {
     /// Applies one log entry. `version` is its index, and `now_ms` is the time that the proposer stored in it.
-    pub fn apply(&mut self, version: Version, _now_ms: UnixMillis, command: Command) -> Result<Outcome> {
+    ///
+    /// A refused offer returns an error and is recorded. Any other error leaves all but the version unchanged.
+    pub fn apply(&mut self, version: Version, now_ms: UnixMillis, command: Command) -> Result<Outcome> {
         self.version = version;
-        if let Command::Genesis(genesis) = command {
-            self.nodes = genesis.nodes;
+        self.applied_at_ms = now_ms;
+        if !self.is_initialized() && !matches!(command, Command::Genesis(_)) {
+            return Err(Error::new(ErrorCode::Unavailable, "the cluster is not initialized yet"));
+        }
+        match command {
+            Command::Register { node, disk, boot_id } => {
+                return self.register_aggregator(&node, disk, boot_id).map(Outcome::Registered);
+            }
+            Command::OpenRound { request_id, options } => {
+                return self.open_round(request_id, &options).map(Outcome::Opened);
+            }
+            Command::OpenPublish { request_id } => return self.open_publish_round(request_id).map(Outcome::Opened),
+            Command::OpenScheduled { last_round } => return self.open_scheduled_round(last_round).map(Outcome::Opened),
+            Command::Genesis(genesis) => self.apply_genesis(genesis),
+            Command::SetSettings { site_timeout_ms, keep_rounds } => self.set_settings(site_timeout_ms, keep_rounds)?,
+            Command::SetSchedule(schedule) => self.set_schedule(schedule)?,
+            Command::AddSites(sites) => self.add_sites(sites)?,
+            Command::SetMaxWeight { site, max_weight } => self.set_max_weight(site, max_weight)?,
+            Command::RevokeSite { site } => self.revoke_site(site)?,
+            Command::Enroll { site, secret_hash, request_hash } => self.enroll_site(site, secret_hash, request_hash)?,
+            Command::AddNode(spec) => self.add_node(spec)?,
+            Command::DrainNode { node } => self.drain_node(&node)?,
+            Command::RemoveNode { node } => self.remove_node(&node)?,
+            Command::MoveSlices(moves) => self.move_slices(moves),
+            Command::ChangeRound { round, change } => self.change_round(round, change)?,
+            Command::Offer { round, site, offer, base } => self.record_offer(round, site, offer, base)?,
+            Command::Decline { round, site } => self.update_round(round, |round, _| round.decline(site))?,
+            Command::DropSites { round, drops } => self.update_round(round, |round, version| {
+                drops.into_iter().for_each(|(site, reason)| round.drop_site(version, site, reason));
+                Ok(())
+            })?,
+            Command::Accept(acceptance) => self.accept_pass(acceptance)?,
+            Command::Abort { round, reason } => self.update_round(round, |round, _| round.abort(reason))?,
+            Command::ExtendDeadline { round, deadline_at_ms } => self.update_round(round, |round, _| {
+                round.deadline_at_ms = round.deadline_at_ms.max(deadline_at_ms);
+                Ok(())
+            })?,
+            Command::ExpireRounds(rounds) => self.expire_rounds(&rounds),
         }
         Ok(Outcome::Done)
     }
 
     pub fn is_initialized(&self) -> bool {
-        !self.nodes.is_empty()
+        self.model.is_some()
     }
 
     /// Returns the index of the last applied command.
@@ -42,6 +160,61 @@ impl ClusterState {
 
     /// Returns the nodes that are not removed.
     pub fn iterate_nodes(&self) -> impl Iterator<Item = &NodeSpec> {
-        self.nodes.iter()
+        self.nodes.values().map(|node| &node.spec)
+    }
+
+    /// Returns the shard of each slice, in slice order.
+    pub fn get_shards(&self) -> &[Shard] {
+        &self.shards
+    }
+
+    pub fn get_round(&self, round: RoundId) -> Result<&Round> {
+        self.rounds.get(&round).map(Arc::as_ref).ok_or_else(|| {
+            if (RoundId(1)..=self.last_round).contains(&round) {
+                Error::new(ErrorCode::Expired, format!("round {round} is older than the kept history"))
+            } else {
+                Error::new(ErrorCode::NotFound, format!("round {round} does not exist"))
+            }
+        })
+    }
+
+    pub fn get_live_round(&self) -> Option<&Round> {
+        self.rounds.get(&self.last_round).map(Arc::as_ref).filter(|round| round.is_live())
+    }
+
+    /// Returns the committed rounds that are not deleted, with their manifests, oldest first.
+    pub fn iterate_kept_rounds(&self) -> impl DoubleEndedIterator<Item = (&Round, &Acceptance)> {
+        self.rounds.values().filter_map(|round| Some((round.as_ref(), round.get_manifest()?)))
+    }
+
+    pub fn get_latest_kept_round(&self) -> Option<RoundId> {
+        self.iterate_kept_rounds().next_back().map(|(round, _)| round.shape.round)
+    }
+
+    pub fn list_kept_results(&self) -> Vec<SumName> {
+        self.iterate_kept_rounds().map(|(_, manifest)| manifest.name).collect()
+    }
+
+    /// Panics before the genesis entry.
+    pub(crate) fn get_model(&self) -> &Model {
+        self.model.as_ref().expect("the genesis entry is applied first")
+    }
+
+    fn apply_genesis(&mut self, genesis: Genesis) {
+        if self.is_initialized() {
+            return;
+        }
+        self.place_initial_slices(genesis.nodes, genesis.vector.slice_count);
+        self.sites = genesis.sites.into_iter().map(|site| (site, Site::default())).collect();
+        self.settings = genesis.settings;
+        self.model = Some(Model { layout: genesis.layout, vector: genesis.vector });
+    }
+
+    fn set_settings(&mut self, site_timeout_ms: Option<u64>, keep_rounds: Option<Option<u32>>) -> Result<()> {
+        check_argument(site_timeout_ms != Some(0), || "site_timeout must be above 0".into())?;
+        check_argument(keep_rounds != Some(Some(0)), || "keep_rounds must be at least 1".into())?;
+        self.settings.site_timeout_ms = site_timeout_ms.unwrap_or(self.settings.site_timeout_ms);
+        self.settings.keep_rounds = keep_rounds.unwrap_or(self.settings.keep_rounds);
+        Ok(())
     }
 }

@@ -1,17 +1,50 @@
-//! The leader's decisions and replies.
-#![allow(unused_variables)]
+//! The leader's decisions and replies. It holds reports in memory, and changes the replicated state only by proposals.
+//!
+//! The coordinator creates a `Leader` for each term in which it leads. It passes every request to `handle_request`,
+//! and calls `tick` every `TICK_INTERVAL_MS` and whenever `is_tick_needed`.
 
-use std::collections::BTreeMap;
+mod aggregators;
+mod assignment;
+mod capacity;
+mod clock;
+mod copies;
+mod drops;
+mod explain;
+mod live;
+mod placement;
+mod requests;
+mod retention;
+mod status;
+mod targets;
+#[cfg(test)]
+mod tests;
+mod views;
 
-use crate::cluster::{ClusterState, Command, Outcome};
-use crate::error::Result;
+use std::collections::{BTreeMap, BTreeSet};
+
+use aggregators::Aggregators;
+use clock::Clock;
+use copies::Replication;
+use live::LiveState;
+pub use requests::is_linearizable;
+use retention::ReaderPins;
+pub use status::build_leaderless_status;
+
+use crate::cluster::{ClusterState, Command, Round};
+use crate::error::Error;
 use crate::identity::Identity;
-use crate::ids::{NodeName, SiteId, UnixMillis};
-use crate::protocol::control::{Request, Response};
-use crate::protocol::view::{ClusterStatus, NodeState};
+use crate::ids::{NodeName, RoundId, SiteId, UnixMillis, Version};
+use crate::protocol::control::{Response, RoundChange};
+use crate::protocol::view::{Explanation, NodeState, RoundState};
 
 /// The longest time between two calls of `Leader::tick`.
 pub const TICK_INTERVAL_MS: u64 = 20;
+/// The interval of the decisions that depend on timers and rates: drops, suspects and moves.
+const REVIEW_INTERVAL_MS: u64 = 100;
+/// Changes of members and targets are published at most once in a millisecond for this many aggregators, which
+/// bounds the rate of replies in a large cluster and delays nothing in a small one.
+const AGGREGATORS_PER_PUBLISH_MS: u64 = 8;
+const KEPT_EXPLANATION_COUNT: usize = 128;
 
 /// What a long poll waits for.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -20,6 +53,8 @@ pub enum Topic {
     Aggregator(NodeName),
     /// A round opened or ended.
     Rounds,
+    /// An aggregator reported.
+    Reports,
 }
 
 /// What the coordinator does next with a request.
@@ -28,7 +63,7 @@ pub enum Step {
     Respond(Response),
     /// Log the command, and pass the result of applying it to `Leader::complete_request`.
     Propose(Command),
-    /// Handle the request again when `tick` lists the topic, or with `may_wait` unset after `LONG_POLL_MS`.
+    /// Handle the request again when `tick` lists the topic, or with `may_wait` unset once it is `LONG_POLL_MS` old.
     Wait(Topic),
     /// Sign the certificate request and reply `Certificate`.
     Sign {
@@ -37,9 +72,18 @@ pub enum Step {
     },
 }
 
-/// Identifies a command of `tick` until `Leader::finish_proposal`.
+/// Identifies a command of `tick` until `Leader::finish_proposal`. One command of each kind is in flight at most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ProposalId(u8);
+pub enum ProposalId {
+    Open,
+    Cutoff,
+    Drop,
+    Accept,
+    Abort,
+    Move,
+    Extend,
+    Expire,
+}
 
 #[derive(Debug, Default)]
 pub struct Actions {
@@ -48,53 +92,220 @@ pub struct Actions {
     pub changed_topics: Vec<Topic>,
 }
 
-/// Returns whether the coordinator must confirm its leadership and apply its log before it handles `request`.
-pub fn is_linearizable(request: &Request) -> bool {
-    false
+pub struct Leader {
+    name: NodeName,
+    clock: Clock,
+    /// The state that `aggregators` and `live` reflect.
+    synced_version: Option<Version>,
+    /// The last round, and whether it was live, at `synced_version`.
+    synced_round: (RoundId, bool),
+    ticked_version: Version,
+    has_urgent_work: bool,
+    aggregators: Aggregators,
+    live: Option<LiveState>,
+    replication: Replication,
+    reader_pins: ReaderPins,
+    explanations: BTreeMap<RoundId, Explanation>,
+    coordinator_states: BTreeMap<NodeName, NodeState>,
+    /// Why the schedule cannot open its next round.
+    schedule_error: Option<Error>,
+    proposals_in_flight: BTreeSet<ProposalId>,
+    proposals: Vec<(ProposalId, Command)>,
+    changed_topics: BTreeSet<Topic>,
+    next_review_ms: u64,
+    next_publish_ms: u64,
 }
-
-/// Returns the status that a coordinator without a leader can give.
-pub fn build_leaderless_status(state: &ClusterState) -> ClusterStatus {
-    ClusterStatus::default()
-}
-
-pub struct Leader {}
 
 impl Leader {
     /// `state` is initialized and has every entry of earlier terms. `seed` is random.
     pub fn new(name: NodeName, state: &ClusterState, now_ms: UnixMillis, seed: u64) -> Self {
-        Self {}
-    }
-
-    /// `identity` is `None` for a peer without a client certificate.
-    pub fn handle_request(
-        &mut self,
-        state: &ClusterState,
-        now_ms: UnixMillis,
-        identity: Option<&Identity>,
-        request: &Request,
-        may_wait: bool,
-    ) -> Step {
-        Step::Respond(Response::Pending)
-    }
-
-    /// Returns `Respond` or `Sign`.
-    pub fn complete_request(&mut self, state: &ClusterState, request: &Request, result: Result<Outcome>) -> Step {
-        Step::Respond(Response::Pending)
+        let mut leader = Self {
+            name,
+            clock: Clock::new(now_ms),
+            synced_version: None,
+            synced_round: (state.last_round, false),
+            ticked_version: state.version,
+            has_urgent_work: true,
+            aggregators: Aggregators::new(seed),
+            live: None,
+            replication: Replication::default(),
+            reader_pins: ReaderPins::new(state),
+            explanations: BTreeMap::new(),
+            coordinator_states: BTreeMap::new(),
+            schedule_error: None,
+            proposals_in_flight: BTreeSet::new(),
+            proposals: Vec::new(),
+            changed_topics: BTreeSet::new(),
+            next_review_ms: 0,
+            next_publish_ms: 0,
+        };
+        leader.sync_state(state);
+        if let Some(live) = &mut leader.live {
+            // The last entry is the last proof that a leader existed.
+            live.extend_deadline(now_ms.saturating_sub(state.applied_at_ms));
+        }
+        leader
     }
 
     /// Returns whether a request or an applied entry gave `tick` urgent work.
     pub fn is_tick_needed(&self, state: &ClusterState) -> bool {
-        false
+        self.has_urgent_work || self.ticked_version != state.version
     }
 
     pub fn tick(&mut self, state: &ClusterState, now_ms: UnixMillis) -> Actions {
-        Actions::default()
+        self.advance_to(state, now_ms);
+        let now = self.clock.get_now();
+        let is_state_changed = self.ticked_version != state.version;
+        let is_review_due = now >= self.next_review_ms;
+        if is_review_due {
+            self.next_review_ms = now + REVIEW_INTERVAL_MS;
+        }
+        self.aggregators.update_liveness(now);
+        let is_inventory_changed = self.aggregators.take_inventory_change();
+        (self.ticked_version, self.has_urgent_work) = (state.version, false);
+
+        if let Some(round) = state.get_live_round() {
+            self.advance_round(state, round, is_review_due, is_state_changed || is_inventory_changed);
+        }
+        if is_review_due || is_state_changed || is_inventory_changed {
+            self.order_copies(state);
+        }
+        if is_review_due || is_state_changed {
+            self.propose_moves(state);
+            self.propose_expiry(state);
+            self.propose_scheduled_round(state);
+        }
+        self.changed_topics.extend(self.aggregators.publish_assignments());
+        let changed_topics = std::mem::take(&mut self.changed_topics).into_iter().collect();
+        Actions { proposals: std::mem::take(&mut self.proposals), changed_topics }
     }
 
     /// Records that a command of `tick` was applied, or that proposing it failed.
-    pub fn finish_proposal(&mut self, proposal: ProposalId) {}
+    pub fn finish_proposal(&mut self, proposal: ProposalId) {
+        self.proposals_in_flight.remove(&proposal);
+        // A checkpoint can become acceptable while the previous one is in flight.
+        if proposal == ProposalId::Accept {
+            self.aggregators.mark_inventory_changed();
+            self.has_urgent_work = true;
+        }
+    }
 
     /// Sets what `status` shows for the coordinators. One that is not listed is down.
-    pub fn set_coordinator_states(&mut self, states: BTreeMap<NodeName, NodeState>) {}
+    pub fn set_coordinator_states(&mut self, states: BTreeMap<NodeName, NodeState>) {
+        self.coordinator_states = states;
+    }
+
+    fn propose(&mut self, proposal: ProposalId, command: Command) {
+        if self.proposals_in_flight.insert(proposal) {
+            self.proposals.push((proposal, command));
+        }
+    }
+
+    fn advance_to(&mut self, state: &ClusterState, now_ms: UnixMillis) {
+        let stalled_ms = self.clock.advance(now_ms);
+        if let Some(live) = self.live.as_mut().filter(|_| stalled_ms > 0) {
+            live.extend_deadline(stalled_ms);
+            live.sites.restart_timers(self.clock.get_now());
+        }
+        self.sync_state(state);
+    }
+
+    /// Follows the applied entries. The cost is proportional to the change, not to the number of sites.
+    fn sync_state(&mut self, state: &ClusterState) {
+        if self.synced_version == Some(state.version) {
+            return;
+        }
+        let previous = self.synced_version.replace(state.version);
+        let now = self.clock.get_now();
+        if Some(state.nodes_changed_at) > previous {
+            self.aggregators.sync_nodes(state, now);
+        }
+        let live_round = state.get_live_round();
+        let current_round = (state.last_round, live_round.is_some());
+        if self.synced_round != current_round {
+            self.synced_round = current_round;
+            self.finish_round(state);
+            self.live = live_round.map(|round| LiveState::new(state, round, &self.clock));
+            self.changed_topics.insert(Topic::Rounds);
+            self.aggregators.mark_all_assignments_changed();
+        }
+        if Some(state.kept_changed_at.max(state.revocations_changed_at)) > previous {
+            self.aggregators.mark_all_assignments_changed();
+        }
+        if let (Some(live), Some(round)) = (&mut self.live, live_round) {
+            live.sync_round(round, &self.clock, &mut self.changed_topics);
+        }
+    }
+
+    fn finish_round(&mut self, state: &ClusterState) {
+        if let Some(round) = self.live.as_ref().and_then(|live| state.get_round(live.round).ok()) {
+            self.explanations.insert(round.shape.round, self.build_explanation(round));
+            if self.explanations.len() > KEPT_EXPLANATION_COUNT {
+                self.explanations.pop_first();
+            }
+            self.changed_topics.extend(round.invited.iter().copied().map(Topic::Site));
+            placement::update_speeds(&mut self.aggregators);
+        }
+        self.aggregators.clear_round();
+    }
+
+    fn advance_round(&mut self, state: &ClusterState, round: &Round, is_review_due: bool, is_changed: bool) {
+        let (id, now, now_ms) = (round.shape.round, self.clock.get_now(), self.clock.get_wall_time());
+        if round.state == RoundState::Open && now_ms >= round.cutoff_at_ms {
+            self.propose(ProposalId::Cutoff, Command::ChangeRound { round: id, change: RoundChange::Cutoff });
+        }
+        let live = self.live.as_mut().expect("a live round has a live state");
+        if now >= self.next_publish_ms {
+            self.next_publish_ms = now + self.aggregators.iterate().count() as u64 / AGGREGATORS_PER_PUBLISH_MS;
+            if live.refresh_plan(round, &self.aggregators, now) {
+                self.aggregators.mark_all_assignments_changed();
+                self.aggregators.mark_inventory_changed();
+            }
+            targets::update_windows(&mut self.aggregators, &live.uploading_sites, &mut self.changed_topics);
+        }
+        if is_review_due {
+            self.review_round(state, round);
+        }
+        if (is_changed || self.aggregators.is_inventory_changed())
+            && !self.proposals_in_flight.contains(&ProposalId::Accept)
+            && let Some(acceptance) = self.live.as_ref().and_then(|live| live.find_acceptance(round, &self.aggregators))
+        {
+            self.propose(ProposalId::Accept, Command::Accept(acceptance));
+        }
+    }
+
+    fn review_round(&mut self, state: &ClusterState, round: &Round) {
+        let (id, now) = (round.shape.round, self.clock.get_now());
+        let live = self.live.as_mut().expect("a live round has a live state");
+        let extension = live.review_deadline(round, &self.aggregators, now);
+        let abort_reason = live.find_lost_base(round, &self.aggregators, now);
+        let limits = drops::Limits::new(state.settings.site_timeout_ms, live.deadline_at_ms, &self.clock);
+        let verdict = live.sites.review(round, &mut self.aggregators, &limits);
+        if live.suspects != verdict.suspects {
+            live.suspects = verdict.suspects;
+            self.aggregators.mark_all_assignments_changed();
+        }
+        if let Some(deadline_at_ms) = extension {
+            self.propose(ProposalId::Extend, Command::ExtendDeadline { round: id, deadline_at_ms });
+        }
+        if let Some(reason) = abort_reason {
+            self.propose(ProposalId::Abort, Command::Abort { round: id, reason });
+        }
+        if !verdict.drops.is_empty() {
+            self.propose(ProposalId::Drop, Command::DropSites { round: id, drops: verdict.drops });
+        }
+    }
+
+    fn propose_scheduled_round(&mut self, state: &ClusterState) {
+        self.schedule_error = None;
+        let Some(schedule) = state.schedule.as_ref().filter(|_| self.live.is_none()) else { return };
+        let due_at_ms = state.scheduled_at_ms.map_or(0, |at_ms| at_ms.saturating_add(schedule.every_ms));
+        if self.clock.get_wall_time() < due_at_ms || !self.has_current_reports(state) {
+            return;
+        }
+        match state.build_scheduled_round(schedule).and_then(|round| self.check_capacity(state, &round.shape)) {
+            Ok(()) => self.propose(ProposalId::Open, Command::OpenScheduled { last_round: state.last_round }),
+            Err(error) => self.schedule_error = Some(error),
+        }
+    }
 }

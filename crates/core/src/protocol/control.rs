@@ -48,6 +48,8 @@ pub enum Request {
     ListRounds,
     /// Replies `Download`, or `Pending` for `After`. It delays the round's deletion for `READER_PIN_MS`.
     GetDownload(RoundSelector),
+    /// Ends the delay that the caller's `GetDownload` caused. Replies `Done`.
+    ReleaseDownload { round: RoundId },
 
     // Without a client certificate.
     /// Replies `Certificate`.

@@ -1,0 +1,295 @@
+//! Opening, changing, ending and forgetting rounds.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::groups::{MAX_PASS_SIZE, build_groups};
+use super::{Acceptance, ClusterState, Round, check_argument, get_required_copy_count};
+use crate::arithmetic::MAX_WEIGHT;
+use crate::chain::{Offer, RoundShape};
+use crate::error::{Error, ErrorCode, Result};
+use crate::geometry::RoundKind;
+use crate::ids::{RoundId, SiteId, Version};
+use crate::protocol::control::{RoundChange, RoundOptions, Schedule};
+use crate::protocol::data::PUBLISHER_SITE;
+use crate::protocol::view::RoundState;
+
+/// The history of aborted and deleted rounds ends at whichever of these two limits comes first.
+pub(super) const MAX_HISTORY_ROUND_COUNT: usize = 128;
+const MAX_HISTORY_SITE_COUNT: usize = 100_000;
+/// A site that was dropped in this many consecutive rounds gets a barrier group.
+const UNRELIABLE_DROP_COUNT: u32 = 2;
+const PUBLISH_CUTOFF_MS: u64 = 10 * 60 * 1000;
+const PUBLISH_DEADLINE_MS: u64 = 7 * 24 * 3600 * 1000;
+
+impl ClusterState {
+    /// Returns the round that a request opened, if it was applied before.
+    pub(crate) fn find_opened_round(&self, request_id: u64) -> Option<&Round> {
+        self.rounds.values().rev().map(Arc::as_ref).find(|round| round.request_id == Some(request_id))
+    }
+
+    pub(super) fn open_round(&mut self, request_id: u64, options: &RoundOptions) -> Result<RoundId> {
+        if let Some(round) = self.find_opened_round(request_id) {
+            return Ok(round.shape.round);
+        }
+        let round = self.build_round(options)?;
+        self.insert_round(Round { request_id: Some(request_id), ..round })
+    }
+
+    pub(super) fn open_publish_round(&mut self, request_id: u64) -> Result<RoundId> {
+        if let Some(round) = self.find_opened_round(request_id) {
+            return Ok(round.shape.round);
+        }
+        self.insert_round(Round { request_id: Some(request_id), ..self.build_publish_round() })
+    }
+
+    pub(super) fn open_scheduled_round(&mut self, last_round: RoundId) -> Result<RoundId> {
+        let Some(schedule) = self.schedule.as_ref().filter(|_| last_round == self.last_round) else {
+            return Err(Error::new(ErrorCode::Conflict, "the schedule was cleared, or another round was opened"));
+        };
+        let round = self.insert_round(self.build_scheduled_round(schedule)?)?;
+        self.scheduled_at_ms = Some(self.applied_at_ms);
+        Ok(round)
+    }
+
+    pub(super) fn set_schedule(&mut self, schedule: Option<Schedule>) -> Result<()> {
+        if let Some(schedule) = &schedule {
+            check_argument(schedule.every_ms > 0, || "the schedule's interval must be above 0".into())?;
+            self.build_round(&schedule.options)?;
+        } else {
+            self.scheduled_at_ms = None;
+        }
+        self.schedule = schedule;
+        Ok(())
+    }
+
+    /// Leaves out the listed sites that were revoked since the schedule was set.
+    pub(crate) fn build_scheduled_round(&self, schedule: &Schedule) -> Result<Round> {
+        let mut options = schedule.options.clone();
+        if let Some(sites) = &mut options.sites {
+            sites.retain(|site| self.sites.get(site).is_some_and(|site| !site.is_revoked));
+        }
+        if schedule.is_base_latest {
+            options.base = self.get_latest_kept_round();
+        }
+        self.build_round(&options)
+    }
+
+    /// Validates `options` and returns the round that they would open.
+    pub(crate) fn build_round(&self, options: &RoundOptions) -> Result<Round> {
+        let RoundOptions { cutoff_ms, deadline_ms, min_sites, base, pass_size, .. } = *options;
+        let mut invited: Vec<SiteId> = match &options.sites {
+            Some(sites) => sites.clone(),
+            None => self.sites.iter().filter(|(_, site)| !site.is_revoked).map(|(&id, _)| id).collect(),
+        };
+        invited.sort_unstable();
+        invited.dedup();
+        for &site in &invited {
+            let is_admitted = self.sites.get(&site).is_some_and(|site| !site.is_revoked);
+            check_argument(is_admitted, || format!("site {site} is unknown or revoked; run `site add` first"))?;
+        }
+        check_argument((1..=invited.len()).contains(&(min_sites as usize)), || {
+            format!("min_sites is {min_sites}, but must be from 1 to the number of invited sites, {}", invited.len())
+        })?;
+        check_argument(cutoff_ms > 0, || "the cutoff must be above 0".into())?;
+        check_argument(deadline_ms >= cutoff_ms, || {
+            format!("the deadline ({deadline_ms} ms) is before the cutoff ({cutoff_ms} ms)")
+        })?;
+        if let Some(size) = pass_size {
+            let is_valid = (1..=MAX_PASS_SIZE).contains(&(size as usize));
+            check_argument(is_valid, || format!("pass_size is {size}, but must be from 1 to {MAX_PASS_SIZE}"))?;
+        }
+        if let Some(base) = base {
+            let is_committed = match self.get_round(base) {
+                Ok(round) => round.state == RoundState::Committed,
+                Err(error) => error.code == ErrorCode::Expired,
+            };
+            check_argument(is_committed, || format!("base {base} is not a committed round"))?;
+        }
+        Ok(self.assemble_round(RoundKind::Average, invited, options))
+    }
+
+    pub(crate) fn build_publish_round(&self) -> Round {
+        let (cutoff_ms, deadline_ms) = (PUBLISH_CUTOFF_MS, PUBLISH_DEADLINE_MS);
+        let options = RoundOptions { sites: None, cutoff_ms, deadline_ms, min_sites: 1, base: None, pass_size: None };
+        self.assemble_round(RoundKind::Publish, vec![PUBLISHER_SITE], &options)
+    }
+
+    fn assemble_round(&self, kind: RoundKind, invited: Vec<SiteId>, options: &RoundOptions) -> Round {
+        let is_unreliable =
+            |site| self.sites.get(&site).is_some_and(|site| site.consecutive_drop_count >= UNRELIABLE_DROP_COUNT);
+        let groups = build_groups(&invited, options.pass_size, is_unreliable);
+        Round {
+            shape: RoundShape { round: RoundId(self.last_round.0 + 1), kind, groups },
+            request_id: None,
+            state: RoundState::Open,
+            base: options.base,
+            min_sites: options.min_sites,
+            opened_at_ms: self.applied_at_ms,
+            cutoff_at_ms: self.applied_at_ms.saturating_add(options.cutoff_ms),
+            deadline_at_ms: self.applied_at_ms.saturating_add(options.deadline_ms),
+            ended_at_ms: None,
+            invited,
+            members: BTreeMap::new(),
+            member_changes: Vec::new(),
+            refusals: BTreeMap::new(),
+            withdrawn_count: 0,
+            dropped_count: 0,
+            accepted_group_count: 0,
+            accepted_count: 0,
+            acceptance: None,
+            abort_reason: None,
+            is_pinned: false,
+            is_deleted: false,
+        }
+    }
+
+    fn insert_round(&mut self, round: Round) -> Result<RoundId> {
+        if self.get_live_round().is_some() {
+            let message = format!("round {} is still running; wait for it or abort it", self.last_round);
+            return Err(Error::new(ErrorCode::RoundInProgress, message));
+        }
+        let aggregator_count = self.count_active_aggregators();
+        check_argument(aggregator_count >= 2, || {
+            format!("a round needs 2 aggregators for its two copies, but the cluster has {aggregator_count}")
+        })?;
+        self.last_round = round.shape.round;
+        self.rounds.insert(self.last_round, Arc::new(round));
+        Ok(self.last_round)
+    }
+
+    /// Runs `update` on a round, after its cutoff if that is due, and then applies all consequences.
+    pub(super) fn update_round(
+        &mut self,
+        id: RoundId,
+        update: impl FnOnce(&mut Round, Version) -> Result<()>,
+    ) -> Result<()> {
+        let was_live = self.get_round(id)?.is_live();
+        let now_ms = self.applied_at_ms;
+        let round = Arc::make_mut(self.rounds.get_mut(&id).expect("the round was just found"));
+        if now_ms >= round.cutoff_at_ms {
+            round.close(now_ms);
+        }
+        let result = update(round, self.version);
+        round.apply_automatic_transitions(now_ms);
+        if was_live && !round.is_live() {
+            round.ended_at_ms = Some(now_ms);
+            round.member_changes = Vec::new();
+            self.finish_round(id);
+        }
+        result
+    }
+
+    fn finish_round(&mut self, id: RoundId) {
+        let round = &self.rounds[&id];
+        if round.state == RoundState::Committed {
+            self.kept_changed_at = self.version;
+        }
+        if round.shape.kind == RoundKind::Average {
+            for (id, member) in &round.members {
+                let site = self.sites.get_mut(id).expect("sites are never removed");
+                if member.is_dropped {
+                    site.consecutive_drop_count += 1;
+                } else if round.state == RoundState::Committed {
+                    site.consecutive_drop_count = 0;
+                }
+            }
+        }
+        self.trim_history();
+    }
+
+    pub(super) fn record_offer(
+        &mut self,
+        id: RoundId,
+        site: SiteId,
+        offer: Offer,
+        base: Option<RoundId>,
+    ) -> Result<()> {
+        check_argument((1..=MAX_WEIGHT).contains(&offer.weight), || {
+            format!("weight is {}, but must be from 1 to {MAX_WEIGHT}", offer.weight)
+        })?;
+        let max_weight = match self.get_round(id)?.shape.kind {
+            RoundKind::Average => self.get_site(site)?.max_weight,
+            RoundKind::Publish => None,
+        };
+        self.update_round(id, |round, version| round.add_offer(version, site, offer, base, max_weight))
+    }
+
+    pub(super) fn accept_pass(&mut self, acceptance: Acceptance) -> Result<()> {
+        if let Some(holder) = acceptance.holders.iter().find(|holder| !self.is_current_holder(holder)) {
+            let message = format!("incarnation {} of {} is not current", holder.incarnation, holder.node);
+            return Err(Error::new(ErrorCode::Conflict, message));
+        }
+        let is_replicated = |indexes: [u32; 2]| match indexes.map(|index| acceptance.holders.get(index as usize)) {
+            [Some(first), Some(second)] => first.node != second.node || get_required_copy_count() < 2,
+            _ => false,
+        };
+        if acceptance.slices.len() != self.shards.len() || !acceptance.slices.iter().all(|s| is_replicated(s.holders)) {
+            return Err(Error::new(ErrorCode::Conflict, "every slice needs two distinct holders"));
+        }
+        self.update_round(acceptance.name.round, |round, _| round.accept(acceptance))
+    }
+
+    pub(super) fn change_round(&mut self, id: RoundId, change: RoundChange) -> Result<()> {
+        let round = self.get_round(id)?;
+        let build_conflict = |cause: &str| Err(Error::new(ErrorCode::Conflict, format!("round {id} {cause}")));
+        match change {
+            RoundChange::Delete if round.is_live() => return build_conflict("is still running; abort it instead"),
+            RoundChange::Delete if round.is_pinned => return build_conflict("is pinned; unpin it first"),
+            RoundChange::Pin if round.state == RoundState::Aborted => return Err(round.build_abort_error()),
+            RoundChange::Pin if round.is_deleted => {
+                return Err(Error::new(ErrorCode::Expired, format!("round {id} is deleted")));
+            }
+            RoundChange::Delete => {
+                self.delete_round(id);
+                return Ok(());
+            }
+            _ => {}
+        }
+        let now_ms = self.applied_at_ms;
+        self.update_round(id, |round, _| {
+            match change {
+                RoundChange::Cutoff => round.close(now_ms),
+                RoundChange::Abort => round.abort("an operator aborted it".into())?,
+                _ => round.is_pinned = change == RoundChange::Pin,
+            }
+            Ok(())
+        })
+    }
+
+    /// Returns the kept rounds that are older than the newest `keep_rounds` and are not pinned.
+    pub(crate) fn iterate_expirable_rounds(&self) -> impl Iterator<Item = RoundId> {
+        let keep_count = self.settings.keep_rounds.map_or(usize::MAX, |count| count as usize);
+        let old_rounds = self.iterate_kept_rounds().rev().skip(keep_count);
+        old_rounds.filter(|(round, _)| !round.is_pinned).map(|(round, _)| round.shape.round)
+    }
+
+    pub(super) fn expire_rounds(&mut self, rounds: &[RoundId]) {
+        let expired: Vec<RoundId> = self.iterate_expirable_rounds().filter(|round| rounds.contains(round)).collect();
+        expired.into_iter().for_each(|round| self.delete_round(round));
+    }
+
+    fn delete_round(&mut self, id: RoundId) {
+        let round = Arc::make_mut(self.rounds.get_mut(&id).expect("the caller found the round"));
+        (round.is_deleted, round.acceptance) = (true, None);
+        self.kept_changed_at = self.version;
+        self.trim_history();
+    }
+
+    fn trim_history(&mut self) {
+        let mut site_count = 0;
+        let history = self.rounds.values().rev().filter(|round| !round.is_live() && round.get_manifest().is_none());
+        let forgotten: Vec<RoundId> = history
+            .enumerate()
+            .filter(|(index, round)| {
+                let is_beyond_limit = *index >= MAX_HISTORY_ROUND_COUNT || site_count >= MAX_HISTORY_SITE_COUNT;
+                site_count += round.invited.len();
+                is_beyond_limit
+            })
+            .map(|(_, round)| round.shape.round)
+            .collect();
+        for round in forgotten {
+            self.rounds.remove(&round);
+        }
+    }
+}

@@ -1,0 +1,290 @@
+//! One round's replicated state, and the rules for offers, drops and acceptance.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use serde::{Deserialize, Serialize};
+
+use super::Acceptance;
+use crate::chain::{Member, Members, Offer, RoundShape, SumKind, build_chain};
+use crate::error::{Error, ErrorCode, Result};
+use crate::ids::{RoundId, SiteId, UnixMillis, Version};
+use crate::protocol::view::{RoundState, SiteOutcome};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Round {
+    pub shape: RoundShape,
+    /// `None` when the schedule opened the round.
+    pub request_id: Option<u64>,
+    pub state: RoundState,
+    pub base: Option<RoundId>,
+    pub min_sites: u32,
+    pub opened_at_ms: UnixMillis,
+    /// The planned time while the round is open, and the actual time afterwards.
+    pub cutoff_at_ms: UnixMillis,
+    pub deadline_at_ms: UnixMillis,
+    pub ended_at_ms: Option<UnixMillis>,
+    /// In ascending order.
+    pub invited: Vec<SiteId>,
+    pub members: Members,
+    /// The sites whose `Member` changed, in log order. It is emptied when the round ends.
+    pub member_changes: Vec<(Version, SiteId)>,
+    /// The last refusal of each site that is dropped or is not a member.
+    pub refusals: BTreeMap<SiteId, Error>,
+    /// The invited sites that declined or were revoked before they offered.
+    pub withdrawn_count: u32,
+    pub dropped_count: u32,
+    pub accepted_group_count: u32,
+    pub accepted_count: u32,
+    /// The last accepted sum. Aborting or deleting the round removes it.
+    pub acceptance: Option<Acceptance>,
+    pub abort_reason: Option<String>,
+    pub is_pinned: bool,
+    pub is_deleted: bool,
+}
+
+impl Round {
+    pub fn is_live(&self) -> bool {
+        matches!(self.state, RoundState::Open | RoundState::Closed)
+    }
+
+    pub fn is_invited(&self, site: SiteId) -> bool {
+        self.invited.binary_search(&site).is_ok()
+    }
+
+    /// Returns the result of a round that is committed and not deleted.
+    pub fn get_manifest(&self) -> Option<&Acceptance> {
+        self.acceptance.as_ref().filter(|_| self.state == RoundState::Committed)
+    }
+
+    /// Returns the highest ID of the accepted groups.
+    pub fn get_accepted_limit(&self) -> Option<SiteId> {
+        let group_index = self.accepted_group_count.checked_sub(1)?;
+        Some(self.shape.groups[group_index as usize].last_site)
+    }
+
+    pub fn is_accepted(&self, site: SiteId) -> bool {
+        Some(site) <= self.get_accepted_limit() && self.members.get(&site).is_some_and(|member| !member.is_dropped)
+    }
+
+    /// Returns the members that are neither accepted nor dropped, in ID order.
+    pub fn iterate_uploading_sites(&self) -> impl Iterator<Item = SiteId> {
+        let start = self.get_accepted_limit().map_or(Bound::Unbounded, Bound::Excluded);
+        self.members.range((start, Bound::Unbounded)).filter(|(_, member)| !member.is_dropped).map(|(&site, _)| site)
+    }
+
+    /// Returns the invited sites that can still offer, in ID order.
+    pub fn iterate_undecided_sites(&self) -> impl Iterator<Item = SiteId> {
+        let candidates = if self.state == RoundState::Open { &self.invited[..] } else { &[] };
+        candidates.iter().copied().filter(|site| !self.members.contains_key(site) && !self.is_withdrawn(*site))
+    }
+
+    pub fn get_group_index(&self, site: SiteId) -> u32 {
+        self.shape.groups.partition_point(|group| group.last_site < site) as u32
+    }
+
+    /// Returns the number of leading groups in which no site can offer any more.
+    pub fn count_decided_groups(&self) -> u32 {
+        let first_undecided = self.iterate_undecided_sites().next();
+        first_undecided.map_or(self.shape.groups.len() as u32, |site| self.get_group_index(site))
+    }
+
+    /// Returns the changes of members after `version`.
+    pub fn get_member_changes(&self, version: Version) -> &[(Version, SiteId)] {
+        &self.member_changes[self.member_changes.partition_point(|(changed_at, _)| *changed_at <= version)..]
+    }
+
+    pub fn get_site_outcome(&self, site: SiteId) -> SiteOutcome {
+        if let Some(refusal) = self.get_final_refusal(site) {
+            return SiteOutcome::Failed(refusal.clone());
+        }
+        match self.state {
+            RoundState::Aborted => SiteOutcome::Failed(self.build_abort_error()),
+            _ if !self.members.contains_key(&site) => SiteOutcome::NotOffered,
+            RoundState::Committed => SiteOutcome::Committed,
+            _ if self.is_accepted(site) => SiteOutcome::Accepted,
+            _ => SiteOutcome::Uploading,
+        }
+    }
+
+    pub fn build_abort_error(&self) -> Error {
+        let reason = self.abort_reason.as_deref().unwrap_or_default();
+        Error::new(ErrorCode::Aborted, format!("round {} was aborted: {reason}", self.shape.round))
+    }
+
+    /// Returns the reply to an offer if no later log entry can change it.
+    pub fn get_settled_reply(&self, site: SiteId, offer: Offer) -> Option<Result<()>> {
+        match self.members.get(&site) {
+            Some(member) if member.offer == offer => Some(Ok(())),
+            Some(member) => {
+                let (round, Offer { weight, digest }) = (self.shape.round, member.offer);
+                let message = format!(
+                    "site {site} already offered a different update or weight in round {round} (weight {weight}, \
+                     digest {digest:?})"
+                );
+                Some(Err(Error::new(ErrorCode::Conflict, message)))
+            }
+            None if self.state == RoundState::Aborted => Some(Err(self.build_abort_error())),
+            None => self.get_final_refusal(site).cloned().map(Err),
+        }
+    }
+
+    /// A site that was refused for its base or its weight can correct that and offer again.
+    fn get_final_refusal(&self, site: SiteId) -> Option<&Error> {
+        self.refusals.get(&site).filter(|error| !matches!(error.code, ErrorCode::StaleBase | ErrorCode::WeightLimit))
+    }
+
+    fn is_withdrawn(&self, site: SiteId) -> bool {
+        self.refusals
+            .get(&site)
+            .is_some_and(|error| matches!(error.code, ErrorCode::Declined | ErrorCode::Unauthorized))
+    }
+
+    pub(super) fn add_offer(
+        &mut self,
+        version: Version,
+        site: SiteId,
+        offer: Offer,
+        base: Option<RoundId>,
+        max_weight: Option<u64>,
+    ) -> Result<()> {
+        if let Some(reply) = self.get_settled_reply(site, offer) {
+            return reply;
+        }
+        if let Err(error) = self.check_offer(site, offer, base, max_weight) {
+            self.refusals.insert(site, error.clone());
+            return Err(error);
+        }
+        self.refusals.remove(&site);
+        self.members.insert(site, Member { offer, is_dropped: false, changed_at: version });
+        self.member_changes.push((version, site));
+        Ok(())
+    }
+
+    fn check_offer(&self, site: SiteId, offer: Offer, base: Option<RoundId>, max_weight: Option<u64>) -> Result<()> {
+        let round = self.shape.round;
+        self.check_invitation(site)?;
+        if self.state != RoundState::Open {
+            return Err(Error::new(ErrorCode::Late, format!("site {site} offered after the cutoff of round {round}")));
+        }
+        if let Some(expected) = self.base.filter(|&expected| Some(expected) != base) {
+            let actual = base.map_or("no base".into(), |base| format!("base {base}"));
+            let message = format!("round {round} requires base {expected}, but the update declares {actual}");
+            return Err(Error::new(ErrorCode::StaleBase, message));
+        }
+        if let Some(limit) = max_weight.filter(|&limit| offer.weight > limit) {
+            let message = format!("weight {} is above max_weight {limit} of site {site}", offer.weight);
+            return Err(Error::new(ErrorCode::WeightLimit, message));
+        }
+        Ok(())
+    }
+
+    fn check_invitation(&self, site: SiteId) -> Result<()> {
+        if self.is_invited(site) {
+            return Ok(());
+        }
+        Err(Error::new(ErrorCode::NotInvited, format!("site {site} is not invited to round {}", self.shape.round)))
+    }
+
+    pub(super) fn decline(&mut self, site: SiteId) -> Result<()> {
+        let round = self.shape.round;
+        self.check_invitation(site)?;
+        if self.members.contains_key(&site) {
+            return Err(Error::new(ErrorCode::Conflict, format!("site {site} already offered in round {round}")));
+        }
+        self.withdraw_site(site, Error::new(ErrorCode::Declined, format!("site {site} declined round {round}")));
+        Ok(())
+    }
+
+    /// Decides an invited site that has not offered.
+    pub(super) fn withdraw_site(&mut self, site: SiteId, reason: Error) {
+        let is_undecided = !self.members.contains_key(&site) && self.get_final_refusal(site).is_none();
+        if self.is_live() && self.is_invited(site) && is_undecided {
+            self.refusals.insert(site, reason);
+            self.withdrawn_count += 1;
+        }
+    }
+
+    /// Does nothing unless the site is uploading. In particular, an accepted site stays accepted.
+    pub(super) fn drop_site(&mut self, version: Version, site: SiteId, reason: Error) {
+        if self.get_site_outcome(site) != SiteOutcome::Uploading {
+            return;
+        }
+        let member = self.members.get_mut(&site).expect("an uploading site is a member");
+        (member.is_dropped, member.changed_at) = (true, version);
+        self.member_changes.push((version, site));
+        self.refusals.insert(site, reason);
+        self.dropped_count += 1;
+    }
+
+    pub(super) fn close(&mut self, now_ms: UnixMillis) {
+        if self.state == RoundState::Open {
+            self.state = RoundState::Closed;
+            self.cutoff_at_ms = self.cutoff_at_ms.min(now_ms);
+        }
+    }
+
+    pub(super) fn abort(&mut self, reason: String) -> Result<()> {
+        if self.state == RoundState::Committed {
+            return Err(Error::new(ErrorCode::Conflict, format!("round {} is already committed", self.shape.round)));
+        }
+        if self.is_live() {
+            self.state = RoundState::Aborted;
+            self.abort_reason = Some(reason);
+            (self.acceptance, self.accepted_group_count, self.accepted_count) = (None, 0, 0);
+        }
+        Ok(())
+    }
+
+    /// The caller has checked the holders.
+    pub(super) fn accept(&mut self, acceptance: Acceptance) -> Result<()> {
+        let build_error = |cause: &str| {
+            let message =
+                format!("cannot accept sum {:?} of round {}: {cause}", acceptance.name.prefix, self.shape.round);
+            Err(Error::new(ErrorCode::Conflict, message))
+        };
+        if !self.is_live() {
+            return build_error("the round has ended");
+        }
+        let chain = build_chain(&self.shape, &self.members, &[]);
+        let Some(index) = chain.iter().position(|pass| pass.name == acceptance.name) else {
+            return build_error("it is not on the current chain");
+        };
+        let pass = &chain[index];
+        if !pass.group.is_checkpoint || pass.group_index < self.accepted_group_count {
+            return build_error("it is not an unaccepted checkpoint");
+        }
+        if pass.group_index >= self.count_decided_groups() {
+            return build_error("a site in its prefix can still offer");
+        }
+        self.accepted_group_count = pass.group_index + 1;
+        self.accepted_count = chain[..=index].iter().map(|pass| pass.sites.len() as u32).sum();
+        if pass.name.kind == SumKind::Final {
+            self.state = RoundState::Committed;
+        }
+        self.acceptance = Some(acceptance);
+        Ok(())
+    }
+
+    /// Closes the round once every invited site is decided, and aborts it once `min_sites` is out of reach.
+    pub(super) fn apply_automatic_transitions(&mut self, now_ms: UnixMillis) {
+        let member_count = self.members.len() as u32;
+        let undecided_count = match self.state {
+            RoundState::Open => self.invited.len() as u32 - member_count - self.withdrawn_count,
+            RoundState::Closed => 0,
+            RoundState::Committed | RoundState::Aborted => return,
+        };
+        if undecided_count == 0 {
+            self.close(now_ms);
+        }
+        let possible_count = member_count - self.dropped_count + undecided_count;
+        if possible_count < self.min_sites {
+            let reason = format!(
+                "min_sites is {}, but at most {possible_count} of the {} invited sites can be accepted",
+                self.min_sites,
+                self.invited.len()
+            );
+            self.abort(reason).expect("a live round can abort");
+        }
+    }
+}

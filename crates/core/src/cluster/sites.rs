@@ -1,0 +1,142 @@
+//! The admitted sites and their invitations.
+
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterState, check_argument};
+use crate::arithmetic::MAX_WEIGHT;
+use crate::digest::Digest;
+use crate::error::{Error, ErrorCode, Result};
+use crate::geometry::RoundKind;
+use crate::identity::Identity;
+use crate::ids::{SiteId, UnixMillis};
+use crate::protocol::control::NewSite;
+
+const MAX_SITE_COUNT: usize = 100_000;
+const MAX_NAME_BYTES: usize = 256;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Site {
+    pub name: Option<String>,
+    pub max_weight: Option<u64>,
+    pub is_revoked: bool,
+    pub consecutive_drop_count: u32,
+    invitation: Option<StoredInvitation>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct StoredInvitation {
+    secret_hash: Digest,
+    expires_at_ms: UnixMillis,
+    /// The certificate request that used the invitation. Only that request can be repeated.
+    request_hash: Option<Digest>,
+}
+
+impl Site {
+    pub fn has_open_invitation(&self, now_ms: UnixMillis) -> bool {
+        self.invitation.as_ref().is_some_and(|stored| stored.request_hash.is_none() && now_ms < stored.expires_at_ms)
+    }
+}
+
+fn check_max_weight(max_weight: Option<u64>) -> Result<()> {
+    let weight = max_weight.unwrap_or(1);
+    check_argument((1..=MAX_WEIGHT).contains(&weight), || {
+        format!("max_weight is {weight}, but must be from 1 to {MAX_WEIGHT}")
+    })
+}
+
+impl ClusterState {
+    pub(crate) fn get_site(&self, site: SiteId) -> Result<&Site> {
+        self.sites.get(&site).ok_or_else(|| Error::new(ErrorCode::NotFound, format!("site {site} does not exist")))
+    }
+
+    /// Returns the identity that a new certificate of `site` carries.
+    pub(crate) fn get_site_identity(&self, site: SiteId) -> Identity {
+        Identity::Site { site, generation: self.revocations.site_generations.get(&site).copied().unwrap_or(0) }
+    }
+
+    pub(super) fn add_sites(&mut self, new_sites: Vec<NewSite>) -> Result<()> {
+        for NewSite { site, name, max_weight, .. } in &new_sites {
+            check_max_weight(*max_weight)?;
+            check_argument(name.as_ref().is_none_or(|name| name.len() <= MAX_NAME_BYTES), || {
+                format!("the name of site {site} is longer than {MAX_NAME_BYTES} bytes")
+            })?;
+        }
+        let site_count = self.sites.len() + new_sites.iter().filter(|new| !self.sites.contains_key(&new.site)).count();
+        check_argument(site_count <= MAX_SITE_COUNT, || {
+            format!("{site_count} sites are above the limit of {MAX_SITE_COUNT}")
+        })?;
+        for new in new_sites {
+            let site = self.sites.entry(new.site).or_default();
+            site.is_revoked = false;
+            site.name = new.name.or(site.name.take());
+            site.max_weight = new.max_weight.or(site.max_weight);
+            // A repeated request must not reopen an invitation that was used in between.
+            if let Some(invitation) = new.invitation
+                && site.invitation.as_ref().is_none_or(|stored| stored.secret_hash != invitation.secret_hash)
+            {
+                site.invitation = Some(StoredInvitation {
+                    secret_hash: invitation.secret_hash,
+                    expires_at_ms: self.applied_at_ms.saturating_add(invitation.valid_for_ms),
+                    request_hash: None,
+                });
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn set_max_weight(&mut self, site: SiteId, max_weight: Option<u64>) -> Result<()> {
+        check_max_weight(max_weight)?;
+        self.get_site(site)?;
+        self.sites.entry(site).or_default().max_weight = max_weight;
+        Ok(())
+    }
+
+    /// Also removes the site from the live round, unless it is accepted.
+    pub(super) fn revoke_site(&mut self, id: SiteId) -> Result<()> {
+        if self.get_site(id)?.is_revoked {
+            return Ok(());
+        }
+        let site = self.sites.entry(id).or_default();
+        (site.is_revoked, site.invitation) = (true, None);
+        *self.revocations.site_generations.entry(id).or_default() += 1;
+        self.revocations_changed_at = self.version;
+        if self.get_live_round().is_none_or(|round| round.shape.kind == RoundKind::Publish) {
+            return Ok(());
+        }
+        self.update_round(self.last_round, |round, version| {
+            let reason = Error::new(ErrorCode::Unauthorized, format!("site {id} was revoked"));
+            round.withdraw_site(id, reason.clone());
+            round.drop_site(version, id, reason);
+            Ok(())
+        })
+    }
+
+    /// The error is the same for every cause, because the caller is not authenticated.
+    pub(crate) fn check_enrollment(
+        &self,
+        now_ms: UnixMillis,
+        site: SiteId,
+        secret_hash: Digest,
+        request_hash: Digest,
+    ) -> Result<()> {
+        let invitation = self.sites.get(&site).and_then(|site| site.invitation.as_ref());
+        let is_valid = invitation.is_some_and(|stored| {
+            stored.secret_hash == secret_hash
+                && now_ms < stored.expires_at_ms
+                && stored.request_hash.is_none_or(|used| used == request_hash)
+        });
+        if is_valid {
+            return Ok(());
+        }
+        let message = format!("the invitation for site {site} is unknown, expired or used; ask for a new one");
+        Err(Error::new(ErrorCode::Unauthorized, message))
+    }
+
+    pub(super) fn enroll_site(&mut self, site: SiteId, secret_hash: Digest, request_hash: Digest) -> Result<()> {
+        self.check_enrollment(self.applied_at_ms, site, secret_hash, request_hash)?;
+        if let Some(invitation) = &mut self.sites.entry(site).or_default().invitation {
+            invitation.request_hash = Some(request_hash);
+        }
+        Ok(())
+    }
+}

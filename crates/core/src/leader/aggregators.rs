@@ -1,0 +1,379 @@
+//! What the leader knows about each aggregator, and which sums they hold.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Index, IndexMut, RangeInclusive};
+
+use super::Topic;
+use crate::chain::{SumKey, SumName};
+use crate::cluster::ClusterState;
+use crate::digest::Digest;
+use crate::error::{Error, ErrorCode, Result};
+use crate::ids::{Holder, NodeName, RoundId, SiteId, SliceIndex, Version};
+use crate::protocol::assignment::{CopyOrder, HeldSum};
+use crate::protocol::report::{AggregatorReport, Resources, RoundProgress, SumChanges};
+use crate::settings::{NodeRole, NodeSpec};
+
+/// An aggregator is down after this long without a report.
+pub(super) const REPORT_TIMEOUT_MS: u64 = 2000;
+
+/// Stays valid for the leader's lifetime, also after the node is removed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct AggregatorIndex(pub usize);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Liveness {
+    /// Not timed out, but its sums are unknown: the leader is new, it restarted, or a report was lost.
+    Unknown,
+    Up,
+    Down,
+}
+
+pub(super) struct Aggregator {
+    pub spec: NodeSpec,
+    pub holder: Option<Holder>,
+    pub is_draining: bool,
+    pub is_removed: bool,
+    pub slices: Vec<SliceIndex>,
+
+    pub liveness: Liveness,
+    /// Since when this incarnation has reported without a timeout.
+    pub responsive_since: u64,
+    pub reported_at: u64,
+    sequence: Option<u64>,
+    has_complete_inventory: bool,
+    pub sums: BTreeSet<SumKey>,
+    pub applied_version: Version,
+    pub resources: Option<Resources>,
+    /// Its bandwidth relative to the others: 1.0 unless it was found slow.
+    pub speed: f64,
+
+    // These concern the live round.
+    pub progress: Option<RoundProgress>,
+    /// The sites that should be connected to it.
+    pub window: Option<RangeInclusive<SiteId>>,
+    pub is_window_known: bool,
+    pub first_needed_site: SiteId,
+    /// Sites or other aggregators cannot reach it, so it owns no slice for the rest of the round.
+    pub is_unreachable: bool,
+    pub slow_since: Option<u64>,
+
+    pub copies: Vec<CopyOrder>,
+    pub serial: u64,
+    is_assignment_changed: bool,
+}
+
+impl Aggregator {
+    fn new(spec: NodeSpec, serial: u64, now: u64) -> Self {
+        Self {
+            spec,
+            holder: None,
+            is_draining: false,
+            is_removed: false,
+            slices: Vec::new(),
+            liveness: Liveness::Unknown,
+            responsive_since: now,
+            reported_at: now,
+            sequence: None,
+            has_complete_inventory: false,
+            sums: BTreeSet::new(),
+            applied_version: Version::default(),
+            resources: None,
+            speed: 1.0,
+            progress: None,
+            window: None,
+            is_window_known: false,
+            first_needed_site: SiteId::default(),
+            is_unreachable: false,
+            slow_since: None,
+            copies: Vec::new(),
+            serial,
+            is_assignment_changed: false,
+        }
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.liveness == Liveness::Up
+    }
+
+    pub fn is_disk_failing(&self) -> bool {
+        self.resources.as_ref().is_some_and(|resources| resources.is_disk_failing)
+    }
+
+    /// Returns whether its copies count toward the two that a sum needs.
+    pub fn can_store(&self) -> bool {
+        self.is_up() && !self.is_draining && !self.is_disk_failing()
+    }
+
+    pub fn can_own(&self) -> bool {
+        self.can_store() && !self.is_unreachable
+    }
+
+    pub fn is_target_of(&self, site: SiteId) -> bool {
+        self.window.as_ref().is_some_and(|window| window.contains(&site))
+    }
+
+    /// Returns the progress of an aggregator that is folding now.
+    pub fn get_active_progress(&self) -> Option<&RoundProgress> {
+        self.progress.as_ref().filter(|_| self.can_own() && !self.slices.is_empty())
+    }
+
+    pub fn set_copies(&mut self, copies: Vec<CopyOrder>) {
+        self.is_assignment_changed |= self.copies != copies;
+        self.copies = copies;
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct SumCopy {
+    pub holder: AggregatorIndex,
+    pub digest: Digest,
+    pub byte_count: u64,
+}
+
+pub(super) struct Aggregators {
+    entries: Vec<Aggregator>,
+    indexes: BTreeMap<NodeName, AggregatorIndex>,
+    /// The owner of each slice. `None` when it is removed.
+    pub owners: Vec<Option<AggregatorIndex>>,
+    inventory: BTreeMap<SumKey, Vec<SumCopy>>,
+    /// The sums that lost a usable copy since repair last looked.
+    pub degraded_keys: BTreeSet<SumKey>,
+    is_inventory_changed: bool,
+    /// When a slice last changed its owner.
+    pub moved_at: u64,
+    seed: u64,
+}
+
+impl Index<AggregatorIndex> for Aggregators {
+    type Output = Aggregator;
+
+    fn index(&self, index: AggregatorIndex) -> &Aggregator {
+        &self.entries[index.0]
+    }
+}
+
+impl IndexMut<AggregatorIndex> for Aggregators {
+    fn index_mut(&mut self, index: AggregatorIndex) -> &mut Aggregator {
+        &mut self.entries[index.0]
+    }
+}
+
+impl Aggregators {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            entries: Vec::new(),
+            indexes: BTreeMap::new(),
+            owners: Vec::new(),
+            inventory: BTreeMap::new(),
+            degraded_keys: BTreeSet::new(),
+            is_inventory_changed: true,
+            moved_at: 0,
+            seed,
+        }
+    }
+
+    /// Returns the aggregators that are not removed.
+    pub fn iterate(&self) -> impl Iterator<Item = (AggregatorIndex, &Aggregator)> + Clone {
+        let entries = self.entries.iter().enumerate();
+        entries.filter(|(_, entry)| !entry.is_removed).map(|(index, entry)| (AggregatorIndex(index), entry))
+    }
+
+    pub fn iterate_mut(&mut self) -> impl Iterator<Item = (AggregatorIndex, &mut Aggregator)> {
+        let entries = self.entries.iter_mut().enumerate();
+        entries.filter(|(_, entry)| !entry.is_removed).map(|(index, entry)| (AggregatorIndex(index), entry))
+    }
+
+    pub fn find_index(&self, name: &str) -> Option<AggregatorIndex> {
+        self.indexes.get(name).copied()
+    }
+
+    pub fn is_any_unknown(&self) -> bool {
+        self.iterate().any(|(_, aggregator)| aggregator.liveness == Liveness::Unknown)
+    }
+
+    /// Returns the copies of a sum on aggregators that are up.
+    pub fn iterate_copies(&self, key: SumKey) -> impl Iterator<Item = SumCopy> + Clone {
+        self.inventory.get(&key).into_iter().flatten().copied().filter(|copy| self[copy.holder].is_up())
+    }
+
+    /// Returns the slices of `name` that any aggregator has reported.
+    pub fn iterate_reported_keys(&self, name: SumName) -> impl Iterator<Item = SumKey> {
+        let get_key = |slice| SumKey { name, slice: SliceIndex(slice) };
+        self.inventory.range(get_key(0)..=get_key(u32::MAX)).map(|(&key, _)| key)
+    }
+
+    /// Returns the aggregator that `holder` names, if that is its current incarnation.
+    pub fn find_current(&self, holder: &Holder) -> Result<AggregatorIndex> {
+        let Holder { node, incarnation, .. } = holder;
+        let index = self.find_index(node);
+        match index.zip(index.and_then(|index| self[index].holder.as_ref())) {
+            Some((index, current)) if current == holder => Ok(index),
+            Some((_, current)) if current.incarnation >= *incarnation => {
+                let message = format!("incarnation {} of {node} replaced {incarnation}", current.incarnation);
+                Err(Error::new(ErrorCode::Conflict, message))
+            }
+            _ => {
+                let message = format!("this coordinator has not applied incarnation {incarnation} of {node}");
+                Err(Error::new(ErrorCode::Unavailable, message))
+            }
+        }
+    }
+
+    pub fn sync_nodes(&mut self, state: &ClusterState, now: u64) {
+        for node in state.nodes.values().filter(|node| node.spec.role == NodeRole::Aggregator) {
+            let index = self.find_index(&node.spec.name).unwrap_or_else(|| {
+                self.entries.push(Aggregator::new(node.spec.clone(), self.seed | 1, now));
+                self.indexes.insert(node.spec.name.clone(), AggregatorIndex(self.entries.len() - 1));
+                AggregatorIndex(self.entries.len() - 1)
+            });
+            if self[index].is_draining != node.is_draining {
+                self[index].is_draining = node.is_draining;
+                self.mark_degraded(index);
+            }
+            let holder = node.get_holder();
+            if self[index].holder != holder {
+                self.forget_reports(index);
+                (self[index].holder, self[index].responsive_since) = (holder, now);
+            }
+        }
+        let removed: Vec<_> = self.iterate().filter(|(_, entry)| !state.nodes.contains_key(&entry.spec.name)).collect();
+        for index in removed.into_iter().map(|(index, _)| index).collect::<Vec<_>>() {
+            self.forget_reports(index);
+            self.indexes.remove(&self.entries[index.0].spec.name);
+            (self[index].is_removed, self[index].liveness) = (true, Liveness::Down);
+        }
+        self.sync_owners(state, now);
+    }
+
+    fn sync_owners(&mut self, state: &ClusterState, now: u64) {
+        let owners: Vec<_> = state.shards.iter().map(|shard| self.find_index(&shard.owner)).collect();
+        if owners == self.owners {
+            return;
+        }
+        let mut slices = vec![Vec::new(); self.entries.len()];
+        for (slice, owner) in owners.iter().enumerate() {
+            if let Some(owner) = owner {
+                slices[owner.0].push(SliceIndex(slice as u32));
+            }
+        }
+        for (entry, slices) in self.entries.iter_mut().zip(slices) {
+            entry.is_assignment_changed |= entry.slices != slices;
+            entry.slices = slices;
+        }
+        (self.owners, self.moved_at, self.is_inventory_changed) = (owners, now, true);
+    }
+
+    fn forget_reports(&mut self, index: AggregatorIndex) {
+        self.apply_sum_changes(index, &SumChanges { is_complete: true, ..SumChanges::default() });
+        let entry = &mut self[index];
+        (entry.sequence, entry.has_complete_inventory, entry.progress) = (None, false, None);
+        (entry.applied_version, entry.is_assignment_changed) = (Version::default(), true);
+        if entry.is_up() {
+            entry.liveness = Liveness::Unknown;
+        }
+    }
+
+    /// Returns whether the next report must be complete.
+    pub fn apply_report(&mut self, report: &AggregatorReport, live_round: Option<RoundId>, now: u64) -> Result<bool> {
+        let index = self.find_current(&report.holder)?;
+        let entry = &mut self.entries[index.0];
+        if entry.sequence >= Some(report.sequence) {
+            return Ok(!entry.has_complete_inventory);
+        }
+        let is_consecutive = entry.has_complete_inventory && entry.sequence == Some(report.sequence.wrapping_sub(1));
+        let previous = (entry.liveness, entry.can_store());
+        if entry.liveness == Liveness::Down {
+            entry.responsive_since = now;
+        }
+        entry.has_complete_inventory = report.sums.is_complete || is_consecutive;
+        entry.liveness = if entry.has_complete_inventory { Liveness::Up } else { Liveness::Unknown };
+        (entry.sequence, entry.reported_at) = (Some(report.sequence), now);
+        entry.resources = Some(report.resources.clone());
+        if let Some(progress) = report.progress.as_ref().filter(|progress| Some(progress.round) == live_round) {
+            entry.first_needed_site = progress.first_needed_site.unwrap_or(entry.first_needed_site);
+            entry.progress = Some(progress.clone());
+        }
+        self.is_inventory_changed |= entry.applied_version != report.applied_version;
+        entry.applied_version = report.applied_version;
+        if previous != (entry.liveness, entry.can_store()) {
+            self.mark_degraded(index);
+        }
+        if self[index].has_complete_inventory {
+            self.apply_sum_changes(index, &report.sums);
+        }
+        Ok(!self[index].has_complete_inventory)
+    }
+
+    fn apply_sum_changes(&mut self, index: AggregatorIndex, changes: &SumChanges) {
+        let sums = &mut self.entries[index.0].sums;
+        let removed = if changes.is_complete { sums.iter().copied().collect() } else { changes.removed.clone() };
+        // Removals come first, so a sum that was deleted and written again may appear in both lists.
+        for key in removed.into_iter().chain(changes.added.iter().map(|sum| sum.key)) {
+            if sums.remove(&key) {
+                let copies = self.inventory.get_mut(&key).expect("the inventory has every held sum");
+                copies.retain(|copy| copy.holder != index);
+                if copies.is_empty() {
+                    self.inventory.remove(&key);
+                }
+                self.degraded_keys.insert(key);
+                self.is_inventory_changed = true;
+            }
+        }
+        for &HeldSum { key, digest, byte_count } in &changes.added {
+            if (key.slice.0 as usize) < self.owners.len() && sums.insert(key) {
+                self.inventory.entry(key).or_default().push(SumCopy { holder: index, digest, byte_count });
+                self.is_inventory_changed = true;
+            }
+        }
+    }
+
+    pub fn update_liveness(&mut self, now: u64) {
+        for index in (0..self.entries.len()).map(AggregatorIndex) {
+            if self[index].liveness != Liveness::Down && now >= self[index].reported_at + REPORT_TIMEOUT_MS {
+                self[index].liveness = Liveness::Down;
+                self.mark_degraded(index);
+            }
+        }
+    }
+
+    fn mark_degraded(&mut self, index: AggregatorIndex) {
+        self.degraded_keys.extend(&self.entries[index.0].sums);
+        self.is_inventory_changed = true;
+    }
+
+    pub fn mark_inventory_changed(&mut self) {
+        self.is_inventory_changed = true;
+    }
+
+    /// Returns whether the usable copies, or the versions at which they were reported, have changed.
+    pub fn is_inventory_changed(&self) -> bool {
+        self.is_inventory_changed
+    }
+
+    pub fn take_inventory_change(&mut self) -> bool {
+        std::mem::take(&mut self.is_inventory_changed)
+    }
+
+    pub fn mark_all_assignments_changed(&mut self) {
+        self.entries.iter_mut().for_each(|entry| entry.is_assignment_changed = true);
+    }
+
+    /// Gives each changed assignment a new serial, and returns the topics of its polls. Serials are odd, so none
+    /// equals that of the default cursor.
+    pub fn publish_assignments(&mut self) -> Vec<Topic> {
+        let changed = self.entries.iter_mut().filter(|entry| entry.is_assignment_changed);
+        changed
+            .map(|entry| {
+                (entry.serial, entry.is_assignment_changed) = (entry.serial.wrapping_add(2), false);
+                Topic::Aggregator(entry.spec.name.clone())
+            })
+            .collect()
+    }
+
+    pub fn clear_round(&mut self) {
+        for entry in &mut self.entries {
+            (entry.progress, entry.window, entry.slow_since) = (None, None, None);
+            (entry.first_needed_site, entry.is_unreachable) = (SiteId::default(), false);
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! An aggregator's assignment, as the changes since its cursor.
+
+use super::Leader;
+use super::aggregators::Aggregator;
+use crate::cluster::{ClusterState, Round};
+use crate::ids::Version;
+use crate::protocol::assignment::{Assignment, AssignmentCursor, RoundAssignment};
+
+impl Leader {
+    pub(super) fn build_assignment(
+        &self,
+        state: &ClusterState,
+        aggregator: &Aggregator,
+        known: AssignmentCursor,
+    ) -> Assignment {
+        let is_unknown = |changed_at: Version| known == AssignmentCursor::default() || changed_at > known.version;
+        Assignment {
+            cursor: AssignmentCursor { version: state.version, serial: aggregator.serial },
+            last_round: state.last_round,
+            kept_results: is_unknown(state.kept_changed_at).then(|| state.list_kept_results()),
+            revocations: is_unknown(state.revocations_changed_at).then(|| state.revocations.clone()),
+            round: state.get_live_round().map(|round| self.build_round_assignment(round, aggregator, known.version)),
+            copies: aggregator.copies.clone(),
+        }
+    }
+
+    fn build_round_assignment(&self, round: &Round, aggregator: &Aggregator, known: Version) -> RoundAssignment {
+        let live = self.live.as_ref().expect("a live round has a live state");
+        let changes = round.get_member_changes(known).iter().filter_map(|&(changed_at, site)| {
+            Some((site, round.members[&site])).filter(|(_, member)| member.changed_at == changed_at)
+        });
+        let base_digests = round
+            .acceptance
+            .iter()
+            .flat_map(|base| aggregator.slices.iter().map(|slice| base.slices[slice.0 as usize].digest));
+        RoundAssignment {
+            shape: round.shape.clone(),
+            changed_members: changes.collect(),
+            slices: aggregator.slices.clone(),
+            accepted_group_count: round.accepted_group_count,
+            base_digests: base_digests.collect(),
+            runnable_group_count: live.runnable_group_count.max(round.accepted_group_count),
+            suspects: live.suspects.iter().copied().filter(|&site| !round.is_accepted(site)).collect(),
+        }
+    }
+}

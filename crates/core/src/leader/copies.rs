@@ -1,0 +1,254 @@
+//! Copy orders: replicas of checkpoints, the base for a slice's new owner, and repair of kept rounds.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Leader;
+use super::aggregators::{AggregatorIndex, Aggregators, SumCopy};
+use crate::chain::SumKey;
+use crate::cluster::{Acceptance, ClusterState, get_required_copy_count};
+use crate::digest::Digest;
+use crate::ids::{RoundId, SliceIndex};
+use crate::protocol::assignment::{CopyOrder, HeldSum};
+
+/// An aggregator's replicas spread over this many others.
+const REPLICA_FANOUT: usize = 8;
+/// How many repairs one aggregator is ordered to receive, between rounds and during one.
+const IDLE_REPAIR_LIMIT: usize = 8;
+const BUSY_REPAIR_LIMIT: usize = 1;
+/// A second destination is added after this long, plus `COPY_TIMEOUT_FACTOR` times the expected transfer time.
+const MIN_COPY_TIMEOUT_MS: u64 = 3000;
+const COPY_TIMEOUT_FACTOR: f64 = 4.0;
+/// The bytes per second assumed for aggregators without a measured rate.
+const MIN_COPY_RATE: f64 = 1e6;
+/// After this many timeouts the source, not the destinations, is taken to be cut off.
+const UNREACHABLE_TIMEOUT_COUNT: usize = 3;
+
+/// The aggregators that are ordered to copy one sum.
+#[derive(Clone, Default)]
+struct Transfer {
+    destinations: Vec<AggregatorIndex>,
+    ordered_at: u64,
+    timeout_count: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Replication {
+    transfers: BTreeMap<SumKey, Transfer>,
+    /// The slices of kept rounds that lack a copy, or may.
+    pub repair_keys: BTreeSet<SumKey>,
+    last_checked_round: RoundId,
+}
+
+pub(super) fn iterate_digests(sum: &Acceptance) -> impl Iterator<Item = (SumKey, Digest)> {
+    let slices = sum.slices.iter().enumerate();
+    slices.map(|(index, copies)| (SumKey { name: sum.name, slice: SliceIndex(index as u32) }, copies.digest))
+}
+
+/// Returns the digest of a slice of a kept round.
+pub(super) fn find_kept_digest(state: &ClusterState, key: SumKey) -> Option<Digest> {
+    let manifest = state.rounds.get(&key.name.round)?.get_manifest().filter(|manifest| manifest.name == key.name)?;
+    Some(manifest.slices[key.slice.0 as usize].digest)
+}
+
+impl Aggregators {
+    pub(super) fn iterate_valid_copies(&self, key: SumKey, digest: Digest) -> impl Iterator<Item = SumCopy> + Clone {
+        self.iterate_copies(key).filter(move |copy| copy.digest == digest)
+    }
+
+    pub(super) fn is_replicated(&self, key: SumKey, digest: Digest) -> bool {
+        let stored = self.iterate_valid_copies(key, digest).filter(|copy| self[copy.holder].can_store());
+        stored.count() >= get_required_copy_count()
+    }
+}
+
+/// Builds all orders anew, keeping the destinations of the previous ones where they are still suitable.
+struct Planner<'a> {
+    aggregators: &'a Aggregators,
+    /// The aggregators that can store, in index order.
+    ring: Vec<AggregatorIndex>,
+    now: u64,
+    previous: &'a BTreeMap<SumKey, Transfer>,
+    transfers: BTreeMap<SumKey, Transfer>,
+    orders: BTreeMap<AggregatorIndex, Vec<CopyOrder>>,
+    /// The sources whose copies keep timing out.
+    unreachable_sources: BTreeSet<AggregatorIndex>,
+}
+
+impl Planner<'_> {
+    fn add_order(&mut self, destination: AggregatorIndex, key: SumKey, digest: Digest) {
+        let copies = self.aggregators.iterate_valid_copies(key, digest);
+        let Some(SumCopy { byte_count, .. }) = copies.clone().next() else { return };
+        let specs = copies.map(|copy| &self.aggregators[copy.holder].spec);
+        let sources = specs.map(|spec| (spec.name.clone(), spec.private_address.clone())).collect();
+        let order = CopyOrder { sum: HeldSum { key, digest, byte_count }, sources };
+        self.orders.entry(destination).or_default().push(order);
+    }
+
+    fn can_receive(&self, destination: AggregatorIndex, key: SumKey) -> bool {
+        self.aggregators[destination].can_store() && !self.aggregators[destination].sums.contains(&key)
+    }
+
+    /// Orders one more copy of a sum that has too few. A destination gets at most `order_limit` orders in all.
+    fn replicate(&mut self, key: SumKey, digest: Digest, preferred: Option<AggregatorIndex>, order_limit: usize) {
+        let aggregators = self.aggregators;
+        let copies = aggregators.iterate_valid_copies(key, digest);
+        let Some(source) = copies.min_by_key(|copy| !aggregators[copy.holder].can_store()) else { return };
+        if aggregators.is_replicated(key, digest) {
+            return;
+        }
+        let mut transfer = self.previous.get(&key).cloned().unwrap_or_default();
+        transfer.destinations.retain(|&destination| self.can_receive(destination, key));
+        let is_overdue = transfer.destinations.last().is_some_and(|&destination| {
+            self.now - transfer.ordered_at >= self.get_timeout(source, destination) << transfer.timeout_count.min(4)
+        });
+        if is_overdue {
+            transfer.timeout_count += 1;
+            transfer.ordered_at = self.now;
+            if transfer.timeout_count >= UNREACHABLE_TIMEOUT_COUNT {
+                self.unreachable_sources.insert(source.holder);
+            }
+        }
+        if is_overdue || transfer.destinations.is_empty() {
+            let is_candidate = |index: AggregatorIndex| {
+                let has_room =
+                    aggregators[index].resources.as_ref().map(|r| r.disk_available_bytes >= source.byte_count);
+                self.orders.get(&index).map_or(0, Vec::len) < order_limit
+                    && has_room == Some(true)
+                    && self.can_receive(index, key)
+                    && !transfer.destinations.contains(&index)
+            };
+            let chosen =
+                self.choose_destination(source.holder, key.slice, preferred, transfer.timeout_count, is_candidate);
+            if let Some(destination) = chosen {
+                // The first destination stays, because its transfer may only be slow.
+                transfer.destinations.truncate(1);
+                transfer.destinations.push(destination);
+                transfer.ordered_at = self.now;
+            }
+        }
+        for &destination in &transfer.destinations {
+            self.add_order(destination, key, digest);
+        }
+        if !transfer.destinations.is_empty() {
+            self.transfers.insert(key, transfer);
+        }
+    }
+
+    fn get_timeout(&self, source: SumCopy, destination: AggregatorIndex) -> u64 {
+        let get_capacity = |index| self.aggregators[index].resources.as_ref().map_or(0.0, |r| r.ingress_capacity);
+        let rate = get_capacity(source.holder).max(get_capacity(destination)).max(MIN_COPY_RATE);
+        let share_bytes =
+            source.byte_count as f64 * self.aggregators.owners.len().div_ceil(self.ring.len().max(1)) as f64;
+        MIN_COPY_TIMEOUT_MS + (COPY_TIMEOUT_FACTOR * 1000.0 * share_bytes / rate) as u64
+    }
+
+    /// Chooses among the aggregators that follow `source`, so that every aggregator receives about as many replicas
+    /// as it sends.
+    fn choose_destination(
+        &self,
+        source: AggregatorIndex,
+        slice: SliceIndex,
+        preferred: Option<AggregatorIndex>,
+        attempt: usize,
+        is_candidate: impl Fn(AggregatorIndex) -> bool,
+    ) -> Option<AggregatorIndex> {
+        let holder = &self.aggregators[source];
+        let is_other_domain =
+            |index: &AggregatorIndex| self.aggregators[*index].spec.failure_domain != holder.spec.failure_domain;
+        // A copy that is about to be given up does not constrain the failure domain.
+        let is_domain_required = holder.can_store() && attempt < 2 && self.ring.iter().any(is_other_domain);
+        let is_suitable =
+            |index: &AggregatorIndex| is_candidate(*index) && (!is_domain_required || is_other_domain(index));
+        let (before, after) = self.ring.split_at(self.ring.partition_point(|&index| index < source));
+        // Neighbors in one failure domain have the same successors, and start at different ones.
+        let offset = before.iter().rev().take_while(|index| !is_other_domain(index)).count();
+        let offset = if is_domain_required { offset } else { 0 };
+        preferred.filter(is_suitable).or_else(|| {
+            let successors = after.iter().chain(before).copied().filter(is_suitable);
+            let candidates: Vec<_> = successors.take(offset + REPLICA_FANOUT).collect();
+            let rank = holder.slices.binary_search(&slice).unwrap_or(slice.0 as usize);
+            let index = (offset + (rank + attempt) % REPLICA_FANOUT).checked_rem(candidates.len())?;
+            Some(candidates[index])
+        })
+    }
+
+    fn get_owner(&self, slice: SliceIndex) -> Option<AggregatorIndex> {
+        self.aggregators.owners[slice.0 as usize]
+    }
+
+    fn plan_base(&mut self, base: &Acceptance) {
+        for (key, digest) in iterate_digests(base) {
+            let owner = self.get_owner(key.slice).filter(|&owner| self.aggregators[owner].can_store());
+            let copies = self.aggregators.iterate_valid_copies(key, digest);
+            match owner.filter(|&owner| copies.clone().all(|copy| copy.holder != owner)) {
+                Some(owner) => self.add_order(owner, key, digest),
+                None => self.replicate(key, digest, None, usize::MAX),
+            }
+        }
+    }
+
+    fn plan_checkpoint(&mut self, key: SumKey) {
+        let owner = self.get_owner(key.slice);
+        if let Some(copy) = self.aggregators.iterate_copies(key).min_by_key(|copy| Some(copy.holder) != owner) {
+            self.replicate(key, copy.digest, owner, usize::MAX);
+        }
+    }
+}
+
+impl Leader {
+    /// Reduces `repair_keys` to exactly the slices of kept rounds that lack a copy.
+    pub(super) fn update_repair_keys(&mut self, state: &ClusterState) {
+        let Self { aggregators, replication, .. } = self;
+        // A holder can fail between the proposal of a commit and its application, so each new result is checked.
+        let checked_round = replication.last_checked_round;
+        let new_rounds = state.iterate_kept_rounds().rev().take_while(|(round, _)| round.shape.round > checked_round);
+        for (round, manifest) in new_rounds {
+            replication.repair_keys.extend(iterate_digests(manifest).map(|(key, _)| key));
+            replication.last_checked_round = replication.last_checked_round.max(round.shape.round);
+        }
+        replication.repair_keys.append(&mut aggregators.degraded_keys);
+        replication
+            .repair_keys
+            .retain(|&key| find_kept_digest(state, key).is_some_and(|digest| !aggregators.is_replicated(key, digest)));
+    }
+
+    pub(super) fn order_copies(&mut self, state: &ClusterState) {
+        self.update_repair_keys(state);
+        let Self { aggregators, replication, .. } = self;
+        let base = state.get_live_round().and_then(|round| round.acceptance.as_ref());
+        let mut planner = Planner {
+            aggregators,
+            ring: aggregators.iterate().filter(|(_, entry)| entry.can_store()).map(|(index, _)| index).collect(),
+            now: self.clock.get_now(),
+            previous: &replication.transfers,
+            transfers: BTreeMap::new(),
+            orders: BTreeMap::new(),
+            unreachable_sources: BTreeSet::new(),
+        };
+        if let Some(base) = base {
+            planner.plan_base(base);
+        }
+        for pass in self.live.iter().flat_map(|live| &live.checkpoints) {
+            aggregators.iterate_reported_keys(pass.name).for_each(|key| planner.plan_checkpoint(key));
+        }
+        let unreachable_sources = std::mem::take(&mut planner.unreachable_sources);
+
+        // An aggregator whose sums are unknown probably still has them.
+        let may_start_repairs = !aggregators.is_any_unknown();
+        let order_limit = if self.live.is_some() { BUSY_REPAIR_LIMIT } else { IDLE_REPAIR_LIMIT };
+        let running = replication.transfers.keys().rev().filter(|key| replication.repair_keys.contains(key));
+        let waiting = replication.repair_keys.iter().rev().filter(|key| !replication.transfers.contains_key(key));
+        let has_source = |key: &&SumKey| may_start_repairs && aggregators.iterate_copies(**key).next().is_some();
+        for &key in running.chain(waiting.filter(has_source).take(order_limit * planner.ring.len())) {
+            let digest = find_kept_digest(state, key).expect("repair_keys has only kept slices");
+            planner.replicate(key, digest, None, order_limit);
+        }
+
+        let Planner { transfers, mut orders, .. } = planner;
+        replication.transfers = transfers;
+        for (index, aggregator) in aggregators.iterate_mut() {
+            aggregator.set_copies(orders.remove(&index).unwrap_or_default());
+        }
+        unreachable_sources.into_iter().for_each(|source| aggregators.mark_unreachable(source));
+    }
+}

@@ -1,0 +1,300 @@
+//! Judging sites: suspects, drops, and the aggregators that sites cannot reach.
+//!
+//! A site is judged only on what this leader observed while the site had been told to connect to a working
+//! aggregator. Time without a leader, and time behind other sites, never counts against it.
+
+use std::collections::BTreeMap;
+
+use super::aggregators::{AggregatorIndex, Aggregators};
+use super::clock::Clock;
+use crate::cluster::Round;
+use crate::error::{Error, ErrorCode};
+use crate::ids::{SiteId, UnixMillis};
+use crate::protocol::control::LONG_POLL_MS;
+use crate::protocol::report::{SiteReport, SiteWait};
+use crate::protocol::view::{SiteOutcome, Straggler};
+
+/// A running site sends a heartbeat within this time.
+const HEARTBEAT_TIMEOUT_MS: u64 = 2 * LONG_POLL_MS;
+/// A site whose heartbeat arrives gets at least this long, so that it can report an unreachable aggregator first.
+const MIN_HEARTBEATING_SITE_TIMEOUT_MS: u64 = 10_000;
+/// A site is a suspect after `site_timeout` divided by this, and at least `MIN_SUSPECT_MS`.
+const SUSPECT_DIVISOR: u64 = 8;
+const MIN_SUSPECT_MS: u64 = 500;
+/// Before the deadline, a site is dropped only if it needs this many times the time that it has.
+const SLOW_MARGIN: f64 = 1.5;
+/// After the deadline, this much lag is enough to judge a site's rate.
+const MIN_OVERDUE_LAG_MS: u64 = 250;
+/// Complaints about an aggregator must last this long while it is up, which outlasts a reconnection.
+const COMPLAINT_CONFIRMATION_MS: u64 = 3000;
+/// Older waits describe an aggregator that may have stopped.
+const MAX_REPORT_AGE_MS: u64 = 1000;
+
+pub(super) struct Limits {
+    now: u64,
+    site_timeout_ms: u64,
+    deadline_at_ms: UnixMillis,
+    is_past_deadline: bool,
+}
+
+impl Limits {
+    pub fn new(site_timeout_ms: u64, deadline_at_ms: UnixMillis, clock: &Clock) -> Self {
+        let is_past_deadline = clock.get_wall_time() >= deadline_at_ms;
+        Self { now: clock.get_now(), site_timeout_ms, deadline_at_ms, is_past_deadline }
+    }
+
+    fn get_suspect_ms(&self) -> u64 {
+        (self.site_timeout_ms / SUSPECT_DIVISOR).max(MIN_SUSPECT_MS)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Verdict {
+    pub suspects: Vec<SiteId>,
+    pub drops: Vec<(SiteId, Error)>,
+}
+
+#[derive(Default)]
+struct SiteRecord {
+    /// `None` when the offer preceded this leader.
+    offered_at_ms: Option<UnixMillis>,
+    heartbeat_at: u64,
+    /// When `bytes_sent` last changed.
+    sent_at: u64,
+    report: SiteReport,
+    lag_ms: u64,
+}
+
+/// One aggregator's counters for one site when this leader first saw it wait.
+#[derive(Clone, Copy)]
+struct Baseline {
+    observed_at: u64,
+    lag_ms: u64,
+    delivered_bytes: u64,
+}
+
+/// All aggregators' current waits for one site.
+#[derive(Default)]
+struct Evidence {
+    silent_ms: u64,
+    /// The aggregator that has waited for `silent_ms`.
+    waiter: Option<AggregatorIndex>,
+    /// The highest lag, without the current silence.
+    active_lag_ms: u64,
+    lag_ms: u64,
+    /// The sum of lag times share. Divided by `delivered_bytes`, it is the time that a whole update needs.
+    weighted_lag: f64,
+    delivered_bytes: u64,
+}
+
+pub(super) struct SiteMonitor {
+    timers_started_at: u64,
+    records: BTreeMap<SiteId, SiteRecord>,
+    baselines: BTreeMap<SiteId, BTreeMap<AggregatorIndex, Baseline>>,
+    complaints_since: BTreeMap<AggregatorIndex, u64>,
+    /// The sites that hold up a pass now.
+    pub awaited_sites: Vec<SiteId>,
+    /// Most sites that have targets reach none of them.
+    pub is_network_down: bool,
+}
+
+impl SiteMonitor {
+    pub fn new(now: u64) -> Self {
+        Self {
+            timers_started_at: now,
+            records: BTreeMap::new(),
+            baselines: BTreeMap::new(),
+            complaints_since: BTreeMap::new(),
+            awaited_sites: Vec::new(),
+            is_network_down: false,
+        }
+    }
+
+    pub fn restart_timers(&mut self, now: u64) {
+        self.timers_started_at = now;
+        self.baselines.clear();
+    }
+
+    pub fn record_offer(&mut self, site: SiteId, clock: &Clock) {
+        let record = self.records.entry(site).or_default();
+        (record.offered_at_ms, record.heartbeat_at) = (Some(clock.get_wall_time()), clock.get_now());
+    }
+
+    pub fn record_heartbeat(&mut self, site: SiteId, report: &SiteReport, now: u64) {
+        let record = self.records.entry(site).or_default();
+        if record.report.bytes_sent != report.bytes_sent {
+            record.sent_at = now;
+        }
+        record.heartbeat_at = now;
+        record.report.clone_from(report);
+    }
+
+    /// Returns the `count` sites that held up the round longest.
+    pub fn list_stragglers(&self, count: usize) -> Vec<Straggler> {
+        let lagging = self.records.iter().filter(|(_, record)| record.lag_ms > 0);
+        let mut stragglers: Vec<_> = lagging.map(|(&site, record)| Straggler { site, lag_ms: record.lag_ms }).collect();
+        stragglers.sort_by_key(|straggler| std::cmp::Reverse(straggler.lag_ms));
+        stragglers.truncate(count);
+        stragglers
+    }
+
+    pub fn review(&mut self, round: &Round, aggregators: &mut Aggregators, limits: &Limits) -> Verdict {
+        let is_uploading = |site| round.get_site_outcome(site) == SiteOutcome::Uploading;
+        self.review_reachability(round, aggregators, limits.now);
+        if self.is_network_down && !limits.is_past_deadline {
+            self.restart_timers(limits.now);
+        }
+        self.baselines.retain(|&site, _| is_uploading(site));
+        let mut evidence = self.collect_evidence(aggregators, limits.now);
+        evidence.retain(|&site, _| is_uploading(site));
+        self.awaited_sites = evidence.keys().copied().collect();
+
+        let mut drops = BTreeMap::new();
+        let faults = aggregators.iterate().filter_map(|(_, aggregator)| aggregator.get_active_progress());
+        for (site, cause) in faults.flat_map(|progress| &progress.faults).filter(|(site, _)| is_uploading(*site)) {
+            drops.entry(*site).or_insert_with(|| (ErrorCode::DroppedBadData, cause.clone()));
+        }
+        let mut verdict = Verdict::default();
+        for (&site, evidence) in &evidence {
+            let record = &self.records[&site];
+            let cause = self.judge_silence(record, evidence, aggregators, limits);
+            if let Some(cause) = cause.or_else(|| judge_rate(record, evidence, round, limits)) {
+                drops.entry(site).or_insert(cause);
+            }
+            if evidence.silent_ms >= limits.get_suspect_ms() {
+                verdict.suspects.push(site);
+            }
+        }
+        for (site, (code, cause)) in drops {
+            let message = format!("site {site} was dropped from round {}: {cause}", round.shape.round);
+            verdict.drops.push((site, Error::new(code, message)));
+        }
+        verdict
+    }
+
+    fn collect_evidence(&mut self, aggregators: &Aggregators, now: u64) -> BTreeMap<SiteId, Evidence> {
+        let mut evidence: BTreeMap<SiteId, Evidence> = BTreeMap::new();
+        for (index, aggregator) in aggregators.iterate() {
+            let is_recent = now - aggregator.reported_at <= MAX_REPORT_AGE_MS;
+            let Some(progress) = aggregator.get_active_progress().filter(|_| is_recent) else { continue };
+            for wait in &progress.waits {
+                let SiteWait { site, lag_ms, delivered_bytes, .. } = *wait;
+                let record = self.records.entry(site).or_default();
+                let baselines = self.baselines.entry(site).or_default();
+                if !aggregator.is_target_of(site) {
+                    baselines.remove(&index);
+                    continue;
+                }
+                record.lag_ms = record.lag_ms.max(lag_ms);
+                let current = Baseline { observed_at: now, lag_ms, delivered_bytes };
+                let baseline = baselines.entry(index).or_insert(current);
+                if baseline.observed_at < aggregator.responsive_since {
+                    *baseline = current;
+                }
+                let is_unreachable = record.report.unreachable.contains(&aggregator.spec.name);
+                let mut silent_ms = wait.silent_ms.min(now - baseline.observed_at);
+                if wait.is_connected && !is_unreachable {
+                    // A site with a slow uplink can be busy with the other aggregators.
+                    silent_ms = silent_ms.min(now - record.sent_at);
+                }
+                let entry = evidence.entry(site).or_default();
+                if silent_ms >= entry.silent_ms {
+                    (entry.silent_ms, entry.waiter) = (silent_ms, Some(index));
+                }
+                if is_unreachable {
+                    // The fault may be the aggregator's, so this time does not count as lag.
+                    *baseline = Baseline { observed_at: baseline.observed_at, ..current };
+                }
+                let lag_ms = lag_ms.saturating_sub(baseline.lag_ms);
+                entry.lag_ms = entry.lag_ms.max(lag_ms);
+                entry.active_lag_ms = entry.active_lag_ms.max(lag_ms.saturating_sub(silent_ms));
+                entry.weighted_lag += lag_ms as f64 * progress.share_bytes as f64;
+                entry.delivered_bytes += delivered_bytes.saturating_sub(baseline.delivered_bytes);
+            }
+        }
+        evidence
+    }
+
+    fn judge_silence(
+        &self,
+        record: &SiteRecord,
+        evidence: &Evidence,
+        aggregators: &Aggregators,
+        limits: &Limits,
+    ) -> Option<(ErrorCode, String)> {
+        let timeout_ms = limits.site_timeout_ms;
+        let absent_ms = limits.now - record.heartbeat_at.max(self.timers_started_at);
+        let is_gone =
+            absent_ms >= timeout_ms.max(HEARTBEAT_TIMEOUT_MS) && evidence.silent_ms >= limits.get_suspect_ms();
+        if !is_gone && evidence.silent_ms < timeout_ms.max(MIN_HEARTBEATING_SITE_TIMEOUT_MS) {
+            return None;
+        }
+        let spec = &aggregators[evidence.waiter?].spec;
+        Some(if !is_gone && record.report.unreachable.contains(&spec.name) {
+            (ErrorCode::DroppedUnreachable, format!("it cannot reach {} at {}", spec.name, spec.public_address))
+        } else {
+            (ErrorCode::DroppedSilent, format!("it sent nothing for site_timeout ({timeout_ms} ms)"))
+        })
+    }
+
+    /// Marks the aggregators that several sites, or all of their own, cannot reach.
+    fn review_reachability(&mut self, round: &Round, aggregators: &mut Aggregators, now: u64) {
+        let owner_count = aggregators.iterate().filter(|(_, aggregator)| !aggregator.slices.is_empty()).count();
+        let mut complaint_counts: BTreeMap<AggregatorIndex, usize> = BTreeMap::new();
+        let (mut connecting_count, mut isolated_count) = (0, 0);
+        for site in round.iterate_uploading_sites() {
+            let record = self.records.get(&site).filter(|record| now - record.heartbeat_at < HEARTBEAT_TIMEOUT_MS);
+            let Some(SiteReport { unreachable, reachable_count, .. }) = record.map(|record| &record.report) else {
+                continue;
+            };
+            connecting_count += usize::from(*reachable_count > 0 || !unreachable.is_empty());
+            if *reachable_count == 0 && unreachable.len() >= owner_count.min(2) && owner_count > 1 {
+                isolated_count += 1;
+                continue;
+            }
+            let indexes = unreachable.iter().filter_map(|name| aggregators.find_index(name));
+            for index in indexes.filter(|&index| aggregators[index].is_target_of(site)) {
+                *complaint_counts.entry(index).or_default() += 1;
+            }
+        }
+        self.is_network_down = isolated_count >= 2 && 2 * isolated_count > connecting_count;
+        complaint_counts.retain(|&index, &mut count| {
+            let aggregator = &aggregators[index];
+            aggregator.can_own() && (count >= 2 || count + isolated_count >= connecting_count)
+        });
+        self.complaints_since.retain(|index, _| complaint_counts.contains_key(index));
+        for index in complaint_counts.into_keys() {
+            let since = *self.complaints_since.entry(index).or_insert(now);
+            if now - since.max(aggregators[index].responsive_since) >= COMPLAINT_CONFIRMATION_MS {
+                aggregators.mark_unreachable(index);
+            }
+        }
+    }
+}
+
+/// Compares the time that the site needs at its own rate with the time from its offer to the deadline.
+fn judge_rate(record: &SiteRecord, evidence: &Evidence, round: &Round, limits: &Limits) -> Option<(ErrorCode, String)> {
+    let available_ms = limits.deadline_at_ms.saturating_sub(record.offered_at_ms.unwrap_or(round.opened_at_ms));
+    let needed_ms = evidence.weighted_lag / evidence.delivered_bytes.max(1) as f64;
+    let is_too_slow = if limits.is_past_deadline {
+        // A site that is silent now is left to the timeout, unless its lag alone has used up its time.
+        (evidence.active_lag_ms >= MIN_OVERDUE_LAG_MS && needed_ms > available_ms as f64)
+            || evidence.lag_ms > available_ms.max(MIN_OVERDUE_LAG_MS)
+    } else {
+        evidence.active_lag_ms >= limits.site_timeout_ms && needed_ms > SLOW_MARGIN * available_ms as f64
+    };
+    is_too_slow.then(|| {
+        let cause = format!("at its own rate it needs more than the {available_ms} ms from its offer to the deadline");
+        (ErrorCode::DroppedSlow, cause)
+    })
+}
+
+impl Aggregators {
+    /// At most half of the aggregators are excluded, so that a few badly connected sites cannot stop the cluster.
+    pub(super) fn mark_unreachable(&mut self, index: AggregatorIndex) {
+        let count_aggregators = |predicate: fn(&_) -> bool| self.iterate().filter(|(_, a)| predicate(a)).count();
+        if count_aggregators(|a| a.can_own()) > count_aggregators(|a| a.is_unreachable) + 1 {
+            self[index].is_unreachable = true;
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! What a round is or was waiting for.
+
+use super::Leader;
+use super::copies::iterate_digests;
+use super::live::LiveState;
+use crate::cluster::Round;
+use crate::ids::{NodeName, SiteId};
+use crate::protocol::report::TimeBreakdown;
+use crate::protocol::view::{Explanation, RoundState};
+
+/// The most sites or aggregators in one list.
+pub(super) const LISTED_COUNT: usize = 10;
+
+fn format_seconds(duration_ms: u64) -> String {
+    format!("{:.1} s", duration_ms as f64 / 1000.0)
+}
+
+fn format_sites(sites: &[SiteId]) -> String {
+    let listed: Vec<String> = sites.iter().take(LISTED_COUNT).map(SiteId::to_string).collect();
+    match sites.len() {
+        1 => format!("site {}", listed[0]),
+        count if count <= LISTED_COUNT => format!("sites {}", listed.join(", ")),
+        count => format!("sites {} and {} more", listed.join(", "), count - LISTED_COUNT),
+    }
+}
+
+fn get_busy_ms(times: &TimeBreakdown) -> u64 {
+    times.network_ms + times.resend_ms + times.site_ms + times.credit_ms + times.disk_ms
+}
+
+fn describe_times((name, times): &(NodeName, TimeBreakdown)) -> String {
+    let [network, resend, site, credit, disk] =
+        [times.network_ms, times.resend_ms, times.site_ms, times.credit_ms, times.disk_ms].map(format_seconds);
+    format!(
+        "{name} was busy longest: {network} on the network, {resend} on resends, {site} waiting for sites, {credit} \
+         for credit and {disk} for its disk."
+    )
+}
+
+/// Returns what the replicated state alone tells.
+fn list_logged_findings(round: &Round) -> Vec<String> {
+    let mut findings = Vec::new();
+    findings.extend(round.abort_reason.iter().map(|reason| format!("The round was aborted: {reason}.")));
+    let undecided: Vec<SiteId> = round.iterate_undecided_sites().collect();
+    if !undecided.is_empty() {
+        findings
+            .push(format!("The round is waiting for an offer from {}, or for the cutoff.", format_sites(&undecided)));
+    } else if round.state != RoundState::Aborted {
+        let cutoff = format_seconds(round.cutoff_at_ms.saturating_sub(round.opened_at_ms));
+        let is_absent = |site: &SiteId| !round.members.contains_key(site);
+        let absent: Vec<SiteId> = round.invited.iter().copied().filter(is_absent).collect();
+        findings.push(match absent.len() {
+            0 => format!("The last offer came after {cutoff}."),
+            _ => format!("The cutoff came after {cutoff}, without an offer from {}.", format_sites(&absent)),
+        });
+    }
+    let dropped: Vec<SiteId> = round.members.iter().filter(|(_, m)| m.is_dropped).map(|(&site, _)| site).collect();
+    if !dropped.is_empty() {
+        findings.push(format!("Passes were computed again without the dropped {}.", format_sites(&dropped)));
+    }
+    findings
+}
+
+impl Leader {
+    pub(super) fn explain_round(&self, round: &Round) -> Explanation {
+        self.explanations.get(&round.shape.round).cloned().unwrap_or_else(|| self.build_explanation(round))
+    }
+
+    pub(super) fn build_explanation(&self, round: &Round) -> Explanation {
+        let mut explanation = Explanation {
+            round: round.shape.round,
+            state: round.state,
+            elapsed_ms: round.ended_at_ms.unwrap_or(self.clock.get_wall_time()).saturating_sub(round.opened_at_ms),
+            findings: list_logged_findings(round),
+            stragglers: Vec::new(),
+            aggregators: Vec::new(),
+            received_bytes: 0,
+            resent_bytes: 0,
+        };
+        let Some(live) = self.live.as_ref().filter(|live| live.round == round.shape.round) else {
+            explanation.findings.push("This leader has no measurements of the round.".into());
+            return explanation;
+        };
+        for (_, aggregator) in self.aggregators.iterate() {
+            if let Some(progress) = &aggregator.progress {
+                explanation.aggregators.push((aggregator.spec.name.clone(), progress.times));
+                explanation.received_bytes += progress.received_bytes;
+                explanation.resent_bytes += progress.resent_bytes;
+            }
+        }
+        explanation.aggregators.sort_by_key(|(_, times)| std::cmp::Reverse(get_busy_ms(times)));
+        explanation.aggregators.truncate(LISTED_COUNT);
+        explanation.stragglers = live.sites.list_stragglers(LISTED_COUNT);
+
+        let findings = &mut explanation.findings;
+        if round.is_live() {
+            findings.extend(self.list_current_waits(live, round));
+        }
+        findings.extend(explanation.stragglers.first().map(|straggler| {
+            format!("Site {} held up the round longest: {}.", straggler.site, format_seconds(straggler.lag_ms))
+        }));
+        findings.extend(explanation.aggregators.first().map(describe_times));
+        for (_, aggregator) in self.aggregators.iterate().filter(|(_, aggregator)| aggregator.speed < 1.0) {
+            let (name, percent) = (&aggregator.spec.name, aggregator.speed * 100.0);
+            findings.push(format!("{name} has {percent:.0}% of the median bandwidth, and owns fewer slices."));
+        }
+        if live.invalidation_count > 0 {
+            findings.push(format!("{} offers invalidated speculative passes.", live.invalidation_count));
+        }
+        explanation
+    }
+
+    fn list_current_waits(&self, live: &LiveState, round: &Round) -> Vec<String> {
+        let mut findings = Vec::new();
+        if live.sites.is_network_down {
+            findings.push("Most sites reach no aggregator, so none is dropped before the deadline.".into());
+        }
+        if !live.suspects.is_empty() {
+            findings.push(format!("No bytes are arriving from {}.", format_sites(&live.suspects)));
+        } else if !live.sites.awaited_sites.is_empty() {
+            findings.push(format!("The round is waiting for bytes from {}.", format_sites(&live.sites.awaited_sites)));
+        }
+        let failed = self.aggregators.iterate().filter(|(_, entry)| !entry.can_own() && !entry.slices.is_empty());
+        findings.extend(failed.take(LISTED_COUNT).map(|(_, aggregator)| {
+            format!("{} is not working, and its {} slices are waiting.", aggregator.spec.name, aggregator.slices.len())
+        }));
+        if self.aggregators.iterate().filter(|(_, aggregator)| aggregator.can_store()).count() < 2 {
+            findings.push("The round is waiting for a second working aggregator to store its copies.".into());
+        }
+        let mut base = round.acceptance.iter().flat_map(iterate_digests);
+        if let Some((key, _)) =
+            base.find(|&(key, digest)| self.aggregators.iterate_valid_copies(key, digest).next().is_none())
+        {
+            findings.push(format!(
+                "No holder of slice {} of the accepted partial sum is up. Start one, or abort the round.",
+                key.slice
+            ));
+        }
+        findings
+    }
+}

@@ -1,0 +1,209 @@
+//! The leader's plan for the live round: the cached chain, speculation, acceptance and the deadline.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Topic;
+use super::aggregators::{AggregatorIndex, Aggregators, SumCopy};
+use super::clock::Clock;
+use super::drops::SiteMonitor;
+use crate::chain::{Pass, SumKey, SumName, build_chain};
+use crate::cluster::{Acceptance, ClusterState, Round, SliceCopies, get_required_copy_count};
+use crate::geometry::Geometry;
+use crate::ids::{RoundId, SiteId, SliceIndex, UnixMillis, Version};
+
+/// The time without an offer after which passes run past absent sites. It doubles when an offer invalidates them.
+const SPECULATION_PAUSE_MS: u64 = 500;
+const SPOOLED_SPECULATION_PAUSE_MS: u64 = 50;
+/// Without a spool, no new speculation starts once the resends reach this fraction of the offered bytes.
+const MAX_RESENT_FRACTION: f64 = 0.5;
+/// A smaller extension of the deadline is not logged yet.
+const MIN_LOGGED_EXTENSION_MS: u64 = 2000;
+/// A copy can be on its way between two reports, so a sum counts as lost only after this long.
+const LOSS_CONFIRMATION_MS: u64 = 5000;
+
+pub(super) struct LiveState {
+    pub round: RoundId,
+    pub geometry: Geometry,
+    pub sites: SiteMonitor,
+    pub suspects: Vec<SiteId>,
+    pub runnable_group_count: u32,
+    pub deadline_at_ms: UnixMillis,
+    /// The members that are neither accepted nor dropped, in ID order.
+    pub uploading_sites: Vec<SiteId>,
+    /// The unaccepted checkpoints of the chain, in order.
+    pub checkpoints: Vec<Pass>,
+    /// How often an offer invalidated speculative work.
+    pub invalidation_count: u32,
+    decided_group_count: u32,
+    /// The counts of member changes, decided sites and accepted groups that the plan reflects.
+    plan_inputs: Option<(usize, u32, bool, u32)>,
+    synced_version: Version,
+    accepted_limit: Option<SiteId>,
+    last_offer_at: u64,
+    deadline_reviewed_at: u64,
+    base_missing_since: Option<u64>,
+}
+
+impl LiveState {
+    pub fn new(state: &ClusterState, round: &Round, clock: &Clock) -> Self {
+        let now = clock.get_now();
+        Self {
+            round: round.shape.round,
+            geometry: Geometry::new(&state.get_model().vector, round.shape.kind),
+            sites: SiteMonitor::new(now),
+            suspects: Vec::new(),
+            // A new leader does not know what its predecessor allowed, and must not discard running passes.
+            runnable_group_count: if now == 0 && !round.members.is_empty() {
+                round.shape.groups.len() as u32
+            } else {
+                0
+            },
+            deadline_at_ms: round.deadline_at_ms,
+            uploading_sites: Vec::new(),
+            checkpoints: Vec::new(),
+            invalidation_count: 0,
+            decided_group_count: 0,
+            plan_inputs: None,
+            synced_version: if now == 0 { state.version } else { Version::default() },
+            accepted_limit: round.get_accepted_limit(),
+            last_offer_at: now,
+            deadline_reviewed_at: now,
+            base_missing_since: None,
+        }
+    }
+
+    /// Follows the offers, drops and acceptances since the last call, and lists the sites whose outcome changed.
+    pub fn sync_round(&mut self, round: &Round, clock: &Clock, changed_topics: &mut BTreeSet<Topic>) {
+        for &(version, site) in round.get_member_changes(self.synced_version) {
+            self.synced_version = version;
+            changed_topics.insert(Topic::Site(site));
+            if round.members[&site].is_dropped {
+                continue;
+            }
+            self.sites.record_offer(site, clock);
+            self.last_offer_at = clock.get_now();
+            let group_index = round.get_group_index(site);
+            if group_index < self.runnable_group_count {
+                self.runnable_group_count = group_index;
+                self.invalidation_count += 1;
+            }
+        }
+        let accepted_limit = round.get_accepted_limit();
+        if self.accepted_limit != accepted_limit {
+            let count_accepted = |limit| round.invited.partition_point(|&site| Some(site) <= limit);
+            let accepted = &round.invited[count_accepted(self.accepted_limit)..count_accepted(accepted_limit)];
+            changed_topics.extend(accepted.iter().copied().map(Topic::Site));
+            self.accepted_limit = accepted_limit;
+        }
+    }
+
+    fn get_plan_inputs(round: &Round) -> (usize, u32, bool, u32) {
+        let is_open = round.state == crate::protocol::view::RoundState::Open;
+        (round.member_changes.len(), round.withdrawn_count, is_open, round.accepted_group_count)
+    }
+
+    /// Rebuilds the chain if its inputs changed, and chooses the runnable groups. Returns whether either changed.
+    pub fn refresh_plan(&mut self, round: &Round, aggregators: &Aggregators, now: u64) -> bool {
+        let inputs = Some(Self::get_plan_inputs(round));
+        let is_rebuilt = std::mem::replace(&mut self.plan_inputs, inputs) != inputs;
+        if is_rebuilt {
+            self.checkpoints = build_chain(&round.shape, &round.members, &[]);
+            self.checkpoints.retain(|pass| pass.group.is_checkpoint && pass.group_index >= round.accepted_group_count);
+            self.uploading_sites = round.iterate_uploading_sites().collect();
+            self.decided_group_count = round.count_decided_groups();
+        }
+        let previous_count = self.runnable_group_count;
+        let group_count = round.shape.groups.len() as u32;
+        self.runnable_group_count = previous_count.max(self.decided_group_count);
+        if self.runnable_group_count < group_count && self.is_speculation_due(round, aggregators, now) {
+            self.runnable_group_count = group_count;
+        }
+        is_rebuilt || previous_count != self.runnable_group_count
+    }
+
+    fn is_speculation_due(&self, round: &Round, aggregators: &Aggregators, now: u64) -> bool {
+        let owners = aggregators.iterate().map(|(_, aggregator)| aggregator).filter(|owner| !owner.slices.is_empty());
+        let is_spooling = owners.clone().all(|owner| owner.resources.as_ref().is_some_and(|r| r.is_spooling));
+        let resent_bytes: u64 = owners.filter_map(|owner| Some(owner.progress.as_ref()?.resent_bytes)).sum();
+        let update_bytes = self.geometry.get_input_range(0..self.geometry.lane_count).end;
+        let offered_bytes = update_bytes as f64 * round.members.len() as f64;
+        let pause_ms = if is_spooling { SPOOLED_SPECULATION_PAUSE_MS } else { SPECULATION_PAUSE_MS };
+        !self.uploading_sites.is_empty()
+            && now - self.last_offer_at >= pause_ms << self.invalidation_count.min(32)
+            && (is_spooling || (resent_bytes as f64) < MAX_RESENT_FRACTION * offered_bytes)
+    }
+
+    /// Returns the highest checkpoint that is decided and has enough copies of every slice.
+    pub fn find_acceptance(&self, round: &Round, aggregators: &Aggregators) -> Option<Acceptance> {
+        if self.plan_inputs != Some(Self::get_plan_inputs(round)) {
+            return None;
+        }
+        let decided = self.checkpoints.iter().filter(|pass| pass.group_index < self.decided_group_count);
+        decided.rev().find_map(|pass| self.build_acceptance(pass, aggregators))
+    }
+
+    fn build_acceptance(&self, pass: &Pass, aggregators: &Aggregators) -> Option<Acceptance> {
+        let mut holder_indexes: BTreeMap<AggregatorIndex, u32> = BTreeMap::new();
+        let (mut holders, mut slices) = (Vec::new(), Vec::new());
+        for slice in self.geometry.iterate_slices() {
+            let copies = find_matching_copies(aggregators, pass, slice)?;
+            let indexes = copies.map(|copy| {
+                *holder_indexes.entry(copy.holder).or_insert_with(|| {
+                    holders.push(aggregators[copy.holder].holder.clone().expect("a reporter is registered"));
+                    holders.len() as u32 - 1
+                })
+            });
+            slices.push(SliceCopies { digest: copies[0].digest, holders: indexes });
+        }
+        Some(Acceptance { name: pass.name, holders, slices })
+    }
+
+    /// Returns the name of the final pass, if the chain has one.
+    pub fn get_final_name(&self) -> Option<SumName> {
+        self.checkpoints.last().map(|pass| pass.name)
+    }
+
+    /// Returns the reason to abort, once a slice of the accepted sum is still needed and no aggregator has it.
+    pub fn find_lost_base(&mut self, round: &Round, aggregators: &Aggregators, now: u64) -> Option<String> {
+        let are_all_up = aggregators.iterate().all(|(_, aggregator)| aggregator.is_up());
+        let lost_slice = round.acceptance.as_ref().filter(|_| are_all_up).and_then(|base| {
+            self.geometry.iterate_slices().find(|&slice| {
+                let digest = base.slices[slice.0 as usize].digest;
+                let get_copies = |name| aggregators.iterate_copies(SumKey { name, slice });
+                !get_copies(base.name).any(|copy| copy.digest == digest)
+                    && self.get_final_name().is_none_or(|name| get_copies(name).next().is_none())
+            })
+        });
+        self.base_missing_since = lost_slice.map(|_| self.base_missing_since.unwrap_or(now));
+        let slice =
+            lost_slice.filter(|_| self.base_missing_since.is_some_and(|at| now - at >= LOSS_CONFIRMATION_MS))?;
+        Some(format!("every copy of slice {slice} of the accepted partial sum is lost"))
+    }
+
+    pub fn extend_deadline(&mut self, lost_ms: u64) {
+        self.deadline_at_ms = self.deadline_at_ms.saturating_add(lost_ms);
+    }
+
+    /// Extends the deadline while a slice has no working owner. Returns the deadline to log, if any.
+    pub fn review_deadline(&mut self, round: &Round, aggregators: &Aggregators, now: u64) -> Option<UnixMillis> {
+        let elapsed_ms = now - std::mem::replace(&mut self.deadline_reviewed_at, now);
+        if aggregators.owners.iter().any(|owner| owner.is_none_or(|owner| !aggregators[owner].can_own())) {
+            self.extend_deadline(elapsed_ms);
+        }
+        let unlogged_ms = self.deadline_at_ms.saturating_sub(round.deadline_at_ms);
+        (unlogged_ms >= MIN_LOGGED_EXTENSION_MS).then_some(self.deadline_at_ms)
+    }
+}
+
+/// Returns two copies with equal digests. A report from before `changed_at` does not count: the name may have left the
+/// chain in between, and the aggregator then deletes the sum.
+fn find_matching_copies(aggregators: &Aggregators, pass: &Pass, slice: SliceIndex) -> Option<[SumCopy; 2]> {
+    let copies = aggregators.iterate_copies(SumKey { name: pass.name, slice }).filter(|copy| {
+        let holder = &aggregators[copy.holder];
+        holder.can_store() && holder.applied_version >= pass.changed_at
+    });
+    copies.clone().find_map(|first| {
+        let second = copies.clone().filter(|copy| copy.digest == first.digest).nth(get_required_copy_count() - 1)?;
+        Some([first, second])
+    })
+}

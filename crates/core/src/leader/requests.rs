@@ -1,0 +1,366 @@
+//! The role rules, and the mapping of each request to a reply or a command.
+
+use super::views::{build_round_summary, build_round_view, list_sites};
+use super::{Leader, Step, Topic};
+use crate::cluster::{ClusterState, Command, Outcome, Round};
+use crate::digest::Digest;
+use crate::error::{Error, ErrorCode, Result};
+use crate::geometry::RoundKind;
+use crate::identity::Identity;
+use crate::ids::{RoundId, SiteId, UnixMillis};
+use crate::protocol::control::{Request, Response, RoundSelector};
+use crate::protocol::data::PUBLISHER_SITE;
+use crate::protocol::report::SiteReport;
+use crate::protocol::view::{RoundState, SiteOutcome};
+use crate::settings::{NodeRole, NodeSpec};
+
+/// Returns whether the coordinator must confirm its leadership and apply its log before it handles `request`.
+///
+/// The other requests are logged, or their reply stays true however old the coordinator's state is.
+pub fn is_linearizable(request: &Request) -> bool {
+    !matches!(
+        request,
+        Request::PollSite { known_serial: 1.., .. }
+            | Request::Offer { .. }
+            | Request::ReleaseDownload { .. }
+            | Request::Register { .. }
+            | Request::Report(_)
+            | Request::PollAssignment { .. }
+    )
+}
+
+fn is_known(state: &ClusterState, identity: &Identity) -> bool {
+    let has_role = |name: &String, role| state.nodes.get(name).is_some_and(|node| node.spec.role == role);
+    match identity {
+        Identity::Operator => true,
+        Identity::Coordinator(name) => has_role(name, NodeRole::Coordinator),
+        Identity::Aggregator(name) => has_role(name, NodeRole::Aggregator),
+        Identity::Site { site, .. } => state.sites.get(site).is_some_and(|site| !site.is_revoked),
+    }
+}
+
+fn authorize(state: &ClusterState, identity: &Identity, request: &Request) -> Result<()> {
+    if state.revocations.is_revoked(identity) || !is_known(state, identity) {
+        return Err(Error::new(
+            ErrorCode::Unauthorized,
+            format!("the certificate of {identity} is revoked or unknown"),
+        ));
+    }
+    let is_aggregator = |node: &String| matches!(identity, Identity::Aggregator(name) if name == node);
+    let is_allowed = match request {
+        Request::GetModel { .. }
+        | Request::GetDirectory
+        | Request::RenewCertificate { .. }
+        | Request::Enroll { .. } => true,
+        Request::Offer { .. }
+        | Request::Decline { .. }
+        | Request::PollSite { .. }
+        | Request::GetRound { .. }
+        | Request::WaitRound { .. }
+        | Request::WaitNextRound { .. }
+        | Request::ListRounds
+        | Request::GetDownload(_)
+        | Request::ReleaseDownload { .. } => matches!(identity, Identity::Operator | Identity::Site { .. }),
+        Request::Register { .. } => matches!(identity, Identity::Aggregator(_)),
+        Request::Report(report) => is_aggregator(&report.holder.node),
+        Request::PollAssignment { holder, .. } => is_aggregator(&holder.node),
+        _ => *identity == Identity::Operator,
+    };
+    if is_allowed {
+        Ok(())
+    } else {
+        Err(Error::new(ErrorCode::Unauthorized, format!("{identity} may not make this request")))
+    }
+}
+
+/// Returns the site ID under which `identity` takes part in `round`.
+fn get_participant(round: &Round, identity: &Identity) -> Result<SiteId> {
+    let id = round.shape.round;
+    match (identity, round.shape.kind) {
+        (Identity::Site { site, .. }, RoundKind::Average) => Ok(*site),
+        (Identity::Operator, RoundKind::Publish) => Ok(PUBLISHER_SITE),
+        (_, RoundKind::Publish) => Err(Error::new(
+            ErrorCode::NotInvited,
+            format!("round {id} publishes an operator's model and invites no site"),
+        )),
+        _ => Err(Error::new(ErrorCode::Unauthorized, format!("taking part in round {id} needs a site's profile"))),
+    }
+}
+
+/// Sites learn only the addresses that they dial.
+fn build_directory(state: &ClusterState, identity: &Identity) -> Response {
+    let mut nodes: Vec<NodeSpec> = state.iterate_nodes().cloned().collect();
+    if matches!(identity, Identity::Site { .. }) {
+        nodes.iter_mut().for_each(|node| node.private_address.clone_from(&node.public_address));
+    }
+    Response::Directory { nodes, settings: state.settings.clone() }
+}
+
+fn handle_offer(state: &ClusterState, identity: &Identity, request: &Request) -> Result<Step> {
+    let &Request::Offer { round: id, offer, layout_id, base } = request else { unreachable!("the caller matched") };
+    let expected_id = state.get_model().vector.layout_id;
+    if layout_id != expected_id {
+        let message = format!("the update has layout {layout_id:?}, but the model has layout {expected_id:?}");
+        return Err(Error::new(ErrorCode::LayoutMismatch, message));
+    }
+    let site = match (state.get_round(id), identity) {
+        (Ok(round), _) => {
+            let site = get_participant(round, identity)?;
+            if let Some(reply) = round.get_settled_reply(site, offer) {
+                return reply.map(|()| Step::Respond(Response::Done));
+            }
+            site
+        }
+        // A deposed leader may lack the round, so the log decides. It refuses an offer for the wrong kind of round.
+        (Err(_), Identity::Site { site, .. }) if *site != PUBLISHER_SITE => *site,
+        (Err(error), _) => return Err(error),
+    };
+    Ok(Step::Propose(Command::Offer { round: id, site, offer, base }))
+}
+
+fn handle_enrollment(
+    state: &ClusterState,
+    now_ms: UnixMillis,
+    site: SiteId,
+    secret: &str,
+    request_pem: &str,
+) -> Result<Step> {
+    let [secret_hash, request_hash] = [secret, request_pem].map(|text| Digest::hash_parts(&[text.as_bytes()]));
+    // Checking first keeps a peer without a certificate from growing the log.
+    state.check_enrollment(now_ms, site, secret_hash, request_hash)?;
+    Ok(Step::Propose(Command::Enroll { site, secret_hash, request_hash }))
+}
+
+fn handle_issuance(state: &ClusterState, subject: &Identity, request_pem: &str) -> Result<Step> {
+    if !is_known(state, subject) {
+        return Err(Error::new(ErrorCode::NotFound, format!("{subject} does not exist or is revoked")));
+    }
+    let identity = match *subject {
+        Identity::Site { site, .. } => state.get_site_identity(site),
+        _ => subject.clone(),
+    };
+    Ok(Step::Sign { identity, request_pem: request_pem.into() })
+}
+
+fn is_awaited_round(round: &Round, after: RoundId, identity: &Identity) -> bool {
+    let is_invited = match identity {
+        Identity::Site { site, .. } => round.shape.kind == RoundKind::Average && round.is_invited(*site),
+        _ => true,
+    };
+    round.shape.round > after && round.state == RoundState::Open && is_invited
+}
+
+fn wait_or_respond(may_wait: bool, topic: Topic, response: impl FnOnce() -> Response) -> Step {
+    if may_wait { Step::Wait(topic) } else { Step::Respond(response()) }
+}
+
+impl Leader {
+    /// `identity` is `None` for a peer without a client certificate.
+    pub fn handle_request(
+        &mut self,
+        state: &ClusterState,
+        now_ms: UnixMillis,
+        identity: Option<&Identity>,
+        request: &Request,
+        may_wait: bool,
+    ) -> Step {
+        self.advance_to(state, now_ms);
+        let result = match (identity, request) {
+            (_, Request::Enroll { site, secret, request_pem }) => {
+                handle_enrollment(state, now_ms, *site, secret, request_pem)
+            }
+            (None, _) => Err(Error::new(ErrorCode::Unauthorized, "this request needs a client certificate")),
+            (Some(identity), _) => authorize(state, identity, request)
+                .and_then(|()| self.dispatch_request(state, identity, request, may_wait)),
+        };
+        result.unwrap_or_else(|error| Step::Respond(Response::Error(error)))
+    }
+
+    /// Turns the result of a proposed request into `Respond` or `Sign`.
+    pub fn complete_request(&mut self, state: &ClusterState, request: &Request, result: Result<Outcome>) -> Step {
+        // Only operators open and change rounds.
+        let show_round =
+            |id| Ok(Step::Respond(Response::Round(build_round_view(state.get_round(id)?, &Identity::Operator))));
+        let step = result.and_then(|outcome| match (outcome, request) {
+            (Outcome::Opened(round), _) | (_, &Request::ChangeRound { round, .. }) => show_round(round),
+            (Outcome::Registered(incarnation), _) => Ok(Step::Respond(Response::Registered(incarnation))),
+            (_, Request::Enroll { site, request_pem, .. }) => {
+                handle_issuance(state, &state.get_site_identity(*site), request_pem)
+            }
+            (Outcome::Done, _) => Ok(Step::Respond(Response::Done)),
+        });
+        step.unwrap_or_else(|error| Step::Respond(Response::Error(error)))
+    }
+
+    fn dispatch_request(
+        &mut self,
+        state: &ClusterState,
+        identity: &Identity,
+        request: &Request,
+        may_wait: bool,
+    ) -> Result<Step> {
+        let respond = Step::Respond;
+        let propose = Step::Propose;
+        Ok(match request {
+            Request::GetModel { with_layout } => {
+                let model = state.get_model();
+                respond(Response::Model {
+                    vector: model.vector.clone(),
+                    layout: with_layout.then(|| model.layout.clone()),
+                })
+            }
+            Request::GetDirectory => respond(build_directory(state, identity)),
+            Request::RenewCertificate { request_pem } => handle_issuance(state, identity, request_pem)?,
+            Request::IssueCertificate { identity: subject, request_pem } => {
+                handle_issuance(state, subject, request_pem)?
+            }
+            Request::Enroll { .. } => unreachable!("handle_request handles enrollment"),
+
+            Request::Offer { .. } => handle_offer(state, identity, request)?,
+            &Request::Decline { round } => {
+                propose(Command::Decline { round, site: get_participant(state.get_round(round)?, identity)? })
+            }
+            Request::PollSite { round, known_serial, report } => {
+                self.handle_site_poll(state, identity, *round, *known_serial, report, may_wait)?
+            }
+            Request::GetRound { round } => {
+                respond(Response::Round(build_round_view(state.get_round(*round)?, identity)))
+            }
+            Request::WaitRound { round } => {
+                let round = state.get_round(*round)?;
+                wait_or_respond(may_wait && round.is_live(), Topic::Rounds, || {
+                    Response::Round(build_round_view(round, identity))
+                })
+            }
+            Request::WaitNextRound { after } => {
+                match state.get_live_round().filter(|round| is_awaited_round(round, *after, identity)) {
+                    Some(round) => respond(Response::Round(build_round_view(round, identity))),
+                    None => wait_or_respond(may_wait, Topic::Rounds, || Response::Pending),
+                }
+            }
+            Request::ListRounds => {
+                respond(Response::Rounds(state.rounds.values().map(|round| build_round_summary(round)).collect()))
+            }
+            Request::GetDownload(selector) => self.handle_download(state, identity, *selector, may_wait)?,
+            Request::ReleaseDownload { round } => {
+                self.reader_pins.release_round(*round, identity);
+                respond(Response::Done)
+            }
+
+            Request::OpenRound { request_id, options } => {
+                let command = Command::OpenRound { request_id: *request_id, options: options.clone() };
+                self.handle_opening(state, *request_id, || state.build_round(options), command, may_wait)?
+            }
+            &Request::OpenPublish { request_id } => {
+                let command = Command::OpenPublish { request_id };
+                self.handle_opening(state, request_id, || Ok(state.build_publish_round()), command, may_wait)?
+            }
+            &Request::ChangeRound { round, change } => propose(Command::ChangeRound { round, change }),
+            Request::ExplainRound { round } => {
+                respond(Response::Explanation(self.explain_round(state.get_round(*round)?)))
+            }
+            Request::SetSchedule(schedule) => propose(Command::SetSchedule(schedule.clone())),
+            &Request::SetSettings { site_timeout_ms, keep_rounds } => {
+                propose(Command::SetSettings { site_timeout_ms, keep_rounds })
+            }
+            Request::AddSites(sites) => propose(Command::AddSites(sites.clone())),
+            &Request::SetMaxWeight { site, max_weight } => propose(Command::SetMaxWeight { site, max_weight }),
+            &Request::RevokeSite { site } => propose(Command::RevokeSite { site }),
+            Request::ListSites => respond(Response::Sites(list_sites(state, self.clock.get_wall_time()))),
+            Request::AddNode(spec) => propose(Command::AddNode(spec.clone())),
+            Request::DrainNode { node } => propose(Command::DrainNode { node: node.clone() }),
+            Request::RemoveNode { node, force } => {
+                match self.aggregators.find_index(node).filter(|_| !force).map(|index| self.check_removal(state, index))
+                {
+                    Some(Err(_)) if may_wait && self.aggregators.is_any_unknown() => Step::Wait(Topic::Reports),
+                    Some(Err(error)) => return Err(error),
+                    _ => propose(Command::RemoveNode { node: node.clone() }),
+                }
+            }
+            Request::ListNodes => respond(Response::Nodes(self.list_nodes(state))),
+            Request::GetStatus => respond(Response::Status(Box::new(self.build_status(state)))),
+
+            &Request::Register { disk, boot_id } => {
+                let Identity::Aggregator(node) = identity else { unreachable!("only aggregators may register") };
+                propose(Command::Register { node: node.clone(), disk, boot_id })
+            }
+            Request::Report(report) => {
+                let live_round = self.live.as_ref().map(|live| live.round);
+                let is_resync_needed = self.aggregators.apply_report(report, live_round, self.clock.get_now())?;
+                self.has_urgent_work |= self.aggregators.is_inventory_changed();
+                self.changed_topics.insert(Topic::Reports);
+                respond(Response::Reported { is_resync_needed })
+            }
+            Request::PollAssignment { holder, cursor } => {
+                let aggregator = &self.aggregators[self.aggregators.find_current(holder)?];
+                if cursor.serial == aggregator.serial || cursor.version > state.version {
+                    wait_or_respond(may_wait, Topic::Aggregator(holder.node.clone()), || Response::Pending)
+                } else {
+                    respond(Response::Assignment(Box::new(self.build_assignment(state, aggregator, *cursor))))
+                }
+            }
+        })
+    }
+
+    fn handle_site_poll(
+        &mut self,
+        state: &ClusterState,
+        identity: &Identity,
+        id: RoundId,
+        known_serial: u64,
+        report: &SiteReport,
+        may_wait: bool,
+    ) -> Result<Step> {
+        if known_serial != 0 && id > state.last_round {
+            return Err(Error::new(ErrorCode::Unavailable, format!("this coordinator has not applied round {id}")));
+        }
+        let round = state.get_round(id)?;
+        let site = get_participant(round, identity)?;
+        let view = self.build_site_view(round, site);
+        if let Some(live) = self.live.as_mut().filter(|_| view.outcome == SiteOutcome::Uploading) {
+            live.sites.record_heartbeat(site, report, self.clock.get_now());
+            // A new leader learns the windows from the first reports. Replying earlier would disconnect the site.
+            if may_wait && known_serial != 0 && self.aggregators.is_any_window_unknown() {
+                return Ok(Step::Wait(Topic::Reports));
+            }
+        }
+        Ok(wait_or_respond(may_wait && view.serial == known_serial, Topic::Site(site), || Response::Site(view)))
+    }
+
+    fn handle_download(
+        &mut self,
+        state: &ClusterState,
+        identity: &Identity,
+        selector: RoundSelector,
+        may_wait: bool,
+    ) -> Result<Step> {
+        let id = match (selector, state.get_latest_kept_round()) {
+            (RoundSelector::Exactly(id), _) | (RoundSelector::Latest, Some(id)) => id,
+            (RoundSelector::Latest, None) => return Err(Error::new(ErrorCode::NotFound, "no committed round exists")),
+            (RoundSelector::After(after), Some(id)) if id > after => id,
+            (RoundSelector::After(_), _) => return Ok(wait_or_respond(may_wait, Topic::Rounds, || Response::Pending)),
+        };
+        let download = self.build_download(state, state.get_round(id)?, identity)?;
+        self.reader_pins.pin_round(id, identity, self.clock.get_now());
+        Ok(Step::Respond(Response::Download(download)))
+    }
+
+    /// Waits for reports that reflect the last commit or deletion, and refuses a round that the disks cannot hold.
+    fn handle_opening(
+        &self,
+        state: &ClusterState,
+        request_id: u64,
+        build_round: impl FnOnce() -> Result<Round>,
+        command: Command,
+        may_wait: bool,
+    ) -> Result<Step> {
+        if state.find_opened_round(request_id).is_none() && state.get_live_round().is_none() {
+            let capacity = self.check_capacity(state, &build_round()?.shape);
+            if may_wait && (capacity.is_err() || !self.has_current_reports(state)) {
+                return Ok(Step::Wait(Topic::Reports));
+            }
+            capacity?;
+        }
+        Ok(Step::Propose(command))
+    }
+}

@@ -1,0 +1,76 @@
+//! Which sites connect to which aggregators.
+//!
+//! Each aggregator has a window of site IDs. It depends only on the uploading sites and on the aggregator's last
+//! known position, so a late or missing report never disconnects a site.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use super::Topic;
+use super::aggregators::{Aggregator, Aggregators, Liveness};
+use crate::ids::SiteId;
+use crate::protocol::view::Endpoint;
+
+/// Stands in for the limit of an aggregator that has not reported to this leader. It holds one group.
+const DEFAULT_CONNECTION_LIMIT: usize = 32;
+
+fn compute_window(aggregator: &Aggregator, uploading_sites: &[SiteId]) -> Option<RangeInclusive<SiteId>> {
+    if aggregator.slices.is_empty() {
+        return None;
+    }
+    let limit = aggregator.resources.as_ref().map_or(DEFAULT_CONNECTION_LIMIT, |r| r.upload_connection_limit as usize);
+    let Some(last_start) = uploading_sites.len().checked_sub(limit.max(1)) else {
+        return Some(SiteId(0)..=SiteId(u64::MAX));
+    };
+    let start = uploading_sites.partition_point(|&site| site < aggregator.first_needed_site).min(last_start);
+    Some(uploading_sites[start]..=uploading_sites[start + limit.max(1) - 1])
+}
+
+/// Moves the windows, and lists the sites that entered or left one.
+pub(super) fn update_windows(
+    aggregators: &mut Aggregators,
+    uploading_sites: &[SiteId],
+    changed_topics: &mut BTreeSet<Topic>,
+) {
+    let get_indexes = |window: &RangeInclusive<SiteId>| {
+        uploading_sites.partition_point(|site| site < window.start())
+            ..uploading_sites.partition_point(|site| site <= window.end())
+    };
+    let mut changed_ranges = Vec::new();
+    for (_, aggregator) in aggregators.iterate_mut() {
+        let window = compute_window(aggregator, uploading_sites);
+        if !aggregator.is_window_known && aggregator.resources.is_some() {
+            aggregator.is_window_known = true;
+            changed_topics.insert(Topic::Reports);
+        }
+        if window == aggregator.window {
+            continue;
+        }
+        let [old, new] = [&aggregator.window, &window].map(|window| window.as_ref().map_or(0..0, get_indexes));
+        let mut bounds = [old.start, old.end, new.start, new.end];
+        bounds.sort_unstable();
+        changed_ranges.extend([(bounds[0], bounds[1]), (bounds[2], bounds[3])]);
+        aggregator.window = window;
+    }
+    changed_ranges.sort_unstable();
+    let mut covered_end = 0;
+    for (start, end) in changed_ranges {
+        let start = start.max(covered_end);
+        covered_end = end.max(start);
+        changed_topics.extend(uploading_sites[start..covered_end].iter().copied().map(Topic::Site));
+    }
+}
+
+impl Aggregator {
+    pub(super) fn get_endpoint(&self) -> Endpoint {
+        Endpoint { node: self.spec.name.clone(), address: self.spec.public_address.clone() }
+    }
+}
+
+impl Aggregators {
+    /// Returns whether an owner's window does not reflect its first report to this leader yet.
+    pub(super) fn is_any_window_unknown(&self) -> bool {
+        self.iterate()
+            .any(|(_, owner)| !owner.slices.is_empty() && owner.liveness != Liveness::Down && !owner.is_window_known)
+    }
+}

@@ -1,0 +1,130 @@
+//! Rounds, sites and downloads as their readers see them. A site never sees another site's ID.
+
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::ops::RangeInclusive;
+
+use super::Leader;
+use super::copies::iterate_digests;
+use crate::cluster::{ClusterState, Round};
+use crate::error::{Error, ErrorCode, Result};
+use crate::geometry::RoundKind;
+use crate::identity::Identity;
+use crate::ids::{SiteId, UnixMillis};
+use crate::protocol::view::{
+    Download, Endpoint, Refusal, RoundState, RoundSummary, RoundView, SiteInfo, SiteOutcome, SiteView, SliceLocation,
+};
+
+/// Returns the site IDs that `reader` may see in `round`.
+fn get_visible_sites(round: &Round, reader: &Identity) -> Option<RangeInclusive<SiteId>> {
+    match *reader {
+        Identity::Operator => Some(SiteId(0)..=SiteId(u64::MAX)),
+        Identity::Site { site, .. } if round.shape.kind == RoundKind::Average => Some(site..=site),
+        _ => None,
+    }
+}
+
+pub(super) fn build_round_view(round: &Round, reader: &Identity) -> RoundView {
+    let mut view = RoundView {
+        round: round.shape.round,
+        state: round.state,
+        kind: round.shape.kind,
+        base: round.base,
+        min_sites: round.min_sites,
+        opened_at_ms: round.opened_at_ms,
+        cutoff_at_ms: round.cutoff_at_ms,
+        deadline_at_ms: round.deadline_at_ms,
+        ended_at_ms: round.ended_at_ms,
+        invited: Vec::new(),
+        offered: Vec::new(),
+        accepted: Vec::new(),
+        refused: Vec::new(),
+        abort_reason: round.abort_reason.clone(),
+        is_pinned: round.is_pinned,
+        is_deleted: round.is_deleted,
+    };
+    if let Some(visible) = get_visible_sites(round, reader) {
+        let invited = &round.invited[round.invited.partition_point(|site| site < visible.start())..];
+        view.invited = invited.iter().copied().take_while(|site| visible.contains(site)).collect();
+        view.offered = round.members.range(visible.clone()).map(|(&site, _)| site).collect();
+        view.accepted = view.offered.iter().copied().filter(|&site| round.is_accepted(site)).collect();
+        view.refused = (round.refusals.range(visible))
+            .map(|(&site, error)| Refusal { site, reason: error.code, message: error.message.clone() })
+            .collect();
+    }
+    view
+}
+
+pub(super) fn build_round_summary(round: &Round) -> RoundSummary {
+    RoundSummary {
+        round: round.shape.round,
+        state: round.state,
+        kind: round.shape.kind,
+        opened_at_ms: round.opened_at_ms,
+        ended_at_ms: round.ended_at_ms,
+        offered_count: round.members.len() as u32,
+        accepted_count: round.accepted_count,
+        refused_count: round.refusals.len() as u32,
+        is_pinned: round.is_pinned,
+        is_deleted: round.is_deleted,
+    }
+}
+
+pub(super) fn list_sites(state: &ClusterState, now_ms: UnixMillis) -> Vec<SiteInfo> {
+    let describe_site = |(&id, site): (&SiteId, &crate::cluster::Site)| SiteInfo {
+        site: id,
+        name: site.name.clone(),
+        max_weight: site.max_weight,
+        is_revoked: site.is_revoked,
+        has_open_invitation: site.has_open_invitation(now_ms),
+        consecutive_drop_count: site.consecutive_drop_count,
+    };
+    state.sites.iter().map(describe_site).collect()
+}
+
+impl Leader {
+    /// The serial is a hash of the view, so it survives a change of leader.
+    pub(super) fn build_site_view(&self, round: &Round, site: SiteId) -> SiteView {
+        let outcome = round.get_site_outcome(site);
+        let mut targets = Vec::new();
+        if outcome == SiteOutcome::Uploading {
+            let aggregators = self.aggregators.iterate().filter(|(_, aggregator)| aggregator.is_target_of(site));
+            targets.extend(aggregators.map(|(_, aggregator)| aggregator.get_endpoint()));
+        }
+        let serial = BuildHasherDefault::<DefaultHasher>::new().hash_one((&outcome, &targets)) | 1;
+        SiteView { serial, outcome, targets }
+    }
+
+    pub(super) fn build_download(&self, state: &ClusterState, round: &Round, reader: &Identity) -> Result<Download> {
+        let id = round.shape.round;
+        let manifest = round.get_manifest().ok_or_else(|| match round.state {
+            RoundState::Aborted => round.build_abort_error(),
+            RoundState::Committed => Error::new(ErrorCode::Expired, format!("round {id} is deleted")),
+            _ => Error::new(ErrorCode::NotCommitted, format!("round {id} has not committed yet")),
+        })?;
+        let mut endpoints: Vec<Endpoint> = Vec::new();
+        let mut endpoint_indexes = BTreeMap::new();
+        let mut slices = Vec::with_capacity(manifest.slices.len());
+        for ((key, digest), recorded) in iterate_digests(manifest).zip(&manifest.slices) {
+            let mut holders: Vec<_> = self.aggregators.iterate_valid_copies(key, digest).map(|c| c.holder).collect();
+            if holders.is_empty() {
+                let names = recorded.holders.iter().map(|&index| &manifest.holders[index as usize].node);
+                holders.extend(names.filter_map(|name| self.aggregators.find_index(name)));
+            }
+            let get_endpoint_index = |holder| {
+                *endpoint_indexes.entry(holder).or_insert_with(|| {
+                    endpoints.push(self.aggregators[holder].get_endpoint());
+                    endpoints.len() as u32 - 1
+                })
+            };
+            slices.push(SliceLocation { digest, holders: holders.into_iter().map(get_endpoint_index).collect() });
+        }
+        let mut accepted = Vec::new();
+        if *reader == Identity::Operator {
+            let members = round.members.iter().filter(|(_, member)| !member.is_dropped);
+            accepted.extend(members.map(|(&site, member)| (site, member.offer)));
+        }
+        let layout_id = state.get_model().vector.layout_id;
+        Ok(Download { name: manifest.name, kind: round.shape.kind, layout_id, accepted, endpoints, slices })
+    }
+}
