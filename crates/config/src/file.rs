@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::Path;
 
 use serde::de::DeserializeOwned;
@@ -30,14 +31,18 @@ pub fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T> {
     })
 }
 
-/// Replaces `path` atomically and durably with a file of mode 0600.
+/// Replaces `path` atomically and durably with a file of mode 0600. An existing file keeps its owner and symlinks.
 pub fn write_private_file(path: &Path, content: &[u8]) -> Result<()> {
-    let directory = get_directory(path);
+    let target = fs::canonicalize(path).unwrap_or_else(|_| path.to_owned());
+    let directory = get_directory(&target);
     let write = || -> io::Result<()> {
         let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        if let Ok(previous) = fs::metadata(&target) {
+            fchown(&file, Some(previous.uid()), None)?;
+        }
         file.write_all(content)?;
         file.as_file().sync_all()?;
-        file.persist(path)?;
+        file.persist(&target)?;
         File::open(directory)?.sync_all()
     };
     write().map_err(|error| build_file_error("write", path, error))

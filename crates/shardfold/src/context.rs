@@ -30,7 +30,11 @@ impl Context {
 
     /// Returns a client with the profile's identity. It connects on its first call.
     pub fn create_client(&self) -> Result<Client> {
-        let client = Client::new(&Profile::load(self.get_profile_path()?)?)?;
+        self.create_client_for(&Profile::load(self.get_profile_path()?)?)
+    }
+
+    pub fn create_client_for(&self, profile: &Profile) -> Result<Client> {
+        let client = Client::new(profile)?;
         Ok(match self.leader_timeout {
             Some(timeout) => client.with_timeout(timeout),
             None => client,

@@ -145,7 +145,7 @@ async fn run_command(command: Command, context: &Context) -> CommandResult {
         Command::Schedule(command) => round::run_schedule_command(command, context).await,
         Command::Status => status::show_status(context).await,
         Command::Settings(command) => settings::run_settings_command(command, context).await,
-        Command::Deploy(command) => Ok(deploy::run_deploy_command(command, context).await?),
+        Command::Deploy(command) => deploy::run_deploy_command(command, context).await,
         Command::Coordinator(arguments) => server::serve_coordinator(arguments, context).await,
         Command::Aggregator(arguments) => server::serve_aggregator(arguments, context).await,
         Command::Bench(arguments) => bench::run_bench(*arguments, context).await,

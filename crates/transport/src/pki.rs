@@ -126,7 +126,16 @@ pub fn read_certificate(certificate_pem: &str) -> Result<CertificateInfo> {
     read_certificate_der(&decode_certificate("certificate", certificate_pem)?)
 }
 
-pub(crate) fn decode_certificate(field: &str, pem: &str) -> Result<CertificateDer<'static>> {
+/// Returns the PEM text of a DER certificate.
+pub fn encode_certificate(der: &[u8]) -> String {
+    pem::encode_config(
+        &pem::Pem::new("CERTIFICATE", der),
+        pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF),
+    )
+}
+
+/// Returns the DER bytes of a PEM certificate. `field` names it in the error.
+pub fn decode_certificate(field: &str, pem: &str) -> Result<CertificateDer<'static>> {
     CertificateDer::from_pem_slice(pem.as_bytes()).map_err(|error| build_credential_error(field, error))
 }
 

@@ -20,7 +20,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::frame::{FrameReader, FrameWriter};
-use crate::pki::{self, build_credential_error};
+use crate::pki::{self, CertificateInfo, build_credential_error};
 use crate::stream::split_stream;
 
 /// The ALPN name of the wire protocol version.
@@ -154,7 +154,7 @@ impl Dialer {
 pub struct Connection {
     socket: TcpStream,
     session: Box<rustls::Connection>,
-    peer_identity: Option<Identity>,
+    peer_certificate: Option<CertificateInfo>,
 }
 
 impl Connection {
@@ -167,12 +167,16 @@ impl Connection {
         }
         let certificate = session.peer_certificates().and_then(<[_]>::first);
         let info = certificate.map(|der| pki::read_certificate_der(der)).transpose().map_err(io::Error::other)?;
-        Ok(Self { socket, session: Box::new(session), peer_identity: info.map(|info| info.identity) })
+        Ok(Self { socket, session: Box::new(session), peer_certificate: info })
     }
 
     /// Returns `None` only after `accept_allowing_anonymous`. The caller checks revocation.
     pub fn get_peer_identity(&self) -> Option<&Identity> {
-        self.peer_identity.as_ref()
+        self.peer_certificate.as_ref().map(|certificate| &certificate.identity)
+    }
+
+    pub fn get_peer_certificate(&self) -> Option<&CertificateInfo> {
+        self.peer_certificate.as_ref()
     }
 
     /// Returns the socket, for its addresses and options.

@@ -88,7 +88,7 @@ pub struct VerifyArguments {
     updates: Vec<(SiteId, PathBuf)>,
 }
 
-fn parse_weight(text: &str) -> std::result::Result<u64, String> {
+pub fn parse_weight(text: &str) -> std::result::Result<u64, String> {
     let weight = text.parse().ok().filter(|weight| (1..=MAX_WEIGHT).contains(weight));
     weight.ok_or_else(|| format!("the weight must be an integer from 1 to 2^40 ({MAX_WEIGHT})"))
 }

@@ -1,30 +1,63 @@
 //! The commands that create clusters and manage their nodes and sites.
 
 mod directory;
+mod doctor;
+mod enroll;
+mod identity_file;
+mod init;
+mod inventory;
 mod local;
+mod node;
 mod options;
+mod renew;
+mod site;
+mod site_table;
+mod systemd;
+mod token;
 
 use std::fmt::Display;
 use std::path::Path;
 
 use clap::Subcommand;
-use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::error::{Error, ErrorCode};
 
 pub use self::local::{LocalCluster, LocalClusterOptions, StartOutcome};
 pub use self::options::{AggregatorOptions, ClusterOptions};
 use crate::context::Context;
+use crate::output::CommandResult;
 
 #[derive(Subcommand)]
 pub enum DeployCommand {
     /// Run a cluster of processes on this machine
     #[command(subcommand)]
     Local(local::command::LocalCommand),
+    /// Write the files of a cluster on separate machines
+    Init(Box<init::InitArguments>),
+    /// Add, drain, remove and list nodes (operator)
+    #[command(subcommand)]
+    Node(node::NodeCommand),
+    /// Add, invite, limit, revoke and list sites (operator)
+    #[command(subcommand)]
+    Site(site::SiteCommand),
+    /// Join a cluster with an invitation token, and write the site's profile
+    Enroll(enroll::EnrollArguments),
+    /// Replace the key and certificate of a profile or a node
+    Renew(renew::RenewArguments),
+    /// Check the certificate and the connection to every node
+    Doctor(identity_file::IdentityFileArguments),
 }
 
-pub async fn run_deploy_command(command: DeployCommand, context: &Context) -> Result<()> {
-    match command {
+pub async fn run_deploy_command(command: DeployCommand, context: &Context) -> CommandResult {
+    let result = match command {
         DeployCommand::Local(command) => local::command::run_local_command(command, context).await,
-    }
+        DeployCommand::Init(arguments) => init::run_init(*arguments, context),
+        DeployCommand::Node(command) => node::run_node_command(command, context).await,
+        DeployCommand::Site(command) => site::run_site_command(command, context).await,
+        DeployCommand::Enroll(arguments) => enroll::run_enroll(arguments, context).await,
+        DeployCommand::Renew(arguments) => renew::run_renew(arguments, context).await,
+        DeployCommand::Doctor(arguments) => return doctor::run_doctor(arguments, context).await,
+    };
+    Ok(result?)
 }
 
 fn build_argument_error(message: impl Into<String>) -> Error {

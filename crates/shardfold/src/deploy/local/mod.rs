@@ -215,7 +215,7 @@ impl LocalCluster {
     }
 
     /// Plans a node with the next unused index. An aggregator gets the resources of the newest one.
-    pub(super) fn plan_next_node(&self, role: NodeRole) -> Result<NodePlan> {
+    pub(super) fn plan_next_node(&self, role: NodeRole, members: &[NodeSpec]) -> Result<NodePlan> {
         let nodes = self.load_nodes()?;
         let mut used_ports = HashSet::new();
         for node in &nodes {
@@ -227,7 +227,9 @@ impl LocalCluster {
             Some(node) => AggregatorOptions::from(&AggregatorConfig::load(&node.get_config_path())?),
             None => AggregatorOptions::default(),
         };
-        let index = newest.and_then(|node| parse_node_name(&node.name)).map_or(0, |(_, index)| index + 1);
+        let names = nodes.iter().map(|node| &node.name).chain(members.iter().map(|member| &member.name));
+        let indices = names.filter_map(|name| parse_node_name(name)).filter(|(other_role, _)| *other_role == role);
+        let index = indices.map(|(_, index)| index + 1).max().unwrap_or(0);
         plan_node(role, index, resources, &mut used_ports)
     }
 

@@ -1,0 +1,133 @@
+//! `shardfold doctor`: checks the certificate and the connection to every node.
+
+use std::time::{Instant, SystemTime};
+
+use futures::StreamExt;
+use serde::Serialize;
+use serde_json::json;
+use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::identity::Identity;
+use shardfold_core::ids::{NodeName, UnixMillis};
+use shardfold_core::protocol::control::{Request, Response};
+use shardfold_core::protocol::data::DataRequest;
+use shardfold_core::settings::{NodeRole, NodeSpec};
+use shardfold_transport::{ControlClient, ExpectedPeer, TlsContext, pki};
+
+use super::build_argument_error;
+use super::identity_file::{IdentityFile, IdentityFileArguments, select_address};
+use crate::Context;
+use crate::output::{CommandResult, format_table, format_time};
+
+const RENEWAL_WARNING_MS: u64 = 90 * 86_400_000;
+const CONCURRENT_PROBE_COUNT: usize = 128;
+const PROBE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
+const MAX_REPLY_BYTES: usize = 1 << 16;
+
+/// The outcome of one connection to one address.
+#[derive(Serialize)]
+struct Probe {
+    node: Option<NodeName>,
+    address: String,
+    error: Option<String>,
+    elapsed_ms: u64,
+    #[serde(skip)]
+    expires_at: Option<UnixMillis>,
+}
+
+pub async fn run_doctor(arguments: IdentityFileArguments, context: &Context) -> CommandResult {
+    let file = IdentityFile::load(arguments.get_path(context)?)?;
+    let tls = TlsContext::new(&file.credentials)?;
+    let pki::CertificateInfo { identity, expires_at } = pki::read_certificate(&file.credentials.certificate)?;
+    if matches!(identity, Identity::Coordinator(_)) {
+        return Err(build_argument_error("doctor takes a profile or an aggregator's configuration file").into());
+    }
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    if expires_at <= now {
+        let remedy = "a site needs a new invitation, and others `shardfold renew --authority`";
+        let message = format!("the certificate of {identity} expired at {}; {remedy}", format_time(expires_at));
+        return Err(Error::new(ErrorCode::Unauthorized, message).into());
+    }
+
+    let control = ControlClient::new(tls.clone(), file.coordinators.clone());
+    let directory = control.call(&Request::GetDirectory, context.leader_timeout.unwrap_or(PROBE_TIMEOUT)).await;
+    let targets: Vec<(String, Option<&NodeSpec>)> = match &directory {
+        Ok(Response::Directory { nodes, .. }) => {
+            nodes.iter().map(|node| (select_address(&identity, node).clone(), Some(node))).collect()
+        }
+        _ => file.coordinators.iter().map(|address| (address.clone(), None)).collect(),
+    };
+    let probes: Vec<_> = targets.into_iter().map(|(address, node)| probe_address(&tls, address, node)).collect();
+    let probes: Vec<Probe> = futures::stream::iter(probes).buffered(CONCURRENT_PROBE_COUNT).collect().await;
+
+    let node_expiries = probes.iter().filter_map(|probe| Some((probe.node.clone()?, probe.expires_at?)));
+    let warnings: Vec<_> = std::iter::once((identity.to_string(), expires_at))
+        .chain(node_expiries)
+        .filter(|(_, expires_at)| *expires_at < now + RENEWAL_WARNING_MS)
+        .map(|(owner, expires_at)| {
+            format!("the certificate of {owner} expires at {}; see `shardfold renew`", format_time(expires_at))
+        })
+        .collect();
+    let unreachable: Vec<_> =
+        probes.iter().filter(|probe| probe.error.is_some()).map(|probe| &*probe.address).collect();
+    let error = directory.as_ref().err().cloned().or_else(|| {
+        let message =
+            format!("{identity} cannot reach {}; it needs outgoing TCP to every node", unreachable.join(", "));
+        (!unreachable.is_empty()).then(|| Error::new(ErrorCode::Unavailable, message))
+    });
+
+    let rows = probes.iter().map(|probe| {
+        let outcome = probe.error.clone().unwrap_or_else(|| format!("ok, {} ms", probe.elapsed_ms));
+        [probe.node.clone().unwrap_or_else(|| "coordinator".to_owned()), probe.address.clone(), outcome]
+    });
+    let expires_at = format_time(expires_at);
+    let text = format!(
+        "Identity: {identity}, valid until {expires_at}\n{}{}",
+        format_table(["NODE", "ADDRESS", "CONNECTION"], rows),
+        warnings.iter().map(|warning| format!("\nwarning: {warning}")).collect::<String>(),
+    );
+    let result = json!({
+        "identity": identity.to_string(),
+        "expires_at": expires_at,
+        "probes": probes,
+        "unreachable": unreachable,
+        "warnings": warnings,
+    });
+    context.output.finish_command(&result, text, error)
+}
+
+/// `node` is `None` for a coordinator whose name is unknown.
+async fn probe_address(tls: &TlsContext, address: String, node: Option<&NodeSpec>) -> Probe {
+    let started_at = Instant::now();
+    let outcome = match tokio::time::timeout(PROBE_TIMEOUT, exchange_probe(tls, &address, node)).await {
+        Ok(outcome) => outcome.map_err(|error| error.to_string()),
+        Err(_) => Err(format!("no answer within {PROBE_TIMEOUT:?}")),
+    };
+    Probe {
+        node: node.map(|node| node.name.clone()),
+        address,
+        elapsed_ms: started_at.elapsed().as_millis() as u64,
+        expires_at: outcome.clone().ok().flatten(),
+        error: outcome.err(),
+    }
+}
+
+/// Returns the expiry of the peer's certificate.
+async fn exchange_probe(
+    tls: &TlsContext,
+    address: &str,
+    node: Option<&NodeSpec>,
+) -> anyhow::Result<Option<UnixMillis>> {
+    let expected = match node {
+        Some(NodeSpec { role: NodeRole::Aggregator, name, .. }) => ExpectedPeer::Aggregator(name.clone()),
+        Some(NodeSpec { role: NodeRole::Coordinator, name, .. }) => ExpectedPeer::Coordinator(name.clone()),
+        None => ExpectedPeer::AnyCoordinator,
+    };
+    let connection = tls.connect(address, expected.clone()).await?;
+    let expires_at = connection.get_peer_certificate().map(|certificate| certificate.expires_at);
+    if let ExpectedPeer::Aggregator(_) = expected {
+        let (mut reader, mut writer) = connection.split();
+        writer.send_message(&DataRequest::Probe).await?;
+        reader.read_message::<Result<u64>>(MAX_REPLY_BYTES).await??;
+    }
+    Ok(expires_at)
+}

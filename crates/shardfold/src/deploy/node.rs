@@ -1,0 +1,165 @@
+//! `shardfold node`: adds, drains, removes and lists nodes.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use clap::{Args, Subcommand};
+use serde_json::json;
+use shardfold_client::Client;
+use shardfold_config::Profile;
+use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::ids::NodeName;
+use shardfold_core::protocol::view::NodeState;
+use shardfold_core::settings::{NodeRole, NodeSpec};
+
+use super::directory::{ClusterDirectory, NodePlan};
+use super::inventory::Inventory;
+use super::options::AggregatorOptions;
+use super::{LocalCluster, build_argument_error};
+use crate::Context;
+use crate::output::{format_table, format_variant};
+
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Subcommand)]
+pub enum NodeCommand {
+    /// Add the inventory's new nodes, or add and start one node of a local cluster
+    Add(Box<AddArguments>),
+    /// Move an aggregator's slices and copies to the others
+    Drain {
+        name: NodeName,
+        /// Return only when every sum has two copies elsewhere
+        #[arg(long)]
+        wait: bool,
+    },
+    /// Remove a node and revoke its certificate; its name cannot be used again
+    Remove {
+        name: NodeName,
+        /// Remove it even if it has the last copy of a sum
+        #[arg(long)]
+        force: bool,
+    },
+    /// List the nodes
+    List,
+}
+
+#[derive(Args)]
+pub struct AddArguments {
+    /// The directory that `init` or `local start` wrote
+    #[arg(value_name = "DIR")]
+    directory: PathBuf,
+    /// The inventory with the new nodes, for a cluster from `init`
+    #[arg(long, value_name = "FILE")]
+    inventory: Option<PathBuf>,
+    /// The role of the new node of a local cluster
+    #[arg(long, default_value = "aggregator", conflicts_with = "inventory", value_parser = build_role_parser())]
+    role: NodeRole,
+    #[command(flatten)]
+    aggregator: AggregatorOptions,
+}
+
+fn build_role_parser() -> impl TypedValueParser<Value = NodeRole> {
+    PossibleValuesParser::new(["aggregator", "coordinator"]).try_map(|name| serde_json::from_value(name.into()))
+}
+
+pub async fn run_node_command(command: NodeCommand, context: &Context) -> Result<()> {
+    match command {
+        NodeCommand::Add(arguments) => return add_nodes(*arguments, context).await,
+        NodeCommand::Drain { name, wait } => {
+            let client = context.create_client()?;
+            client.drain_node(name.clone()).await?;
+            let mut state = fetch_node_state(&client, &name).await?;
+            while wait && state != NodeState::Drained {
+                tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+                state = fetch_node_state(&client, &name).await?;
+            }
+            let text = format!("{name} is {}.", format_variant(&state));
+            context.output.print_result(&json!({"node": name, "state": state}), text);
+        }
+        NodeCommand::Remove { name, force } => {
+            context.create_client()?.remove_node(name.clone(), force).await?;
+            context.output.print_result(&json!({"node": name}), format!("Removed {name}. Its process can be stopped."));
+        }
+        NodeCommand::List => {
+            let nodes = context.create_client()?.list_nodes().await?;
+            let rows = nodes.iter().cloned().map(|node| {
+                let (role, state) = (format_variant(&node.role), format_variant(&node.state));
+                [node.name, role, state, node.public_address, node.failure_domain, node.slice_count.to_string()]
+            });
+            let table = format_table(["NODE", "ROLE", "STATE", "PUBLIC ADDRESS", "FAILURE DOMAIN", "SLICES"], rows);
+            context.output.print_result(&json!({"nodes": nodes}), table);
+        }
+    }
+    Ok(())
+}
+
+async fn fetch_node_state(client: &Client, name: &str) -> Result<NodeState> {
+    let node = client.list_nodes().await?.into_iter().find(|node| node.name == name);
+    node.map(|node| node.state)
+        .ok_or_else(|| Error::new(ErrorCode::NotFound, format!("the cluster has no node {name}")))
+}
+
+async fn add_nodes(arguments: AddArguments, context: &Context) -> Result<()> {
+    let directory = ClusterDirectory::new(&arguments.directory)?;
+    let authority = directory.load_authority()?;
+    let profile_path = directory.get_operator_profile_path();
+    let client = context.create_client_for(&Profile::load(&profile_path)?)?;
+    // The cluster learns of a node before its files exist, so repeating an interrupted command completes it.
+    let add_node = async |plan: &NodePlan| {
+        client.add_node(plan.spec.clone()).await?;
+        directory.write_node(&authority, plan, &client.get_directory().await?.0)
+    };
+    let (members, _) = client.get_directory().await?;
+
+    let (names, text) = match (&arguments.inventory, LocalCluster::is_cluster_directory(&directory.path)) {
+        (None, true) => {
+            let cluster = LocalCluster::open(&directory.path)?;
+            let mut plan = cluster.plan_next_node(arguments.role, &members)?;
+            plan.resources = arguments.aggregator.merge_defaults(&plan.resources);
+            add_node(&plan).await?;
+            cluster.start(Some(&plan.spec.name)).await?;
+            (vec![plan.spec.name.clone()], format!("Added and started {}.", plan.spec.name))
+        }
+        (Some(inventory_path), false) => {
+            let inventory = Inventory::load(inventory_path, &arguments.aggregator)?;
+            let mut names = Vec::new();
+            for plan in select_new_plans(&inventory, &members, &directory.list_node_names()?)? {
+                add_node(plan).await?;
+                inventory.service.write_unit(&directory, plan)?;
+                names.push(plan.spec.name.clone());
+            }
+            let destination = &inventory.service.directory;
+            let describe_node = |name: &NodeName| {
+                format!(
+                    "Added {name}. Copy {} to {destination}/{name} and enable its unit.",
+                    directory.get_node_path(name).display()
+                )
+            };
+            let text = names.iter().map(describe_node).reduce(|text, line| text + "\n" + &line);
+            (names, text.unwrap_or_else(|| "The inventory has no new node.".to_owned()))
+        }
+        (Some(_), true) => return Err(build_argument_error("--inventory does not apply to a local cluster")),
+        (None, false) => return Err(build_argument_error("--inventory FILE is required for a cluster from `init`")),
+    };
+    context.output.print_result(&json!({"nodes": names}), text);
+    Ok(())
+}
+
+/// Returns the plans of the nodes without files. An entry that contradicts a member is an error.
+fn select_new_plans<'a>(
+    inventory: &'a Inventory,
+    members: &[NodeSpec],
+    written_names: &[NodeName],
+) -> Result<Vec<&'a NodePlan>> {
+    for NodePlan { spec, .. } in &inventory.plans {
+        if members.iter().any(|member| member.name == spec.name && member != spec) {
+            return Err(build_argument_error(format!(
+                "the inventory changes the role, an address or the failure domain of {}; \
+                 add a node with a new name and remove this one",
+                spec.name
+            )));
+        }
+    }
+    Ok(inventory.plans.iter().filter(|plan| !written_names.contains(&plan.spec.name)).collect())
+}
