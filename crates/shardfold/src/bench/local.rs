@@ -122,7 +122,7 @@ impl LocalArguments {
 pub struct CoordinatorUsage {
     pub cpu_seconds: f64,
     pub peak_memory_bytes: u64,
-    /// The size of the files in the data directory: the Raft log and its snapshot.
+    /// The size of the Raft log and its snapshot.
     pub log_bytes: u64,
 }
 
@@ -192,7 +192,7 @@ impl TemporaryCluster {
     pub fn read_coordinator_usage(&self, name: &str) -> Option<CoordinatorUsage> {
         let process = Process::new(self.local.get_pid(name).ok()?? as i32).ok()?;
         let stat = process.stat().ok()?;
-        let entries = std::fs::read_dir(self.directory.path().join("nodes").join(name).join("data")).ok()?;
+        let entries = std::fs::read_dir(self.directory.path().join("nodes").join(name).join("data/raft")).ok()?;
         Some(CoordinatorUsage {
             cpu_seconds: (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64,
             peak_memory_bytes: process.status().ok()?.vmhwm? * 1024,
