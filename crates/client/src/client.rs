@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardfold_config::Profile;
+use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::geometry::VectorSpec;
 use shardfold_core::identity::Identity;
@@ -30,6 +31,8 @@ pub struct Client {
     tls: TlsContext,
     pub(crate) control: ControlClient,
     pub(crate) timeout: Duration,
+    /// Distinguishes this identity in this cluster from all others on the machine.
+    pub(crate) profile_id: Digest,
     vector: Arc<OnceCell<Arc<VectorSpec>>>,
     layout: Arc<OnceCell<Arc<Layout>>>,
 }
@@ -66,7 +69,11 @@ impl Client {
     pub fn new(profile: &Profile) -> Result<Self> {
         let tls = TlsContext::new(&profile.credentials)?;
         let control = ControlClient::new(tls.clone(), profile.coordinators.clone());
-        Ok(Self { tls, control, timeout: DEFAULT_TIMEOUT, vector: Arc::default(), layout: Arc::default() })
+        let profile_id = Digest::hash_parts(&[
+            profile.credentials.ca_certificate.as_bytes(),
+            tls.get_identity().to_string().as_bytes(),
+        ]);
+        Ok(Self { tls, control, profile_id, timeout: DEFAULT_TIMEOUT, vector: Arc::default(), layout: Arc::default() })
     }
 
     /// Sets how long a call waits for a leader, or a fetch for a holder, before it fails with `Unavailable`.

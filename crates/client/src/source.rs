@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use shardfold_core::digest::Digest;
 use shardfold_core::error::Result;
 
 /// An update's bytes in layout order. Every range can be read any number of times, from any thread.
@@ -13,6 +14,11 @@ pub trait RangeSource: Send + Sync {
     /// Like `read_range`, but returns `false` where it would wait for a device. It runs on the async runtime's threads.
     fn try_read_range(&self, offset: u64, buffer: &mut [u8]) -> Result<bool> {
         self.read_range(offset, buffer).map(|()| true)
+    }
+
+    /// Returns a value that another process gets only for the same bytes, if there is one that needs no reading.
+    fn compute_fingerprint(&self) -> Option<Digest> {
+        None
     }
 
     /// Fails if the bytes are known to have changed since the source was opened.

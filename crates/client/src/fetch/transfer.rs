@@ -32,6 +32,8 @@ const MAX_STREAM_COUNT: u64 = 6;
 const RATE_PER_STREAM: u64 = 25_000_000;
 /// A multiple of the 16 KiB that BLAKE3 hashes in parallel, and small enough to stay in a core's cache.
 const CHUNK_BYTES: u64 = 256 << 10;
+/// A write to a device is larger, because it costs a thread switch and a read of its first page.
+const BLOCKING_CHUNK_BYTES: u64 = 2 << 20;
 /// How long a holder may send nothing. It grows with each failure of a slice, in case all holders are only busy.
 const STALL_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -222,7 +224,8 @@ impl Transfer {
             let message = format!("it has {byte_count} bytes, expected {}", remaining.end - remaining.start);
             return Err(io::Error::other(message).into());
         }
-        let chunk_bytes = choose_chunk_bytes(&self.limiter, CHUNK_BYTES);
+        let max_chunk_bytes = if self.sink.is_blocking() { BLOCKING_CHUNK_BYTES } else { CHUNK_BYTES };
+        let chunk_bytes = choose_chunk_bytes(&self.limiter, max_chunk_bytes);
         for offset in remaining.clone().step_by(chunk_bytes as usize) {
             let length = get_length(&(offset..remaining.end.min(offset + chunk_bytes)));
             self.limiter.acquire(length as u64).await;

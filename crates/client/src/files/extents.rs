@@ -3,18 +3,17 @@
 use std::fs::File;
 use std::io::{self, IoSliceMut};
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use rustix::io::{Errno, ReadWriteFlags};
+use shardfold_core::digest::Digest;
 use shardfold_core::error::Result;
 
 use super::build_file_error;
 use crate::source::RangeSource;
-
-/// `IOV_MAX` on Linux.
-const MAX_VECTOR_COUNT: usize = 1024;
 
 /// A position in one of several files or memory buffers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -59,29 +58,28 @@ impl ExtentMap {
         })
     }
 
-    /// Splits `buffer` into its pieces, and calls `read` once for each run of pieces that are adjacent in storage.
-    /// It stops at the first `false`.
-    pub fn read_runs(
+    /// Splits the `byte_count` bytes at `offset` into pieces, which `take_piece` cuts from the front of the caller's
+    /// buffer. Returns the runs of pieces that are adjacent in storage, so that each run needs one system call.
+    pub fn build_runs<Piece>(
         &self,
         offset: u64,
-        mut buffer: &mut [u8],
-        mut read: impl FnMut(Location, &mut [IoSliceMut<'_>]) -> Result<bool>,
-    ) -> Result<bool> {
+        byte_count: usize,
+        mut take_piece: impl FnMut(usize) -> Option<Piece>,
+    ) -> Vec<(Location, Vec<Piece>)> {
         let mut pieces: Vec<_> = self
-            .iterate_pieces(offset, buffer.len())
-            .map(|(location, length)| (location, buffer.split_off_mut(..length).expect("pieces cover the buffer")))
+            .iterate_pieces(offset, byte_count)
+            .map(|(location, length)| (location, length, take_piece(length).expect("the buffer covers the range")))
             .collect();
-        pieces.sort_by_key(|&(location, _)| location);
-        for run in pieces.chunk_by_mut(|left, right| left.0.advance(left.1.len() as u64) == right.0) {
-            for batch in run.chunks_mut(MAX_VECTOR_COUNT) {
-                let location = batch[0].0;
-                let mut vectors: Vec<_> = batch.iter_mut().map(|(_, piece)| IoSliceMut::new(piece)).collect();
-                if !read(location, &mut vectors)? {
-                    return Ok(false);
-                }
+        pieces.sort_by_key(|&(location, ..)| location);
+        let (mut runs, mut run_end): (Vec<(Location, Vec<Piece>)>, _) = (Vec::new(), None);
+        for (location, length, piece) in pieces {
+            match runs.last_mut() {
+                Some((_, run)) if run_end == Some(location) => run.push(piece),
+                _ => runs.push((location, vec![piece])),
             }
+            run_end = Some(location.advance(length as u64));
         }
-        Ok(true)
+        runs
     }
 }
 
@@ -166,10 +164,15 @@ pub(super) struct ExtentSource {
 }
 
 impl ExtentSource {
-    fn read_with_flags(&self, offset: u64, buffer: &mut [u8], flags: ReadWriteFlags) -> Result<bool> {
-        self.extents.read_runs(offset, buffer, |location, vectors| {
-            self.storages[location.storage_index].read_vectors(location.offset, vectors, flags)
-        })
+    fn read_with_flags(&self, offset: u64, mut buffer: &mut [u8], flags: ReadWriteFlags) -> Result<bool> {
+        let byte_count = buffer.len();
+        let take_piece = |length| buffer.split_off_mut(..length).map(IoSliceMut::new);
+        for (location, mut vectors) in self.extents.build_runs(offset, byte_count, take_piece) {
+            if !self.storages[location.storage_index].read_vectors(location.offset, &mut vectors, flags)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 }
 
@@ -180,6 +183,23 @@ impl RangeSource for ExtentSource {
 
     fn try_read_range(&self, offset: u64, buffer: &mut [u8]) -> Result<bool> {
         self.read_with_flags(offset, buffer, ReadWriteFlags::NOWAIT)
+    }
+
+    fn compute_fingerprint(&self) -> Option<Digest> {
+        let mut hasher = blake3::Hasher::new();
+        for storage in &self.storages {
+            let Storage::File(InputFile { file, .. }) = storage else { return None };
+            let status = file.metadata().ok()?;
+            for number in [status.ino(), status.size(), status.ctime() as u64, status.ctime_nsec() as u64] {
+                hasher.update(&number.to_le_bytes());
+            }
+        }
+        for Extent { range, location } in &self.extents.0 {
+            for number in [range.end, location.storage_index as u64, location.offset] {
+                hasher.update(&number.to_le_bytes());
+            }
+        }
+        Some(hasher.finalize().into())
     }
 
     fn check_unchanged(&self) -> Result<()> {

@@ -1,12 +1,15 @@
 //! Models, updates and results as safetensors files, checkpoint directories, flat vectors and tensors in memory.
 
 mod binding;
+mod direct;
 mod extents;
 pub mod formats;
 mod output;
 mod staging;
 mod targets;
 mod tensor_set;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::fmt::Display;

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use shardfold_core::digest::Digest;
@@ -16,6 +16,7 @@ use shardfold_core::ids::SliceIndex;
 use shardfold_core::layout::Layout;
 
 use super::build_file_error;
+use super::direct::DirectFile;
 use super::output::{OutputPlan, PlannedFile};
 use super::tensor_set::{INDEX_NAME, SINGLE_FILE_NAME, read_index};
 use crate::source::{RangeSink, RangeSource};
@@ -28,7 +29,7 @@ pub(crate) struct StagedOutput {
     path: PathBuf,
     staging_directory: PathBuf,
     plan: OutputPlan,
-    files: Vec<File>,
+    files: Vec<DirectFile>,
     /// Locked for as long as this value lives.
     progress_file: File,
     /// The slices that an earlier process reported as written.
@@ -86,10 +87,8 @@ impl StagedOutput {
         }
         fs::create_dir_all(&data_directory)?;
         for PlannedFile { name, header, byte_count } in &self.plan.files {
-            let file =
-                File::options().read(true).write(true).create(true).truncate(false).open(data_directory.join(name))?;
-            file.set_len(*byte_count)?;
-            file.write_all_at(header, 0)?;
+            let file = DirectFile::open(&data_directory.join(name), *byte_count)?;
+            file.write_parts(0, &[header])?;
             self.files.push(file);
         }
         Ok(())
@@ -116,7 +115,7 @@ impl StagedOutput {
     }
 
     fn move_into_position(&self) -> io::Result<()> {
-        self.files.iter().try_for_each(File::sync_all)?;
+        self.files.iter().try_for_each(DirectFile::finish)?;
         let data_directory = self.staging_directory.join(DATA_NAME);
         if !self.plan.is_directory {
             fs::rename(data_directory.join(&self.plan.files[0].name), &self.path)?;
@@ -150,9 +149,8 @@ impl StagedOutput {
 
 impl RangeSink for StagedOutput {
     fn write_range(&self, offset: u64, mut bytes: &[u8]) -> Result<()> {
-        for (location, length) in self.plan.extents.iterate_pieces(offset, bytes.len()) {
-            let piece = bytes.split_off(..length).expect("pieces cover the bytes");
-            let written = self.files[location.storage_index].write_all_at(piece, location.offset);
+        for (location, parts) in self.plan.extents.build_runs(offset, bytes.len(), |length| bytes.split_off(..length)) {
+            let written = self.files[location.storage_index].write_parts(location.offset, &parts);
             written.map_err(|error| build_write_error(&self.path, error))?;
         }
         Ok(())
@@ -165,9 +163,9 @@ impl RangeSink for StagedOutput {
 
 impl RangeSource for StagedOutput {
     fn read_range(&self, offset: u64, mut buffer: &mut [u8]) -> Result<()> {
-        for (location, length) in self.plan.extents.iterate_pieces(offset, buffer.len()) {
-            let piece = buffer.split_off_mut(..length).expect("pieces cover the buffer");
-            let read = self.files[location.storage_index].read_exact_at(piece, location.offset);
+        let runs = self.plan.extents.build_runs(offset, buffer.len(), |length| buffer.split_off_mut(..length));
+        for (location, mut parts) in runs {
+            let read = self.files[location.storage_index].read_parts(location.offset, &mut parts);
             read.map_err(|error| build_file_error(&self.staging_directory, error))?;
         }
         Ok(())

@@ -1,6 +1,7 @@
 //! Submitting an update: validate and checksum, offer, then serve the aggregators until the outcome is known.
 
 mod connection;
+mod digest_cache;
 mod prepare;
 mod session;
 
@@ -9,7 +10,7 @@ use std::time::Duration;
 use shardfold_core::chain::Offer;
 use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, ErrorCode, Result};
-use shardfold_core::geometry::{Geometry, RoundKind};
+use shardfold_core::geometry::RoundKind;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::RoundId;
 use shardfold_core::protocol::control::{Request, RoundChange};
@@ -18,8 +19,8 @@ use shardfold_core::protocol::view::RoundState;
 pub use self::prepare::PreparedUpdate;
 use self::prepare::{check_weight, count_update_bytes};
 use crate::client::Client;
-use crate::progress::{Phase, Progress};
-use crate::source::{RangeSource, Update};
+use crate::progress::Progress;
+use crate::source::Update;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Until {
@@ -85,15 +86,17 @@ impl Client {
     pub async fn submit(&self, round: RoundId, update: Update, options: &SubmitOptions) -> Result<Receipt> {
         check_weight(options.weight)?;
         let source = self.open_update(update).await?;
-        self.check_admission(round, options).await?;
-        let prepared = self.prepare_with_progress(source, RoundKind::Average, options.weight, options).await?;
+        let has_offered = self.check_admission(round, options).await?;
+        let prepared =
+            self.prepare_source(source, RoundKind::Average, options.weight, has_offered, &options.progress).await?;
         self.submit_prepared(round, &prepared, options).await
     }
 
     /// The first step of `submit`, which does not need an open round.
     pub async fn prepare_update(&self, update: Update, weight: u64) -> Result<PreparedUpdate> {
         check_weight(weight)?;
-        self.prepare_source(self.open_update(update).await?, RoundKind::Average, weight).await
+        self.prepare_source(self.open_update(update).await?, RoundKind::Average, weight, false, &Progress::default())
+            .await
     }
 
     /// The second step of `submit`. It uses the prepared weight, not `options.weight`.
@@ -110,7 +113,7 @@ impl Client {
     /// Commits `update`, bit for bit, as the next round.
     pub async fn publish(&self, update: Update, options: &SubmitOptions) -> Result<Receipt> {
         let source = self.open_update(update).await?;
-        let prepared = self.prepare_with_progress(source, RoundKind::Publish, 1, options).await?;
+        let prepared = self.prepare_source(source, RoundKind::Publish, 1, false, &options.progress).await?;
         let round = self.call_for_round(Request::OpenPublish { request_id: rand::random() }).await?.round;
         let result = self.submit_prepared(round, &prepared, options).await;
         if result.as_ref().is_err_and(|error| error.code == ErrorCode::InvalidFile)
@@ -121,20 +124,8 @@ impl Client {
         result
     }
 
-    async fn prepare_with_progress(
-        &self,
-        source: std::sync::Arc<dyn RangeSource>,
-        kind: RoundKind,
-        weight: u64,
-        options: &SubmitOptions,
-    ) -> Result<PreparedUpdate> {
-        options.progress.set_total_bytes(count_update_bytes(&Geometry::new(&*self.get_vector().await?, kind)));
-        options.progress.set_phase(Phase::Checking);
-        self.prepare_source(source, kind, weight).await
-    }
-
-    /// Fails, before the update is read, if `round` can no longer admit it.
-    async fn check_admission(&self, round: RoundId, options: &SubmitOptions) -> Result<()> {
+    /// Fails, before the update is read, if `round` can no longer admit it. Returns whether the site has offered.
+    async fn check_admission(&self, round: RoundId, options: &SubmitOptions) -> Result<bool> {
         let Identity::Site { site, .. } = self.get_identity() else {
             let message = format!("the profile is for the {}; submitting needs a site's profile", self.get_identity());
             return Err(Error::new(ErrorCode::Unauthorized, message));
@@ -142,12 +133,12 @@ impl Client {
         let view = self.get_round(round).await?;
         let has_offered = view.offered.contains(site) || view.refused.iter().any(|refusal| refusal.site == *site);
         if has_offered || (view.state == RoundState::Open && view.invited.contains(site)) {
-            return Ok(());
+            return Ok(has_offered);
         }
         // A round never reopens or invites more sites, so this offer is refused whatever its digest. Making it
         // records the refusal for the operator, and returns the coordinator's own reason.
         let offer = Offer { weight: options.weight, digest: Digest::default() };
         let layout_id = self.get_vector().await?.layout_id;
-        self.call(Request::Offer { round, offer, layout_id, base: options.base }).await.map(drop)
+        self.call(Request::Offer { round, offer, layout_id, base: options.base }).await.map(|_| false)
     }
 }

@@ -11,12 +11,16 @@ use shardfold_core::geometry::{Geometry, RoundKind, get_length};
 use shardfold_core::ids::SliceIndex;
 use shardfold_core::layout::Layout;
 
+use super::digest_cache::DigestCache;
 use crate::client::Client;
 use crate::parallel::map_parallel;
+use crate::progress::{Phase, Progress};
 use crate::source::RangeSource;
 
 /// One thread reads about this many consecutive bytes at a time, so that the kernel's readahead applies.
 const BATCH_BYTES: usize = 32 << 20;
+/// A smaller update is read again in a few seconds, even from a slow disk.
+const MIN_CACHED_UPDATE_BYTES: u64 = 1 << 30;
 
 /// A validated and checksummed update. It can be submitted to any number of rounds.
 #[derive(Clone)]
@@ -40,31 +44,55 @@ pub(super) fn count_update_bytes(geometry: &Geometry) -> u64 {
 }
 
 impl Client {
+    /// With `has_offered`, the digests of an earlier process are used if the update's files are unchanged.
     pub(super) async fn prepare_source(
         &self,
         source: Arc<dyn RangeSource>,
         kind: RoundKind,
         weight: u64,
+        has_offered: bool,
+        progress: &Progress,
     ) -> Result<PreparedUpdate> {
         let vector = self.get_vector().await?;
         let geometry = Arc::new(Geometry::new(&vector, kind));
-        let (digests, invalid_lane) = scan_update(source.clone(), geometry.clone(), weight).await?;
-        source.check_unchanged()?;
-        if let Some(lane) = invalid_lane {
-            return Err(describe_invalid_lane(&*self.get_layout().await?, &geometry, &*source, lane, weight)?);
-        }
+        progress.set_total_bytes(count_update_bytes(&geometry));
+        progress.set_phase(Phase::Checking);
+        let fingerprint =
+            (count_update_bytes(&geometry) >= MIN_CACHED_UPDATE_BYTES).then(|| source.compute_fingerprint());
+        let cache = fingerprint.flatten().and_then(|key| DigestCache::new(self.profile_id, key));
+        let digests = match cache.as_ref().filter(|_| has_offered).and_then(DigestCache::load_digests) {
+            Some(digests) => digests,
+            None => {
+                let scan = scan_update(source.clone(), geometry.clone(), weight).await?;
+                source.check_unchanged()?;
+                let digests = match scan {
+                    Ok(digests) => digests,
+                    Err(lane) => {
+                        return Err(describe_invalid_lane(
+                            &*self.get_layout().await?,
+                            &geometry,
+                            &*source,
+                            lane,
+                            weight,
+                        )?);
+                    }
+                };
+                cache.inspect(|cache| cache.store_digests(digests.clone()));
+                digests
+            }
+        };
         let tree = Arc::new(DigestTree::new(digests));
         let offer = Offer { weight, digest: tree.get_root() };
         Ok(PreparedUpdate { source, geometry, tree, layout_id: vector.layout_id, offer })
     }
 }
 
-/// Returns the slice digests and the first invalid lane.
+/// Returns the slice digests, or the first invalid lane.
 async fn scan_update(
     source: Arc<dyn RangeSource>,
     geometry: Arc<Geometry>,
     weight: u64,
-) -> Result<(Vec<Digest>, Option<InvalidLane>)> {
+) -> Result<std::result::Result<Vec<Digest>, InvalidLane>> {
     let blocks_per_batch = BATCH_BYTES / geometry.get_max_block_bytes();
     let mut batches: Vec<(SliceIndex, Range<u32>)> = Vec::new();
     for slice in geometry.iterate_slices() {
@@ -91,10 +119,10 @@ async fn scan_update(
     for result in results.await? {
         match result {
             Ok((slice, checksum)) => checksums[slice.0 as usize].add(checksum),
-            Err(lane) => return Ok((Vec::new(), Some(lane))),
+            Err(lane) => return Ok(Err(lane)),
         }
     }
-    Ok((checksums.into_iter().map(SliceChecksum::to_digest).collect(), None))
+    Ok(Ok(checksums.into_iter().map(SliceChecksum::to_digest).collect()))
 }
 
 fn describe_invalid_lane(
