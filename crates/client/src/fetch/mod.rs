@@ -5,6 +5,7 @@ mod transfer;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, ErrorCode, Result};
@@ -97,6 +98,13 @@ impl Client {
         Ok(download)
     }
 
+    /// Lets retention delete `round` now. If the call fails, the reader's pin expires by itself.
+    pub(crate) async fn release_download(&self, round: RoundId) {
+        if let Err(error) = self.control.call(&Request::ReleaseDownload { round }, Duration::ZERO).await {
+            tracing::debug!("cannot release round {round}: {error}");
+        }
+    }
+
     async fn download_slices(
         &self,
         result: &RoundResult,
@@ -122,10 +130,12 @@ impl Client {
             }
             transfer.download_slices(slices).await
         };
-        tokio::select! {
+        let outcome = tokio::select! {
             outcome = downloading => outcome,
             error = holders.refresh_locations() => Err(error),
-        }
+        };
+        self.release_download(result.round).await;
+        outcome
     }
 }
 

@@ -59,7 +59,9 @@ impl Client {
         progress.set_phase(Phase::Checking);
         let fingerprint =
             (count_update_bytes(&geometry) >= MIN_CACHED_UPDATE_BYTES).then(|| source.compute_fingerprint());
-        let cache = fingerprint.flatten().and_then(|key| DigestCache::new(self.profile_id, key));
+        let cache = fingerprint.flatten().and_then(|fingerprint| {
+            DigestCache::new(self.profile_id, Digest::hash_parts(&[&fingerprint.0, &weight.to_le_bytes()]))
+        });
         let digests = match cache.as_ref().filter(|_| has_offered).and_then(DigestCache::load_digests) {
             Some(digests) => digests,
             None => {
