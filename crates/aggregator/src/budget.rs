@@ -4,7 +4,8 @@
 //! pages the kernel reclaims.
 
 use anyhow::ensure;
-use shardfold_config::AggregatorConfig;
+use shardfold_config::{AggregatorConfig, SpoolPolicy};
+use shardfold_core::fold::Limits;
 
 use crate::buffer::PAGE_BYTES;
 
@@ -52,7 +53,7 @@ pub struct Budget {
     pub disk_operation_count: usize,
 }
 
-pub fn validate_memory_limit(memory_limit: u64) -> anyhow::Result<()> {
+fn validate_memory_limit(memory_limit: u64) -> anyhow::Result<()> {
     ensure!(
         memory_limit >= MIN_MEMORY_LIMIT,
         "memory_limit={memory_limit} is below the minimum of {MIN_MEMORY_LIMIT} bytes"
@@ -67,7 +68,19 @@ pub fn choose_thread_count(config: &AggregatorConfig) -> usize {
 }
 
 impl Budget {
+    /// Returns the fold engine's limits, with an unlimited adaptive spool and no ingress limit.
+    pub fn build_limits(&self) -> Limits {
+        Limits {
+            memory_block_count: self.block_count,
+            upload_connection_limit: self.upload_connection_limit,
+            spool_limit_bytes: u64::MAX,
+            spool_policy: SpoolPolicy::Adaptive,
+            max_ingress: None,
+        }
+    }
+
     pub fn new(memory_limit: u64, thread_count: usize, block_bytes: usize) -> anyhow::Result<Self> {
+        validate_memory_limit(memory_limit)?;
         let upload_connection_limit = (memory_limit / 500_000).clamp(160, 12_000);
         let upload_connection_count = upload_connection_limit * 5 / 4;
         let handshake_count = upload_connection_limit / 4;

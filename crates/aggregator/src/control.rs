@@ -155,11 +155,10 @@ fn apply_assignment(node: &Node, state: &mut State, assignment: Assignment) {
 fn start_round(node: &Node, state: &State, assigned: &RoundAssignment) -> LiveRound {
     tracing::info!(round = %assigned.shape.round, slice_count = assigned.slices.len(), "starting a round");
     let limits = Limits {
-        memory_block_count: node.budget.block_count,
-        upload_connection_limit: node.budget.upload_connection_limit,
         spool_limit_bytes: node.config.spool_limit.unwrap_or(u64::MAX),
         spool_policy: node.config.spool_policy,
         max_ingress: node.config.max_ingress,
+        ..node.budget.build_limits()
     };
     let geometry = Arc::new(Geometry::new(&node.vector, assigned.shape.kind));
     let sealed = state.index.iterate_sums().map(|stored| (stored.sum.key, stored.sum.digest));

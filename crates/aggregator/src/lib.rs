@@ -18,7 +18,7 @@ mod upload;
 use std::sync::Arc;
 
 use anyhow::Context;
-pub use budget::{MIN_MEMORY_LIMIT, choose_thread_count};
+pub use budget::{Budget, MIN_MEMORY_LIMIT, choose_thread_count};
 use shardfold_config::AggregatorConfig;
 use shardfold_transport::{ControlClient, TlsContext, bind_listener};
 
@@ -28,7 +28,6 @@ use crate::store::DataDirectory;
 /// Runs until the aggregator is removed from the cluster or cannot start. Needs a multi-threaded Tokio runtime with
 /// `choose_thread_count` workers.
 pub async fn run_aggregator(config: AggregatorConfig) -> anyhow::Result<()> {
-    budget::validate_memory_limit(config.memory_limit)?;
     let tls = TlsContext::new(&config.credentials)?;
     let directory = DataDirectory::open(&config.data_directory, &config.credentials.ca_certificate)?;
     let listener = bind_listener(config.listen).with_context(|| format!("cannot listen on {}", config.listen))?;

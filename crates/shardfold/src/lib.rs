@@ -76,6 +76,8 @@ enum Command {
     Coordinator(server::CoordinatorArguments),
     /// Run an aggregator node
     Aggregator(server::AggregatorArguments),
+    /// Predict the round time of given hardware, and what to add if it is too long
+    Plan(Box<bench::PlanArguments>),
     /// Time and verify rounds of synthetic sites
     Bench(Box<bench::BenchArguments>),
     /// Run some of the sites of `bench`, which controls this process through standard input
@@ -148,6 +150,7 @@ async fn run_command(command: Command, context: &Context) -> CommandResult {
         Command::Deploy(command) => deploy::run_deploy_command(command, context).await,
         Command::Coordinator(arguments) => server::serve_coordinator(arguments, context).await,
         Command::Aggregator(arguments) => server::serve_aggregator(arguments, context).await,
+        Command::Plan(arguments) => bench::run_plan(&arguments, context),
         Command::Bench(arguments) => bench::run_bench(*arguments, context).await,
         Command::BenchWorker(_) => bench::run_worker().await,
     }

@@ -11,11 +11,7 @@ pub(super) const MAX_PASS_SIZE: usize = 128;
 const MIN_SITES_PER_CHECKPOINT: usize = 56;
 
 /// Cuts the sorted, non-empty `sites` into groups. Each site for which `is_unreliable` holds gets a barrier group.
-pub(super) fn build_groups(
-    sites: &[SiteId],
-    pass_size: Option<u32>,
-    is_unreliable: impl Fn(SiteId) -> bool,
-) -> Vec<Group> {
+pub fn build_groups(sites: &[SiteId], pass_size: Option<u32>, is_unreliable: impl Fn(SiteId) -> bool) -> Vec<Group> {
     let mut groups = Vec::new();
     let mut uncheckpointed_count = 0;
     for run in sites.chunk_by(|&left, &right| !is_unreliable(left) && !is_unreliable(right)) {

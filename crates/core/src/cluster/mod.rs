@@ -17,6 +17,7 @@ pub(crate) mod tests;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+pub use self::groups::build_groups;
 pub use command::{Acceptance, Command, Outcome, SliceCopies, SliceMove};
 pub use nodes::{Node, Registration, Shard};
 pub use round::Round;

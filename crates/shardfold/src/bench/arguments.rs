@@ -12,7 +12,7 @@ use super::plan::{Capacity, Workload, parse_fraction};
 use crate::deploy::LocalClusterOptions;
 
 /// The default cutoff is this long after the last ready time if some sites never offer.
-const ABSENCE_CUTOFF_MARGIN: Duration = Duration::from_secs(5);
+pub const ABSENCE_CUTOFF_MARGIN: Duration = Duration::from_secs(5);
 /// A cutoff or deadline that a benchmark does not reach.
 pub const UNREACHED_TIME: Duration = Duration::from_secs(12 * 3600);
 

@@ -55,7 +55,7 @@ pub struct LocalArguments {
 }
 
 #[derive(Clone, Copy, ValueEnum)]
-enum Dtype {
+pub enum Dtype {
     F32,
     Bf16,
     F16,
@@ -67,29 +67,29 @@ pub fn parse_core_list(text: &str) -> std::result::Result<CoreList, String> {
     cores.ok_or_else(|| format!("expected core numbers below {}, such as 0-7,16", CpuSet::MAX_CPU))
 }
 
-impl LocalArguments {
-    /// Returns one flat tensor of `update_size` bytes, rounded down to whole elements.
-    fn build_layout(&self) -> Result<Layout> {
-        let lane_type = match self.dtype {
-            Dtype::F32 => LaneType::F32,
-            Dtype::Bf16 => LaneType::BF16,
-            Dtype::F16 => LaneType::F16,
-        };
-        let element_count = self.update_size / lane_type.get_byte_width();
-        if element_count == 0 {
-            let message = format!("--update-size {} is less than one element", self.update_size);
-            return Err(Error::new(ErrorCode::InvalidArgument, message));
-        }
-        let tensor = TensorSpec {
-            name: FLAT_TENSOR_NAME.to_owned(),
-            dtype: format_variant(&lane_type),
-            shape: vec![element_count],
-            byte_count: element_count * lane_type.get_byte_width(),
-            lane_type,
-        };
-        Ok(Layout { tensors: vec![tensor], metadata: Default::default() })
+/// Returns one flat tensor of `update_size` bytes, rounded down to whole elements.
+pub fn build_flat_layout(dtype: Dtype, update_size: u64) -> Result<Layout> {
+    let lane_type = match dtype {
+        Dtype::F32 => LaneType::F32,
+        Dtype::Bf16 => LaneType::BF16,
+        Dtype::F16 => LaneType::F16,
+    };
+    let element_count = update_size / lane_type.get_byte_width();
+    if element_count == 0 {
+        let message = format!("--update-size {} is less than one element", update_size);
+        return Err(Error::new(ErrorCode::InvalidArgument, message));
     }
+    let tensor = TensorSpec {
+        name: FLAT_TENSOR_NAME.to_owned(),
+        dtype: format_variant(&lane_type),
+        shape: vec![element_count],
+        byte_count: element_count * lane_type.get_byte_width(),
+        lane_type,
+    };
+    Ok(Layout { tensors: vec![tensor], metadata: Default::default() })
+}
 
+impl LocalArguments {
     fn build_options(&self) -> LocalClusterOptions {
         let mut options = self.options.clone();
         options.stops_with_parent = true;
@@ -133,7 +133,7 @@ pub struct TemporaryCluster {
 
 impl TemporaryCluster {
     pub async fn start(arguments: &LocalArguments, site_count: u64, output: Output) -> Result<Self> {
-        let (options, layout) = (arguments.build_options(), arguments.build_layout()?);
+        let (options, layout) = (arguments.build_options(), build_flat_layout(arguments.dtype, arguments.update_size)?);
         let directory = tempfile::Builder::new()
             .prefix("shardfold-")
             .disable_cleanup(arguments.keep_directory)

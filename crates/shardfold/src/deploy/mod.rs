@@ -22,7 +22,7 @@ use clap::Subcommand;
 use shardfold_core::error::{Error, ErrorCode};
 
 pub use self::local::{LocalCluster, LocalClusterOptions, StartOutcome};
-pub use self::options::{AggregatorOptions, ClusterOptions};
+pub use self::options::{AggregatorOptions, ClusterOptions, SLICES_PER_AGGREGATOR};
 use crate::context::Context;
 use crate::output::CommandResult;
 
@@ -60,7 +60,7 @@ pub async fn run_deploy_command(command: DeployCommand, context: &Context) -> Co
     Ok(result?)
 }
 
-fn build_argument_error(message: impl Into<String>) -> Error {
+pub(crate) fn build_argument_error(message: impl Into<String>) -> Error {
     Error::new(ErrorCode::InvalidArgument, message)
 }
 

@@ -20,7 +20,7 @@ use shardfold_core::settings::{ClusterSettings, Genesis, NodeRole, NodeSpec};
 use super::build_argument_error;
 use crate::output::sanitize_text;
 
-const SLICES_PER_AGGREGATOR: u32 = 8;
+pub const SLICES_PER_AGGREGATOR: u32 = 8;
 const MAX_SLICE_COUNT: i64 = 65_536;
 const MIN_SITE_TIMEOUT: Duration = Duration::from_millis(100);
 pub const DEFAULT_MEMORY_LIMIT: u64 = 256_000_000;

@@ -1,0 +1,12 @@
+//! Predicts round times by running the production fold engine on a model of the hardware.
+//!
+//! Aggregators are alike, so the model follows one of them, to which each site gives an equal part of its uplink.
+//! It moves no bytes: links and the disk are rates, advanced in small time steps.
+
+mod aggregator;
+mod leader;
+mod network;
+mod scenario;
+
+pub use aggregator::{Prediction, predict_round};
+pub use scenario::{Hardware, Scenario, SiteBehavior};
