@@ -7,7 +7,6 @@ import json
 import math
 import os
 import sys
-import zipfile
 from collections.abc import Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeAlias, Union
@@ -166,11 +165,11 @@ class HostTensors:
 
 
 def load_pickle_checkpoint(path: Path) -> Tensors:
-    """Loads a file of `torch.save` without running code from it. The zip format is mapped, not copied."""
+    """Maps a file of `torch.save` into memory without running code from it."""
     try:
         import torch
 
-        tensors: Tensors = torch.load(path, "cpu", weights_only=True, mmap=zipfile.is_zipfile(path))
+        tensors: Tensors = torch.load(path, "cpu", weights_only=True, mmap=True)
     except Exception as error:  # A damaged pickle can raise an exception of any class.
         message = f"cannot load {path} with torch.load(weights_only=True): {error}"
         raise InvalidInputError(message, "invalid_file") from error

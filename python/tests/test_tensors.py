@@ -50,12 +50,18 @@ def test_state_dicts_arrays_and_files_average_together(cluster, operator, tmp_pa
     assert operator.verify_round(round, updates)["sites"] == SITES
 
 
-@pytest.mark.parametrize("is_zip_format", [True, False])
-def test_pickle_checkpoint_is_submitted(operator, tmp_path, is_zip_format):
+def test_pickle_checkpoint_is_submitted(operator, tmp_path):
     state = build_model(4).state_dict()
-    torch.save(state, tmp_path / "model.pt", _use_new_zipfile_serialization=is_zip_format)
+    torch.save(state, tmp_path / "model.pt")
     operator.publish(tmp_path / "model.pt")
     assert_same_tensors(operator.fetch_state_dict()[1], remove_tied_name(state))
+
+
+def test_pickle_from_before_pytorch_1_6_is_refused(operator, tmp_path):
+    """PyTorch cannot load this format with `weights_only=True`."""
+    torch.save(build_model(4).state_dict(), tmp_path / "old.pt", _use_new_zipfile_serialization=False)
+    with pytest.raises(shardfold.InvalidInputError, match=r"old\.pt.*zipfile"):
+        operator.publish(tmp_path / "old.pt")
 
 
 def test_pickle_with_more_than_tensors_is_refused(operator, tmp_path):
