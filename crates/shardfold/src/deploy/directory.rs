@@ -6,14 +6,16 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use shardfold_aggregator::choose_thread_count;
 use shardfold_config::{AggregatorConfig, CoordinatorConfig, FORMAT_VERSION, Profile, load_versioned, save_versioned};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{NodeName, SiteId};
+use shardfold_core::layout::Layout;
 use shardfold_core::settings::{Genesis, NodeRole, NodeSpec};
 use shardfold_transport::pki::CertificateAuthority;
 
-use super::options::AggregatorOptions;
+use super::options::{AggregatorOptions, ClusterOptions};
 use super::{build_argument_error, build_file_error};
 
 pub const CONFIG_FILE_NAME: &str = "config.toml";
@@ -30,6 +32,8 @@ pub struct NodePlan {
     pub monitor_listen: Option<SocketAddr>,
     /// Unused for a coordinator.
     pub resources: AggregatorOptions,
+    /// The node's share of a machine's cores. It bounds the default `thread_count`.
+    pub core_share: Option<usize>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -153,7 +157,7 @@ impl ClusterDirectory {
 
     /// Writes one node's configuration file and empty data directory. `nodes` contains every coordinator.
     pub fn write_node(&self, authority: &CertificateAuthority, plan: &NodePlan, nodes: &[NodeSpec]) -> Result<()> {
-        let NodePlan { spec, listen, monitor_listen, resources } = plan.clone();
+        let NodePlan { spec, listen, monitor_listen, resources, core_share } = plan.clone();
         let node_path = self.get_node_path(&spec.name);
         let data_directory = PathBuf::from("data");
         create_private_directory(&node_path.join(&data_directory))?;
@@ -172,34 +176,34 @@ impl ClusterDirectory {
                 credentials,
             }
             .save(&config_path),
-            NodeRole::Aggregator => AggregatorConfig {
-                format_version: FORMAT_VERSION,
-                name: spec.name,
-                listen,
-                monitor_listen,
-                data_directory,
-                coordinators,
-                memory_limit: resources.get_memory_limit(),
-                spool_limit: resources.spool_limit,
-                disk_limit: resources.disk_limit,
-                spool_policy: resources.spool_policy.unwrap_or_default(),
-                max_ingress: resources.max_ingress,
-                max_egress: resources.max_egress,
-                thread_count: resources.thread_count,
-                credentials,
+            NodeRole::Aggregator => {
+                let mut config = AggregatorConfig {
+                    format_version: FORMAT_VERSION,
+                    name: spec.name,
+                    listen,
+                    monitor_listen,
+                    data_directory,
+                    coordinators,
+                    memory_limit: resources.get_memory_limit(),
+                    spool_limit: resources.spool_limit,
+                    disk_limit: resources.disk_limit,
+                    spool_policy: resources.spool_policy.unwrap_or_default(),
+                    max_ingress: resources.max_ingress,
+                    max_egress: resources.max_egress,
+                    thread_count: resources.thread_count,
+                    credentials,
+                };
+                config.thread_count =
+                    config.thread_count.or(core_share.map(|share| share.min(choose_thread_count(&config))));
+                config.save(&config_path)
             }
-            .save(&config_path),
         }
     }
 }
 
 /// Returns the genesis of a cluster of `plans`.
-pub fn plan_genesis(
-    options: &super::ClusterOptions,
-    layout: shardfold_core::layout::Layout,
-    sites: &[SiteId],
-    plans: &[NodePlan],
-) -> Result<Genesis> {
+pub fn plan_genesis(options: &ClusterOptions, layout: Layout, sites: &[SiteId], plans: &[NodePlan]) -> Result<Genesis> {
+    plans.iter().try_for_each(|plan| plan.resources.validate_values())?;
     let aggregators = plans.iter().filter(|plan| plan.spec.role == NodeRole::Aggregator);
     let memory_limit = aggregators.map(|plan| plan.resources.get_memory_limit()).min().unwrap_or_default();
     options.build_genesis(layout, sites, plans.iter().map(|plan| plan.spec.clone()).collect(), memory_limit)

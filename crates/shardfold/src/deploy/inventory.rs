@@ -132,9 +132,8 @@ fn plan_node(role: NodeRole, entry: &NodeEntry, defaults: &AggregatorOptions) ->
         NodeRole::Coordinator => DEFAULT_COORDINATOR_PORT,
         NodeRole::Aggregator => DEFAULT_AGGREGATOR_PORT,
     };
-    if entry.resources.merge_defaults(defaults).thread_count == Some(0) {
-        return Err("thread_count must be at least 1".into());
-    }
+    let resources = entry.resources.merge_defaults(defaults);
+    resources.validate_values().map_err(|error| error.message)?;
     let (host, port) = parse_address(&entry.address, default_port)?;
     let (public_host, public_port) = parse_address(entry.public_address.as_ref().unwrap_or(&entry.address), port)?;
     let has_ipv6_address = [&host, &public_host].iter().any(|host| matches!(host, Host::Ipv6(_)));
@@ -152,7 +151,8 @@ fn plan_node(role: NodeRole, entry: &NodeEntry, defaults: &AggregatorOptions) ->
         },
         listen,
         monitor_listen: entry.monitor_listen.or(default_monitor),
-        resources: entry.resources.merge_defaults(defaults),
+        resources,
+        core_share: None,
     })
 }
 

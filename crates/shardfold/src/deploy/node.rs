@@ -105,8 +105,9 @@ async fn add_nodes(arguments: AddArguments, context: &Context) -> Result<()> {
     let authority = directory.load_authority()?;
     let profile_path = directory.get_operator_profile_path();
     let client = context.create_client_for(&Profile::load(&profile_path)?)?;
-    // The cluster learns of a node before its files exist, so repeating an interrupted command completes it.
+    // The files come second, so that a refused node leaves none.
     let add_node = async |plan: &NodePlan| {
+        plan.resources.validate_values()?;
         client.add_node(plan.spec.clone()).await?;
         directory.write_node(&authority, plan, &client.get_directory().await?.0)
     };

@@ -8,8 +8,10 @@ use clap::builder::{PossibleValuesParser, RangedU64ValueParser, TypedValueParser
 use clap::{Args, FromArgMatches, value_parser};
 use serde::Deserialize;
 use serde_with::serde_as;
+use shardfold_aggregator::MIN_MEMORY_LIMIT;
 use shardfold_config::{
-    AggregatorConfig, ByteRate, ByteSize, SpoolPolicy, parse_duration, parse_rate, parse_site_list, parse_size,
+    AggregatorConfig, ByteRate, ByteSize, SpoolPolicy, format_size, parse_duration, parse_rate, parse_site_list,
+    parse_size,
 };
 use shardfold_core::error::Result;
 use shardfold_core::geometry::VectorSpec;
@@ -125,6 +127,20 @@ pub struct AggregatorOptions {
 impl AggregatorOptions {
     pub fn get_memory_limit(&self) -> u64 {
         self.memory_limit.unwrap_or(DEFAULT_MEMORY_LIMIT)
+    }
+
+    pub fn validate_values(&self) -> Result<()> {
+        let memory_limit = self.get_memory_limit();
+        if memory_limit < MIN_MEMORY_LIMIT {
+            let (actual, minimum) = (format_size(memory_limit), format_size(MIN_MEMORY_LIMIT));
+            return Err(build_argument_error(format!(
+                "the memory limit of {actual} is below the minimum of {minimum}"
+            )));
+        }
+        if self.thread_count == Some(0) {
+            return Err(build_argument_error("thread_count must be at least 1"));
+        }
+        Ok(())
     }
 
     /// Takes each unset value from `defaults`.

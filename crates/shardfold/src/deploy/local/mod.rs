@@ -113,8 +113,7 @@ impl LocalCluster {
             0 => std::thread::available_parallelism().map_or(1, usize::from),
             core_count => core_count,
         };
-        let thread_count = Some(core_count.div_ceil(options.aggregator_count.max(1) as usize));
-        let defaults = options.aggregator.merge_defaults(&AggregatorOptions { thread_count, ..Default::default() });
+        let core_share = Some(core_count.div_ceil(options.aggregator_count.max(1) as usize));
         let mut used_ports = HashSet::new();
         let mut plans = Vec::new();
         for index in 0..options.coordinator_count {
@@ -122,7 +121,9 @@ impl LocalCluster {
         }
         for index in 0..options.aggregator_count {
             let overrides = options.aggregator_overrides.get(&index).cloned().unwrap_or_default();
-            plans.push(plan_node(NodeRole::Aggregator, index, overrides.merge_defaults(&defaults), &mut used_ports)?);
+            let plan =
+                plan_node(NodeRole::Aggregator, index, overrides.merge_defaults(&options.aggregator), &mut used_ports)?;
+            plans.push(NodePlan { core_share, ..plan });
         }
         let genesis = plan_genesis(&options.cluster, layout, sites, &plans)?;
 
@@ -266,7 +267,7 @@ fn plan_node(
     let (listen, monitor_listen) = (allocate_address(used_ports)?, Some(allocate_address(used_ports)?));
     let (private_address, public_address) = (listen.to_string(), listen.to_string());
     let spec = NodeSpec { failure_domain: name.clone(), name, role, private_address, public_address };
-    Ok(NodePlan { spec, listen, monitor_listen, resources })
+    Ok(NodePlan { spec, listen, monitor_listen, resources, core_share: None })
 }
 
 /// Returns a free loopback address. Random ports keep concurrent creations apart.

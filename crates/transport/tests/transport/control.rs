@@ -1,0 +1,80 @@
+use std::time::Duration;
+
+use shardfold_core::error::{Error, ErrorCode};
+use shardfold_core::protocol::control::{Request, Response};
+use shardfold_core::settings::{NodeRole, NodeSpec};
+use shardfold_transport::ControlClient;
+
+use super::*;
+
+const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Starts a coordinator that answers one request on each connection, and returns its address.
+fn start_coordinator(authority: &CertificateAuthority, response: Response) -> String {
+    let tls = build_context(authority, Identity::Coordinator("c".into()));
+    let (listener, address) = bind_loopback();
+    tokio::spawn(async move {
+        loop {
+            let respond = async {
+                let (mut reader, mut writer) = tls.accept(listener.accept().await?.0).await?.split();
+                reader.read_message::<Request>(1000).await?;
+                writer.send_message(&response).await
+            };
+            let _: io::Result<()> = respond.await;
+        }
+    });
+    address
+}
+
+fn build_redirect(private_address: &str, public_address: &str) -> Response {
+    Response::NotLeader(Some(NodeSpec {
+        name: "c".into(),
+        role: NodeRole::Coordinator,
+        private_address: private_address.into(),
+        public_address: public_address.into(),
+        failure_domain: String::new(),
+    }))
+}
+
+#[tokio::test]
+async fn follow_redirects_to_the_address_for_the_identity() {
+    let authority = CertificateAuthority::generate().unwrap();
+    let private_address = start_coordinator(&authority, Response::Done);
+    let public_address = start_coordinator(&authority, Response::Pending);
+    let follower = start_coordinator(&authority, build_redirect(&private_address, &public_address));
+    for (identity, expected) in [(Identity::Aggregator("a".into()), Response::Done), (SITE, Response::Pending)] {
+        let client = ControlClient::new(build_context(&authority, identity), vec![follower.clone()]);
+        // The second call finds its pooled connection closed.
+        for _ in 0..2 {
+            assert_eq!(client.call(&Request::GetDirectory, RETRY_TIMEOUT).await, Ok(expected.clone()));
+        }
+    }
+}
+
+#[tokio::test]
+async fn skip_a_silent_leader_that_a_follower_still_names() {
+    let authority = CertificateAuthority::generate().unwrap();
+    let (_silent_listener, silent) = bind_loopback();
+    let follower = start_coordinator(&authority, build_redirect(&silent, &silent));
+    let leader = start_coordinator(&authority, Response::Done);
+    let client = ControlClient::new(build_context(&authority, SITE), vec![silent, follower, leader]);
+    assert_eq!(client.call(&Request::GetDirectory, RETRY_TIMEOUT).await, Ok(Response::Done));
+}
+
+#[tokio::test]
+async fn report_refusals_timeouts_and_foreign_clusters() {
+    let authority = CertificateAuthority::generate().unwrap();
+    let call = async |address: String, retry_for| {
+        let client = ControlClient::new(build_context(&authority, SITE), vec![address]);
+        client.call(&Request::GetDirectory, retry_for).await.unwrap_err()
+    };
+    let refusal = Error::new(ErrorCode::Late, "late");
+    assert_eq!(call(start_coordinator(&authority, Response::Error(refusal.clone())), RETRY_TIMEOUT).await, refusal);
+
+    let follower = start_coordinator(&authority, Response::NotLeader(None));
+    let error = call(follower.clone(), Duration::from_millis(100)).await;
+    assert!(error.code == ErrorCode::Unavailable && error.message.contains(&follower), "{error}");
+
+    let foreign = start_coordinator(&CertificateAuthority::generate().unwrap(), Response::Done);
+    assert_eq!(call(foreign, RETRY_TIMEOUT).await.code, ErrorCode::Unauthorized);
+}

@@ -1,0 +1,89 @@
+use futures::FutureExt;
+use rand::rngs::StdRng;
+use rand::{Rng, RngCore, SeedableRng};
+use shardfold_transport::{FrameDecoder, FrameReader, FrameWriter};
+
+use super::*;
+
+async fn connect_pair() -> [(FrameReader, FrameWriter); 2] {
+    let authority = CertificateAuthority::generate().unwrap();
+    let (site, server) =
+        (build_context(&authority, SITE), build_context(&authority, Identity::Coordinator("c".into())));
+    let (client, server) = run_handshake(&site, &server, ExpectedPeer::AnyCoordinator).await;
+    [client.unwrap().split(), server.unwrap().split()]
+}
+
+/// Sizes are log-uniform up to 1 MiB, so they fall on both sides of every buffer size.
+fn generate_payloads(seed: u64) -> impl Iterator<Item = Vec<u8>> {
+    let mut generator = StdRng::seed_from_u64(seed);
+    (0..1000).map(move |_| {
+        let size_limit = 1 << generator.random_range(0..=20);
+        let mut payload = vec![0; generator.random_range(0..size_limit)];
+        generator.fill_bytes(&mut payload);
+        payload
+    })
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn transfer_messages_and_payloads_in_both_directions() {
+    let mut tasks = tokio::task::JoinSet::new();
+    for (seed, (mut reader, mut writer)) in (0..).zip(connect_pair().await) {
+        tasks.spawn(async move {
+            for (index, payload) in generate_payloads(seed).enumerate() {
+                writer.queue_message(&index).unwrap();
+                match index % 3 {
+                    0 => writer.queue_message(&payload).unwrap(),
+                    _ => writer.write_payload(&payload).await.unwrap(),
+                }
+            }
+            writer.flush().await.unwrap();
+        });
+        tasks.spawn(async move {
+            for (index, expected) in generate_payloads(1 - seed).enumerate() {
+                assert_eq!(reader.read_message::<usize>(10).await.unwrap(), index);
+                let mut payload = vec![0; expected.len()];
+                match index % 3 {
+                    0 => payload = reader.read_message(2 << 20).await.unwrap(),
+                    _ => reader.read_payload(&mut payload).await.unwrap(),
+                }
+                assert!(payload == expected, "payload {index} differs");
+            }
+            assert_eq!(reader.read_message::<()>(10).await.unwrap_err().kind(), io::ErrorKind::UnexpectedEof);
+        });
+    }
+    tasks.join_all().await;
+}
+
+#[tokio::test]
+async fn continue_a_frame_after_cancellation() {
+    let [(_, mut writer), (mut reader, _writer)] = connect_pair().await;
+    let expected = "0123456789".repeat(2_000_000);
+    writer.queue_message(&expected).unwrap();
+    let mut cancellation_count = 0;
+    let message: String = loop {
+        writer.flush().now_or_never().transpose().unwrap();
+        match reader.read_message(32 << 20).now_or_never() {
+            Some(message) => break message.unwrap(),
+            None => cancellation_count += 1,
+        }
+        tokio::task::yield_now().await;
+    };
+    assert!(message == expected && cancellation_count > 1);
+}
+
+#[tokio::test]
+async fn refuse_oversized_and_mistyped_frames() {
+    let [(mut client_reader, mut client_writer), (mut server_reader, mut server_writer)] = connect_pair().await;
+    client_writer.send_message(&"x".repeat(100)).await.unwrap();
+    assert!(server_reader.read_message::<String>(100).await.unwrap_err().to_string().contains("101 bytes"));
+    server_writer.send_message(&(1u8, 2u8)).await.unwrap();
+    assert!(client_reader.read_message::<u8>(100).await.unwrap_err().to_string().contains("trailing"));
+}
+
+#[test]
+fn allocate_for_received_bytes_not_the_declared_length() {
+    let mut decoder = FrameDecoder::default();
+    decoder.get_unfilled(usize::MAX).unwrap().copy_from_slice(&u32::MAX.to_le_bytes());
+    decoder.mark_filled(4);
+    assert!(decoder.get_unfilled(usize::MAX).unwrap().len() <= 4096);
+}

@@ -1,0 +1,30 @@
+use std::time::Duration;
+
+use futures::FutureExt;
+use shardfold_transport::RateLimiter;
+use tokio::time::Instant;
+
+#[tokio::test(start_paused = true)]
+async fn hold_the_rate_after_an_idle_period() {
+    for (rate, chunk_bytes) in [(10_000, 100), (10_000, 20_000), (10_000_000_000, 65_536)] {
+        let limiter = RateLimiter::new(Some(rate));
+        tokio::time::sleep(Duration::from_secs(60)).await;
+        let started_at = Instant::now();
+        for _ in 0..2 * rate / chunk_bytes {
+            limiter.acquire(chunk_bytes).await;
+        }
+        assert!((1960..=2002).contains(&started_at.elapsed().as_millis()), "{rate}: {:?}", started_at.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn serve_in_order_and_refund_cancelled_requests() {
+    let limiter = RateLimiter::new(Some(1000));
+    assert!(limiter.acquire(1_000_000).now_or_never().is_none());
+    let started_at = Instant::now();
+    let measure_wait = async |byte_count| {
+        limiter.acquire(byte_count).await;
+        started_at.elapsed().as_secs()
+    };
+    assert_eq!(tokio::join!(measure_wait(5000), measure_wait(1000)), (5, 6));
+}
