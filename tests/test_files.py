@@ -1,7 +1,9 @@
 """Update and output files: each supported kind works, and each defect is named before any upload."""
 
 import json
+import pickle
 import struct
+import zipfile
 
 import numpy as np
 import pytest
@@ -174,7 +176,8 @@ def test_defective_update_is_refused_before_upload(open_model_round, tmp_path, d
 
 def test_pickle_file_is_refused_with_the_remedy(open_model_round, tmp_path):
     path = tmp_path / "pytorch_model.bin"
-    path.write_bytes(b"PK\x03\x04" + bytes(100))
+    with zipfile.ZipFile(path, "w") as archive:
+        archive.writestr("archive/data.pkl", pickle.dumps(MODEL))
     expect_refusal_before_upload(*open_model_round, path, path.name, "safetensors")
 
 

@@ -26,8 +26,16 @@ KIND_WEIGHTS = {
 }
 _DISK_EFFECTS = {"wipe": "lost", "restore": "lost", "flip": "corrupt", "flip-and-restart": "corrupt"}
 
-# The failpoints around each durable step, by role.
-FAILPOINTS: dict[str, list[str]] = {"aggregator": [], "coordinator": []}
+# The failpoints around each durable step, by role. "panic" crashes the node; "return" is an I/O error.
+_DISK_STEPS = ["write", "fsync", "before-rename", "after-rename", "before-report"]
+_LOG_STEPS = ["before-log-sync", "after-log-sync", "before-reply", "before-accept", "after-accept"]
+FAILPOINTS = {
+    "aggregator": [
+        *((f"aggregator-{step}", action) for step in _DISK_STEPS for action in ("panic", "return")),
+        ("aggregator-before-copy-seal", "panic"),
+    ],
+    "coordinator": [(f"coordinator-{step}", "panic") for step in _LOG_STEPS],
+}
 
 
 @dataclass(frozen=True)
@@ -64,7 +72,9 @@ class FaultInjector:
         if kind == "partition":
             detail = generator.choice(DIRECTIONS)
         elif kind == "failpoint":
-            detail = f"{generator.choice(FAILPOINTS[role])}={generator.choice([1, 2, 3, 5, 9])}*off->panic"
+            name, action = generator.choice(FAILPOINTS[role])
+            skip_count = generator.choice([0, 1] if name.endswith("accept") else [0, 1, 2, 5, 12])
+            detail = f"{name}={skip_count}*off->{generator.choice([1, 3, 1000])}*{action}"
         duration_seconds = generator.choice([generator.uniform(0, 0.5), generator.uniform(0.5, 8), None])
         if kind == "cluster-restart":
             duration_seconds = generator.uniform(0, 3)
@@ -134,7 +144,8 @@ class FaultInjector:
         if kind == "partition":
             kind = f"partition:{plan.detail}"
         elif kind == "failpoint":
-            kind = f"failpoint:{plan.detail.split('=')[0]}" if self._has_crashed else "kill"
+            outcome = "crash" if self._has_crashed else "error" if "return" in plan.detail else "not reached"
+            kind = f"failpoint:{plan.detail.split('=')[0]}:{outcome}"
         disk = _DISK_EFFECTS.get(plan.kind, "intact")
         nodes = self._list_affected_nodes(plan)
         self.history.add_record(MachineFault(kind, nodes, disk, self._start, time.time()))

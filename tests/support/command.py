@@ -104,10 +104,13 @@ class Process:
     def send_signal(self, signal_number: int) -> None:
         self.child.send_signal(signal_number)
 
+    def get_lines(self) -> list[Any]:
+        """Returns the JSON objects printed so far."""
+        return self._result.lines if self._result else parse_json_lines(_read_text(self._stdout))
+
     def get_bytes_sent(self) -> int:
-        """Returns `bytes_sent` of the latest progress event of `submit`."""
-        lines = self._result.lines if self._result else parse_json_lines(_read_text(self._stdout))
-        return max((line["bytes_sent"] for line in lines if line.get("event") == "progress"), default=0)
+        """Returns the latest `bytes_sent` that `submit` has printed."""
+        return max((line.get("bytes_sent", 0) for line in self.get_lines()), default=0)
 
     def wait_for_bytes_sent(self, byte_count: int) -> None:
         """Waits until `submit` has sent `byte_count` bytes, and fails if it exits first."""

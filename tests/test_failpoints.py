@@ -1,0 +1,48 @@
+"""A crash or an I/O error at each durable step costs time, and nothing else."""
+
+import pytest
+
+from tests.faults.machine_faults import FAILPOINTS
+from tests.support.command import FAILPOINTS_BINARY, wait_until
+
+
+def restart_with_failpoint(cluster, node, failpoint):
+    cluster.kill_nodes(node)
+    # The node may reach its failpoint before it is ready, so the exit code does not matter.
+    cluster.spawn_nodes([node], failpoint)[0].wait_for_exit()
+
+
+@pytest.mark.parametrize(("name", "action"), FAILPOINTS["aggregator"])
+def test_aggregator_fails_at_a_durable_step(start_cluster, workload, name, action):
+    cluster = start_cluster(workload.model_path, workload.sites, binary=FAILPOINTS_BINARY)
+    restart_with_failpoint(cluster, "aggregator-1", f"{name}=2*off->{action}")
+    cluster.wait_until_healthy()
+    round_number = workload.run_round(cluster, pass_size=1)
+    if action == "panic":
+        assert cluster.get_pid("aggregator-1") is None
+    cluster.kill_nodes("aggregator-1")
+    cluster.start_nodes("aggregator-1")
+    cluster.wait_until_healthy()
+    cluster.wipe_disk("aggregator-2")
+    workload.check_output(cluster.fetch_round(round_number))
+
+
+@pytest.mark.parametrize("name", ["coordinator-before-accept", "coordinator-after-accept"])
+@pytest.mark.parametrize("pass_size", [1, None], ids=["checkpoint", "commit"])
+def test_leader_crashes_around_an_acceptance(start_cluster, workload, name, pass_size):
+    """Every coordinator crashes at its first acceptance, and is then started without the failpoint."""
+    cluster = start_cluster(workload.model_path, workload.sites, binary=FAILPOINTS_BINARY)
+    coordinators = cluster.list_nodes("coordinator")
+    cluster.kill_nodes(*coordinators)
+    cluster.start_nodes(*coordinators, failpoints=f"{name}=panic")
+    round_number = cluster.open_round(pass_size=pass_size)
+    submits = workload.start_submits(cluster, round_number)
+    wait_until(lambda: not all(map(cluster.get_pid, coordinators)), "crash")
+
+    def restart_crashed_nodes():
+        for start in cluster.spawn_nodes(coordinators):
+            start.wait_for_exit()
+        return not any(submit.is_running() for submit in submits.values())
+
+    wait_until(restart_crashed_nodes, "end of the round")
+    workload.check_commit(cluster, round_number, submits)

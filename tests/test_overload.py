@@ -1,0 +1,97 @@
+"""P5: excess and idle connections are slowed or refused, and the round still commits under the cap."""
+
+import contextlib
+import os
+import resource
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from tests.support.command import wait_until
+from tests.support.connections import create_tls_context, get_node_address, open_connection
+from tests.support.memory import MemoryMonitor
+from tests.support.resources import list_descriptors
+from tests.support.workload import Workload
+
+MEMORY_LIMIT_BYTES = 256_000_000
+# Ten times the 512 upload connections that an aggregator admits under that cap.
+EXCESS_CONNECTION_COUNT = 5120
+
+
+@pytest.fixture
+def workload(tmp_path):
+    return Workload(tmp_path, range(1, 5), element_count=8_000_000)
+
+
+@pytest.fixture
+def cluster(start_cluster, workload):
+    """Checks the memory cap, and that no node has exited. Sites 5 to 604 only make connections."""
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    cluster = start_cluster(workload.model_path, range(1, 605), aggregators=2, memory_limit="256MB")
+    with MemoryMonitor(cluster) as monitor:
+        yield cluster
+    assert 0 < max(monitor.peak_bytes.values()) <= MEMORY_LIMIT_BYTES
+    assert all(map(cluster.get_pid, cluster.list_nodes()))
+
+
+@contextlib.contextmanager
+def hold_connections(address, contexts, payload=b""):
+    """Opens one connection for each of `contexts`, sends `payload`, and never reads. A refusal is fine."""
+
+    def try_connect(context):
+        with contextlib.suppress(OSError):
+            connection = stack.enter_context(open_connection(address, context))
+            connection.setblocking(False)
+            connection.send(payload)
+
+    with contextlib.ExitStack() as stack:
+        with ThreadPoolExecutor(256) as executor:
+            list(executor.map(try_connect, contexts))
+        yield
+
+
+def get_target_node(cluster, role):
+    return cluster.get_leader() if role == "leader" else "aggregator-0"
+
+
+@pytest.mark.parametrize("role", ["aggregator", "leader"])
+@pytest.mark.parametrize("kind", ["no handshake", "idle after the handshake", "invalid bytes"])
+def test_round_commits_beside_excess_connections(cluster, workload, role, kind):
+    node = get_target_node(cluster, role)
+    descriptor_count = len(list_descriptors(cluster.get_pid(node)))
+    context = None if kind == "no handshake" else create_tls_context(cluster.get_profile(5))
+    payload = os.urandom(100_000) if kind == "invalid bytes" else b""
+    round_number = cluster.open_round(workload.sites)
+    submits = workload.start_submits(cluster, round_number, [1, 2], max_rate=workload.get_rate(8))
+    with hold_connections(get_node_address(cluster, node), [context] * EXCESS_CONNECTION_COUNT, payload):
+        submits |= workload.start_submits(cluster, round_number, [3, 4])
+        workload.check_commit(cluster, round_number, submits)
+    wait_until(
+        lambda: len(list_descriptors(cluster.get_pid(node))),
+        "release of the connections",
+        lambda count: count < descriptor_count + 20,
+    )
+
+
+@pytest.mark.parametrize("role", ["aggregator", "leader"])
+def test_round_commits_through_simultaneous_reconnects(cluster, workload, role):
+    address = get_node_address(cluster, get_target_node(cluster, role))
+    contexts = [create_tls_context(cluster.get_profile(site)) for site in range(5, 605)] * 3
+    round_number = cluster.open_round(workload.sites)
+    submits = workload.start_submits(cluster, round_number, max_rate=workload.get_rate(8))
+    for _ in range(3):
+        with hold_connections(address, contexts):
+            pass
+    workload.check_commit(cluster, round_number, submits)
+
+
+def test_readers_that_never_read_block_neither_uploads_nor_other_readers(cluster, workload):
+    workload.run_round(cluster)
+    for site in range(5, 125):
+        options = {"max_rate": workload.get_rate(600), "progress_interval": "50ms"}
+        fetch = cluster.start_command("fetch", cluster.get_output_path(), site=site, **options)
+        wait_until(fetch.get_lines, "start of the download", lambda lines: len(lines) > 1)
+        fetch.send_signal(signal.SIGSTOP)
+    workload.run_round(cluster)
