@@ -1,0 +1,1 @@
+"""Benchmarks. `bench/run` runs the comparison in docs/performance.md."""

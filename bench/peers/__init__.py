@@ -1,0 +1,1 @@
+"""Drivers that run rounds of weighted float32 averaging on other systems."""

@@ -1,0 +1,62 @@
+"""Flower's gRPC server with its in-place FedAvg. Sites serialize before the clock starts."""
+
+import signal
+import sys
+from typing import Any
+
+from flwr import client, common, server
+
+from bench.peers import participant
+from bench.peers.participant import ROUND_COUNT, SITE_COUNT, WEIGHTS
+
+# The runner gives each driver a network namespace of its own.
+ADDRESS = "127.0.0.1:9092"
+EMPTY_MODEL = common.ndarrays_to_parameters([])
+
+
+class Strategy(server.strategy.FedAvg):
+    def aggregate_fit(self, server_round: int, results: Any, failures: Any) -> Any:
+        mean, metrics = super().aggregate_fit(server_round, results, failures)
+        assert mean is not None, failures
+        participant.finish_round(0, lambda: common.bytes_to_ndarray(mean.tensors[0]))
+        return EMPTY_MODEL, metrics
+
+
+class Site(client.Client):
+    def __init__(self, site_index: int) -> None:
+        self.update = common.ndarrays_to_parameters(participant.generate_update(site_index))
+        self.weight = WEIGHTS[site_index]
+
+    def fit(self, ins: Any) -> Any:
+        # Flower empties the list that it sends.
+        update = common.Parameters(list(self.update.tensors), self.update.tensor_type)
+        participant.wait_for_start()
+        return common.FitRes(common.Status(common.Code.OK, ""), update, self.weight, {})
+
+
+def run_server() -> None:
+    participant.register_server()
+    strategy = Strategy(
+        min_fit_clients=SITE_COUNT,
+        min_available_clients=SITE_COUNT,
+        fraction_evaluate=0.0,
+        initial_parameters=EMPTY_MODEL,
+    )
+    instance = server.Server(client_manager=server.SimpleClientManager(), strategy=strategy)
+    instance.set_max_workers(SITE_COUNT)
+    server.start_server(server_address=ADDRESS, server=instance, config=server.ServerConfig(ROUND_COUNT))
+
+
+def main() -> None:
+    if len(sys.argv) == 1:
+        participant.run_processes("bench.peers.flower_driver", SITE_COUNT + 1)
+    index = int(sys.argv[1])
+    if index == SITE_COUNT:
+        run_server()
+    else:
+        client.start_client(server_address=ADDRESS, client=Site(index), insecure=True, max_retries=20)
+    signal.pause()
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,144 @@
+"""Times a driver's rounds, from the release of its sites until the mean is in the server's memory.
+
+Systems that allocate during a round would mostly measure page faults, which are very slow in a virtual
+machine. So the same processes run several rounds, and their allocator never returns memory to the kernel.
+"""
+
+import contextlib
+import json
+import os
+import socket
+import struct
+import subprocess
+import tempfile
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from multiprocessing.connection import Connection
+from pathlib import Path
+
+import psutil
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+EVENT_TIMEOUT_SECONDS = 300
+MAX_ERROR = 1e-5
+ENVIRONMENT = {
+    "GLIBC_TUNABLES": f"glibc.malloc.mmap_max=0:glibc.malloc.arena_max=1:glibc.malloc.trim_threshold={2**40}",
+    "NUMPY_MADVISE_HUGEPAGE": "0",
+    "OMP_NUM_THREADS": "1",
+    "OPENBLAS_NUM_THREADS": "1",
+    "NVFLARE_STREAMING_CHUNK_SIZE": str(8 * 2**20),
+    "FLWR_TELEMETRY_ENABLED": "0",
+    "PYTHONPATH": str(REPOSITORY),
+}
+# The driver gets a network with only loopback, and all of its processes end with it.
+NAMESPACE_COMMAND = ["unshare", "--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child"]
+NAMESPACE_SETUP = ["sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
+
+
+@dataclass(frozen=True)
+class Peer:
+    name: str
+    server_count: int
+    settings: dict[str, int] = field(default_factory=dict)
+
+
+class Driver:
+    """A running driver and the events that its processes wait in."""
+
+    def __init__(self, process: subprocess.Popen[bytes], listener: socket.socket) -> None:
+        self.process, self.listener = process, listener
+        self.pending: dict[str, list[tuple[Connection, int, float]]] = {}
+
+    def accept_event(self) -> None:
+        peer_socket, _ = self.listener.accept()
+        pid = struct.unpack("3i", peer_socket.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))[0]
+        connection = Connection(peer_socket.detach())
+        event, value = connection.recv()
+        self.pending.setdefault(event, []).append((connection, pid, value))
+
+    @contextlib.contextmanager
+    def hold_event(self, event: str, process_count: int) -> Iterator[dict[int, float]]:
+        """Yields each process's value once all have reported, and then releases them."""
+        deadline = time.monotonic() + EVENT_TIMEOUT_SECONDS
+        while len(self.pending.setdefault(event, [])) < process_count:
+            if self.process.poll() is not None or time.monotonic() > deadline:
+                raise RuntimeError(f"{len(self.pending[event])} of {process_count} processes are {event}")
+            with contextlib.suppress(TimeoutError):
+                self.accept_event()
+        reports = self.pending.pop(event)
+        yield {pid: value for _, pid, value in reports}
+        for connection, _, _ in reports:
+            with connection:
+                connection.send(None)
+
+
+def read_usage(processes: list[psutil.Process]) -> tuple[float, int]:
+    """Returns the CPU seconds and the minor page faults of `processes`."""
+    cpu_seconds, fault_count = 0.0, 0
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess, FileNotFoundError):
+            cpu_seconds += sum(process.cpu_times()[:2])
+            fault_count += int(Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()[7])
+    return cpu_seconds, fault_count
+
+
+def time_rounds(driver: Driver, peer: Peer, site_count: int, round_count: int) -> Iterator[dict[str, float]]:
+    with driver.hold_event("registered", peer.server_count) as pids:
+        servers = [psutil.Process(pid) for pid in pids]
+    reporter_count = max(peer.server_count, 1)
+    for _ in range(round_count):
+        with driver.hold_event("joined", 0 if servers else site_count):
+            pass
+        with driver.hold_event("ready", site_count):
+            processes = servers or psutil.Process(driver.process.pid).children(recursive=True)
+            cpu_before, faults_before = read_usage(processes)
+            started_at = time.monotonic()
+        with driver.hold_event("finished", reporter_count) as end_times:
+            cpu_after, faults_after = read_usage(processes)
+            memory_bytes = sum(process.memory_full_info().pss for process in processes)
+        with driver.hold_event("verified", reporter_count) as errors:
+            if not all(error < MAX_ERROR for error in errors.values()):
+                raise RuntimeError(f"the mean differs from the reference by {list(errors.values())}")
+        yield {
+            "round_seconds": max(end_times.values()) - started_at,
+            "server_cpu_seconds": cpu_after - cpu_before,
+            "server_page_fault_count": faults_after - faults_before,
+            "server_memory_bytes": memory_bytes,
+        }
+
+
+def measure_peer(
+    peer: Peer, python: Path, site_count: int, update_bytes: int, round_count: int
+) -> list[dict[str, float]]:
+    """Returns one record for each round. A peer without a server counts all of its processes as servers."""
+    with tempfile.TemporaryDirectory() as directory, socket.socket(socket.AF_UNIX) as listener:
+        address, log_path = f"{directory}/runner", Path(directory, "log")
+        listener.bind(address)
+        listener.listen(site_count * 2)
+        listener.settimeout(1)
+        settings = peer.settings | {
+            "site_count": site_count,
+            "server_count": peer.server_count,
+            "update_bytes": update_bytes,
+            "round_count": round_count,
+            "runner_address": address,
+        }
+        variables = {"PEER_SETTINGS": json.dumps(settings), "HOME": directory, "TMPDIR": directory}
+        with log_path.open("w") as log:
+            process = subprocess.Popen(
+                [*NAMESPACE_COMMAND, *NAMESPACE_SETUP, python, "-m", f"bench.peers.{peer.name}_driver"],
+                cwd=directory,
+                env=os.environ | ENVIRONMENT | variables,
+                stdout=log,
+                stderr=log,
+            )
+        try:
+            return list(time_rounds(Driver(process, listener), peer, site_count, round_count))
+        except RuntimeError as error:
+            raise RuntimeError(f"{peer.name}: {error}\n{log_path.read_text()[-4000:]}") from error
+        finally:
+            descendants = psutil.Process(process.pid).children(True) if process.poll() is None else []
+            process.kill()
+            process.wait()
+            psutil.wait_procs(descendants, timeout=30)
