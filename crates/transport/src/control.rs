@@ -10,6 +10,7 @@ use shardfold_config::Profile;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
 use shardfold_core::protocol::control::{LONG_POLL_MS, Request, Response};
+use shardfold_core::protocol::view::{ClusterStatus, NodeState};
 use shardfold_core::settings::{NodeRole, NodeSpec};
 use tokio::time::Instant;
 
@@ -103,6 +104,7 @@ impl ControlClient {
     ///
     /// Connection failures, redirects and the errors `Unavailable` and `Overloaded` are retried. After `retry_for`
     /// the next failure ends the call with `Unavailable`. Any other `Response::Error` is returned as `Err`.
+    /// A status without a leader is returned only after every coordinator was asked, and merges their answers.
     pub async fn call(&self, request: &Request, retry_for: Duration) -> Result<Response> {
         if self.state.lock().endpoints.is_empty() {
             return Err(Error::new(ErrorCode::InvalidArgument, "the list of coordinators is empty"));
@@ -110,6 +112,7 @@ impl ControlClient {
         let started_at = Instant::now();
         let mut backoff = MIN_BACKOFF;
         let mut failures = HashMap::<usize, Failure>::new();
+        let mut leaderless_statuses = Vec::new();
         loop {
             let (index, address, channel) = {
                 let mut state = self.state.lock();
@@ -130,6 +133,10 @@ impl ControlClient {
                 {
                     failure.description = format!("{address}: {error}");
                     leader_index = (error.code == ErrorCode::Overloaded).then_some(index);
+                }
+                Ok((Response::Status(status), _)) if status.leader.is_none() => {
+                    failure.description = format!("{address} knows no leader");
+                    leaderless_statuses.push(*status);
                 }
                 Ok((response, channel)) => return self.finish_call(index, channel, response),
                 Err(error) => {
@@ -153,7 +160,13 @@ impl ControlClient {
             }
             let is_untried = !failures.contains_key(&next_index);
             let remaining_time = retry_for.saturating_sub(started_at.elapsed());
-            if remaining_time.is_zero() && !(is_untried && leader_index == Some(next_index)) {
+            let is_out_of_time = remaining_time.is_zero() && !(is_untried && leader_index == Some(next_index));
+            if (is_out_of_time || failures.len() == endpoint_count)
+                && let Some(status) = leaderless_statuses.drain(..).reduce(merge_statuses)
+            {
+                return Ok(Response::Status(Box::new(status)));
+            }
+            if is_out_of_time {
                 return Err(build_call_error(
                     ErrorCode::Unavailable,
                     "no coordinator answered as the leader",
@@ -224,6 +237,22 @@ fn build_call_error(code: ErrorCode, summary: &str, failures: HashMap<usize, Fai
     let mut descriptions: Vec<_> = failures.into_values().map(|failure| failure.description).collect();
     descriptions.sort();
     Error::new(code, format!("{summary} ({})", descriptions.join("; ")))
+}
+
+/// Merges the statuses of two coordinators without a leader. Each knows only its own state and warnings.
+fn merge_statuses(mut merged: ClusterStatus, mut other: ClusterStatus) -> ClusterStatus {
+    // A coordinator with an empty disk knows no nodes.
+    if other.nodes.len() > merged.nodes.len() {
+        std::mem::swap(&mut merged, &mut other);
+    }
+    for node in other.nodes.into_iter().filter(|node| node.state != NodeState::Down) {
+        if let Some(merged_node) = merged.nodes.iter_mut().find(|merged_node| merged_node.name == node.name) {
+            *merged_node = node;
+        }
+    }
+    other.warnings.retain(|warning| !merged.warnings.contains(warning));
+    merged.warnings.extend(other.warnings);
+    merged
 }
 
 /// `timeout` applies to each fragment of the response, so that a large one can cross a slow link.

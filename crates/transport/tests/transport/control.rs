@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use shardfold_core::error::{Error, ErrorCode};
 use shardfold_core::protocol::control::{Request, Response};
+use shardfold_core::protocol::view::ClusterStatus;
 use shardfold_core::settings::{NodeRole, NodeSpec};
 use shardfold_transport::ControlClient;
 
@@ -59,6 +60,23 @@ async fn skip_a_silent_leader_that_a_follower_still_names() {
     let leader = start_coordinator(&authority, Response::Done);
     let client = ControlClient::new(build_context(&authority, SITE), vec![silent, follower, leader]);
     assert_eq!(client.call(&Request::GetDirectory, RETRY_TIMEOUT).await, Ok(Response::Done));
+}
+
+#[tokio::test]
+async fn prefer_the_status_of_a_leader() {
+    let authority = CertificateAuthority::generate().unwrap();
+    let build_status = |leader: Option<&str>, warnings: &[&str]| {
+        let warnings = warnings.iter().map(|warning| warning.to_string()).collect();
+        Response::Status(Box::new(ClusterStatus { leader: leader.map(Into::into), warnings, ..Default::default() }))
+    };
+    for (second, expected) in [
+        (build_status(Some("c"), &[]), build_status(Some("c"), &[])),
+        (build_status(None, &["a", "b"]), build_status(None, &["a", "b"])),
+    ] {
+        let addresses = [build_status(None, &["a"]), second].map(|status| start_coordinator(&authority, status));
+        let client = ControlClient::new(build_context(&authority, Identity::Operator), addresses.into());
+        assert_eq!(client.call(&Request::GetStatus, RETRY_TIMEOUT).await, Ok(expected));
+    }
 }
 
 #[tokio::test]
