@@ -1,13 +1,13 @@
 //! A cluster whose nodes are processes on this machine's loopback interface.
 
+mod addresses;
 mod cgroup;
 pub mod command;
 mod process;
 mod readiness;
 
-use std::collections::{BTreeMap, HashSet};
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
-use std::ops::Range;
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -20,8 +20,8 @@ use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::{NodeName, SiteId};
 use shardfold_core::layout::Layout;
 use shardfold_core::settings::{NodeRole, NodeSpec};
-use shardfold_transport::ControlClient;
 
+use self::addresses::AddressAllocator;
 use self::process::{LaunchOptions, LocalNode};
 use super::build_argument_error;
 use super::directory::{ClusterDirectory, NodePlan, plan_genesis};
@@ -29,8 +29,6 @@ use super::options::{AggregatorOptions, ClusterOptions, parse_default_options};
 use crate::output::format_variant;
 
 const MANIFEST_FILE_NAME: &str = "local.toml";
-/// Below the ephemeral range, so that no outgoing connection takes the port of a stopped node.
-const PORT_RANGE: Range<u16> = 10_000..32_768;
 /// How long a node gets to exit after each signal.
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -85,6 +83,8 @@ pub struct StartOutcome {
 pub struct LocalCluster {
     directory: ClusterDirectory,
     manifest: Manifest,
+    /// `create` wrote the files, instead of finding them.
+    is_new: bool,
 }
 
 impl LocalCluster {
@@ -114,15 +114,15 @@ impl LocalCluster {
             core_count => core_count,
         };
         let core_share = Some(core_count.div_ceil(options.aggregator_count.max(1) as usize));
-        let mut used_ports = HashSet::new();
+        let mut allocator = AddressAllocator::new(&[]);
         let mut plans = Vec::new();
         for index in 0..options.coordinator_count {
-            plans.push(plan_node(NodeRole::Coordinator, index, AggregatorOptions::default(), &mut used_ports)?);
+            plans.push(plan_node(NodeRole::Coordinator, index, AggregatorOptions::default(), &mut allocator)?);
         }
         for index in 0..options.aggregator_count {
             let overrides = options.aggregator_overrides.get(&index).cloned().unwrap_or_default();
             let plan =
-                plan_node(NodeRole::Aggregator, index, overrides.merge_defaults(&options.aggregator), &mut used_ports)?;
+                plan_node(NodeRole::Aggregator, index, overrides.merge_defaults(&options.aggregator), &mut allocator)?;
             plans.push(NodePlan { core_share, ..plan });
         }
         let genesis = plan_genesis(&options.cluster, layout, sites, &plans)?;
@@ -135,7 +135,7 @@ impl LocalCluster {
         let manifest = Manifest { format_version: FORMAT_VERSION, creation_digest, launch };
         let directory = ClusterDirectory::new(path)?;
         directory.write_cluster(&genesis, &plans, || save_versioned(&path.join(MANIFEST_FILE_NAME), &manifest))?;
-        Ok(Self { directory, manifest })
+        Ok(Self { directory, manifest, is_new: true })
     }
 
     pub fn open(path: &Path) -> Result<Self> {
@@ -145,7 +145,11 @@ impl LocalCluster {
                 path.display()
             )));
         }
-        Ok(Self { directory: ClusterDirectory::new(path)?, manifest: load_versioned(&path.join(MANIFEST_FILE_NAME))? })
+        Ok(Self {
+            directory: ClusterDirectory::new(path)?,
+            manifest: load_versioned(&path.join(MANIFEST_FILE_NAME))?,
+            is_new: false,
+        })
     }
 
     pub fn get_operator_profile_path(&self) -> PathBuf {
@@ -183,10 +187,10 @@ impl LocalCluster {
 
     /// Starts `name`, or every node, unless it is running, and waits until it is ready.
     ///
-    /// If starting every node fails, the nodes that this call started are stopped.
+    /// A new cluster that fails to start is stopped. In an existing one, the other nodes keep running.
     pub async fn start(&self, name: Option<&str>) -> Result<StartOutcome> {
         let nodes = name.map_or_else(|| self.load_nodes(), |name| Ok(vec![self.find_node(name)?]))?;
-        let control = ControlClient::from_profile(&Profile::load(&self.get_operator_profile_path())?)?;
+        let operator = Profile::load(&self.get_operator_profile_path())?;
         let mut started = Vec::new();
         let result = async {
             for node in &nodes {
@@ -194,11 +198,11 @@ impl LocalCluster {
                     started.push(node.clone());
                 }
             }
-            readiness::wait_until_ready(&control, &nodes, name.is_none()).await
+            readiness::wait_until_ready(&operator, &nodes, name.is_none()).await
         };
         let status = match result.await {
             Ok(status) => status,
-            Err(error) if name.is_some() => return Err(error),
+            Err(error) if name.is_some() || !self.is_new => return Err(error),
             Err(error) => return stop_nodes(&started).and(Err(error)),
         };
         let is_member = |node: &LocalNode| {
@@ -218,10 +222,10 @@ impl LocalCluster {
     /// Plans a node with the next unused index. An aggregator gets the resources of the newest one.
     pub(super) fn plan_next_node(&self, role: NodeRole, members: &[NodeSpec]) -> Result<NodePlan> {
         let nodes = self.load_nodes()?;
-        let mut used_ports = HashSet::new();
+        let mut used_addresses = Vec::new();
         for node in &nodes {
             let (listen, monitor_listen) = node.read_addresses()?;
-            used_ports.extend([Some(listen), monitor_listen].into_iter().flatten().map(|address| address.port()));
+            used_addresses.extend([Some(listen), monitor_listen].into_iter().flatten());
         }
         let newest = nodes.iter().rfind(|node| node.role == role);
         let resources = match newest.filter(|_| role == NodeRole::Aggregator) {
@@ -231,7 +235,7 @@ impl LocalCluster {
         let names = nodes.iter().map(|node| &node.name).chain(members.iter().map(|member| &member.name));
         let indices = names.filter_map(|name| parse_node_name(name)).filter(|(other_role, _)| *other_role == role);
         let index = indices.map(|(_, index)| index + 1).max().unwrap_or(0);
-        plan_node(role, index, resources, &mut used_ports)
+        plan_node(role, index, resources, &mut AddressAllocator::new(&used_addresses))
     }
 
     fn load_nodes(&self) -> Result<Vec<LocalNode>> {
@@ -261,22 +265,13 @@ fn plan_node(
     role: NodeRole,
     index: u32,
     resources: AggregatorOptions,
-    used_ports: &mut HashSet<u16>,
+    allocator: &mut AddressAllocator,
 ) -> Result<NodePlan> {
     let name = format!("{}-{index}", format_variant(&role));
-    let (listen, monitor_listen) = (allocate_address(used_ports)?, Some(allocate_address(used_ports)?));
+    let (listen, monitor_listen) = (allocator.allocate_address()?, Some(allocator.allocate_address()?));
     let (private_address, public_address) = (listen.to_string(), listen.to_string());
     let spec = NodeSpec { failure_domain: name.clone(), name, role, private_address, public_address };
     Ok(NodePlan { spec, listen, monitor_listen, resources, core_share: None })
-}
-
-/// Returns a free loopback address. Random ports keep concurrent creations apart.
-fn allocate_address(used_ports: &mut HashSet<u16>) -> Result<SocketAddr> {
-    let ports = PORT_RANGE.map(|_| rand::random_range(PORT_RANGE)).filter(|port| used_ports.insert(*port));
-    let mut addresses = ports.map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
-    addresses
-        .find(|address| TcpListener::bind(address).is_ok())
-        .ok_or_else(|| Error::new(ErrorCode::Unavailable, format!("cannot bind a loopback port in {PORT_RANGE:?}")))
 }
 
 /// Sends SIGTERM, then SIGKILL, and returns the names of the nodes that were running.
