@@ -21,7 +21,6 @@ pub fn is_linearizable(request: &Request) -> bool {
     !matches!(
         request,
         Request::PollSite { known_serial: 1.., .. }
-            | Request::Offer { .. }
             | Request::ReleaseDownload { .. }
             | Request::Register { .. }
             | Request::Report(_)
@@ -103,18 +102,11 @@ fn handle_offer(state: &ClusterState, identity: &Identity, request: &Request) ->
         let message = format!("the update has layout {layout_id:?}, but the model has layout {expected_id:?}");
         return Err(Error::new(ErrorCode::LayoutMismatch, message));
     }
-    let site = match (state.get_round(id), identity) {
-        (Ok(round), _) => {
-            let site = get_participant(round, identity)?;
-            if let Some(reply) = round.get_settled_reply(site, offer) {
-                return reply.map(|()| Step::Respond(Response::Done));
-            }
-            site
-        }
-        // A deposed leader may lack the round, so the log decides. It refuses an offer for the wrong kind of round.
-        (Err(_), Identity::Site { site, .. }) if *site != PUBLISHER_SITE => *site,
-        (Err(error), _) => return Err(error),
-    };
+    let round = state.get_round(id)?;
+    let site = get_participant(round, identity)?;
+    if let Some(reply) = round.get_settled_reply(site, offer) {
+        return reply.map(|()| Step::Respond(Response::Done));
+    }
     Ok(Step::Propose(Command::Offer { round: id, site, offer, base }))
 }
 

@@ -1,0 +1,263 @@
+//! An aggregator process: registration, reports, assignments, copies and scrubbing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use shardfold_core::chain::SumKey;
+use shardfold_core::collect::Retention;
+use shardfold_core::identity::Identity;
+use shardfold_core::ids::{DiskId, Holder};
+use shardfold_core::protocol::assignment::{Assignment, AssignmentCursor, CopyOrder, HeldSum};
+use shardfold_core::protocol::control::{Request, Response};
+use shardfold_core::protocol::report::{AggregatorReport, REPORT_INTERVAL_MS, Resources, SumChanges};
+
+use crate::Simulation;
+use crate::config::{get_aggregator_name, parse_aggregator_index};
+use crate::disk::{Disk, StoredSum};
+use crate::events::{MILLISECOND, Process, SECOND, reserve_bandwidth};
+use crate::fold::Fold;
+
+const COPY_RETRY_DELAY: u64 = 200 * MILLISECOND;
+const SCRUB_INTERVAL: u64 = 5 * SECOND;
+
+pub(crate) struct Aggregator {
+    pub disk: Disk,
+    /// What a rollback restores.
+    pub backup: Disk,
+    pub is_running: bool,
+    pub memory: Memory,
+}
+
+/// What a crash erases.
+#[derive(Default)]
+pub(crate) struct Memory {
+    pub fold: Option<Fold>,
+    pub buffer_pool: Rc<()>,
+    pub ingress_busy_until: u64,
+    pub disk_failing_until: u64,
+    holder: Option<Holder>,
+    cursor: AssignmentCursor,
+    retention: Retention,
+    copy_orders: Vec<CopyOrder>,
+    running_copies: BTreeSet<SumKey>,
+    sequence: u64,
+    /// What the leader has acknowledged. `None` makes the next report complete.
+    reported_sums: Option<BTreeMap<SumKey, HeldSum>>,
+    is_reporting: bool,
+    is_report_due: bool,
+}
+
+impl Aggregator {
+    pub fn new(index: usize) -> Self {
+        let disk = Disk { id: DiskId(index as u64), ..Disk::default() };
+        Self { backup: disk.clone(), disk, is_running: false, memory: Memory::default() }
+    }
+}
+
+fn get_identity(index: usize) -> Identity {
+    Identity::Aggregator(get_aggregator_name(index))
+}
+
+impl Simulation {
+    pub(crate) fn start_aggregator(&mut self, index: usize) {
+        self.aggregators[index].is_running = true;
+        // Like the real process, it verifies only the newest round's sums before it reports.
+        let sums = &mut self.aggregators[index].disk.sums;
+        let newest_round = sums.last_key_value().map(|(key, _)| key.name.round);
+        sums.retain(|key, sum| !sum.is_corrupt || Some(key.name.round) != newest_round);
+        self.register_aggregator(index);
+        self.run_report_timer(index);
+        self.run_fold_timer(index);
+        self.schedule_scrub(index);
+    }
+
+    pub(crate) fn crash_aggregator(&mut self, index: usize) {
+        self.crash_caller(Process::Aggregator(index));
+        let aggregator = &mut self.aggregators[index];
+        (aggregator.is_running, aggregator.memory) = (false, Memory::default());
+        aggregator.disk.sums.retain(|_, sum| sum.is_durable);
+    }
+
+    fn register_aggregator(&mut self, index: usize) {
+        self.aggregators[index].memory.holder = None;
+        let disk = self.aggregators[index].disk.id;
+        let request = Request::Register { disk, boot_id: self.random.random() };
+        self.call_until_answered(
+            Process::Aggregator(index),
+            get_identity(index),
+            request,
+            move |simulation, response| {
+                let Response::Registered(incarnation) = response else { panic!("Register got {response:?}") };
+                let holder = Holder { node: get_aggregator_name(index), disk, incarnation };
+                let memory = &mut simulation.aggregators[index].memory;
+                (memory.holder, memory.reported_sums) = (Some(holder.clone()), None);
+                simulation.send_report(index);
+                simulation.poll_assignment(index, holder);
+            },
+        );
+    }
+
+    fn poll_assignment(&mut self, index: usize, holder: Holder) {
+        let request = Request::PollAssignment { holder: holder.clone(), cursor: self.aggregators[index].memory.cursor };
+        self.call_until_answered(
+            Process::Aggregator(index),
+            get_identity(index),
+            request,
+            move |simulation, response| {
+                let oldest_version = simulation.aggregators[index].memory.cursor.version.0.max(holder.incarnation.0);
+                match response {
+                    Response::Error(_) => return simulation.register_aggregator(index),
+                    Response::Assignment(assignment) if assignment.cursor.version.0 >= oldest_version => {
+                        simulation.apply_assignment(index, *assignment);
+                    }
+                    _ => {}
+                }
+                simulation.poll_assignment(index, holder);
+            },
+        );
+    }
+
+    fn apply_assignment(&mut self, index: usize, assignment: Assignment) {
+        self.assign_fold(index, assignment.round.as_ref());
+        let Aggregator { disk, memory, .. } = &mut self.aggregators[index];
+        let live_names = memory.fold.as_ref().map(|fold| fold.engine.get_live_names()).unwrap_or_default();
+        memory.retention.apply_assignment(&assignment, live_names);
+        (memory.cursor, memory.copy_orders) = (assignment.cursor, assignment.copies);
+        let garbage: Vec<_> = disk.sums.extract_if(.., |key, _| memory.retention.is_garbage(&key.name)).collect();
+        garbage.into_iter().for_each(|(key, _)| self.check_deletion(index, key));
+        self.run_engine(index);
+        self.start_copies(index);
+        self.send_report(index);
+    }
+
+    fn run_report_timer(&mut self, index: usize) {
+        self.send_report(index);
+        let delay = REPORT_INTERVAL_MS * MILLISECOND;
+        self.events.schedule(Process::Aggregator(index), delay, move |simulation| simulation.run_report_timer(index));
+    }
+
+    /// Reports now, or after the report that is in flight.
+    pub(crate) fn send_report(&mut self, index: usize) {
+        let Aggregator { disk, memory, .. } = &mut self.aggregators[index];
+        memory.is_report_due = memory.is_reporting;
+        let Some(holder) = memory.holder.clone().filter(|_| !memory.is_reporting) else { return };
+        memory.is_reporting = true;
+        memory.sequence += 1;
+        let (sums, reported) = (disk.list_durable_sums(), memory.reported_sums.take());
+        let is_new = |sum: &&HeldSum| reported.as_ref().is_none_or(|reported| reported.get(&sum.key) != Some(sum));
+        let changes = SumChanges {
+            is_complete: reported.is_none(),
+            added: sums.values().filter(is_new).copied().collect(),
+            removed: reported.iter().flat_map(BTreeMap::keys).filter(|key| !sums.contains_key(key)).copied().collect(),
+        };
+        let engine = memory.fold.as_ref().map(|fold| &fold.engine);
+        let (ingress_rate, ingress_capacity) = engine.map(|engine| engine.get_ingress_rates()).unwrap_or_default();
+        let report = AggregatorReport {
+            holder,
+            sequence: memory.sequence,
+            applied_version: memory.cursor.version,
+            sums: changes,
+            resources: Resources {
+                upload_connection_limit: self.config.limits.upload_connection_limit as u32,
+                disk_available_bytes: u64::MAX,
+                is_spooling: engine.is_some_and(|engine| engine.is_spooling()),
+                is_disk_failing: self.events.now < memory.disk_failing_until,
+                ingress_rate,
+                ingress_capacity,
+                ..Resources::default()
+            },
+            progress: engine.map(|engine| engine.build_progress()),
+        };
+        let request = Request::Report(Box::new(report));
+        self.call_leader(Process::Aggregator(index), get_identity(index), request, move |simulation, response| {
+            let memory = &mut simulation.aggregators[index].memory;
+            memory.is_reporting = false;
+            memory.reported_sums = (response == Some(Response::Reported { is_resync_needed: false })).then_some(sums);
+            if memory.is_report_due {
+                simulation.send_report(index);
+            }
+        });
+    }
+
+    /// Stores a sum unless it became garbage meanwhile. Returns whether it is kept.
+    pub(crate) fn adopt_sum(&mut self, index: usize, key: SumKey, sum: StoredSum) -> bool {
+        let Aggregator { disk, memory, .. } = &mut self.aggregators[index];
+        let (is_kept, is_durable) = (!memory.retention.is_garbage(&key.name), sum.is_durable);
+        if is_kept {
+            disk.sums.insert(key, sum);
+        }
+        if is_kept && is_durable {
+            self.send_report(index);
+        }
+        is_kept
+    }
+
+    fn start_copies(&mut self, index: usize) {
+        for order in self.aggregators[index].memory.copy_orders.clone() {
+            let Aggregator { disk, memory, .. } = &mut self.aggregators[index];
+            let key = order.sum.key;
+            if disk.sums.contains_key(&key)
+                || memory.retention.is_garbage(&key.name)
+                || !memory.running_copies.insert(key)
+            {
+                continue;
+            }
+            let source =
+                parse_aggregator_index(&order.sources.choose(&mut self.random).expect("an order has a source").0);
+            let copy = self.read_remote_sum(index, source, key).filter(|sum| sum.digest == order.sum.digest);
+            let mut delay = COPY_RETRY_DELAY;
+            if let Some(copy) = &copy {
+                let (busy_until, rate) =
+                    (&mut self.aggregators[index].memory.ingress_busy_until, self.config.ingress_rates[index]);
+                delay = reserve_bandwidth(busy_until, self.events.now, copy.bytes.len(), rate);
+                delay += self.draw_latency() + self.draw_disk_latency();
+            }
+            self.events.schedule(Process::Aggregator(index), delay, move |simulation| {
+                simulation.finish_copy(index, key, copy)
+            });
+        }
+    }
+
+    /// A reader that gets corrupt bytes makes the source scrub.
+    fn read_remote_sum(&mut self, reader: usize, source: usize, key: SumKey) -> Option<StoredSum> {
+        let [near, far] = [reader, source].map(Process::Aggregator);
+        let is_connected = !self.events.is_blocked(near, far) && !self.events.is_blocked(far, near);
+        let aggregator = Some(&self.aggregators[source]).filter(|aggregator| aggregator.is_running && is_connected)?;
+        let sum = aggregator.disk.sums.get(&key).filter(|sum| sum.is_durable)?.clone();
+        if sum.is_corrupt {
+            self.events.schedule(far, 0, move |simulation| simulation.scrub_sums(source));
+        }
+        Some(sum).filter(|sum| !sum.is_corrupt)
+    }
+
+    fn finish_copy(&mut self, index: usize, key: SumKey, copy: Option<StoredSum>) {
+        self.aggregators[index].memory.running_copies.remove(&key);
+        if let Some(sum) = copy {
+            let (digest, byte_count) = (sum.digest, sum.bytes.len() as u64);
+            if !self.draw_disk_error(index) && self.adopt_sum(index, key, sum) {
+                self.update_engine(index, key.name.round, |engine| {
+                    engine.handle_other_ingress(byte_count);
+                    engine.handle_sum_added(key, digest);
+                });
+            }
+        }
+        self.start_copies(index);
+    }
+
+    fn schedule_scrub(&mut self, index: usize) {
+        self.events.schedule(Process::Aggregator(index), SCRUB_INTERVAL, move |simulation| {
+            simulation.scrub_sums(index);
+            simulation.schedule_scrub(index);
+        });
+    }
+
+    fn scrub_sums(&mut self, index: usize) {
+        let sums = &mut self.aggregators[index].disk.sums;
+        for (key, _) in sums.extract_if(.., |_, sum| sum.is_durable && sum.is_corrupt).collect::<Vec<_>>() {
+            self.update_engine(index, key.name.round, |engine| engine.handle_sum_removed(key));
+        }
+        self.start_copies(index);
+    }
+}

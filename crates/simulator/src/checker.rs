@@ -1,0 +1,225 @@
+//! The promises, checked against what the simulation knows: every update, every disk and every reply.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use shardfold_core::chain::{SumKey, SumKind};
+use shardfold_core::cluster::{Acceptance, Command, Outcome, Round};
+use shardfold_core::digest::Digest;
+use shardfold_core::error::{ErrorCode, Result};
+use shardfold_core::geometry::Geometry;
+use shardfold_core::identity::Identity;
+use shardfold_core::ids::{RoundId, SiteId, SliceIndex, Version};
+use shardfold_core::protocol::control::Request;
+use shardfold_core::protocol::view::{Download, RoundState, SiteOutcome};
+
+use crate::Simulation;
+use crate::config::parse_aggregator_index;
+use crate::reference::{Update, compute_result};
+
+#[derive(Default)]
+struct RoundHistory {
+    updates: BTreeMap<SiteId, Rc<Update>>,
+    /// The sites that had a fault of their own, and so may be dropped.
+    excused_sites: BTreeSet<SiteId>,
+    /// The digest of each slice of the reference result, once the round is committed.
+    result_digests: Vec<Digest>,
+}
+
+#[derive(Default)]
+pub(crate) struct History {
+    rounds: BTreeMap<RoundId, RoundHistory>,
+    sealed_digests: BTreeMap<SumKey, Digest>,
+    /// For each aggregator that lost a copy to a fault, the version at the last such loss.
+    losses: BTreeMap<SumKey, BTreeMap<usize, Version>>,
+}
+
+impl History {
+    pub fn get_last_round(&self) -> RoundId {
+        self.rounds.keys().next_back().copied().unwrap_or_default()
+    }
+
+    pub fn record_update(&mut self, round: RoundId, site: SiteId, update: Rc<Update>) {
+        self.rounds.entry(round).or_default().updates.insert(site, update);
+    }
+
+    pub fn excuse_site(&mut self, site: SiteId) {
+        if let Some(mut round) = self.rounds.last_entry() {
+            round.get_mut().excused_sites.insert(site);
+        }
+    }
+
+    pub fn has_lost_copy(&self, key: SumKey) -> bool {
+        self.losses.contains_key(&key)
+    }
+}
+
+fn list_accepted_sites(round: &Round) -> Vec<SiteId> {
+    round.members.keys().copied().filter(|&site| round.is_accepted(site)).collect()
+}
+
+fn iterate_keys(sum: &Acceptance) -> impl Iterator<Item = SumKey> {
+    (0..sum.slices.len() as u32).map(|slice| SumKey { name: sum.name, slice: SliceIndex(slice) })
+}
+
+impl Simulation {
+    pub(crate) fn record_loss(&mut self, index: usize, key: SumKey) {
+        self.history.losses.entry(key).or_default().insert(index, self.control.state.get_version());
+    }
+
+    /// Applies a committed entry and checks the transition.
+    pub(crate) fn apply_checked_entry(&mut self, now_ms: u64, command: Command) -> Result<Outcome> {
+        let state = &mut self.control.state;
+        let (previous, version) = (state.get_live_round().cloned(), Version(state.get_version().0 + 1));
+        let result = state.apply(version, now_ms, command.clone());
+        self.print_trace(|| format!("{version}: {command:?} -> {result:?}"));
+        match (&command, &result) {
+            (Command::Accept(acceptance), Ok(_)) => self.check_copies(acceptance),
+            (Command::Accept(_), Err(_)) => self.statistics.rejected_acceptance_count += 1,
+            (Command::Offer { .. }, Err(error)) if error.code == ErrorCode::Late => {
+                self.statistics.late_offer_count += 1
+            }
+            (Command::MoveSlices(moves), _) => self.statistics.slice_move_count += moves.len() as u64,
+            (Command::Abort { reason, .. }, Ok(_)) => {
+                assert!(self.config.may_lose_all_copies, "a round aborted although a copy survived: {reason}");
+            }
+            _ => {}
+        }
+        if let Some(previous) = previous {
+            self.check_transition(&previous, now_ms);
+        }
+        let last_round = self.history.get_last_round();
+        if let Some(round) = self.get_state().get_live_round().filter(|round| round.shape.round > last_round) {
+            self.start_submissions(&round.clone());
+        }
+        result
+    }
+
+    fn check_transition(&mut self, previous: &Round, now_ms: u64) {
+        let id = previous.shape.round;
+        let round = self.control.state.get_round(id).expect("the round was live before the entry");
+        let history = self.history.rounds.get_mut(&id).expect("the round was opened");
+        let is_past_cutoff = previous.state != RoundState::Open || now_ms >= previous.cutoff_at_ms;
+        assert!(!is_past_cutoff || round.members.len() == previous.members.len(), "P4: an offer passed the cutoff");
+        for (site, member) in round.members.iter().filter(|(site, member)| previous.members.get(site) != Some(member)) {
+            assert_eq!(member.offer, history.updates[site].offer, "P3: site {site} has another offer");
+            let is_excused = !member.is_dropped || history.excused_sites.contains(site);
+            assert!(is_excused, "a healthy site was dropped: {}", round.refusals[site]);
+            self.statistics.drop_count += u64::from(member.is_dropped);
+        }
+        if round.state == RoundState::Aborted {
+            self.statistics.abort_count += 1;
+            return;
+        }
+        let accepted = list_accepted_sites(round);
+        assert!(accepted.starts_with(&list_accepted_sites(previous)), "P3: the accepted sites changed");
+        if let Some(manifest) = round.get_manifest() {
+            assert!(accepted.len() >= round.min_sites as usize, "round {id} committed below min_sites");
+            let geometry = Geometry::new(&self.vector, round.shape.kind);
+            let updates: Vec<&Update> = accepted.iter().map(|site| history.updates[site].as_ref()).collect();
+            let compute_digest = |slice| Digest::hash_parts(&[&compute_result(&geometry, slice, &updates)]);
+            history.result_digests = geometry.iterate_slices().map(compute_digest).collect();
+            let digests: Vec<Digest> = manifest.slices.iter().map(|slice| slice.digest).collect();
+            assert_eq!(digests, history.result_digests, "P2: round {id} differs from the reference");
+            self.statistics.commit_count += 1;
+        }
+    }
+
+    /// A holder has its copy, or lost it to a fault in its recorded incarnation, which no protocol can prevent.
+    fn check_copies(&mut self, acceptance: &Acceptance) {
+        self.statistics.checkpoint_count += u64::from(acceptance.name.kind == SumKind::Partial);
+        for (key, copies) in iterate_keys(acceptance).zip(&acceptance.slices) {
+            assert_eq!(self.history.sealed_digests.get(&key), Some(&copies.digest), "P1: {key:?} has another digest");
+            let holders = copies.holders.map(|index| &acceptance.holders[index as usize]);
+            assert_ne!(holders[0].node, holders[1].node, "P1: {key:?} was accepted with one copy");
+            for holder in holders {
+                let index = parse_aggregator_index(&holder.node);
+                let lost_at = self.history.losses.get(&key).and_then(|losses| losses.get(&index));
+                let is_stored = self.aggregators[index].disk.sums.get(&key).is_some_and(|sum| sum.is_durable);
+                let is_excused = lost_at.is_some_and(|version| version.0 >= holder.incarnation.0);
+                assert!(is_stored || is_excused, "P1: {key:?} was accepted without a copy on {}", holder.node);
+            }
+        }
+    }
+
+    pub(crate) fn check_sealed_sum(&mut self, key: SumKey, digest: Digest) {
+        let first_digest = *self.history.sealed_digests.entry(key).or_insert(digest);
+        assert_eq!(first_digest, digest, "P2: {key:?} was sealed with two different contents");
+    }
+
+    pub(crate) fn check_deletion(&self, index: usize, key: SumKey) {
+        let round = self.get_state().get_round(key.name.round).ok();
+        if let Some(sum) = round.and_then(|round| round.acceptance.as_ref()).filter(|sum| sum.name == key.name) {
+            let holders = sum.slices[key.slice.0 as usize].holders.map(|holder| &sum.holders[holder as usize].node);
+            let is_holder = holders.iter().any(|node| parse_aggregator_index(node) == index);
+            assert!(!is_holder, "P1: aggregator {index} collected {key:?}, which the log counts on");
+        }
+    }
+
+    pub(crate) fn check_download(&self, download: &Download) {
+        let digests: Vec<Digest> = download.slices.iter().map(|slice| slice.digest).collect();
+        assert_eq!(digests, self.history.rounds[&download.name.round].result_digests, "P1: a reader got a mix");
+    }
+
+    /// What a site is told must already be in the log. The checks of later entries keep it true.
+    pub(crate) fn check_told_outcome(&self, round: RoundId, site: SiteId, outcome: SiteOutcome) {
+        let round = self.get_state().get_round(round).expect("a run has fewer rounds than the kept history");
+        let is_aborted = round.state == RoundState::Aborted;
+        let is_true = match &outcome {
+            SiteOutcome::NotOffered | SiteOutcome::Uploading => true,
+            SiteOutcome::Accepted => round.is_accepted(site) || is_aborted,
+            SiteOutcome::Committed => round.is_accepted(site) && round.state == RoundState::Committed,
+            SiteOutcome::Failed(error) if error.code == ErrorCode::Aborted => is_aborted,
+            SiteOutcome::Failed(_) => round.refusals.contains_key(&site) && !round.is_accepted(site),
+        };
+        assert!(is_true, "P3: site {site} was told {outcome:?} in round {}", round.shape.round);
+    }
+
+    /// Allocated buffers and outstanding credit together stay within the budget.
+    pub(crate) fn check_memory(&self, index: usize) {
+        let memory = &self.aggregators[index].memory;
+        let requested_count = memory.fold.as_ref().map_or(0, |fold| fold.engine.count_requested_blocks());
+        let (allocated_count, limit) =
+            (Rc::strong_count(&memory.buffer_pool) - 1, self.config.limits.memory_block_count);
+        assert!(
+            allocated_count + requested_count <= limit,
+            "P5: aggregator {index} has {allocated_count} blocks and credit for {requested_count}, limit {limit}"
+        );
+    }
+
+    pub(crate) fn check_all_sites_accepted(&self, id: RoundId) {
+        let round = self.get_state().get_round(id).expect("the round has just ended");
+        assert_eq!(list_accepted_sites(round), round.invited, "round {id} had no fault, but lacks sites");
+    }
+
+    /// Returns whether the disks hold two intact copies of each kept slice, and nothing else.
+    pub fn is_converged(&self) -> bool {
+        let kept_results = self.get_state().list_kept_results();
+        let mut keys = self.get_state().iterate_kept_rounds().flat_map(|(_, manifest)| iterate_keys(manifest));
+        let is_replicated = |key| {
+            let copy_count = self.aggregators.iter().filter(|entry| entry.disk.has_intact_copy(key)).count();
+            assert!(copy_count > 0 || self.config.may_lose_all_copies, "P1: {key:?} has no copy left");
+            copy_count != 1
+        };
+        let mut stored_sums = self.aggregators.iter().flat_map(|aggregator| &aggregator.disk.sums);
+        keys.all(is_replicated) && stored_sums.all(|(key, sum)| kept_results.contains(&key.name) && !sum.is_corrupt)
+    }
+
+    pub(crate) fn trace_stalled_state(&mut self) {
+        let (term, now_ms, round) = (self.control.term, self.events.get_now_ms(), self.history.get_last_round());
+        for request in &[Request::GetStatus, Request::ExplainRound { round }] {
+            if self.control.has_leader() {
+                let step = self.control.with_leader(term, |leader, state| {
+                    leader.handle_request(state, now_ms, Some(&Identity::Operator), request, false)
+                });
+                self.print_trace(|| format!("{step:?}"));
+            }
+        }
+        for (index, aggregator) in self.aggregators.iter().enumerate() {
+            let fold = aggregator.memory.fold.as_ref();
+            let progress = fold
+                .map(|fold| (fold.engine.build_progress(), fold.engine.get_reserved_block_count(), &fold.connections));
+            self.print_trace(|| format!("aggregator {index}: {progress:?} holds {:?}", aggregator.disk.sums.keys()));
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! The cluster and the workload of one run.
+
+use std::sync::Arc;
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use shardfold_core::fold::Limits;
+use shardfold_core::geometry::VectorSpec;
+use shardfold_core::ids::{NodeName, SiteId};
+use shardfold_core::layout::{LaneType, Layout, TensorSpec};
+use shardfold_core::protocol::control::RoundOptions;
+use shardfold_core::settings::{ClusterSettings, Genesis, NodeRole, NodeSpec, SpoolPolicy};
+
+use crate::events::{MILLISECOND, SECOND};
+
+/// Times are in microseconds and rates in bytes per second.
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub seed: u64,
+    /// One for each site.
+    pub uplink_rates: Vec<u64>,
+    /// One for each aggregator.
+    pub ingress_rates: Vec<u64>,
+    pub aggregators_per_failure_domain: usize,
+    /// The lane type and lane count of each tensor.
+    pub tensors: Vec<(LaneType, u64)>,
+    pub slice_count: u32,
+    pub block_lane_count: u32,
+    pub limits: Limits,
+    /// The disk space of the fold engine. The leader is always told that there is enough.
+    pub disk_bytes: u64,
+    pub settings: ClusterSettings,
+    pub round_options: RoundOptions,
+    pub max_latency: u64,
+    pub max_disk_latency: u64,
+    pub max_ready_delay: u64,
+    pub fault_duration: u64,
+    pub mean_fault_interval: u64,
+    pub message_loss_probability: f64,
+    pub disk_error_probability: f64,
+    /// Whether faults may destroy every copy of a sum. A round may then abort or become unreadable, but never wrong.
+    pub may_lose_all_copies: bool,
+    pub is_traced: bool,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            seed: 0,
+            uplink_rates: vec![100_000; 8],
+            ingress_rates: vec![100_000; 4],
+            aggregators_per_failure_domain: 1,
+            tensors: vec![(LaneType::F32, 256)],
+            slice_count: 8,
+            block_lane_count: 8,
+            limits: Limits {
+                memory_block_count: 1024,
+                upload_connection_limit: 128,
+                spool_limit_bytes: 0,
+                spool_policy: SpoolPolicy::None,
+                max_ingress: None,
+            },
+            disk_bytes: u64::MAX,
+            settings: ClusterSettings { site_timeout_ms: 5000, keep_rounds: Some(2) },
+            round_options: RoundOptions {
+                sites: None,
+                cutoff_ms: 20_000,
+                deadline_ms: 3_600_000,
+                min_sites: 1,
+                base: None,
+                pass_size: None,
+            },
+            max_latency: MILLISECOND,
+            max_disk_latency: MILLISECOND,
+            max_ready_delay: 0,
+            fault_duration: 0,
+            mean_fault_interval: SECOND,
+            message_loss_probability: 0.0,
+            disk_error_probability: 0.0,
+            may_lose_all_copies: false,
+            is_traced: false,
+        }
+    }
+}
+
+fn choose_value<T: Copy>(random: &mut Pcg64Mcg, values: &[T]) -> T {
+    *values.choose(random).expect("values is not empty")
+}
+
+pub(crate) fn get_aggregator_name(index: usize) -> NodeName {
+    format!("aggregator-{index}")
+}
+
+pub(crate) fn parse_aggregator_index(name: &str) -> usize {
+    name["aggregator-".len()..].parse().expect("get_aggregator_name built the name")
+}
+
+/// IDs have gaps, and the lowest equals `PUBLISHER_SITE`.
+pub(crate) fn get_site_id(index: usize) -> SiteId {
+    SiteId(index as u64 * 3)
+}
+
+pub(crate) fn get_site_index(site: SiteId) -> usize {
+    site.0 as usize / 3
+}
+
+impl Config {
+    pub fn from_seed(seed: u64) -> Self {
+        let random = &mut Pcg64Mcg::seed_from_u64(!seed);
+        let defaults = Self::default();
+        let site_count = random.random_range(2..=10);
+        let pass_size = choose_value(random, &[None, Some(1), Some(1), Some(2), Some(3)]);
+        let group_size = pass_size.map_or(site_count, |size| size as usize);
+        let rate = choose_value(random, &[300, 1000, 10_000]);
+        let lane_types = [LaneType::F32, LaneType::F32, LaneType::BF16, LaneType::F16, LaneType::Byte];
+        let mut tensors = vec![(LaneType::F32, random.random_range(8..40))];
+        tensors.extend([(); 2].map(|()| (choose_value(random, &lane_types), random.random_range(1..20))));
+        Self {
+            seed,
+            uplink_rates: (0..site_count).map(|_| rate * random.random_range(1..=4)).collect(),
+            ingress_rates: (0..random.random_range(2..=5)).map(|_| rate * random.random_range(1..=4)).collect(),
+            aggregators_per_failure_domain: random.random_range(1..=2),
+            tensors,
+            slice_count: random.random_range(1..=6),
+            block_lane_count: choose_value(random, &[2, 4, 8]),
+            limits: Limits {
+                memory_block_count: (group_size + 2) * choose_value(random, &[1, 2, 4, 30]),
+                upload_connection_limit: group_size * choose_value(random, &[1, 2, 20]),
+                spool_limit_bytes: choose_value(random, &[0, 300, u64::MAX, u64::MAX]),
+                spool_policy: choose_value(random, &[SpoolPolicy::None, SpoolPolicy::Adaptive, SpoolPolicy::All]),
+                max_ingress: None,
+            },
+            disk_bytes: choose_value(random, &[0, 1500, u64::MAX, u64::MAX]),
+            settings: ClusterSettings {
+                site_timeout_ms: choose_value(random, &[2000, 5000, 12_000]),
+                keep_rounds: choose_value(random, &[Some(1), Some(2), Some(3), None]),
+            },
+            round_options: RoundOptions {
+                cutoff_ms: random.random_range(1500..8000),
+                min_sites: random.random_range(1..=2),
+                pass_size,
+                ..defaults.round_options.clone()
+            },
+            max_latency: choose_value(random, &[1, 10, 60]) * MILLISECOND,
+            max_disk_latency: choose_value(random, &[1, 10, 60]) * MILLISECOND,
+            max_ready_delay: choose_value(random, &[10, 300, 1200]) * MILLISECOND,
+            fault_duration: random.random_range(10..30) * SECOND,
+            mean_fault_interval: choose_value(random, &[500, 1500, 4000]) * MILLISECOND,
+            message_loss_probability: choose_value(random, &[0.0, 0.002, 0.02]),
+            disk_error_probability: choose_value(random, &[0.0, 0.0, 0.002]),
+            may_lose_all_copies: random.random_bool(0.15),
+            ..defaults
+        }
+    }
+
+    pub fn build_genesis(&self) -> Genesis {
+        let build_tensor = |(index, &(lane_type, lane_count)): (usize, &(LaneType, u64))| TensorSpec {
+            name: format!("tensor-{index}"),
+            dtype: format!("{lane_type:?}"),
+            shape: vec![lane_count],
+            byte_count: lane_count * lane_type.get_byte_width(),
+            lane_type,
+        };
+        let tensors = self.tensors.iter().enumerate().map(build_tensor).collect();
+        let layout = Layout { tensors, metadata: Default::default() };
+        let vector = VectorSpec::new(&layout, self.slice_count, u64::MAX, false);
+        let build_node = |index| NodeSpec {
+            name: get_aggregator_name(index),
+            role: NodeRole::Aggregator,
+            private_address: format!("private-{index}:1"),
+            public_address: format!("public-{index}:1"),
+            failure_domain: (index / self.aggregators_per_failure_domain).to_string(),
+        };
+        Genesis {
+            settings: self.settings.clone(),
+            layout: Arc::new(layout),
+            vector: Arc::new(VectorSpec { block_lane_count: self.block_lane_count, ..vector }),
+            nodes: (0..self.ingress_rates.len()).map(build_node).collect(),
+            sites: (0..self.uplink_rates.len()).map(get_site_id).collect(),
+        }
+    }
+}

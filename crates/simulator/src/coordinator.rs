@@ -1,0 +1,263 @@
+//! The coordinators: a model of Raft around the production state and leader, and the calls to them.
+//!
+//! Entries commit in order. When the leader is lost, a random prefix of its uncommitted entries survives. A deposed
+//! leader can keep answering from its old state, but commits nothing and passes no read barrier.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+
+use rand::Rng;
+use shardfold_core::cluster::{ClusterState, Command};
+use shardfold_core::identity::Identity;
+use shardfold_core::ids::Version;
+use shardfold_core::leader::{Leader, ProposalId, Step, TICK_INTERVAL_MS, Topic, is_linearizable};
+use shardfold_core::protocol::control::{LONG_POLL_MS, Request, Response};
+use shardfold_core::settings::Genesis;
+
+use crate::Simulation;
+use crate::events::{MILLISECOND, Process, SECOND};
+
+const CALL_TIMEOUT: u64 = (LONG_POLL_MS + 500) * MILLISECOND;
+const RETRY_DELAY: u64 = 100 * MILLISECOND;
+const DUPLICATE_PROBABILITY: f64 = 0.02;
+
+/// Receives `None` after a timeout or a retryable error.
+type Callback = Box<dyn FnOnce(&mut Simulation, Option<Response>)>;
+
+struct Call {
+    id: u64,
+    caller: Process,
+    identity: Identity,
+    request: Request,
+}
+
+enum Proposer {
+    Call(Rc<Call>),
+    Leader(ProposalId),
+}
+
+struct Coordinator {
+    leader: Leader,
+    /// The state at which it was deposed.
+    stale_state: Option<ClusterState>,
+    /// The long polls by call ID.
+    waiters: BTreeMap<u64, (Topic, Rc<Call>)>,
+    is_tick_scheduled: bool,
+}
+
+pub(crate) struct ControlPlane {
+    pub state: ClusterState,
+    pub term: u64,
+    coordinators: BTreeMap<u64, Coordinator>,
+    uncommitted: VecDeque<(u64, Command, Proposer)>,
+    callbacks: BTreeMap<u64, (Process, Callback)>,
+}
+
+impl ControlPlane {
+    pub fn new(genesis: Genesis) -> Self {
+        let mut state = ClusterState::default();
+        state.apply(Version(1), 0, Command::Genesis(genesis)).expect("the genesis entry applies");
+        Self { state, term: 0, coordinators: BTreeMap::new(), uncommitted: VecDeque::new(), callbacks: BTreeMap::new() }
+    }
+
+    fn get_coordinator(&mut self, term: u64) -> (&mut Coordinator, &ClusterState) {
+        (self.coordinators.get_mut(&term).expect("a crash cancels the term's events"), &self.state)
+    }
+
+    /// Runs `action` on the leader of `term`, with the state that it has applied.
+    pub fn with_leader<T>(&mut self, term: u64, action: impl FnOnce(&mut Leader, &ClusterState) -> T) -> T {
+        let (coordinator, state) = self.get_coordinator(term);
+        action(&mut coordinator.leader, coordinator.stale_state.as_ref().unwrap_or(state))
+    }
+
+    pub fn has_leader(&self) -> bool {
+        self.coordinators.contains_key(&self.term)
+    }
+}
+
+impl Simulation {
+    pub(crate) fn elect_leader(&mut self) {
+        let snapshot = postcard::to_stdvec(&self.control.state).expect("the state serializes");
+        let restored: ClusterState = postcard::from_bytes(&snapshot).expect("the snapshot deserializes");
+        assert!(restored == self.control.state, "a snapshot does not restore the state");
+        let leader = Leader::new("coordinator".into(), &restored, self.events.get_now_ms(), self.random.random());
+        let coordinator = Coordinator { leader, stale_state: None, waiters: BTreeMap::new(), is_tick_scheduled: false };
+        self.control.coordinators.insert(self.control.term, coordinator);
+        self.run_periodic_tick(self.control.term);
+    }
+
+    /// The old leader keeps answering for `stale_duration`, and the new one starts after `election_duration`.
+    pub(crate) fn depose_leader(&mut self, stale_duration: u64, election_duration: u64) {
+        if !self.control.has_leader() {
+            return;
+        }
+        self.statistics.leader_change_count += 1;
+        let term = self.control.term;
+        let (coordinator, state) = self.control.get_coordinator(term);
+        coordinator.stale_state = Some(state.clone());
+        self.control.term += 1;
+        let uncommitted = std::mem::take(&mut self.control.uncommitted);
+        let surviving_count = self.random.random_range(0..=uncommitted.len());
+        for (now_ms, command, _) in uncommitted.into_iter().take(surviving_count) {
+            let _unanswered = self.apply_checked_entry(now_ms, command);
+        }
+        self.events.schedule(Process::Operator, stale_duration, move |simulation| {
+            simulation.events.crash_process(Process::Leader(term));
+            simulation.control.coordinators.remove(&term);
+        });
+        self.events.schedule(Process::Operator, election_duration, Self::elect_leader);
+    }
+
+    fn run_periodic_tick(&mut self, term: u64) {
+        self.run_tick(term);
+        let delay = TICK_INTERVAL_MS * MILLISECOND;
+        self.events.schedule(Process::Leader(term), delay, move |simulation| simulation.run_periodic_tick(term));
+    }
+
+    fn schedule_tick_if_needed(&mut self, term: u64) {
+        let is_needed = self.control.with_leader(term, |leader, state| leader.is_tick_needed(state));
+        if is_needed && !std::mem::replace(&mut self.control.get_coordinator(term).0.is_tick_scheduled, true) {
+            let delay = self.random.random_range(0..MILLISECOND);
+            self.events.schedule(Process::Leader(term), delay, move |simulation| {
+                simulation.control.get_coordinator(term).0.is_tick_scheduled = false;
+                simulation.run_tick(term);
+            });
+        }
+    }
+
+    fn run_tick(&mut self, term: u64) {
+        let now_ms = self.events.get_now_ms();
+        let actions = self.control.with_leader(term, |leader, state| leader.tick(state, now_ms));
+        for (proposal, command) in actions.proposals {
+            self.append_entry(term, command, Proposer::Leader(proposal));
+        }
+        if !actions.changed_topics.is_empty() {
+            let waiters = &mut self.control.get_coordinator(term).0.waiters;
+            let is_woken = |_: &u64, (topic, _): &mut (Topic, _)| actions.changed_topics.binary_search(topic).is_ok();
+            for (_, (_, call)) in waiters.extract_if(.., is_woken).collect::<Vec<_>>() {
+                self.handle_call(term, call, true);
+            }
+        }
+    }
+
+    fn append_entry(&mut self, term: u64, command: Command, proposer: Proposer) {
+        if term == self.control.term {
+            self.control.uncommitted.push_back((self.events.get_now_ms(), command, proposer));
+            let delay = self.draw_latency() + self.draw_disk_latency();
+            self.events.schedule(Process::Leader(term), delay, move |simulation| simulation.commit_entry(term));
+        }
+    }
+
+    fn commit_entry(&mut self, term: u64) {
+        if term != self.control.term {
+            return;
+        }
+        let (now_ms, command, proposer) = self.control.uncommitted.pop_front().expect("each entry has one event");
+        let result = self.apply_checked_entry(now_ms, command);
+        match proposer {
+            Proposer::Leader(proposal) => self.control.with_leader(term, |leader, _| leader.finish_proposal(proposal)),
+            Proposer::Call(call) => {
+                let step = self
+                    .control
+                    .with_leader(term, |leader, state| leader.complete_request(state, &call.request, result));
+                self.follow_step(term, call, step);
+            }
+        }
+        self.schedule_tick_if_needed(term);
+    }
+
+    /// Makes one attempt. The request can also arrive a second time, much later.
+    pub(crate) fn call_leader(
+        &mut self,
+        caller: Process,
+        identity: Identity,
+        request: Request,
+        callback: impl FnOnce(&mut Simulation, Option<Response>) + 'static,
+    ) {
+        let id = self.events.create_id();
+        self.control.callbacks.insert(id, (caller, Box::new(callback)));
+        if self.draw_fault(DUPLICATE_PROBABILITY) {
+            let call =
+                Call { id: self.events.create_id(), caller, identity: identity.clone(), request: request.clone() };
+            let delay = self.random.random_range(0..3 * SECOND);
+            self.events.schedule(Process::Operator, delay, move |simulation| _ = simulation.send_call(call));
+        }
+        let timeout = if self.send_call(Call { id, caller, identity, request }) { CALL_TIMEOUT } else { RETRY_DELAY };
+        self.events.schedule(caller, timeout, move |simulation| simulation.finish_call(id, None));
+    }
+
+    /// Repeats the call until a coordinator answers it.
+    pub(crate) fn call_until_answered(
+        &mut self,
+        caller: Process,
+        identity: Identity,
+        request: Request,
+        callback: impl FnOnce(&mut Simulation, Response) + 'static,
+    ) {
+        self.call_leader(caller, identity.clone(), request.clone(), move |simulation, response| match response {
+            Some(response) => callback(simulation, response),
+            None => simulation.call_until_answered(caller, identity, request, callback),
+        });
+    }
+
+    /// Returns whether any coordinator claims to lead.
+    fn send_call(&mut self, call: Call) -> bool {
+        let terms = &self.control.coordinators;
+        let index = self.random.random_range(0..terms.len().max(1));
+        let Some(&term) = terms.keys().nth(index) else { return false };
+        self.send_datagram(call.caller, Process::Leader(term), move |simulation| {
+            let id = call.id;
+            simulation.handle_call(term, Rc::new(call), true);
+            if simulation.control.get_coordinator(term).0.waiters.contains_key(&id) {
+                simulation.events.schedule(Process::Leader(term), LONG_POLL_MS * MILLISECOND, move |simulation| {
+                    if let Some((_, call)) = simulation.control.get_coordinator(term).0.waiters.remove(&id) {
+                        simulation.handle_call(term, call, false);
+                    }
+                });
+            }
+        });
+        true
+    }
+
+    fn handle_call(&mut self, term: u64, call: Rc<Call>, may_wait: bool) {
+        if term != self.control.term && is_linearizable(&call.request) {
+            return self.follow_step(term, call, Step::Respond(Response::NotLeader(None)));
+        }
+        let now_ms = self.events.get_now_ms();
+        let step = self.control.with_leader(term, |leader, state| {
+            leader.handle_request(state, now_ms, Some(&call.identity), &call.request, may_wait)
+        });
+        assert!(may_wait || !matches!(step, Step::Wait(_)), "{:?} waits beyond its long poll", call.request);
+        self.follow_step(term, call, step);
+        self.schedule_tick_if_needed(term);
+    }
+
+    fn follow_step(&mut self, term: u64, call: Rc<Call>, step: Step) {
+        match step {
+            Step::Propose(command) => self.append_entry(term, command, Proposer::Call(call)),
+            Step::Wait(topic) => _ = self.control.get_coordinator(term).0.waiters.insert(call.id, (topic, call)),
+            Step::Sign { .. } => unreachable!("no simulated process requests a certificate"),
+            Step::Respond(response) => self.send_datagram(Process::Leader(term), call.caller, move |simulation| {
+                let is_failure = match &response {
+                    Response::Error(error) => error.code.get_exit_code() == 5,
+                    response => matches!(response, Response::NotLeader(_)),
+                };
+                let (id, delay) = (call.id, if is_failure { RETRY_DELAY } else { 0 });
+                let response = (!is_failure).then_some(response);
+                simulation.events.schedule(call.caller, delay, move |simulation| simulation.finish_call(id, response));
+            }),
+        }
+    }
+
+    fn finish_call(&mut self, id: u64, response: Option<Response>) {
+        if let Some((_, callback)) = self.control.callbacks.remove(&id) {
+            callback(self, response);
+        }
+    }
+
+    /// Ends a process together with its calls.
+    pub(crate) fn crash_caller(&mut self, process: Process) {
+        self.events.crash_process(process);
+        self.control.callbacks.retain(|_, (caller, _)| *caller != process);
+    }
+}

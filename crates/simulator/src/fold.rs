@@ -1,0 +1,232 @@
+//! Executes the fold engine's actions. Disk operations take a random time, finish in any order and can fail.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, HashMap};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use shardfold_core::digest::SliceChecksum;
+use shardfold_core::fold::{Action, BlockAddress, BlockBuffer, Engine, Limits, TICK_INTERVAL, TaskId, UpstreamSource};
+use shardfold_core::geometry::{Geometry, get_length};
+use shardfold_core::ids::{RoundId, SiteId, SliceIndex};
+use shardfold_core::protocol::assignment::RoundAssignment;
+
+use crate::Simulation;
+use crate::disk::{Buffer, StoredSum, compute_content_digest};
+use crate::events::{Process, SECOND};
+
+const DISK_FAILURE_DURATION: u64 = 3 * SECOND;
+
+type SpoolFile = Rc<RefCell<BTreeMap<(SliceIndex, u32), Vec<u8>>>>;
+
+/// One aggregator's part of the live round.
+pub(crate) struct Fold {
+    pub engine: Engine<Buffer>,
+    /// The ID of each site's current connection.
+    pub connections: BTreeMap<SiteId, u64>,
+    outputs: HashMap<TaskId, Rc<RefCell<Vec<u8>>>>,
+    spool_files: BTreeMap<SiteId, SpoolFile>,
+}
+
+impl Simulation {
+    pub(crate) fn get_engine_time(&self) -> Duration {
+        Duration::from_micros(self.events.now)
+    }
+
+    pub(crate) fn draw_disk_latency(&mut self) -> u64 {
+        self.random.random_range(0..=self.config.max_disk_latency)
+    }
+
+    pub(crate) fn draw_disk_error(&mut self, index: usize) -> bool {
+        let is_failed = self.draw_fault(self.config.disk_error_probability);
+        if is_failed {
+            self.print_trace(|| format!("a write or sync of aggregator {index} fails"));
+            self.aggregators[index].memory.disk_failing_until = self.events.now + DISK_FAILURE_DURATION;
+        }
+        is_failed
+    }
+
+    pub(crate) fn get_fold(&mut self, index: usize, round: RoundId) -> Option<&mut Fold> {
+        self.aggregators[index].memory.fold.as_mut().filter(|fold| fold.engine.get_round() == round)
+    }
+
+    pub(crate) fn assign_fold(&mut self, index: usize, assignment: Option<&RoundAssignment>) {
+        let now = self.get_engine_time();
+        let aggregator = &mut self.aggregators[index];
+        let fold = &mut aggregator.memory.fold;
+        fold.take_if(|fold| Some(fold.engine.get_round()) != assignment.map(|assignment| assignment.shape.round));
+        let Some(assignment) = assignment else { return };
+        let fold = fold.get_or_insert_with(|| {
+            let geometry = Arc::new(Geometry::new(&self.vector, assignment.shape.kind));
+            let limits = Limits { max_ingress: Some(self.config.ingress_rates[index]), ..self.config.limits };
+            let sealed = aggregator.disk.sums.iter().map(|(&key, sum)| (key, sum.digest));
+            let engine = Engine::new(geometry, assignment.shape.clone(), limits, sealed, now);
+            Fold { engine, connections: BTreeMap::new(), outputs: HashMap::new(), spool_files: BTreeMap::new() }
+        });
+        fold.engine.handle_assignment(assignment);
+        fold.engine.handle_disk_space(self.config.disk_bytes);
+        self.statistics.suspect_assignment_count += u64::from(!assignment.suspects.is_empty());
+    }
+
+    pub(crate) fn run_fold_timer(&mut self, index: usize) {
+        let now = self.get_engine_time();
+        if let Some(fold) = &mut self.aggregators[index].memory.fold {
+            fold.engine.handle_tick(now);
+            self.run_engine(index);
+        }
+        let delay = TICK_INTERVAL.as_micros() as u64;
+        self.events.schedule(Process::Aggregator(index), delay, move |simulation| simulation.run_fold_timer(index));
+    }
+
+    /// Runs `event` on the engine, unless `round` has ended.
+    pub(crate) fn update_engine(&mut self, index: usize, round: RoundId, event: impl FnOnce(&mut Engine<Buffer>)) {
+        if let Some(fold) = self.get_fold(index, round) {
+            event(&mut fold.engine);
+            self.run_engine(index);
+        }
+    }
+
+    pub(crate) fn run_engine(&mut self, index: usize) {
+        let now = self.get_engine_time();
+        let Some(fold) = &mut self.aggregators[index].memory.fold else { return };
+        let round = fold.engine.get_round();
+        for action in fold.engine.poll_actions(now) {
+            self.start_action(index, round, action);
+        }
+        self.check_memory(index);
+    }
+
+    fn schedule_disk_operation(&mut self, index: usize, finish: impl FnOnce(&mut Simulation) + 'static) {
+        let delay = self.draw_disk_latency();
+        self.events.schedule(Process::Aggregator(index), delay, finish);
+    }
+
+    /// Returns the bytes that a read gives, which can fail or have a flipped bit.
+    fn draw_read_result(&mut self, index: usize, bytes: Option<Vec<u8>>) -> Option<Buffer> {
+        let mut bytes = bytes.filter(|_| !self.draw_fault(self.config.disk_error_probability))?;
+        if self.draw_fault(self.config.disk_error_probability * 5.0) {
+            self.flip_random_bit(&mut bytes);
+        }
+        Some(Buffer::new(&self.aggregators[index].memory.buffer_pool, &bytes))
+    }
+
+    pub(crate) fn flip_random_bit(&mut self, bytes: &mut [u8]) {
+        bytes[self.random.random_range(0..bytes.len())] ^= 1 << self.random.random_range(0..8);
+    }
+
+    fn start_action(&mut self, index: usize, round: RoundId, action: Action<Buffer>) {
+        let pool = Rc::downgrade(&self.aggregators[index].memory.buffer_pool);
+        let fold = self.get_fold(index, round).expect("the action's round is live");
+        match action {
+            Action::Send { site, command } => self.send_upload_command(index, round, site, command),
+            Action::Fold(job) => {
+                let geometry = fold.engine.get_geometry().clone();
+                let delay = self.random.random_range(0..100);
+                self.events.schedule(Process::Aggregator(index), delay, move |simulation| {
+                    let pool = pool.upgrade().expect("a crash cancels the event");
+                    let outcome = job.execute(&geometry, |length| Buffer::new(&pool, &vec![0xA5; length]));
+                    drop(pool);
+                    simulation.update_engine(index, round, |engine| engine.handle_folded(outcome));
+                });
+            }
+            Action::ReadUpstream { task, block, source } => self.start_upstream_read(index, task, block, source),
+            Action::Write { task, blocks } => {
+                let output = fold.outputs.entry(task).or_default().clone();
+                self.schedule_disk_operation(index, move |simulation| {
+                    let (block_count, is_written) = (blocks.len(), !simulation.draw_disk_error(index));
+                    for block in blocks.into_iter().filter(|_| is_written) {
+                        output.borrow_mut().extend_from_slice(block.get_bytes());
+                    }
+                    simulation
+                        .update_engine(index, round, |engine| engine.handle_written(task, block_count, is_written));
+                });
+            }
+            Action::Seal { task, is_durable } => {
+                let bytes = fold.outputs[&task].borrow().clone();
+                self.schedule_disk_operation(index, move |simulation| {
+                    simulation.finish_seal(index, task, bytes, is_durable)
+                });
+            }
+            Action::DiscardTask(task) => drop(fold.outputs.remove(&task)),
+            Action::DiscardSum(key) => {
+                self.statistics.discarded_sum_count += 1;
+                self.record_loss(index, key);
+                self.aggregators[index].disk.sums.remove(&key);
+            }
+            Action::WriteSpool { address, buffer } => {
+                let file = fold.spool_files.entry(address.site).or_default().clone();
+                self.schedule_disk_operation(index, move |simulation| {
+                    let is_written = !simulation.draw_fault(simulation.config.disk_error_probability);
+                    if is_written {
+                        file.borrow_mut().insert((address.slice, address.block), buffer.get_bytes().to_vec());
+                    }
+                    drop(buffer);
+                    simulation.update_engine(index, round, |engine| engine.handle_spool_written(address, is_written));
+                });
+            }
+            Action::ReadSpool { address, unwritten } => {
+                let file = fold.spool_files.get(&address.site).cloned();
+                self.schedule_disk_operation(index, move |simulation| {
+                    simulation.finish_spool_read(index, round, address, file, unwritten);
+                });
+            }
+            Action::DiscardSpool(site) => drop(fold.spool_files.remove(&site)),
+        }
+    }
+
+    fn start_upstream_read(&mut self, index: usize, task: TaskId, block: u32, source: UpstreamSource) {
+        let aggregator = &self.aggregators[index];
+        let fold = aggregator.memory.fold.as_ref().expect("the action's round is live");
+        let geometry = fold.engine.get_geometry();
+        let start = block as usize * geometry.get_max_block_bytes();
+        let range = start..start + get_length(&geometry.get_block_lanes(task.key.slice, block)) * 4;
+        let (bytes, is_durable) = match source {
+            UpstreamSource::Task(upstream) => {
+                (fold.outputs.get(&upstream).map(|file| file.borrow()[range].to_vec()), false)
+            }
+            UpstreamSource::Sealed(key) => {
+                let sum = aggregator.disk.sums.get(&key);
+                (sum.map(|sum| sum.bytes[range].to_vec()), sum.is_some_and(|sum| sum.is_durable))
+            }
+        };
+        self.schedule_disk_operation(index, move |simulation| {
+            // A bad read destroys the copy, so for a checkpoint it is left to the faults that damage disks.
+            let buffer = match is_durable {
+                true => bytes.map(|bytes| Buffer::new(&simulation.aggregators[index].memory.buffer_pool, &bytes)),
+                false => simulation.draw_read_result(index, bytes),
+            };
+            simulation
+                .update_engine(index, task.key.name.round, |engine| engine.handle_upstream_read(task, block, buffer));
+        });
+    }
+
+    fn finish_seal(&mut self, index: usize, task: TaskId, bytes: Vec<u8>, is_durable: bool) {
+        let digest = compute_content_digest(task.key, self.config.block_lane_count, &bytes);
+        self.check_sealed_sum(task.key, digest);
+        let sum = StoredSum { digest, bytes, is_durable, is_corrupt: false };
+        let is_sealed = !self.draw_disk_error(index) && self.adopt_sum(index, task.key, sum);
+        if let Some(fold) = self.get_fold(index, task.key.name.round) {
+            fold.outputs.remove(&task);
+        }
+        self.update_engine(index, task.key.name.round, |engine| {
+            engine.handle_sealed(task, is_sealed.then_some(digest))
+        });
+    }
+
+    fn finish_spool_read(
+        &mut self,
+        index: usize,
+        round: RoundId,
+        address: BlockAddress,
+        file: Option<SpoolFile>,
+        unwritten: Option<Buffer>,
+    ) {
+        self.statistics.spool_read_count += 1;
+        let bytes = file.and_then(|file| file.borrow().get(&(address.slice, address.block)).cloned());
+        let buffer = unwritten.or_else(|| self.draw_read_result(index, bytes));
+        let block = buffer.map(|buffer| (buffer.clone(), SliceChecksum::from_block(address.block, buffer.get_bytes())));
+        self.update_engine(index, round, |engine| engine.handle_spool_read(address, block));
+    }
+}

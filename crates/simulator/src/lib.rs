@@ -1,0 +1,150 @@
+//! A deterministic simulator of a cluster.
+//!
+//! It runs the production `ClusterState`, `Leader`, fold `Engine` and `Retention` on small real vectors. Raft, sockets,
+//! disks and the client are models. A run depends only on its `Config`, and a violated promise panics.
+
+mod aggregator;
+mod checker;
+mod config;
+mod coordinator;
+mod disk;
+mod events;
+mod faults;
+mod fold;
+mod operator;
+pub mod reference;
+mod site;
+mod upload;
+
+use std::panic::catch_unwind;
+use std::sync::Arc;
+
+pub use config::Config;
+pub use disk::Buffer;
+pub use events::{MILLISECOND, Process, SECOND};
+pub use faults::{Damage, Fault};
+use rand::SeedableRng;
+use rand_pcg::Pcg64Mcg;
+use shardfold_core::cluster::ClusterState;
+use shardfold_core::geometry::VectorSpec;
+use shardfold_core::ids::RoundId;
+
+/// Counts of what happened, which show that a set of runs reaches the paths that it is meant to test.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Statistics {
+    pub event_count: u64,
+    pub fault_count: u64,
+    pub leader_change_count: u64,
+    pub commit_count: u64,
+    pub abort_count: u64,
+    pub checkpoint_count: u64,
+    pub rejected_acceptance_count: u64,
+    pub late_offer_count: u64,
+    pub drop_count: u64,
+    pub slice_move_count: u64,
+    pub suspect_assignment_count: u64,
+    pub spool_read_count: u64,
+    pub discarded_sum_count: u64,
+    pub sent_bytes: u64,
+}
+
+impl std::iter::Sum for Statistics {
+    fn sum<I: Iterator<Item = Self>>(runs: I) -> Self {
+        runs.fold(Self::default(), |total, run| Self {
+            event_count: total.event_count + run.event_count,
+            fault_count: total.fault_count + run.fault_count,
+            leader_change_count: total.leader_change_count + run.leader_change_count,
+            commit_count: total.commit_count + run.commit_count,
+            abort_count: total.abort_count + run.abort_count,
+            checkpoint_count: total.checkpoint_count + run.checkpoint_count,
+            rejected_acceptance_count: total.rejected_acceptance_count + run.rejected_acceptance_count,
+            late_offer_count: total.late_offer_count + run.late_offer_count,
+            drop_count: total.drop_count + run.drop_count,
+            slice_move_count: total.slice_move_count + run.slice_move_count,
+            suspect_assignment_count: total.suspect_assignment_count + run.suspect_assignment_count,
+            spool_read_count: total.spool_read_count + run.spool_read_count,
+            discarded_sum_count: total.discarded_sum_count + run.discarded_sum_count,
+            sent_bytes: total.sent_bytes + run.sent_bytes,
+        })
+    }
+}
+
+pub struct Simulation {
+    pub statistics: Statistics,
+    config: Config,
+    vector: Arc<VectorSpec>,
+    random: Pcg64Mcg,
+    /// Whether random faults occur.
+    is_faulty: bool,
+    events: events::EventQueue,
+    control: coordinator::ControlPlane,
+    aggregators: Vec<aggregator::Aggregator>,
+    sites: Vec<site::Site>,
+    history: checker::History,
+}
+
+impl Simulation {
+    pub fn new(config: Config) -> Self {
+        let genesis = config.build_genesis();
+        let mut simulation = Self {
+            statistics: Statistics::default(),
+            vector: genesis.vector.clone(),
+            random: Pcg64Mcg::seed_from_u64(config.seed),
+            is_faulty: false,
+            events: events::EventQueue::default(),
+            control: coordinator::ControlPlane::new(genesis),
+            aggregators: (0..config.ingress_rates.len()).map(aggregator::Aggregator::new).collect(),
+            sites: (0..config.uplink_rates.len()).map(|_| site::Site::default()).collect(),
+            history: checker::History::default(),
+            config,
+        };
+        simulation.elect_leader();
+        (0..simulation.aggregators.len()).for_each(|index| simulation.start_aggregator(index));
+        simulation
+    }
+
+    /// Returns the state after all committed entries.
+    pub fn get_state(&self) -> &ClusterState {
+        &self.control.state
+    }
+
+    /// Opens a round, waits for its end and returns its number.
+    pub fn run_round(&mut self, timeout: u64) -> RoundId {
+        let previous = self.history.get_last_round();
+        self.open_round();
+        self.run_until("the round ends", timeout, |simulation| {
+            simulation.history.get_last_round() > previous && simulation.get_state().get_live_round().is_none()
+        });
+        self.history.get_last_round()
+    }
+
+    /// Runs rounds under random faults, then stops the faults and requires a full recovery.
+    pub fn run_with_faults(&mut self) {
+        self.is_faulty = true;
+        self.start_operator();
+        self.schedule_random_fault();
+        self.run_for(self.config.fault_duration);
+        self.is_faulty = false;
+        self.run_for(faults::MAX_FAULT_DURATION);
+        self.restore_drained_aggregators();
+        self.run_until("the last faulted round ends", 300 * SECOND, |simulation| {
+            simulation.get_state().get_live_round().is_none()
+        });
+        let round = self.run_round(300 * SECOND);
+        self.check_all_sites_accepted(round);
+        self.run_until("every kept slice has two copies and no garbage is left", 120 * SECOND, Self::is_converged);
+    }
+}
+
+/// Runs one seed. The error names the seed and the violation.
+pub fn run_seed(seed: u64) -> Result<Statistics, String> {
+    let result = catch_unwind(|| {
+        let mut simulation = Simulation::new(Config::from_seed(seed));
+        simulation.run_with_faults();
+        simulation.statistics
+    });
+    result.map_err(|panic| {
+        let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        format!("seed {seed}: {}", message.unwrap_or("panic"))
+    })
+}

@@ -1,0 +1,121 @@
+//! The operator, who opens rounds and reads results, and the sites' behavior in each round.
+
+use std::rc::Rc;
+
+use rand::Rng;
+use shardfold_core::chain::Offer;
+use shardfold_core::cluster::Round;
+use shardfold_core::error::ErrorCode;
+use shardfold_core::geometry::Geometry;
+use shardfold_core::identity::Identity;
+use shardfold_core::protocol::control::{Request, Response, RoundChange, RoundOptions, RoundSelector};
+
+use crate::Simulation;
+use crate::config::{get_aggregator_name, get_site_index};
+use crate::events::{MILLISECOND, Process, SECOND};
+use crate::reference::Update;
+use crate::site::Submission;
+
+impl Simulation {
+    fn call_as_operator(&mut self, request: Request) {
+        self.call_leader(Process::Operator, Identity::Operator, request, |_, _| {});
+    }
+
+    pub(crate) fn open_round(&mut self) {
+        let request =
+            Request::OpenRound { request_id: self.random.random(), options: self.config.round_options.clone() };
+        self.call_until_answered(Process::Operator, Identity::Operator, request, |_, response| {
+            assert!(matches!(response, Response::Round(_)), "OpenRound got {response:?}");
+        });
+    }
+
+    /// Makes random requests until the faults stop.
+    pub(crate) fn start_operator(&mut self) {
+        if !self.is_faulty {
+            return;
+        }
+        let (request_id, live_round) = (self.random.random(), self.get_state().get_live_round().map(|r| r.shape.round));
+        match (self.random.random_range(0..200), live_round) {
+            (0..10, None) => self.call_as_operator(Request::OpenPublish { request_id }),
+            (10..100, None) => {
+                let options = RoundOptions { sites: None, ..self.config.round_options.clone() };
+                self.call_as_operator(Request::OpenRound { request_id, options });
+            }
+            (0, Some(round)) => self.call_as_operator(Request::ChangeRound { round, change: RoundChange::Abort }),
+            (1..4, Some(round)) => self.call_as_operator(Request::ChangeRound { round, change: RoundChange::Cutoff }),
+            (4..10, Some(round)) => self.call_as_operator(Request::ExplainRound { round }),
+            (100, _) => {
+                let node = get_aggregator_name(self.random.random_range(0..self.aggregators.len()));
+                self.call_as_operator(Request::DrainNode { node });
+            }
+            (101..104, _) => self.restore_drained_aggregators(),
+            (104..110, _) => self.call_as_operator(Request::GetStatus),
+            (110..130, _) => self.read_latest_round(),
+            _ => {}
+        }
+        self.events.schedule(Process::Operator, 200 * MILLISECOND, Self::start_operator);
+    }
+
+    pub(crate) fn restore_drained_aggregators(&mut self) {
+        for spec in self.get_state().iterate_nodes().cloned().collect::<Vec<_>>() {
+            self.call_until_answered(Process::Operator, Identity::Operator, Request::AddNode(spec), |_, _| {});
+        }
+    }
+
+    fn read_latest_round(&mut self) {
+        let latest_round = self.get_state().get_latest_kept_round();
+        let request = Request::GetDownload(RoundSelector::Latest);
+        self.call_leader(Process::Operator, Identity::Operator, request, move |simulation, response| match response {
+            Some(Response::Download(download)) => {
+                assert!(Some(download.name.round) >= latest_round, "P1: a reader got a round older than the latest");
+                simulation.check_download(&download);
+                simulation.call_as_operator(Request::ReleaseDownload { round: download.name.round });
+            }
+            Some(response) => assert!(latest_round.is_none(), "P1: GetDownload got {response:?}"),
+            None => {}
+        });
+    }
+
+    /// Gives each invited site a new update, and decides how it behaves.
+    pub(crate) fn start_submissions(&mut self, round: &Round) {
+        let (id, geometry) = (round.shape.round, Geometry::new(&self.vector, round.shape.kind));
+        for &site in &round.invited {
+            let index = get_site_index(site);
+            let has_nan = self.draw_fault(0.01);
+            let update = Rc::new(Update::generate(&geometry, &mut self.random, has_nan));
+            let corruption_probability = if self.draw_fault(0.04) { 0.05 } else { 0.0 };
+            self.history.record_update(id, site, update.clone());
+            if has_nan || corruption_probability > 0.0 {
+                self.history.excuse_site(site);
+            }
+            let identity = Identity::Site { site, generation: 0 };
+            let conflicting_offer = Offer { weight: update.offer.weight ^ 2, ..update.offer };
+            let submission = Submission { round: id, geometry: geometry.clone(), update, corruption_probability };
+            self.crash_site(index);
+            self.sites[index].submission = Some(Rc::new(submission));
+            let is_one_of_several = round.invited.len() > 1;
+            if is_one_of_several && self.draw_fault(0.05) {
+                self.sites[index].submission = None;
+                if self.random.random_bool(0.5) {
+                    self.call_leader(Process::Site(index), identity, Request::Decline { round: id }, |_, _| {});
+                }
+                continue;
+            }
+            let max_delay = if self.draw_fault(0.08) { 9 * SECOND } else { self.config.max_ready_delay };
+            let delay = self.random.random_range(0..=max_delay);
+            self.start_site(index, delay);
+            if is_one_of_several && self.draw_fault(0.05) {
+                self.events.schedule(Process::Operator, delay + SECOND, move |simulation| {
+                    if simulation.get_state().get_round(id).is_ok_and(|round| round.members.contains_key(&site)) {
+                        let layout_id = simulation.vector.layout_id;
+                        let request = Request::Offer { round: id, offer: conflicting_offer, layout_id, base: None };
+                        simulation.call_leader(Process::Operator, identity, request, |_, response| match response {
+                            Some(Response::Error(error)) if error.code == ErrorCode::Conflict => {}
+                            response => assert_eq!(response, None, "P3: a conflicting offer was not refused"),
+                        });
+                    }
+                });
+            }
+        }
+    }
+}

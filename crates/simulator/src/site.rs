@@ -1,0 +1,170 @@
+//! A model of the client: it offers, sends heartbeats, connects to its targets and answers their commands.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use rand::Rng;
+use shardfold_core::fold::BlockAddress;
+use shardfold_core::geometry::{Geometry, RoundKind};
+use shardfold_core::identity::Identity;
+use shardfold_core::ids::RoundId;
+use shardfold_core::protocol::control::{Request, Response};
+use shardfold_core::protocol::data::UploadCommand;
+use shardfold_core::protocol::report::SiteReport;
+use shardfold_core::protocol::view::{SiteOutcome, SiteView};
+
+use crate::Simulation;
+use crate::config::{get_aggregator_name, get_site_id, parse_aggregator_index};
+use crate::events::{MILLISECOND, Process, SECOND};
+use crate::reference::Update;
+use crate::upload::{Connection, Message};
+
+const RECONNECT_INTERVAL: u64 = 250 * MILLISECOND;
+/// A target that sends nothing for this long is reported as unreachable, and dialed again.
+const TARGET_TIMEOUT: u64 = 3 * SECOND;
+
+/// What a site submits in one round. It survives the site's restart.
+pub(crate) struct Submission {
+    pub round: RoundId,
+    pub geometry: Geometry,
+    pub update: Rc<Update>,
+    /// The probability that a block is sent with a flipped bit.
+    pub corruption_probability: f64,
+}
+
+struct Target {
+    connection: Option<Connection>,
+    dialed_at: u64,
+    heard_at: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Site {
+    pub submission: Option<Rc<Submission>>,
+    pub uplink_busy_until: u64,
+    pub bytes_sent: u64,
+    targets: BTreeMap<usize, Target>,
+}
+
+fn get_identity(index: usize, submission: &Submission) -> Identity {
+    match submission.geometry.kind {
+        RoundKind::Average => Identity::Site { site: get_site_id(index), generation: 0 },
+        RoundKind::Publish => Identity::Operator,
+    }
+}
+
+impl Simulation {
+    /// Ends the site's process without closing its connections.
+    pub(crate) fn crash_site(&mut self, index: usize) {
+        self.crash_caller(Process::Site(index));
+        self.sites[index] = Site { submission: self.sites[index].submission.take(), ..Site::default() };
+    }
+
+    pub(crate) fn start_site(&mut self, index: usize, delay: u64) {
+        self.crash_site(index);
+        let Some(submission) = self.sites[index].submission.clone() else { return };
+        let (round, offer) = (submission.round, submission.update.offer);
+        let request = Request::Offer { round, offer, layout_id: self.vector.layout_id, base: None };
+        self.events.schedule(Process::Site(index), delay, move |simulation| {
+            let identity = get_identity(index, &submission);
+            simulation.call_until_answered(Process::Site(index), identity, request, move |simulation, response| {
+                if let Response::Error(error) = response {
+                    return simulation.check_told_outcome(round, get_site_id(index), SiteOutcome::Failed(error));
+                }
+                simulation.poll_site(index, submission, 0);
+                simulation.run_connection_timer(index);
+            });
+        });
+    }
+
+    fn poll_site(&mut self, index: usize, submission: Rc<Submission>, known_serial: u64) {
+        let Site { targets, bytes_sent, .. } = &self.sites[index];
+        let silent = targets.iter().filter(|(_, target)| self.events.now - target.heard_at >= TARGET_TIMEOUT);
+        let unreachable: Vec<_> = silent.map(|(&aggregator, _)| get_aggregator_name(aggregator)).collect();
+        let reachable_count = (targets.len() - unreachable.len()) as u32;
+        let report = SiteReport { bytes_sent: *bytes_sent, unreachable, reachable_count };
+        let request = Request::PollSite { round: submission.round, known_serial, report };
+        self.call_leader(
+            Process::Site(index),
+            get_identity(index, &submission),
+            request,
+            move |simulation, response| match response {
+                None => simulation.poll_site(index, submission, known_serial),
+                Some(Response::Site(view)) => simulation.apply_site_view(index, submission, view),
+                Some(response) => panic!("PollSite got {response:?}"),
+            },
+        );
+    }
+
+    fn apply_site_view(&mut self, index: usize, submission: Rc<Submission>, view: SiteView) {
+        let listed: Vec<usize> = view.targets.iter().map(|target| parse_aggregator_index(&target.node)).collect();
+        let (targets, now) = (&mut self.sites[index].targets, self.events.now);
+        let removed: Vec<_> = targets.extract_if(.., |aggregator, _| !listed.contains(aggregator)).collect();
+        for aggregator in listed {
+            targets.entry(aggregator).or_insert(Target { connection: None, dialed_at: now, heard_at: now });
+        }
+        for connection in removed.into_iter().filter_map(|(_, target)| target.connection) {
+            self.send_to_aggregator(connection, Message::Disconnect);
+        }
+        self.dial_targets(index);
+        if !matches!(view.outcome, SiteOutcome::Committed | SiteOutcome::Failed(_)) {
+            self.poll_site(index, submission.clone(), view.serial);
+        }
+        self.check_told_outcome(submission.round, get_site_id(index), view.outcome);
+    }
+
+    fn run_connection_timer(&mut self, index: usize) {
+        self.dial_targets(index);
+        let round = self.sites[index].submission.as_ref().map(|submission| submission.round);
+        if self.get_state().get_live_round().map(|live| live.shape.round) == round {
+            self.events.schedule(Process::Site(index), RECONNECT_INTERVAL, move |simulation| {
+                simulation.run_connection_timer(index);
+            });
+        }
+    }
+
+    fn dial_targets(&mut self, site: usize) {
+        let Site { submission: Some(submission), targets, .. } = &mut self.sites[site] else { return };
+        let (now, mut connections) = (self.events.now, Vec::new());
+        for (&aggregator, target) in targets {
+            if target.connection.is_none() || now - target.heard_at.max(target.dialed_at) >= TARGET_TIMEOUT {
+                let connection = Connection { id: self.events.create_id(), round: submission.round, site, aggregator };
+                (target.connection, target.dialed_at) = (Some(connection), now);
+                connections.push(connection);
+            }
+        }
+        connections.into_iter().for_each(|connection| self.send_to_aggregator(connection, Message::Connect));
+    }
+
+    /// `None` is a reset or a refusal.
+    pub(crate) fn receive_command(&mut self, connection: Connection, command: Option<UploadCommand>) {
+        let Site { submission, targets, .. } = &mut self.sites[connection.site];
+        let target = targets.get_mut(&connection.aggregator).filter(|target| target.connection == Some(connection));
+        let (Some(target), Some(submission)) = (target, submission.clone()) else {
+            if command == Some(UploadCommand::Ping) {
+                self.send_to_aggregator(connection, Message::Disconnect);
+            }
+            return;
+        };
+        if self.aggregators[connection.aggregator].is_running {
+            target.heard_at = self.events.now;
+        }
+        match command {
+            None | Some(UploadCommand::Close(_)) => target.connection = None,
+            Some(UploadCommand::Ping) => {}
+            Some(UploadCommand::Prove { slice }) => {
+                self.send_to_aggregator(connection, Message::Proof(slice, submission.update.tree.build_proof(slice.0)));
+            }
+            Some(UploadCommand::Pull { slice, first_block, block_count }) => {
+                for block in first_block..first_block + block_count {
+                    let mut bytes = submission.update.get_block(&submission.geometry, slice, block).to_vec();
+                    if self.random.random_bool(submission.corruption_probability) {
+                        self.flip_random_bit(&mut bytes);
+                    }
+                    let address = BlockAddress { site: get_site_id(connection.site), slice, block };
+                    self.send_to_aggregator(connection, Message::Block(address, bytes));
+                }
+            }
+        }
+    }
+}

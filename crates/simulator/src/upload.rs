@@ -1,0 +1,122 @@
+//! The connections between sites and aggregators.
+
+use shardfold_core::digest::{SliceChecksum, SliceProof};
+use shardfold_core::fold::BlockAddress;
+use shardfold_core::ids::{RoundId, SiteId, SliceIndex};
+use shardfold_core::protocol::data::{PING_INTERVAL_MS, UploadCommand};
+
+use crate::Simulation;
+use crate::config::{get_site_id, get_site_index};
+use crate::disk::Buffer;
+use crate::events::{MILLISECOND, Process, reserve_bandwidth};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Connection {
+    pub id: u64,
+    pub round: RoundId,
+    pub site: usize,
+    pub aggregator: usize,
+}
+
+/// From the site.
+pub(crate) enum Message {
+    Connect,
+    Proof(SliceIndex, SliceProof),
+    Block(BlockAddress, Vec<u8>),
+    Disconnect,
+}
+
+impl Message {
+    fn get_byte_count(&self) -> usize {
+        if let Self::Block(_, bytes) = self { bytes.len() } else { 0 }
+    }
+}
+
+impl Simulation {
+    /// The message passes the site's uplink, the network and the aggregator's ingress, each in order.
+    pub(crate) fn send_to_aggregator(&mut self, connection: Connection, message: Message) {
+        let Connection { site, aggregator, .. } = connection;
+        let (source, destination) = (Process::Site(site), Process::Aggregator(aggregator));
+        let (byte_count, rate) = (message.get_byte_count(), self.config.uplink_rates[site]);
+        let delay = reserve_bandwidth(&mut self.sites[site].uplink_busy_until, self.events.now, byte_count, rate);
+        self.events.schedule(source, delay, move |simulation| {
+            simulation.sites[site].bytes_sent += byte_count as u64;
+            simulation.statistics.sent_bytes += byte_count as u64;
+            simulation.send_in_order(source, destination, move |simulation| {
+                let busy_until = &mut simulation.aggregators[aggregator].memory.ingress_busy_until;
+                let rate = simulation.config.ingress_rates[aggregator];
+                let delay = reserve_bandwidth(busy_until, simulation.events.now, byte_count, rate);
+                simulation
+                    .events
+                    .schedule(destination, delay, move |simulation| simulation.receive_upload(connection, message));
+            });
+        });
+    }
+
+    /// `None` resets the connection.
+    fn send_to_site(&mut self, connection: Connection, command: Option<UploadCommand>) {
+        self.send_in_order(
+            Process::Aggregator(connection.aggregator),
+            Process::Site(connection.site),
+            move |simulation| {
+                simulation.receive_command(connection, command);
+            },
+        );
+    }
+
+    pub(crate) fn send_upload_command(&mut self, index: usize, round: RoundId, site: SiteId, command: UploadCommand) {
+        let connections = &mut self.get_fold(index, round).expect("the action's round is live").connections;
+        let Some(&id) = connections.get(&site) else { return };
+        if matches!(command, UploadCommand::Close(_)) {
+            connections.remove(&site);
+        }
+        self.send_to_site(Connection { id, round, site: get_site_index(site), aggregator: index }, Some(command));
+    }
+
+    fn is_connection_current(&mut self, connection: Connection) -> bool {
+        let fold = self.get_fold(connection.aggregator, connection.round);
+        fold.is_some_and(|fold| fold.connections.get(&get_site_id(connection.site)) == Some(&connection.id))
+    }
+
+    fn send_pings(&mut self, connection: Connection) {
+        if self.is_connection_current(connection) {
+            self.send_to_site(connection, Some(UploadCommand::Ping));
+            let (process, delay) = (Process::Aggregator(connection.aggregator), PING_INTERVAL_MS * MILLISECOND);
+            self.events.schedule(process, delay, move |simulation| simulation.send_pings(connection));
+        }
+    }
+
+    fn receive_upload(&mut self, connection: Connection, message: Message) {
+        let Connection { id, round, aggregator: index, .. } = connection;
+        let (site, now) = (get_site_id(connection.site), self.get_engine_time());
+        let is_current = self.is_connection_current(connection);
+        let round_trip = std::time::Duration::from_micros(2 * self.draw_latency());
+        let connection_limit = 2 * self.config.limits.upload_connection_limit;
+        let pool = self.aggregators[index].memory.buffer_pool.clone();
+        let Some(fold) = self.get_fold(index, round) else { return self.send_to_site(connection, None) };
+        match message {
+            Message::Connect => {
+                let has_room = fold.connections.len() < connection_limit || fold.connections.contains_key(&site);
+                if !has_room || fold.engine.handle_connected(site).is_err() {
+                    return self.send_to_site(connection, None);
+                }
+                fold.engine.handle_round_trip(site, round_trip);
+                fold.connections.insert(site, id);
+                self.send_pings(connection);
+            }
+            _ if !is_current => return self.send_to_site(connection, None),
+            Message::Proof(slice, proof) => fold.engine.handle_proof(site, slice, &proof),
+            Message::Block(address, bytes) => {
+                assert!(fold.engine.is_block_expected(address), "the engine refuses {address:?}, which it requested");
+                let checksum = SliceChecksum::from_block(address.block, &bytes);
+                fold.engine.handle_block(address, Buffer::new(&pool, &bytes), checksum, now);
+            }
+            Message::Disconnect => {
+                fold.connections.remove(&site);
+                fold.engine.handle_disconnected(site);
+            }
+        }
+        drop(pool);
+        self.run_engine(index);
+    }
+}
