@@ -131,7 +131,7 @@ impl Client {
             return Err(Error::new(ErrorCode::Unauthorized, message));
         };
         let view = self.get_round(round).await?;
-        let has_offered = view.offered.contains(site) || view.refused.iter().any(|refusal| refusal.site == *site);
+        let has_offered = view.offered.contains(site);
         if has_offered || (view.state == RoundState::Open && view.invited.contains(site)) {
             return Ok(has_offered);
         }
