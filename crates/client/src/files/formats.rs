@@ -53,21 +53,21 @@ pub fn parse_safetensors_data_offset(prefix: &[u8], file_bytes: u64) -> ParseRes
         return Err(format!("the file has {file_bytes} bytes, too few for a safetensors header"));
     };
     let header_bytes = u64::from_le_bytes(length_bytes);
-    if header_bytes > MAX_HEADER_BYTES {
+    if header_bytes > MAX_HEADER_BYTES.min(file_bytes.saturating_sub(LENGTH_PREFIX_BYTES)) {
         return Err(match prefix {
             [b'P', b'K', 3, 4, ..] | [0x80, 2..=5, ..] => {
                 "this is a zip or pickle file, such as torch.save writes; convert it to safetensors".into()
             }
             [0x93, b'N', b'U', b'M', ..] => "this is a NumPy file; its name must end in .npy".into(),
             _ if prefix.starts_with(b"version ") => "this is a Git LFS pointer; run git lfs pull".into(),
+            _ if header_bytes <= MAX_HEADER_BYTES => {
+                format!("the file is truncated: it has {file_bytes} bytes and a header of {header_bytes}")
+            }
             _ => format!(
                 "not a safetensors file: its header length {header_bytes} exceeds the limit of {MAX_HEADER_BYTES} \
                  bytes; the name of a raw float32 vector must end in .f32"
             ),
         });
-    }
-    if LENGTH_PREFIX_BYTES + header_bytes > file_bytes {
-        return Err(format!("the file is truncated: it has {file_bytes} bytes and a header of {header_bytes}"));
     }
     Ok(LENGTH_PREFIX_BYTES + header_bytes)
 }
