@@ -9,11 +9,13 @@ use tokio::time::MissedTickBehavior;
 use crate::output::{Output, print_json};
 
 const BAR_TEMPLATE: &str = "{msg:12} [{wide_bar}] {decimal_bytes}/{decimal_total_bytes} {decimal_bytes_per_sec}";
+const SPINNER_TEMPLATE: &str = "{msg:12} {spinner} {elapsed}";
 const REDRAW_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct ProgressSample {
     pub label: &'static str,
     pub done_bytes: u64,
+    /// 0 if unknown.
     pub total_bytes: u64,
 }
 
@@ -37,8 +39,10 @@ impl ProgressDisplay {
     }
 
     async fn show_forever(self, take_sample: impl Fn() -> ProgressSample) -> std::convert::Infallible {
-        let style = ProgressStyle::with_template(BAR_TEMPLATE).expect("the template is valid").progress_chars("=> ");
-        let bar = ProgressBar::new(0).with_style(style).with_finish(ProgressFinish::AndClear);
+        let [bar_style, spinner_style] = [BAR_TEMPLATE, SPINNER_TEMPLATE].map(|template| {
+            ProgressStyle::with_template(template).expect("the template is valid").progress_chars("=> ")
+        });
+        let bar = ProgressBar::new(0).with_finish(ProgressFinish::AndClear);
         let period = if self.output.is_json { self.event_interval } else { REDRAW_INTERVAL };
         let mut interval = tokio::time::interval(period.max(Duration::from_millis(1)));
         interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -51,9 +55,10 @@ impl ProgressDisplay {
                     "event": "progress", "phase": phase, self.event_key: sample.done_bytes, "total_bytes": total_bytes
                 }));
             } else {
+                bar.set_style(if sample.total_bytes == 0 { &spinner_style } else { &bar_style }.clone());
+                bar.set_message(sample.label);
                 bar.set_length(sample.total_bytes.max(sample.done_bytes));
                 bar.set_position(sample.done_bytes);
-                bar.set_message(sample.label);
             }
         }
     }

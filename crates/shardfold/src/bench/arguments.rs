@@ -17,6 +17,7 @@ pub const ABSENCE_CUTOFF_MARGIN: Duration = Duration::from_secs(5);
 pub const UNREACHED_TIME: Duration = Duration::from_secs(12 * 3600);
 
 #[derive(Args)]
+#[command(mut_arg("keep_rounds", |argument| argument.help("How many committed rounds to keep [default: 2]")))]
 pub struct BenchArguments {
     #[command(flatten)]
     pub workload: Workload,
