@@ -18,6 +18,7 @@ mod job;
 mod pass;
 mod progress;
 mod reconcile;
+mod revoke;
 mod rows;
 mod schedule;
 mod seal;
@@ -171,5 +172,6 @@ impl<B: Clone> Engine<B> {
         self.update_spool_mode();
         self.update_priorities();
         self.close_surplus_connections();
+        self.revoke_stranded_credit();
     }
 }
