@@ -37,6 +37,7 @@ pub(crate) struct Memory {
     pub buffer_pool: Rc<()>,
     pub ingress_busy_until: u64,
     pub disk_failing_until: u64,
+    started_at: u64,
     holder: Option<Holder>,
     cursor: AssignmentCursor,
     retention: Retention,
@@ -63,6 +64,7 @@ fn get_identity(index: usize) -> Identity {
 impl Simulation {
     pub(crate) fn start_aggregator(&mut self, index: usize) {
         self.aggregators[index].is_running = true;
+        self.aggregators[index].memory.started_at = self.events.now;
         // Like the real process, it verifies only the newest round's sums before it reports.
         let sums = &mut self.aggregators[index].disk.sums;
         let newest_round = sums.last_key_value().map(|(key, _)| key.name.round);
@@ -92,6 +94,7 @@ impl Simulation {
                 let Response::Registered(incarnation) = response else { panic!("Register got {response:?}") };
                 let holder = Holder { node: get_aggregator_name(index), disk, incarnation };
                 let memory = &mut simulation.aggregators[index].memory;
+                simulation.history.start_times.insert(incarnation, memory.started_at);
                 (memory.holder, memory.reported_sums) = (Some(holder.clone()), None);
                 simulation.send_report(index);
                 simulation.poll_assignment(index, holder);

@@ -9,7 +9,7 @@ use shardfold_core::digest::Digest;
 use shardfold_core::error::{ErrorCode, Result};
 use shardfold_core::geometry::Geometry;
 use shardfold_core::identity::Identity;
-use shardfold_core::ids::{RoundId, SiteId, SliceIndex, Version};
+use shardfold_core::ids::{Incarnation, RoundId, SiteId, SliceIndex, Version};
 use shardfold_core::protocol::control::Request;
 use shardfold_core::protocol::view::{Download, RoundState, SiteOutcome};
 
@@ -30,8 +30,10 @@ struct RoundHistory {
 pub(crate) struct History {
     rounds: BTreeMap<RoundId, RoundHistory>,
     sealed_digests: BTreeMap<SumKey, Digest>,
-    /// For each aggregator that lost a copy to a fault, the version at the last such loss.
-    losses: BTreeMap<SumKey, BTreeMap<usize, Version>>,
+    /// For each aggregator that lost a copy to a fault, the time of the last such loss.
+    losses: BTreeMap<SumKey, BTreeMap<usize, u64>>,
+    /// When the process of each incarnation started.
+    pub start_times: BTreeMap<Incarnation, u64>,
 }
 
 impl History {
@@ -64,7 +66,7 @@ fn iterate_keys(sum: &Acceptance) -> impl Iterator<Item = SumKey> {
 
 impl Simulation {
     pub(crate) fn record_loss(&mut self, index: usize, key: SumKey) {
-        self.history.losses.entry(key).or_default().insert(index, self.control.state.get_version());
+        self.history.losses.entry(key).or_default().insert(index, self.events.now);
     }
 
     /// Applies a committed entry and checks the transition.
@@ -136,7 +138,7 @@ impl Simulation {
                 let index = parse_aggregator_index(&holder.node);
                 let lost_at = self.history.losses.get(&key).and_then(|losses| losses.get(&index));
                 let is_stored = self.aggregators[index].disk.sums.get(&key).is_some_and(|sum| sum.is_durable);
-                let is_excused = lost_at.is_some_and(|version| version.0 >= holder.incarnation.0);
+                let is_excused = lost_at.is_some_and(|&time| time >= self.history.start_times[&holder.incarnation]);
                 assert!(is_stored || is_excused, "P1: {key:?} was accepted without a copy on {}", holder.node);
             }
         }

@@ -249,6 +249,8 @@ impl Leader {
         for (index, aggregator) in aggregators.iterate_mut() {
             aggregator.set_copies(orders.remove(&index).unwrap_or_default());
         }
-        unreachable_sources.into_iter().for_each(|source| aggregators.mark_unreachable(source));
+        for source in unreachable_sources {
+            aggregators.mark_unreachable(source);
+        }
     }
 }

@@ -16,8 +16,11 @@ use crate::protocol::view::{SiteOutcome, Straggler};
 
 /// A running site sends a heartbeat within this time.
 const HEARTBEAT_TIMEOUT_MS: u64 = 2 * LONG_POLL_MS;
-/// A site whose heartbeat arrives gets at least this long, so that it can report an unreachable aggregator first.
-const MIN_HEARTBEATING_SITE_TIMEOUT_MS: u64 = 10_000;
+/// The least `site_timeout` for a site without heartbeats. A healthy site loses a few seconds to each lost poll.
+const MIN_ABSENT_SITE_TIMEOUT_MS: u64 = 5000;
+/// The least one for a site whose heartbeat arrives, so that it can report an unreachable aggregator first, and for a
+/// site that has yet to find this leader.
+const MIN_PRESENT_SITE_TIMEOUT_MS: u64 = 10_000;
 /// A site is a suspect after `site_timeout` divided by this, and at least `MIN_SUSPECT_MS`.
 const SUSPECT_DIVISOR: u64 = 8;
 const MIN_SUSPECT_MS: u64 = 500;
@@ -27,6 +30,8 @@ const SLOW_MARGIN: f64 = 1.5;
 const MIN_OVERDUE_LAG_MS: u64 = 250;
 /// Complaints about an aggregator must last this long while it is up, which outlasts a reconnection.
 const COMPLAINT_CONFIRMATION_MS: u64 = 3000;
+/// How often in one round an unreachable aggregator may be tried again, in exchange for one that is unreachable now.
+const MAX_EXCHANGE_COUNT: u32 = 4;
 /// Older waits describe an aggregator that may have stopped.
 const MAX_REPORT_AGE_MS: u64 = 1000;
 
@@ -92,6 +97,7 @@ pub(super) struct SiteMonitor {
     records: BTreeMap<SiteId, SiteRecord>,
     baselines: BTreeMap<SiteId, BTreeMap<AggregatorIndex, Baseline>>,
     complaints_since: BTreeMap<AggregatorIndex, u64>,
+    exchange_count: u32,
     /// The sites that hold up a pass now.
     pub awaited_sites: Vec<SiteId>,
     /// Most sites that have targets reach none of them.
@@ -105,6 +111,7 @@ impl SiteMonitor {
             records: BTreeMap::new(),
             baselines: BTreeMap::new(),
             complaints_since: BTreeMap::new(),
+            exchange_count: 0,
             awaited_sites: Vec::new(),
             is_network_down: false,
         }
@@ -141,7 +148,9 @@ impl SiteMonitor {
     pub fn review(&mut self, round: &Round, aggregators: &mut Aggregators, limits: &Limits) -> Verdict {
         let is_uploading = |site| round.get_site_outcome(site) == SiteOutcome::Uploading;
         self.review_reachability(round, aggregators, limits.now);
-        if self.is_network_down && !limits.is_past_deadline {
+        // Without two aggregators no site can be accepted, and an unreachable one cannot be replaced.
+        let is_cluster_down = aggregators.iterate().filter(|(_, aggregator)| aggregator.can_store()).count() < 2;
+        if is_cluster_down || (self.is_network_down && !limits.is_past_deadline) {
             self.restart_timers(limits.now);
         }
         self.baselines.retain(|&site, _| is_uploading(site));
@@ -224,9 +233,10 @@ impl SiteMonitor {
     ) -> Option<(ErrorCode, String)> {
         let timeout_ms = limits.site_timeout_ms;
         let absent_ms = limits.now - record.heartbeat_at.max(self.timers_started_at);
-        let is_gone =
-            absent_ms >= timeout_ms.max(HEARTBEAT_TIMEOUT_MS) && evidence.silent_ms >= limits.get_suspect_ms();
-        if !is_gone && evidence.silent_ms < timeout_ms.max(MIN_HEARTBEATING_SITE_TIMEOUT_MS) {
+        let is_heard = record.heartbeat_at > self.timers_started_at;
+        let min_timeout_ms = if is_heard { MIN_ABSENT_SITE_TIMEOUT_MS } else { MIN_PRESENT_SITE_TIMEOUT_MS };
+        let is_gone = absent_ms >= timeout_ms.max(min_timeout_ms) && evidence.silent_ms >= limits.get_suspect_ms();
+        if !is_gone && evidence.silent_ms < timeout_ms.max(MIN_PRESENT_SITE_TIMEOUT_MS) {
             return None;
         }
         let spec = &aggregators[evidence.waiter?].spec;
@@ -265,8 +275,14 @@ impl SiteMonitor {
         self.complaints_since.retain(|index, _| complaint_counts.contains_key(index));
         for index in complaint_counts.into_keys() {
             let since = *self.complaints_since.entry(index).or_insert(now);
-            if now - since.max(aggregators[index].responsive_since) >= COMPLAINT_CONFIRMATION_MS {
-                aggregators.mark_unreachable(index);
+            let is_confirmed = now - since.max(aggregators[index].responsive_since) >= COMPLAINT_CONFIRMATION_MS;
+            if is_confirmed && !aggregators.mark_unreachable(index) && self.exchange_count < MAX_EXCHANGE_COUNT {
+                let excluded = aggregators.iterate_mut().find(|(_, entry)| entry.is_unreachable && entry.can_store());
+                if let Some((_, excluded)) = excluded {
+                    excluded.is_unreachable = false;
+                    aggregators[index].is_unreachable = true;
+                    self.exchange_count += 1;
+                }
             }
         }
     }
@@ -291,10 +307,12 @@ fn judge_rate(record: &SiteRecord, evidence: &Evidence, round: &Round, limits: &
 
 impl Aggregators {
     /// At most half of the aggregators are excluded, so that a few badly connected sites cannot stop the cluster.
-    pub(super) fn mark_unreachable(&mut self, index: AggregatorIndex) {
+    /// Returns whether this one is.
+    pub(super) fn mark_unreachable(&mut self, index: AggregatorIndex) -> bool {
         let count_aggregators = |predicate: fn(&_) -> bool| self.iterate().filter(|(_, a)| predicate(a)).count();
-        if count_aggregators(|a| a.can_own()) > count_aggregators(|a| a.is_unreachable) + 1 {
-            self[index].is_unreachable = true;
-        }
+        let is_expendable =
+            count_aggregators(|a| a.can_own()) > count_aggregators(|a| a.is_unreachable && a.can_store()) + 1;
+        self[index].is_unreachable |= is_expendable;
+        self[index].is_unreachable
     }
 }
