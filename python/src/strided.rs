@@ -1,5 +1,8 @@
 //! Copies byte ranges, in row-major order, from and to a tensor with any strides.
 
+/// More rows than an L1 cache has ways would evict each other when their length is a power of two.
+const TILE_ROW_COUNT: usize = 8;
+
 #[derive(Clone, Copy)]
 struct Dimension {
     size: usize,
@@ -55,6 +58,27 @@ impl StridedMemory {
         while index < byte_count {
             let (run_index, mut skipped_bytes) = ((offset + index) / self.run_bytes, (offset + index) % self.run_bytes);
             let mut address = self.compute_run_address(run_index);
+            if let [row, outer, ..] = self.dimensions[..]
+                && outer.byte_stride.abs() < row.byte_stride.abs()
+                && skipped_bytes == 0
+                && run_index % row.size == 0
+            {
+                // Consecutive rows of a transposed matrix share cache lines, so whole rows go column by column.
+                let row_bytes = row.size * self.run_bytes;
+                let remaining_row_count = outer.size - run_index / row.size % outer.size;
+                let row_count = ((byte_count - index) / row_bytes).min(remaining_row_count).min(TILE_ROW_COUNT);
+                if row_count > 0 {
+                    for column in 0..row.size {
+                        for row_index in 0..row_count {
+                            let distance = column as isize * row.byte_stride + row_index as isize * outer.byte_stride;
+                            let run = std::ptr::with_exposed_provenance_mut(address.wrapping_add_signed(distance));
+                            visit(run, index + row_index * row_bytes + column * self.run_bytes, self.run_bytes);
+                        }
+                    }
+                    index += row_count * row_bytes;
+                    continue;
+                }
+            }
             for _ in run_index % innermost.size..innermost.size {
                 let length = (self.run_bytes - skipped_bytes).min(byte_count - index);
                 visit(std::ptr::with_exposed_provenance_mut(address + skipped_bytes), index, length);

@@ -1,6 +1,7 @@
 """Times each form of submit and fetch against the `shardfold` binary, alternately, on a local cluster."""
 
 import argparse
+import os
 import statistics
 import subprocess
 import tempfile
@@ -20,20 +21,23 @@ TENSOR_BYTES = 4 * TENSOR_SHAPE[0] * TENSOR_SHAPE[1]
 def compare_cases(
     cases: dict[str, Callable[[int], object]], prepare_round: Callable[[], int], run_count: int
 ) -> None:
-    """Prints each case's times, and its median over the first case's. The first run is a warm-up."""
-    times: dict[str, list[float]] = {name: [] for name in cases}
+    """Prints each case's wall and CPU times, and its median over the first case's. One run is a warm-up."""
+    samples: dict[str, list[tuple[float, float]]] = {name: [] for name in cases}
     for _ in range(run_count + 1):
         for name, run_case in cases.items():
             round = prepare_round()
-            start_time = time.perf_counter()
+            start_time, start_cpu_seconds = time.perf_counter(), sum(os.times()[:4])
             result = run_case(round)
-            times[name].append(time.perf_counter() - start_time)
+            samples[name].append((time.perf_counter() - start_time, sum(os.times()[:4]) - start_cpu_seconds))
             del result
-    baseline = statistics.median(next(iter(times.values()))[1:])
-    for name, (_, *seconds) in times.items():
-        median = statistics.median(seconds)
+    baseline = None
+    for name, (_, *timed_samples) in samples.items():
+        wall_seconds, cpu_seconds = zip(*timed_samples, strict=True)
+        median = statistics.median(wall_seconds)
+        baseline = baseline or median
         print(
-            f"{name:32} {median:.3f} s ({min(seconds):.3f} to {max(seconds):.3f}), {median / baseline:.2f}x"
+            f"{name:32} {median:.3f} s ({min(wall_seconds):.3f} to {max(wall_seconds):.3f}), "
+            f"{median / baseline:.2f}x, {statistics.median(cpu_seconds):.2f} CPU s"
         )
 
 
