@@ -26,6 +26,8 @@ impl From<redb::Error> for StorageError {
         use io::ErrorKind::{InvalidData, UnexpectedEof};
         match error {
             redb::Error::Corrupted(message) => Self::Corrupt(message),
+            // No release has written an older redb format, so the version byte is damaged.
+            error @ redb::Error::UpgradeRequired(_) => Self::Corrupt(error.to_string()),
             redb::Error::Io(error) if matches!(error.kind(), InvalidData | UnexpectedEof) => {
                 Self::Corrupt(error.to_string())
             }
