@@ -45,7 +45,8 @@ impl Replica {
 
         // A starting cluster need not wait for an election timeout. Pre-votes leave an existing leader alone, and the
         // voters take turns so that they do not compete.
-        let Some(rank) = raft.voter_ids().position(|raft_id| raft_id == *raft.node_id()) else { return Ok(()) };
+        let voters = self.storage.build_report().await?.0.voters.into_iter().flat_map(|voters| voters.sets);
+        let Some(rank) = voters.flatten().position(|name| name == self.name) else { return Ok(()) };
         let initial_vote = self.storage.log.get_vote();
         tokio::time::sleep(FIRST_CAMPAIGN_INTERVAL * 5 * rank as u32).await;
         for _ in 0..5 {

@@ -75,7 +75,6 @@ fn forms_no_cluster_from_empty_disks() {
 fn keeps_a_write_that_an_old_disk_forgot() {
     let mut cluster = Cluster::start(3);
     let backup = cluster.back_up_disk(1);
-    cluster.wait_until_voting(3);
     cluster.stop_node(2);
     cluster.add_sites(1);
     cluster.stop_node(0);
@@ -108,7 +107,6 @@ fn catches_up_an_old_disk_under_a_running_leader() {
 fn discards_a_disk_that_was_replaced_earlier() {
     let mut cluster = Cluster::start(3);
     let backup = cluster.back_up_disk(0);
-    cluster.wait_until_voting(3);
     cluster.wipe_disk(0);
     cluster.wait_until_voting(2);
     cluster.start_node(0);

@@ -116,11 +116,14 @@ impl Cluster {
         fs::remove_dir_all(&self.nodes[index].config.data_directory).unwrap();
     }
 
+    /// Returns once the coordinator votes again.
     pub fn back_up_disk(&mut self, index: usize) -> TempDir {
         self.stop_node(index);
+        self.wait_until_voting(self.nodes.len() - 1);
         let backup = TempDir::new().unwrap();
         copy_files(&self.get_raft_directory(index), backup.path());
         self.start_node(index);
+        self.wait_until_voting(self.nodes.len());
         backup
     }
 

@@ -1,0 +1,150 @@
+"""The coordinator's monitoring endpoint: the status page in a real browser, metrics and the health check."""
+
+import shutil
+import signal
+import tomllib
+import urllib.error
+import urllib.request
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+from playwright.sync_api import Page, expect, sync_playwright
+
+from tests.support.cluster import Cluster
+from tests.support.command import DEFAULT_TIMEOUT_SECONDS, wait_until
+from tests.support.workload import Workload
+
+MARKUP = '<img src=x onerror="window.isInjected=true">'
+LARGEST_SITE = 2**64 - 1
+
+expect.set_options(timeout=DEFAULT_TIMEOUT_SECONDS * 1000)
+
+
+@pytest.fixture
+def page() -> Iterator[Page]:
+    executable = shutil.which("chromium")
+    if executable is None:
+        pytest.skip("needs chromium on PATH")
+    with sync_playwright() as playwright:
+        page = playwright.chromium.launch(executable_path=executable).new_page()
+        errors = []
+        page.on("pageerror", lambda error: errors.append(error))
+        yield page
+        assert errors == []
+
+
+def get_monitor_url(cluster: Cluster, node: str) -> str:
+    config = tomllib.loads((cluster.directory / "nodes" / node / "config.toml").read_text())
+    return f"http://{config['monitor_listen']}"
+
+
+def fetch_url(url: str, method: str = "GET") -> tuple[int, str]:
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        response = opener.open(urllib.request.Request(url, method=method), timeout=DEFAULT_TIMEOUT_SECONDS)
+    except urllib.error.HTTPError as error:
+        response = error
+    with response:
+        return response.status, response.read().decode()
+
+
+def list_followers(cluster: Cluster) -> list[str]:
+    leader = cluster.get_leader()
+    return [node for node in cluster.list_nodes("coordinator") if node != leader]
+
+
+def test_follower_shows_progress_stragglers_and_history(
+    start_cluster: Callable[..., Cluster], tmp_path: Path, page: Page
+) -> None:
+    workload = Workload(tmp_path / "updates", [1, 2, LARGEST_SITE], element_count=1_000_000)
+    cluster = start_cluster(workload.model_path, workload.sites, slices=12, site_timeout="10m")
+    page.goto(get_monitor_url(cluster, list_followers(cluster)[0]))
+    expect(page.locator("#health")).to_have_text("Healthy")
+    expect(page.locator("#round-title")).to_have_text("No round is running")
+    aggregator_row = page.locator("#nodes tr", has_text="aggregator-0")
+    expect(aggregator_row).to_contain_text("MB of 256 MB")
+
+    round_number = cluster.open_round(deadline="1h")
+    submits = workload.start_submits(cluster, round_number, [1, 2])
+    slow_submit = workload.start_submit(cluster, LARGEST_SITE, round_number, max_rate=workload.get_rate(20))
+    slow_submit.wait_for_bytes_sent(workload.update_bytes // 4)
+    slow_submit.send_signal(signal.SIGSTOP)
+    expect(page.locator("#round-summary")).to_contain_text("3 offered, 0 accepted")
+    expect(page.locator("#slices div")).to_have_count(12)
+    expect(page.locator("#passes progress").first).to_be_visible()
+    expect(page.locator("#stragglers")).to_contain_text(str(LARGEST_SITE))
+    expect(page.locator("#round-progress")).not_to_have_text("0%")
+
+    slow_submit.kill()
+    submits[LARGEST_SITE] = workload.start_submit(cluster, LARGEST_SITE, round_number)
+    workload.check_commit(cluster, round_number, submits)
+    expect(page.locator("#history tr").nth(1)).to_contain_text(f"{round_number}committed")
+    expect(page.locator("#round-details")).to_be_hidden()
+
+    cluster.kill_nodes("aggregator-0")
+    expect(page.locator("#health")).to_have_text("Degraded")
+    expect(aggregator_row).to_contain_text("down")
+    cluster.kill_nodes(*cluster.list_nodes("coordinator"))
+    expect(page.locator("#health")).to_contain_text("out of date")
+
+
+def test_markup_in_names_stays_text(cluster: Cluster, page: Page) -> None:
+    """Replaces every name and warning in a real reply, so that the test holds whatever names are accepted."""
+
+    def inject_markup(route) -> None:
+        reply = route.fetch().json()
+        reply["node"] = MARKUP
+        if status := reply["status"]:
+            status.update(leader=MARKUP, warnings=[MARKUP])
+            for node in status["nodes"]:
+                node.update(name=MARKUP, failure_domain=MARKUP)
+            for shard in status["live_round"]["slices"]:
+                shard["owner"] = MARKUP
+        route.fulfill(json=reply)
+
+    cluster.open_round()
+    page.route("**/status.json", inject_markup)
+    page.goto(get_monitor_url(cluster, cluster.get_leader()))
+    for selector in ["#overview", "#warnings", "#nodes"]:
+        expect(page.locator(selector)).to_contain_text(MARKUP)
+    assert MARKUP in page.locator("#slices div").first.get_attribute("title")
+    assert page.locator("img").count() == 0
+    assert page.evaluate("window.isInjected") is None
+    page.unroute_all(behavior="wait")
+
+
+def test_gated_coordinator_names_the_override(cluster: Cluster, page: Page) -> None:
+    restarted, lost = list_followers(cluster)
+    url = get_monitor_url(cluster, restarted)
+    wait_until(lambda: fetch_url(f"{url}/healthz"), "healthy follower", lambda reply: reply[0] == 200)
+    cluster.kill_nodes(restarted, lost)
+    cluster.start_nodes(restarted)
+
+    page.goto(url)
+    expect(page.locator("#health")).to_have_text("No leader")
+    expect(page.locator("#warnings")).to_contain_text("--trust-disk")
+    status_code, reason = fetch_url(f"{url}/healthz")
+    assert status_code == 503
+    assert lost in reason
+
+    cluster.start_nodes(lost)
+    expect(page.locator("#health")).to_have_text("Healthy")
+
+
+def test_metrics_follow_the_cluster_and_the_endpoint_is_read_only(cluster: Cluster, workload: Workload) -> None:
+    round_number = workload.run_round(cluster)
+
+    def fetch_metrics() -> dict[str, float]:
+        text = fetch_url(f"{get_monitor_url(cluster, cluster.get_leader())}/metrics")[1]
+        samples = (line.rsplit(" ", 1) for line in text.splitlines() if not line.startswith("#"))
+        return {name: float(value) for name, value in samples}
+
+    metrics = wait_until(
+        fetch_metrics, "committed round", lambda m: m.get("shardfold_cluster_committed_round") == round_number
+    )
+    assert metrics["shardfold_coordinator_is_leader"] == 1
+    assert metrics["shardfold_coordinator_log_commit_seconds_count"] > 0
+    url = get_monitor_url(cluster, "coordinator-0")
+    assert url.startswith("http://127.0.0.1:")
+    assert [fetch_url(url + path, "POST")[0] for path in ["/", "/status.json"]] == [405, 405]
