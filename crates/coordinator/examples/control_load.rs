@@ -61,11 +61,12 @@ impl Node {
         phase.await?;
         let (seconds, (cpu_seconds, memory_bytes)) = (started_at.elapsed().as_secs_f64(), self.read_usage()?);
         println!(
-            "{name}: seconds={seconds:.3} leader_cpu_seconds={:.2} leader_memory_mb={} log_commits={} leaderships={}",
+            "{name}: seconds={seconds:.3} leader_cpu_seconds={:.2} leader_memory_mb={} log_commits={} leaderships={} evicted={}",
             cpu_seconds - cpu_before,
             memory_bytes / 1_000_000,
             count_commits()? - commits_before,
             self.read_metric("leaderships_total")?,
+            self.read_metric("evicted_connections_total")?,
         );
         Ok(())
     }

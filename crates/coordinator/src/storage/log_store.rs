@@ -203,11 +203,11 @@ impl RaftLogStorage<Types> for LogStore {
 
     async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
         fail::fail_point!("coordinator-before-log-purge");
-        self.commit_changes(|log| {
-            log.entries = log.entries.split_off(&(log_id.index + 1));
-            log.header.last_purged = Some(log_id);
-            vec![Change::SetHeader(log.header.clone()), Change::Purge(log_id.index)]
-        })
-        .await
+        let mut log = self.0.lock();
+        log.entries = log.entries.split_off(&(log_id.index + 1));
+        log.header.last_purged = Some(log_id);
+        // Nothing depends on a purge being durable, and waiting for it would hold up the leader's heartbeats.
+        log.submit_write(vec![Change::SetHeader(log.header.clone()), Change::Purge(log_id.index)], || {});
+        Ok(())
     }
 }
