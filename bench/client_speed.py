@@ -1,11 +1,17 @@
 """Times one site's `submit`, `fetch` and `verify` on files of several kinds. docs/files.md has the figures.
 
-The commands run on `--client-cores` and a local cluster on `--cluster-cores`. The cluster's data goes to memory by
-default, so that the disk under `--directory` serves only the site. Every result is checked by `verify` and against
-the input. Several `--binary` values run alternately.
+The commands run on `--client-cores` and a local cluster on `--cluster-cores`. The cluster's data goes to
+memory by default, so that the disk under `--directory` serves only the site. `verify` checks every result,
+and that the output is the input again. Several `--binary` values run alternately.
+
+A real cluster stores two copies of a lone site's update, which limits the upload. `--mock-aggregators N`
+times the site against aggregators that only check the bytes. Build them with
+`cargo build --release -p shardfold-client --example mock_cluster`.
 """
 
 import argparse
+import contextlib
+import itertools
 import json
 import os
 import shutil
@@ -16,6 +22,7 @@ import sys
 import tempfile
 import time
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -23,9 +30,10 @@ from typing import Any
 import numpy as np
 
 ELEMENT_BYTES = {"F32": 4, "BF16": 2, "F16": 2}
+RELEASE_DIRECTORY = Path(__file__).resolve().parents[1] / "target/release"
 CHUNK_BYTES = 1 << 24
-# Clearing each byte's bit 6 keeps every dtype finite and below 2, and setting bit 4 keeps it normal and nonzero. The
-# mean of one such update with weight 1 is the update itself.
+# Clearing each byte's bit 6 keeps every dtype finite and below 2, and setting bit 4 keeps it normal and
+# nonzero. The mean of one such update with weight 1 is the update itself.
 CLEARED_BITS, SET_BITS = 0xBF, 0x10
 
 
@@ -110,7 +118,7 @@ def evict_page_cache(path: Path) -> None:
 
 
 def measure_disk(directory: Path, byte_count: int, cores: str) -> dict[str, float]:
-    """Returns the GB/s of one sequential direct write and read, in requests that the kernel splits and queues."""
+    """Returns the GB/s of one sequential direct write and read, in 16 MiB requests."""
     path, block_count = directory / "probe", max(1, byte_count >> 24)
     rates = {}
     for name, operands in {
@@ -126,34 +134,55 @@ def measure_disk(directory: Path, byte_count: int, cores: str) -> dict[str, floa
 
 
 def measure_round(
-    binary: Path, cluster: Path, update: Path, case: Case, options: argparse.Namespace
+    binary: Path, cluster: Path, number: int, update: Path, options: argparse.Namespace
 ) -> dict[str, float]:
     """Returns each step's GB/s, and each command's GB per CPU-second."""
 
     def run_client(profile: str, *arguments: object) -> Run:
         return run_command(options.client_cores, binary, *arguments, "--profile", cluster / profile)
 
-    number = run_client("operator.toml", "round", "open", "--min-sites", 1).lines[-1][1]["round"]
-    if case.is_cold:
-        evict_page_cache(update)
+    if not options.mock_aggregators:
+        run_client("operator.toml", "round", "open", "--min-sites", 1)
     submit = run_client("sites/1.toml", "submit", update, "--round", number, "--progress-interval", "5ms")
     gigabytes = submit.lines[-1][1]["update_bytes"] / 1e9
     first_byte_at = next(at for at, line in submit.lines if line["bytes_sent"] > 0)
     last_byte_at = next(at for at, line in submit.lines if line["bytes_sent"] / 1e9 >= gigabytes)
     output = update.with_stem("output")
-    fetch = run_client("sites/1.toml", "fetch", output, "--round", number)
-    verify = run_client("operator.toml", "verify", number, "--update", f"1={update}")
-    # The output must be the offered update again.
-    run_client("operator.toml", "verify", number, "--update", f"1={output}")
+    runs = {"fetch": run_client("sites/1.toml", "fetch", output, "--round", number)}
+    if not options.mock_aggregators:
+        runs["verify"] = run_client("operator.toml", "verify", number, "--update", f"1={update}")
+        # The output must be the offered update again.
+        run_client("operator.toml", "verify", number, "--update", f"1={output}")
     if output.is_dir():
         shutil.rmtree(output)
     else:
         output.unlink()
-    figures = {"offer": gigabytes / first_byte_at, "upload": gigabytes / max(last_byte_at - first_byte_at, 1e-3)}
-    figures |= {"fetch": gigabytes / fetch.seconds, "verify": gigabytes / verify.seconds}
-    for name, run in {"submit": submit, "fetch": fetch, "verify": verify}.items():
-        figures[f"{name} per CPU-second"] = gigabytes / run.cpu_seconds
-    return figures
+    seconds = {"offer": first_byte_at, "upload": max(last_byte_at - first_byte_at, 1e-3)}
+    seconds |= {name: run.seconds for name, run in runs.items()}
+    seconds |= {f"{name} per CPU-second": run.cpu_seconds for name, run in {"submit": submit, **runs}.items()}
+    return {name: gigabytes / value for name, value in seconds.items()}
+
+
+@contextlib.contextmanager
+def start_cluster(cluster: Path, model: Path, options: argparse.Namespace) -> Iterator[None]:
+    if options.mock_aggregators:
+        (cluster / "sites").mkdir(parents=True)
+        mock = [RELEASE_DIRECTORY / "examples/mock_cluster", model, cluster / "sites/1.toml"]
+        command = ["taskset", "-c", options.cluster_cores, *mock, str(options.mock_aggregators)]
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+            try:
+                assert process.stdout
+                process.stdout.readline()
+                yield
+            finally:
+                process.kill()
+    else:
+        local = [options.cluster_cores, options.binary[0], "local"]
+        run_command(*local, "start", cluster, "--like", model, "--sites", 1, "--keep-rounds", 1)
+        try:
+            yield
+        finally:
+            run_command(*local, "stop", cluster)
 
 
 def measure_case(case: Case, options: argparse.Namespace) -> dict[tuple[str, str], list[float]]:
@@ -164,24 +193,25 @@ def measure_case(case: Case, options: argparse.Namespace) -> dict[tuple[str, str
     ):
         byte_count, cluster = int(options.gigabytes * 1e9), Path(cluster_parent, "cluster")
         update = write_update(Path(directory), case, byte_count)
-        local = [options.cluster_cores, options.binary[0], "local"]
-        try:
-            run_command(*local, "start", cluster, "--like", update, "--sites", 1, "--keep-rounds", 1)
+        round_numbers = itertools.count(1)
+        with start_cluster(cluster, update, options):
             for _ in range(options.repeats):
                 for binary in options.binary:
-                    for name, value in measure_round(binary, cluster, update, case, options).items():
+                    if case.is_cold:
+                        evict_page_cache(update)
+                    for name, value in measure_round(
+                        binary, cluster, next(round_numbers), update, options
+                    ).items():
                         samples[binary.name, name].append(value)
                 for name, value in measure_disk(Path(directory), byte_count, options.client_cores).items():
                     samples["dd", name].append(value)
-        finally:
-            run_command(*local, "stop", cluster)
     return samples
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    default_binary = Path(__file__).resolve().parents[1] / "target/release/shardfold"
-    parser.add_argument("--binary", type=Path, nargs="+", default=[default_binary])
+    parser.add_argument("--binary", type=Path, nargs="+", default=[RELEASE_DIRECTORY / "shardfold"])
+    parser.add_argument("--mock-aggregators", type=int, default=0, metavar="N")
     parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
     parser.add_argument("--gigabytes", type=float, default=2.0, help="the size of the update")
     parser.add_argument("--repeats", type=int, default=3)

@@ -22,6 +22,8 @@ use crate::parallel::{Worker, map_parallel};
 use crate::source::{RangeSource, Update};
 
 const CONCURRENT_OPEN_COUNT: usize = 8;
+/// BLAKE3 uses its widest vectors only on input that starts at a multiple of this.
+const HASH_ALIGNMENT_BYTES: usize = 16 << 10;
 
 /// A round whose result equals the reference.
 #[derive(Clone, Debug, serde::Serialize)]
@@ -103,8 +105,8 @@ fn replay_slice(
 ) -> Result<SliceReplay> {
     let total_weight = inputs.iter().map(|(_, weight)| weight).sum::<u64>() as f32;
     let mut input_checksums = vec![SliceChecksum::default(); inputs.len()];
-    let mut hasher = blake3::Hasher::new();
-    let (mut totals, mut values, mut output) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut hasher, mut unhashed) = (blake3::Hasher::new(), Vec::new());
+    let (mut totals, mut values) = (Vec::new(), Vec::new());
     for block in 0..geometry.get_block_count(slice) {
         worker.check_cancellation()?;
         let lanes = geometry.get_block_lanes(slice, block);
@@ -115,7 +117,9 @@ fn replay_slice(
         totals.clear();
         totals.resize(get_length(&lanes), 0.0f32);
         values.resize(totals.len(), 0.0);
-        output.resize(get_length(&geometry.get_output_range(lanes)), 0);
+        let output_start = unhashed.len();
+        unhashed.resize(output_start + get_length(&geometry.get_output_range(lanes)), 0);
+        let output = &mut unhashed[output_start..];
         worker.buffer.resize(get_length(&input_range), 0);
         for (site_index, (source, weight)) in inputs.iter().enumerate() {
             source.read_range(input_range.start, &mut worker.buffer)?;
@@ -139,8 +143,10 @@ fn replay_slice(
             let means = &totals[run.lane_offset as usize..][..run.lane_count as usize];
             encode_values(run.output_type, means, &mut output[run.output_offset as usize..]);
         }
-        hasher.update(&output);
+        let aligned_bytes = unhashed.len() / HASH_ALIGNMENT_BYTES * HASH_ALIGNMENT_BYTES;
+        hasher.update(unhashed.drain(..aligned_bytes).as_slice());
     }
+    hasher.update(&unhashed);
     Ok(SliceReplay { result_digest: hasher.finalize().into(), input_checksums })
 }
 

@@ -6,9 +6,9 @@ use std::collections::BTreeMap;
 use std::path::{Component, Path};
 
 use npyz::WriterBuilder;
-use safetensors::tensor::{Dtype, Metadata, TensorInfo};
-use serde::Deserialize;
-use serde::de::IntoDeserializer;
+use safetensors::tensor::{Dtype, TensorInfo};
+use serde::de::{IntoDeserializer, MapAccess, Visitor};
+use serde::{Deserialize, Deserializer};
 use shardfold_core::layout::TensorSpec;
 
 use super::FLAT_TENSOR_NAME;
@@ -76,17 +76,61 @@ pub fn parse_safetensors_data_offset(prefix: &[u8], file_bytes: u64) -> ParseRes
 pub fn parse_safetensors_header(prefix: &[u8], file_bytes: u64) -> ParseResult<Header> {
     let data_offset = parse_safetensors_data_offset(prefix, file_bytes)?;
     let json = prefix.get(LENGTH_PREFIX_BYTES as usize..data_offset as usize).ok_or("the header is truncated")?;
-    let parsed: Metadata =
+    let mut header: Header =
         serde_json::from_slice(json).map_err(|error| format!("invalid safetensors header: {error}"))?;
-    check_data_length(parsed.data_len() as u128, file_bytes - data_offset)?;
-    let tensors = parsed.tensors().into_iter().map(|(name, info)| TensorEntry {
-        name,
-        dtype: info.dtype,
-        shape: info.shape.iter().map(|&dimension| dimension as u64).collect(),
-        offset: data_offset + info.data_offsets.0 as u64,
-        byte_count: (info.data_offsets.1 - info.data_offsets.0) as u64,
-    });
-    Ok(Header { tensors: tensors.collect(), metadata: parsed.metadata().clone().into_iter().flatten().collect() })
+    header.tensors.sort_by_key(|tensor| (tensor.offset, tensor.byte_count));
+    let mut end = 0u128;
+    for tensor in &mut header.tensors {
+        if u128::from(tensor.offset) != end {
+            return Err(format!("tensor {:?} starts at data offset {}, expected {end}", tensor.name, tensor.offset));
+        }
+        end += u128::from(tensor.byte_count);
+        tensor.offset = tensor.offset.saturating_add(data_offset);
+    }
+    check_data_length(end, file_bytes - data_offset)?;
+    Ok(header)
+}
+
+/// Reads a safetensors header in one pass, with offsets from the start of the data. The library's own header type
+/// buffers and hashes every entry several times, and silently keeps only the last of two tensors with one name.
+impl<'de> Deserialize<'de> for Header {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(Header::default())
+    }
+}
+
+impl<'de> Visitor<'de> for Header {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("a map from names to tensors")
+    }
+
+    fn visit_map<Map: MapAccess<'de>>(mut self, mut map: Map) -> Result<Self, Map::Error> {
+        while let Some(name) = map.next_key::<String>()? {
+            if name == "__metadata__" {
+                self.metadata = map.next_value::<Option<_>>()?.unwrap_or_default();
+                continue;
+            }
+            let TensorInfo { dtype, shape, data_offsets: (start, end) } = map.next_value()?;
+            let shape: Vec<_> = shape.into_iter().map(|dimension| dimension as u64).collect();
+            let Some(byte_count) =
+                count_tensor_bytes(dtype, &shape).filter(|&count| end.checked_sub(start) == Some(count as usize))
+            else {
+                let cause =
+                    format!("tensor {name:?} is {dtype} {shape:?}, which does not match its offsets {start}..{end}");
+                return Err(serde::de::Error::custom(cause));
+            };
+            self.tensors.push(TensorEntry { name, dtype, shape, offset: start as u64, byte_count });
+        }
+        Ok(self)
+    }
+}
+
+/// Returns `None` if the size overflows or is not a whole number of bytes.
+pub(super) fn count_tensor_bytes(dtype: Dtype, shape: &[u64]) -> Option<u64> {
+    let bit_count = shape.iter().try_fold(dtype.bitsize() as u64, |product, &size| product.checked_mul(size))?;
+    bit_count.is_multiple_of(8).then_some(bit_count / 8)
 }
 
 /// Parses the header of a `.npy` file of `file_bytes` bytes. `prefix` is its first `MAX_NPY_HEADER_BYTES` bytes.

@@ -54,8 +54,8 @@ impl TensorSet {
         for MemoryTensor { name, dtype, shape, bytes } in tensors {
             let build_error = |cause| Error::new(ErrorCode::InvalidArgument, format!("tensor {name:?}: {cause}"));
             let dtype = formats::parse_dtype(&dtype).map_err(build_error)?;
-            let bit_count = shape.iter().try_fold(dtype.bitsize() as u64, |product, &size| product.checked_mul(size));
-            let byte_count = bit_count.ok_or_else(|| build_error(format!("the shape {shape:?} is too large")))? / 8;
+            let byte_count = formats::count_tensor_bytes(dtype, &shape)
+                .ok_or_else(|| build_error(format!("{dtype} {shape:?} has no valid size in bytes")))?;
             let storage_index = *storage_indexes.entry(Arc::as_ptr(&bytes).cast::<()>()).or_insert_with(|| {
                 set.storages.push(Storage::Memory(bytes));
                 set.storages.len() - 1
@@ -167,7 +167,7 @@ impl TensorSet {
     }
 
     fn sort_tensors(mut self) -> Result<Self> {
-        self.tensors.sort_unstable_by(|left, right| left.spec.name.cmp(&right.spec.name));
+        self.tensors.sort_by(|left, right| left.spec.name.cmp(&right.spec.name));
         match self.tensors.windows(2).find(|pair| pair[0].spec.name == pair[1].spec.name) {
             None => Ok(self),
             Some(pair) => {
