@@ -150,8 +150,10 @@ pub(crate) fn read_certificate_der(der: &[u8]) -> Result<CertificateInfo> {
     Ok(CertificateInfo { identity, expires_at })
 }
 
+/// The library's default is P-384, whose signatures cost several times more in each handshake.
 fn generate_key() -> Result<KeyPair> {
-    KeyPair::generate().map_err(|error| Error::new(ErrorCode::Unavailable, format!("cannot generate a key: {error}")))
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
+        .map_err(|error| Error::new(ErrorCode::Unavailable, format!("cannot generate a key: {error}")))
 }
 
 fn build_parameters(common_name: &str, validity: Duration) -> CertificateParams {

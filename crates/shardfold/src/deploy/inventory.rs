@@ -132,6 +132,9 @@ fn plan_node(role: NodeRole, entry: &NodeEntry, defaults: &AggregatorOptions) ->
         NodeRole::Coordinator => DEFAULT_COORDINATOR_PORT,
         NodeRole::Aggregator => DEFAULT_AGGREGATOR_PORT,
     };
+    if entry.failure_domain.as_ref().is_some_and(|domain| domain.trim().is_empty()) {
+        return Err("failure_domain is empty".into());
+    }
     let resources = entry.resources.merge_defaults(defaults);
     resources.validate_values().map_err(|error| error.message)?;
     let (host, port) = parse_address(&entry.address, default_port)?;
