@@ -29,7 +29,9 @@ def start_slow_fetch(cluster, workload, round_number):
     return fetch, output_path
 
 
-def test_only_kept_and_pinned_rounds_remain(start_cluster, workload):
+def test_only_kept_and_pinned_rounds_remain(start_cluster, tmp_path):
+    # Slices are large enough that the files' headers and padding are far below one copy.
+    workload = Workload(tmp_path, [1, 2], element_count=2_000_000)
     cluster = start_cluster(workload.model_path, workload.sites, keep_rounds=2)
     cluster.run_command("round", "pin", workload.run_round(cluster)).expect_success()
     for _ in range(5):
