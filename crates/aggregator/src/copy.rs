@@ -113,10 +113,7 @@ async fn receive_chunk(node: &Node, reader: &mut FrameReader, chunk: &mut [u8]) 
     let mut filled_count = 0;
     while filled_count < chunk.len() {
         let byte_count = timeout(STALL_TIMEOUT, reader.read_partial_payload(&mut chunk[filled_count..])).await??;
-        node.ingress.acquire(byte_count as u64).await;
-        if let Some(round) = &mut node.state.lock().round {
-            round.engine.handle_other_ingress(byte_count as u64);
-        }
+        node.record_ingress(byte_count).await;
         filled_count += byte_count;
     }
     Ok(())

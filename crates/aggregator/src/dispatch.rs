@@ -3,6 +3,7 @@
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use shardfold_core::chain::{SumKey, SumKind};
 use shardfold_core::digest::SliceChecksum;
@@ -59,9 +60,10 @@ pub async fn run_ticks(node: Arc<Node>) {
     let mut first_needed_site = None;
     loop {
         interval.tick().await;
+        let ingress_bytes = node.ingress_bytes.swap(0, Ordering::Relaxed);
         let current = update_state(&node, |state| {
             let engine = &mut state.round.as_mut()?.engine;
-            engine.handle_tick(node.get_time());
+            engine.handle_tick(node.get_time(), ingress_bytes);
             engine.find_first_needed_site()
         });
         if std::mem::replace(&mut first_needed_site, current) != current {

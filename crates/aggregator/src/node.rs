@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -38,13 +38,15 @@ pub struct Node {
     pub block_pool: BufferPool,
     pub disk_chunk_pool: BufferPool,
     pub stream_chunk_pool: BufferPool,
-    pub ingress: RateLimiter,
+    ingress: RateLimiter,
     pub egress: RateLimiter,
     pub spool_permits: Semaphore,
     pub download_permits: Semaphore,
     pub copy_source_permits: Semaphore,
     pub received_bytes: AtomicU64,
     pub sent_bytes: AtomicU64,
+    /// All payload received since the last tick.
+    pub ingress_bytes: AtomicU64,
     /// Wakes the reporter before its interval ends.
     pub report_signal: Notify,
     /// Changes with each applied assignment.
@@ -100,6 +102,7 @@ impl Node {
             disk_permits: Semaphore::new(budget.disk_operation_count),
             received_bytes: AtomicU64::new(0),
             sent_bytes: AtomicU64::new(0),
+            ingress_bytes: AtomicU64::new(0),
             report_signal: Notify::new(),
             assignment_signal: watch::Sender::new(()),
             state: Mutex::default(),
@@ -111,6 +114,12 @@ impl Node {
             vector,
             budget,
         })
+    }
+
+    /// Counts payload that has just been read, after waiting for the ingress limit.
+    pub async fn record_ingress(&self, byte_count: usize) {
+        self.ingress.acquire(byte_count as u64).await;
+        self.ingress_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
     }
 
     /// Returns the engine's clock.

@@ -183,9 +183,14 @@ impl Upload<'_> {
         }
         let length = get_length(&geometry.get_input_range(geometry.get_block_lanes(address.slice, address.block)));
         let mut buffer = self.node.block_pool.take_buffer(length);
-        reader.read_payload(buffer.get_bytes_mut()).await?;
+        let mut filled_count = 0;
+        while filled_count < length {
+            let byte_count = reader.read_partial_payload(&mut buffer.get_bytes_mut()[filled_count..]).await?;
+            self.node.record_ingress(byte_count).await;
+            filled_count += byte_count;
+        }
         let checksum = SliceChecksum::from_block(address.block, buffer.get_bytes());
-        self.node.ingress.acquire(length as u64).await;
+
         self.node.received_bytes.fetch_add(length as u64, Ordering::Relaxed);
         self.update_engine(|engine| engine.handle_block(address, buffer.into(), checksum, self.node.get_time()));
         Ok(())

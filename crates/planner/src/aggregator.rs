@@ -15,7 +15,7 @@ use shardfold_core::protocol::data::UploadCommand;
 use shardfold_core::protocol::report::TimeBreakdown;
 
 use crate::leader::ModelLeader;
-use crate::network::{Link, advance_links};
+use crate::network::{Delivery, Link, advance_links};
 use crate::scenario::Scenario;
 
 /// How long the leader takes to notice a lost aggregator.
@@ -44,6 +44,8 @@ struct Model<'a> {
     now: f64,
     disk_queue: VecDeque<(f64, Option<Action<()>>)>,
     disk_busy_seconds: f64,
+    /// Since the last tick.
+    ingress_bytes: f64,
     /// The sealed checkpoint sums, with the bytes of each that the replica lacks. A peer's replica arrives here meanwhile.
     copies: VecDeque<(SumKey, f64)>,
     replicated: HashSet<SumKey>,
@@ -75,6 +77,7 @@ pub fn predict_round(scenario: &Scenario) -> Prediction {
         now: 0.0,
         disk_queue: VecDeque::new(),
         disk_busy_seconds: 0.0,
+        ingress_bytes: 0.0,
         copies: VecDeque::new(),
         replicated: HashSet::new(),
     };
@@ -102,7 +105,7 @@ impl Model<'_> {
         let step_seconds = TICK_INTERVAL.as_secs_f64() / step_count;
         let mut loss_seconds = self.scenario.aggregator_loss_seconds.map(|seconds| seconds + LOSS_DETECTION_SECONDS);
         while !leader.is_committed() && self.now < self.scenario.max_seconds {
-            self.engine.handle_tick(Duration::from_secs_f64(self.now));
+            self.engine.handle_tick(Duration::from_secs_f64(self.now), std::mem::take(&mut self.ingress_bytes) as u64);
             let is_loss_due = loss_seconds.take_if(|seconds| *seconds <= self.now).is_some();
             self.apply_decisions(leader, is_loss_due);
             for _ in 0..step_count as usize {
@@ -129,6 +132,8 @@ impl Model<'_> {
         }
         if is_changed || is_loss_due {
             self.engine.handle_assignment(&leader.assignment);
+            let live_names = self.engine.get_live_names();
+            self.copies.retain(|(key, _)| live_names.contains(&key.name));
             for (site, _) in leader.assignment.changed_members.iter().filter(|(_, member)| !member.is_dropped) {
                 self.engine.handle_connected(*site).expect("the site has offered");
                 self.engine.handle_round_trip(
@@ -199,14 +204,14 @@ impl Model<'_> {
         if let Some((_, byte_count)) = self.copies.front().filter(|_| copy_link.is_idle()) {
             copy_link.push_transfer(None, byte_count.ceil() as usize, self.now);
         }
-        let (arrivals, copied_bytes) =
+        let Delivery { arrivals, total_bytes, last_link_bytes: copied_bytes } =
             advance_links(&mut self.links, self.scenario.hardware.ingress_rate, self.now, step_seconds);
         self.now += step_seconds;
+        self.ingress_bytes += total_bytes;
         for address in arrivals {
             self.engine.handle_block(address, (), SliceChecksum::default(), Duration::from_secs_f64(self.now));
         }
         if copied_bytes > 0.0 {
-            self.engine.handle_other_ingress(copied_bytes as u64);
             self.disk_queue.push_back((copied_bytes, None));
             if self.links.last().is_some_and(Link::is_idle) {
                 self.replicated.extend(self.copies.pop_front().map(|(key, _)| key));

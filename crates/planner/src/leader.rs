@@ -13,7 +13,7 @@ use crate::scenario::Scenario;
 /// The pause in offers after which passes run past absent sites.
 const SPECULATION_PAUSE_SECONDS: f64 = 0.5;
 /// The fraction of the site timeout after which a silent site is a suspect.
-const SUSPECT_FRACTION: f64 = 0.1;
+const SUSPECT_FRACTION: f64 = 0.25;
 
 pub struct ModelLeader<'a> {
     scenario: &'a Scenario,

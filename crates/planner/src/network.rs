@@ -76,9 +76,15 @@ impl Link {
     }
 }
 
-/// Shares one step of the ingress among the links, max-min fairly as TCP does. Returns the blocks that completed,
-/// and the bytes that the last link received.
-pub fn advance_links(links: &mut [Link], ingress_rate: f64, now: f64, step_seconds: f64) -> (Vec<BlockAddress>, f64) {
+pub struct Delivery {
+    /// The blocks that completed.
+    pub arrivals: Vec<BlockAddress>,
+    pub total_bytes: f64,
+    pub last_link_bytes: f64,
+}
+
+/// Shares one step of the ingress among the links, max-min fairly as TCP does.
+pub fn advance_links(links: &mut [Link], ingress_rate: f64, now: f64, step_seconds: f64) -> Delivery {
     let demands = links.iter().enumerate().map(|(index, link)| (link.compute_demand(now, step_seconds), index));
     let mut demands: Vec<(f64, usize)> = demands.filter(|(demand, _)| *demand > 0.0).collect();
     demands.sort_unstable_by(|left, right| left.0.total_cmp(&right.0));
@@ -91,5 +97,5 @@ pub fn advance_links(links: &mut [Link], ingress_rate: f64, now: f64, step_secon
             last_link_bytes = byte_count;
         }
     }
-    (arrivals, last_link_bytes)
+    Delivery { arrivals, total_bytes: ingress_rate * step_seconds - budget, last_link_bytes }
 }

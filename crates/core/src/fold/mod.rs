@@ -109,7 +109,7 @@ impl<B: Clone> Engine<B> {
     ) -> Self {
         Self {
             sealed: sealed.into_iter().filter(|(key, _)| key.name.round == shape.round).collect(),
-            controller: ConcurrencyController::new(now, geometry.get_max_block_bytes()),
+            controller: ConcurrencyController::new(now),
             geometry,
             shape,
             limits,
@@ -165,9 +165,10 @@ impl<B: Clone> Engine<B> {
         std::mem::take(&mut self.actions)
     }
 
-    pub fn handle_tick(&mut self, now: Duration) {
+    /// `ingress_bytes` have arrived since the last tick, unfinished blocks and copies of sums included.
+    pub fn handle_tick(&mut self, now: Duration, ingress_bytes: u64) {
         self.now = self.now.max(now);
-        self.controller.update_limit(self.now);
+        self.controller.handle_tick(self.now, ingress_bytes, self.statistics.latency_seconds);
         self.update_statistics();
         self.update_spool_mode();
         self.update_priorities();

@@ -29,6 +29,8 @@ pub(super) struct PassState<B> {
     /// When a row was last completed, or the pass last became busy.
     pub advanced_at: Duration,
     pub pace: Pace,
+    /// How many sites the last admitted row needed the network for.
+    pub sender_count: usize,
     /// Whether all of its sites are among those that should be connected.
     pub is_in_horizon: bool,
 }
@@ -89,12 +91,14 @@ pub(super) struct Pace {
     /// The smoothed time from a row's admission to its last input.
     pub latency_seconds: f64,
     /// The smoothed time per row while the pass has credit. 0 until measured.
-    pub row_seconds: f64,
+    row_seconds: f64,
+    /// The lowest recent `row_seconds`: the pace of the pass's slowest site when the ingress has room.
+    pub best_row_seconds: f64,
 }
 
 impl Default for Pace {
     fn default() -> Self {
-        Self { window: MIN_WINDOW, latency_seconds: 0.0, row_seconds: 0.0 }
+        Self { window: MIN_WINDOW, latency_seconds: 0.0, row_seconds: 0.0, best_row_seconds: 0.0 }
     }
 }
 
@@ -109,6 +113,8 @@ impl Pace {
         }
         smooth_sample(&mut self.latency_seconds, latency_seconds);
         smooth_sample(&mut self.row_seconds, latency_seconds / queue_depth as f64);
+        let aged_seconds = if self.best_row_seconds == 0.0 { f64::INFINITY } else { self.best_row_seconds * 1.01 };
+        self.best_row_seconds = self.row_seconds.min(aged_seconds);
     }
 }
 
@@ -153,6 +159,7 @@ impl<B> PassState<B> {
             open_row_count: 0,
             advanced_at: Duration::ZERO,
             pace: Pace::default(),
+            sender_count: 0,
             is_in_horizon: false,
         }
     }

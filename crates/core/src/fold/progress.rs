@@ -62,7 +62,7 @@ impl<B: Clone> Engine<B> {
         self.slices.iter().map(get_input_bytes).sum::<usize>() as u64
     }
 
-    fn count_share_rows(&self) -> usize {
+    pub(super) fn count_share_rows(&self) -> usize {
         self.slices.iter().map(|&slice| self.geometry.get_block_count(slice) as usize).sum()
     }
 
@@ -75,7 +75,7 @@ impl<B: Clone> Engine<B> {
     }
 
     /// Returns how long a site may take to answer before it counts as lagging.
-    pub(super) fn get_overdue_seconds(&self, state: &SiteState) -> f64 {
+    fn get_overdue_seconds(&self, state: &SiteState) -> f64 {
         2.0 * state.round_trip.unwrap_or_default().as_secs_f64() + 0.1
     }
 

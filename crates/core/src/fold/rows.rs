@@ -32,16 +32,26 @@ impl<B: Clone> Engine<B> {
                 queue_depth: pass.open_row_count,
             });
         }
+        self.passes[index].sender_count = 0;
         for position in 0..site_count {
             let site = self.passes[index].plan.sites[position].0;
+            let mut is_sender = false;
             for block in blocks.clone() {
                 let address = BlockAddress { site, slice, block };
                 if !self.read_from_spool(address) {
                     self.request_block(address, false);
+                    is_sender = true;
                 }
             }
+            self.passes[index].sender_count += usize::from(is_sender);
         }
+        let is_spooled = self.passes[index].sender_count == 0;
         for block in blocks {
+            if let Some(row) =
+                self.passes[index].tasks.get_mut(&slice).and_then(|task| task.get_row(block)).filter(|_| is_spooled)
+            {
+                row.queue_depth = 0;
+            }
             self.request_upstream(index, slice, block);
         }
     }
@@ -101,7 +111,8 @@ impl<B: Clone> Engine<B> {
             let Some(row) = task.get_row(block).filter(is_missing) else { continue };
             row.inputs[position] = Some(Input { buffer: buffer.clone(), position, weight, arrived_at: self.now });
             row.missing_input_count -= 1;
-            let measurement = (row.missing_input_count == 0).then_some((self.now - row.admitted_at, row.queue_depth));
+            let measurement = (row.missing_input_count == 0 && row.queue_depth > 0)
+                .then_some((self.now - row.admitted_at, row.queue_depth));
             task.contributions[position].checksum.add(checksum);
             task.contributions[position].has_spooled_block |= is_spooled;
             if let Some((latency, queue_depth)) = measurement {

@@ -15,6 +15,8 @@ use crate::ids::{SiteId, SliceIndex};
 
 /// A pass is urgent once it needs this fraction of the time that the ingress needs for all remaining work.
 const URGENT_TIME_FRACTION: f64 = 0.7;
+/// The open rows of a pass that reads only the disk.
+const SPOOLED_WINDOW: usize = 4;
 
 impl<B: Clone> Engine<B> {
     pub(super) fn grant_credit(&mut self) {
@@ -40,7 +42,7 @@ impl<B: Clone> Engine<B> {
             }
             let pass = &self.passes[index];
             if pass.open_row_count > 0 && !pass.is_stalled(self.now, self.statistics.latency_seconds) {
-                sender_count += pass.plan.sites.len();
+                sender_count += pass.sender_count;
             }
         }
         self.spool.sender_allowance = if is_limited || self.is_memory_limited {
@@ -58,16 +60,21 @@ impl<B: Clone> Engine<B> {
         let row_block_count = pass.plan.sites.len() + ROW_OVERHEAD_BLOCKS;
         // A pass that stalls keeps its memory, so one of several may take only a share.
         let memory_share = self.limits.memory_block_count / if self.passes.len() == 1 { 1 } else { 3 };
-        let window = (pass.pace.window as usize).min(memory_share / row_block_count).max(MIN_WINDOW as usize);
+        let is_spooled = pass.sender_count == 0 && pass.open_row_count > 0;
+        let window = if is_spooled { SPOOLED_WINDOW } else { pass.pace.window as usize };
+        let window = window.min(memory_share / row_block_count).max(MIN_WINDOW as usize);
         // Credit goes out for several rows at once, which saves a system call per block at both ends.
         let batch_size = (window / 3).max(1).min(pass.unadmitted_row_count);
         let mut row_count = window.saturating_sub(pass.open_row_count);
-        if batch_size == 0 || row_count < batch_size || !self.has_spool_write_capacity() {
+        if batch_size == 0 || row_count < batch_size {
             return;
         }
         while let Some((slice, mut blocks)) = self.find_admissible_rows(index, row_count) {
             if self.is_upstream_open(index, slice, blocks.start) && *free_count < self.limits.memory_block_count / 4 {
                 // The last of the memory is not spent on rows that wait for others.
+                return;
+            }
+            if self.is_waiting_for_spool(index, slice, blocks.start) {
                 return;
             }
             blocks.end = blocks.end.min(blocks.start + (*free_count / row_block_count) as u32);
@@ -145,14 +152,17 @@ impl<B: Clone> Engine<B> {
         let unfinished =
             || self.passes.iter().filter(|pass| !pass.is_speculative && pass.get_remaining_row_count() > 0);
         // No pass overtakes its upstream, and one that has not started is assumed to be as slow as the slowest so far.
-        let row_seconds = unfinished().map(|pass| pass.pace.row_seconds).fold(0.0, f64::max);
+        let row_seconds = unfinished().map(|pass| pass.pace.best_row_seconds).fold(0.0, f64::max);
         let ingress_seconds = self.get_remaining_bytes() as f64 / self.controller.capacity.max(1.0);
+        let share_row_count = self.count_share_rows();
         let mut order: Vec<usize> =
             (0..self.passes.len()).filter(|&index| !self.passes[index].tasks.is_empty()).collect();
         order.sort_by_key(|&index| {
             let pass = &self.passes[index];
             let row_count = pass.unadmitted_row_count;
-            let is_urgent = row_count as f64 * row_seconds >= ingress_seconds * URGENT_TIME_FRACTION;
+            // A pass that reads the spool does not compete for the ingress.
+            let is_streaming = pass.sender_count > 0 || row_count == share_row_count;
+            let is_urgent = is_streaming && row_count as f64 * row_seconds >= ingress_seconds * URGENT_TIME_FRACTION;
             (pass.is_speculative, Reverse(if is_urgent && !pass.is_speculative { row_count } else { 0 }))
         });
         self.priority_order = order;

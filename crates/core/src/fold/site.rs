@@ -145,14 +145,8 @@ impl<B: Clone> Engine<B> {
         self.extra_block_count -= usize::from(request.is_extra);
         smooth_sample(&mut self.statistics.latency_seconds, (self.now - request.issued_at).as_secs_f64());
         self.statistics.record_block(byte_count, is_resent);
-        self.controller.record_bytes(byte_count);
         self.spool_block(address, &buffer, request.is_extra);
         self.deliver_input(address, &buffer, checksum, false);
-    }
-
-    /// Counts bytes that share the ingress with uploads, such as copies of sums.
-    pub fn handle_other_ingress(&mut self, byte_count: u64) {
-        self.controller.record_bytes(byte_count);
     }
 
     /// Gives credit for a block, unless the site holds it already.

@@ -19,6 +19,9 @@ const MIN_INSURED_SECONDS: f64 = 10.0;
 const SLOW_DISK_TICK_COUNT: u32 = 10;
 /// The fold counts as blocked after this many ticks without a sending pass.
 const BLOCKED_TICK_COUNT: u32 = 4;
+const MAX_READING_COUNT: usize = 256;
+/// Sites take turns at prefetching in this many steps of their share.
+const PREFETCH_STEP_COUNT: u64 = 16;
 
 pub(super) struct Spool<B> {
     /// The blocks on their way to disk. Rows take them from here.
@@ -90,9 +93,21 @@ impl<B: Clone> Engine<B> {
         (self.limits.memory_block_count / 4).max(1)
     }
 
-    /// Under `SpoolPolicy::All` the fold waits for the disk. Otherwise a block that finds the queue full is not kept.
-    pub(super) fn has_spool_write_capacity(&self) -> bool {
-        self.limits.spool_policy != SpoolPolicy::All || self.spool.writing.len() < self.get_spool_queue_limit()
+    /// Few reads queue at once. Writes then get most of a busy disk, so a recomputation does not slow the ingress, and
+    /// the earliest pass gets the rest.
+    fn is_read_queue_full(&self) -> bool {
+        self.spool.reading_count >= (self.get_spool_queue_limit() / 2).min(MAX_READING_COUNT)
+    }
+
+    /// Returns whether a pass must wait for the disk before it admits the row of `block`. It does not wait for writes
+    /// except under `SpoolPolicy::All`: a block that finds the write queue full is not kept.
+    pub(super) fn is_waiting_for_spool(&self, index: usize, slice: SliceIndex, block: u32) -> bool {
+        let is_write_blocked =
+            self.limits.spool_policy == SpoolPolicy::All && self.spool.writing.len() >= self.get_spool_queue_limit();
+        let needs_read = || {
+            self.passes[index].plan.sites.iter().any(|&(site, _)| self.is_spooled(BlockAddress { site, slice, block }))
+        };
+        is_write_blocked || (!self.spool.is_disk_slow && self.is_read_queue_full() && needs_read())
     }
 
     pub(super) fn is_spooled(&self, address: BlockAddress) -> bool {
@@ -106,7 +121,7 @@ impl<B: Clone> Engine<B> {
 
     /// Starts to load a block that the spool has. Returns false if the site must send it.
     pub(super) fn read_from_spool(&mut self, address: BlockAddress) -> bool {
-        let is_queue_full = self.spool.is_disk_slow && self.spool.reading_count >= self.get_spool_queue_limit();
+        let is_queue_full = self.spool.is_disk_slow && self.is_read_queue_full();
         if !self.is_spooled(address) || (is_queue_full && self.sites[&address.site].is_connected) {
             return false;
         }
@@ -203,7 +218,7 @@ impl<B: Clone> Engine<B> {
         self.choose_spooled_sites();
     }
 
-    /// Reserves space and picks the sites to prefetch: barrier sites first, then in ID order.
+    /// Reserves space and picks the sites to prefetch: barrier sites first.
     fn choose_spooled_sites(&mut self) {
         let is_general = self.spool.is_insuring || self.spool.idle_tick_count >= BLOCKED_TICK_COUNT;
         let mut candidates: Vec<SiteId> = self.spool.barrier_sites.iter().copied().collect();
@@ -213,30 +228,35 @@ impl<B: Clone> Engine<B> {
             candidates.extend(others.filter(|site| !self.spool.barrier_sites.contains(site)));
         }
         let spoolable_count = self.count_spoolable_sites();
-        self.spool.senders.clear();
-        self.spool.has_more_candidates = false;
-        for site in candidates {
-            let state = self.sites.get_mut(&site).expect("a candidate is pending");
-            if !state.spool.is_reserved && !state.spool.is_disabled && self.spool.reserved_site_count < spoolable_count
-            {
-                state.spool.is_reserved = true;
+        for site in &candidates {
+            let spool = &mut self.sites.get_mut(site).expect("a candidate is pending").spool;
+            if !spool.is_reserved && !spool.is_disabled && self.spool.reserved_site_count < spoolable_count {
+                spool.is_reserved = true;
                 self.spool.reserved_site_count += 1;
             }
-            let state = &self.sites[&site];
-            let is_in_moving_pass = state.positions.iter().any(|&(index, _)| {
-                let pass = &self.passes[index];
-                pass.open_row_count > 0 && !pass.is_stalled(self.now, self.statistics.latency_seconds)
-            });
-            let is_responsive =
-                state.is_connected && state.silent_time.as_secs_f64() <= self.get_overdue_seconds(state);
-            if !state.spool.is_reserved || !is_responsive || is_in_moving_pass || self.spool.has_more_candidates {
-                continue;
-            }
-            if self.iterate_unspooled_blocks(site).next().is_some() {
-                self.spool.has_more_candidates = self.spool.senders.len() >= sender_limit;
-                self.spool.senders.extend((!self.spool.has_more_candidates).then_some(site));
-            }
         }
+        // A site that a moving pass pulls from comes last: it is busy already, unless its pass waits for a slower one.
+        // The others advance evenly, so that the last ones are not left alone with their uplinks.
+        let step_bytes = (self.get_share_bytes() / PREFETCH_STEP_COUNT).max(1);
+        candidates[self.spool.barrier_sites.len()..].sort_by_cached_key(|site| {
+            let state = &self.sites[site];
+            let is_busy = state.positions.iter().map(|&(index, _)| &self.passes[index]).any(|pass| {
+                let is_moving = pass.open_row_count > 0 && !pass.is_stalled(self.now, self.statistics.latency_seconds);
+                is_moving && pass.sender_count * 2 > pass.plan.sites.len()
+            });
+            (is_busy, state.delivered_bytes / step_bytes)
+        });
+        let is_eligible = |site: &SiteId| {
+            let state = &self.sites[site];
+            let is_responsive =
+                state.is_connected && state.silent_time.as_secs_f64() <= 2.0 * self.statistics.latency_seconds + 0.1;
+            state.spool.is_reserved && is_responsive && self.iterate_unspooled_blocks(*site).next().is_some()
+        };
+        let mut senders: Vec<SiteId> =
+            candidates.into_iter().filter(is_eligible).take(sender_limit.saturating_add(1)).collect();
+        self.spool.has_more_candidates = senders.len() > sender_limit;
+        senders.truncate(sender_limit);
+        self.spool.senders = senders;
     }
 
     /// Returns the site's blocks that are neither spooled nor already admitted to its pass, in the pass's order.
@@ -257,10 +277,10 @@ impl<B: Clone> Engine<B> {
         })
     }
 
-    /// Tops up the chosen sites' credit, from the half of the memory that rows can spare. Returns whether the sender
+    /// Tops up the chosen sites' credit, leaving a quarter of the memory to rows. Returns whether the sender
     /// limit leaves other sites waiting.
     pub(super) fn prefetch_blocks(&mut self, free_count: usize) -> bool {
-        let mut spare_count = free_count.saturating_sub(self.limits.memory_block_count / 2);
+        let mut spare_count = free_count.saturating_sub(self.limits.memory_block_count / 4);
         let block_bytes = self.geometry.get_max_block_bytes() as f64;
         let sender_rate = self.controller.capacity / self.spool.senders.len().max(1) as f64;
         for sender_index in 0..self.spool.senders.len() {
