@@ -98,7 +98,7 @@ impl Budget {
             + (upload_connection_count + handshake_count + reader_connection_count) * CONNECTION_BYTES
             + (reader_connection_count - download_stream_count) * UNSENT_BYTES
             + download_bytes
-            + copy_count * (stream_bytes + DISK_CHUNK_BYTES as u64 + COPY_RECEIVE_BYTES)
+            + copy_count * (stream_bytes + 2 * DISK_CHUNK_BYTES as u64 + COPY_RECEIVE_BYTES)
             + disk_operation_count * DISK_CHUNK_BYTES as u64;
         // A requested block has a buffer, and may also sit in the socket with a quarter of packet overhead.
         let bytes_per_block = (block_bytes + PAGE_BYTES + block_bytes * 5 / 4) as u64;

@@ -14,6 +14,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::timeout;
 
 use crate::budget::{COPY_RECEIVE_BYTES, DISK_CHUNK_BYTES};
+use crate::buffer::Buffer;
 use crate::dispatch::update_state;
 use crate::node::Node;
 use crate::server::MAX_MESSAGE_BYTES;
@@ -93,13 +94,17 @@ async fn copy_sum(node: &Arc<Node>, sum: HeldSum, source: &str, address: &str) -
         return Err(io::Error::other(format!("the source has {byte_count} bytes, expected {}", sum.byte_count)));
     }
     let file = Arc::new(SumWriter::new(&node.directory, sum.key, byte_count, node.get_block_bytes()));
+    // Each chunk is written while the next one arrives.
+    let mut previous = None;
     for offset in (0..byte_count).step_by(DISK_CHUNK_BYTES) {
         let mut chunk = node.disk_chunk_pool.take_buffer((byte_count - offset).min(DISK_CHUNK_BYTES as u64) as usize);
-        receive_chunk(node, &mut reader, chunk.get_bytes_mut()).await?;
-        let file = file.clone();
-        let write = node.run_disk_operation(move |staging| file.append([chunk.get_bytes()], staging));
-        write.await.inspect_err(|error| node.record_disk_failure(error))?;
+        tokio::try_join!(
+            write_chunk(node, file.clone(), previous.take()),
+            receive_chunk(node, &mut reader, chunk.get_bytes_mut())
+        )?;
+        previous = Some(chunk);
     }
+    write_chunk(node, file.clone(), previous).await?;
     if file.describe_sum() != sum {
         writer.send_message(&DataRequest::Scrub { key: sum.key }).await?;
         let _: Result<u64> = timeout(STALL_TIMEOUT, reader.read_message(MAX_MESSAGE_BYTES)).await??;
@@ -107,6 +112,12 @@ async fn copy_sum(node: &Arc<Node>, sum: HeldSum, source: &str, address: &str) -
     }
     // A task of its own, because a cancelled copy must not leave a renamed file outside the index.
     tokio::spawn(seal_copy(node.clone(), file)).await?
+}
+
+async fn write_chunk(node: &Node, file: Arc<SumWriter>, chunk: Option<Buffer>) -> io::Result<()> {
+    let Some(chunk) = chunk else { return Ok(()) };
+    let write = node.run_disk_operation(move |staging| file.append([chunk.get_bytes()], staging));
+    write.await.inspect_err(|error| node.record_disk_failure(error))
 }
 
 async fn receive_chunk(node: &Node, reader: &mut FrameReader, chunk: &mut [u8]) -> io::Result<()> {

@@ -155,6 +155,8 @@ impl<B: Clone> Engine<B> {
         let row_seconds = unfinished().map(|pass| pass.pace.best_row_seconds).fold(0.0, f64::max);
         let ingress_seconds = self.get_remaining_bytes() as f64 / self.controller.capacity.max(1.0);
         let share_row_count = self.count_share_rows();
+        let first_doubtful_group =
+            self.passes.iter().find(|pass| pass.is_speculative).map_or(u32::MAX, |pass| pass.plan.group_index);
         let mut order: Vec<usize> =
             (0..self.passes.len()).filter(|&index| !self.passes[index].tasks.is_empty()).collect();
         order.sort_by_key(|&index| {
@@ -163,7 +165,10 @@ impl<B: Clone> Engine<B> {
             // A pass that reads the spool does not compete for the ingress.
             let is_streaming = pass.sender_count > 0 || row_count == share_row_count;
             let is_urgent = is_streaming && row_count as f64 * row_seconds >= ingress_seconds * URGENT_TIME_FRACTION;
-            (pass.is_speculative, Reverse(if is_urgent && !pass.is_speculative { row_count } else { 0 }))
+            // What follows a suspect is likely to be discarded, so without a spool the speculative passes go before it.
+            let is_doubtful =
+                !pass.is_speculative && pass.plan.group_index >= first_doubtful_group && !self.spool.is_insuring;
+            (is_doubtful, pass.is_speculative, Reverse(if is_urgent && !pass.is_speculative { row_count } else { 0 }))
         });
         self.priority_order = order;
     }

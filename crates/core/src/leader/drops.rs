@@ -22,7 +22,7 @@ const MIN_ABSENT_SITE_TIMEOUT_MS: u64 = 5000;
 /// site that has yet to find this leader.
 const MIN_PRESENT_SITE_TIMEOUT_MS: u64 = 10_000;
 /// A site is a suspect after `site_timeout` divided by this, and at least `MIN_SUSPECT_MS`.
-const SUSPECT_DIVISOR: u64 = 8;
+const SUSPECT_DIVISOR: u64 = 4;
 const MIN_SUSPECT_MS: u64 = 500;
 /// Before the deadline, a site is dropped only if it needs this many times the time that it has.
 const SLOW_MARGIN: f64 = 1.5;

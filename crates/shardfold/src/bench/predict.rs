@@ -16,7 +16,7 @@ use super::arguments::ABSENCE_CUTOFF_MARGIN;
 use super::local::{Dtype, build_flat_layout};
 use super::plan::{Capacity, Fault, SitePlan, Workload};
 use crate::context::Context;
-use crate::deploy::{AggregatorOptions, SLICES_PER_AGGREGATOR, build_argument_error};
+use crate::deploy::{AggregatorOptions, build_argument_error, choose_slice_count};
 use crate::output::CommandResult;
 
 /// The model gives up at this multiple of the lower bound.
@@ -131,7 +131,7 @@ impl PlanArguments {
     fn build_scenario(&self, plans: &[SitePlan], ingress_rate: u64, bound_seconds: f64) -> Result<Scenario> {
         let memory_limit = self.aggregator.get_memory_limit();
         let layout = build_flat_layout(self.dtype, self.update_size)?;
-        let vector = VectorSpec::new(&layout, self.aggregator_count * SLICES_PER_AGGREGATOR, memory_limit, false);
+        let vector = VectorSpec::new(&layout, choose_slice_count(&layout, self.aggregator_count), memory_limit, false);
         let block_bytes = vector.block_lane_count as usize * 4;
         let block_count =
             self.update_size as f64 * plans.len() as f64 / block_bytes as f64 / f64::from(self.aggregator_count);

@@ -22,7 +22,7 @@ use clap::Subcommand;
 use shardfold_core::error::{Error, ErrorCode};
 
 pub use self::local::{LocalCluster, LocalClusterOptions, StartOutcome};
-pub use self::options::{AggregatorOptions, ClusterOptions, SLICES_PER_AGGREGATOR};
+pub use self::options::{AggregatorOptions, ClusterOptions, choose_slice_count};
 use crate::context::Context;
 use crate::output::CommandResult;
 

@@ -22,7 +22,9 @@ use shardfold_core::settings::{ClusterSettings, Genesis, NodeRole, NodeSpec};
 use super::build_argument_error;
 use crate::output::sanitize_text;
 
-pub const SLICES_PER_AGGREGATOR: u32 = 8;
+const SLICES_PER_AGGREGATOR: u32 = 8;
+/// A slice is copied once it is sealed, so its size bounds the time from the last byte to the commit.
+const MAX_DEFAULT_SLICE_BYTES: u64 = 128 << 20;
 const MAX_SLICE_COUNT: i64 = 65_536;
 const MIN_SITE_TIMEOUT: Duration = Duration::from_millis(100);
 pub const DEFAULT_MEMORY_LIMIT: u64 = 256_000_000;
@@ -44,7 +46,7 @@ pub struct ModelOptions {
 /// The settings that the first log entry records.
 #[derive(Args, Clone, Debug, PartialEq)]
 pub struct ClusterOptions {
-    /// How many slices the vector is cut into [default: 8 for each aggregator]
+    /// How many slices the vector is cut into [default: 8 for each aggregator, or more to keep each under 128 MiB]
     #[arg(long = "slices", value_name = "M", value_parser = value_parser!(u32).range(1..=MAX_SLICE_COUNT))]
     pub slice_count: Option<u32>,
     /// How long a site may stay silent before it is dropped from a round
@@ -56,6 +58,14 @@ pub struct ClusterOptions {
     /// Keep the mean of BF16 and F16 tensors in float32
     #[arg(long, value_name = "DTYPE", value_parser = ["f32"], ignore_case = true)]
     pub output_dtype: Option<String>,
+}
+
+/// Returns the default slice count, which is a multiple of `aggregator_count`.
+pub fn choose_slice_count(layout: &Layout, aggregator_count: u32) -> u32 {
+    let byte_count: u64 = layout.tensors.iter().map(|tensor| tensor.byte_count).sum();
+    let share_count = byte_count.div_ceil(MAX_DEFAULT_SLICE_BYTES * u64::from(aggregator_count));
+    aggregator_count
+        * (share_count.min(MAX_SLICE_COUNT as u64 / u64::from(aggregator_count)) as u32).max(SLICES_PER_AGGREGATOR)
 }
 
 impl ClusterOptions {
@@ -80,7 +90,7 @@ impl ClusterOptions {
         if self.site_timeout < MIN_SITE_TIMEOUT {
             return Err(build_argument_error(format!("--site-timeout must be at least {MIN_SITE_TIMEOUT:?}")));
         }
-        let slice_count = self.slice_count.unwrap_or(SLICES_PER_AGGREGATOR * aggregator_count);
+        let slice_count = self.slice_count.unwrap_or_else(|| choose_slice_count(&layout, aggregator_count));
         let site_timeout_ms = self.site_timeout.as_millis() as u64;
         Ok(Genesis {
             settings: ClusterSettings { site_timeout_ms, keep_rounds: self.keep_rounds },
