@@ -9,7 +9,7 @@ from shardfold._tensors import TensorView
 __version__: str
 FLAT_TENSOR_NAME: str
 
-def run_command_line(self_command: list[str], arguments: list[str]) -> int: ...
+def run_command_line(self_command: list[str], arguments: list[str], host_bytes: int) -> int: ...
 
 @final
 class TensorSet:

@@ -11,8 +11,10 @@ use std::ffi::OsString;
 use pyo3::prelude::*;
 
 /// Runs one command and returns its exit code. `self_command` starts the command line in a new process.
+/// `host_bytes` is the interpreter's resident memory, which counts toward an aggregator's limit.
 #[pyfunction]
-fn run_command_line(py: Python<'_>, self_command: Vec<OsString>, arguments: Vec<OsString>) -> u8 {
+fn run_command_line(py: Python<'_>, self_command: Vec<OsString>, arguments: Vec<OsString>, host_bytes: u64) -> u8 {
+    shardfold_aggregator::reserve_host_memory(host_bytes);
     shardfold::set_self_command(self_command);
     py.detach(|| shardfold::run_command_line(arguments))
 }

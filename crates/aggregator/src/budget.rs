@@ -3,6 +3,8 @@
 //! Files are written with direct I/O, so there are no dirty pages. Downloads read through the page cache, whose clean
 //! pages the kernel reclaims.
 
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use anyhow::ensure;
 use shardfold_config::{AggregatorConfig, SpoolPolicy};
 use shardfold_core::fold::Limits;
@@ -34,6 +36,13 @@ const STREAM_USER_BYTES: u64 = STREAM_CHUNK_BYTES as u64 + 80 * KIB;
 const AUTOTUNED_SEND_BYTES: u64 = 4 * MIB;
 /// A row of the largest pass: 128 sites, the totals and the upstream block.
 const MIN_BLOCK_COUNT: u64 = 130;
+
+static HOST_BYTES: AtomicU64 = AtomicU64::new(0);
+
+/// Charges every later budget with the memory of a program that hosts this one, such as the Python interpreter.
+pub fn reserve_host_memory(byte_count: u64) {
+    HOST_BYTES.store(byte_count, Ordering::Relaxed);
+}
 
 #[derive(Clone, Debug)]
 pub struct Budget {
@@ -93,6 +102,7 @@ impl Budget {
         let send_buffer_bytes = stream_bytes - STREAM_USER_BYTES;
 
         let fixed_bytes = BASE_BYTES
+            + HOST_BYTES.load(Ordering::Relaxed)
             + memory_limit / 50 // Metadata grows with the rounds that a larger machine takes on.
             + thread_count as u64 * THREAD_BYTES
             + (upload_connection_count + handshake_count + reader_connection_count) * CONNECTION_BYTES

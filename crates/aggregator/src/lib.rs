@@ -18,7 +18,7 @@ mod upload;
 use std::sync::Arc;
 
 use anyhow::Context;
-pub use budget::{Budget, MIN_MEMORY_LIMIT, choose_thread_count};
+pub use budget::{Budget, MIN_MEMORY_LIMIT, choose_thread_count, reserve_host_memory};
 use shardfold_config::AggregatorConfig;
 use shardfold_transport::{ControlClient, TlsContext, bind_listener};
 
