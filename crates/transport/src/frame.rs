@@ -1,6 +1,6 @@
 //! Frames: a little-endian `u32` length and that many bytes of postcard. Payload bytes travel between frames.
 
-use std::io::{self, IoSlice};
+use std::io;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -136,17 +136,19 @@ impl FrameWriter {
     }
 
     /// Passes the queued frames and then `payload` to the kernel, so no `flush` needs to follow. Not cancel safe.
-    pub async fn write_payload(&mut self, mut payload: &[u8]) -> io::Result<()> {
+    pub async fn write_payload(&mut self, payload: &[u8]) -> io::Result<()> {
+        self.write_payload_part(payload, false).await
+    }
+
+    /// Like `write_payload`. `has_more` promises a prompt next write, with which the kernel fills the last packet.
+    pub async fn write_payload_part(&mut self, mut payload: &[u8], has_more: bool) -> io::Result<()> {
         loop {
             self.stream.flush().await?;
             let queued = &self.queue[self.sent_count..];
             if queued.is_empty() && payload.is_empty() {
                 break;
             }
-            let byte_count = self.stream.encrypt_some(&[IoSlice::new(queued), IoSlice::new(payload)])?;
-            if byte_count == 0 {
-                return Err(io::ErrorKind::WriteZero.into());
-            }
+            let byte_count = self.stream.write_some([queued, payload], has_more)?;
             let queued_count = byte_count.min(queued.len());
             self.sent_count += queued_count;
             payload = &payload[byte_count - queued_count..];

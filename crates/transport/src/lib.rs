@@ -5,6 +5,7 @@ mod frame;
 pub mod monitor;
 pub mod pki;
 mod rate_limiter;
+mod record;
 mod stream;
 mod tls;
 

@@ -1,130 +1,220 @@
-//! The two directions of a TLS session, with large socket reads but no large buffer for each connection.
+//! The two directions of a TLS session, with large socket operations but no large buffer for each connection.
 
 use std::cell::RefCell;
 use std::future::poll_fn;
-use std::io::{self, IoSlice, Read, Write};
+use std::io;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use parking_lot::Mutex;
-use tokio::io::{AsyncRead, ReadBuf};
+use rustix::net::SendFlags;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, Interest, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 
-const READ_BUFFER_BYTES: usize = 256 << 10;
+use crate::record::{
+    HEADER_BYTES, MAX_PLAINTEXT_BYTES, MAX_RECORD_BYTES, OVERHEAD_BYTES, RecordCipher, build_closed_error,
+    convert_tls_error, parse_record_length,
+};
+
 /// How far a socket read may pass the requested bytes. It covers record overhead and the next few messages.
-const READ_AHEAD_BYTES: usize = 2 << 10;
-/// The most ciphertext that a connection holds while its socket is full.
-const SEND_BUFFER_BYTES: usize = 66 << 10;
+const READ_AHEAD_BYTES: usize = 1 << 10;
+const CIPHERTEXT_BUFFER_BYTES: usize = (256 << 10) + READ_AHEAD_BYTES;
+/// One socket write, and so the most ciphertext that a connection holds while its socket is full.
+const WRITE_BYTES: usize = 66 << 10;
+/// The capacity that a connection's buffers keep while they are empty.
+const IDLE_BUFFER_BYTES: usize = 2 * READ_AHEAD_BYTES;
 
 thread_local! {
-    static READ_BUFFER: RefCell<Box<[u8]>> = RefCell::new(vec![0; READ_BUFFER_BYTES].into());
+    static CIPHERTEXT_BUFFER: RefCell<Box<[u8]>> = RefCell::new(vec![0; CIPHERTEXT_BUFFER_BYTES].into());
 }
 
-type SharedSession = Arc<Mutex<rustls::Connection>>;
+/// Reads one record at a time, so that none of the application's bytes end up in rustls's buffers.
+pub(crate) async fn complete_handshake(socket: &mut TcpStream, session: &mut rustls::Connection) -> io::Result<()> {
+    let (mut record, mut result) = (Vec::new(), Ok(()));
+    loop {
+        record.clear();
+        while session.wants_write() {
+            session.write_tls(&mut record)?;
+        }
+        // After a failure these bytes are the alert, and the failure is the better error.
+        let written = socket.write_all(&record).await;
+        result.and(written)?;
+        if !session.is_handshaking() {
+            return Ok(());
+        }
+        let mut header = [0; HEADER_BYTES];
+        socket.read_exact(&mut header).await?;
+        // rustls names the fault in a header that is not TLS, and needs no body for that.
+        result = feed_session(session, &header);
+        if result.is_ok() {
+            record.resize(parse_record_length(&header).map_err(convert_tls_error)? - HEADER_BYTES, 0);
+            socket.read_exact(&mut record).await?;
+            result = feed_session(session, &record);
+        }
+    }
+}
 
-pub(crate) fn split_stream(socket: TcpStream, mut session: rustls::Connection) -> (StreamReader, StreamWriter) {
-    session.set_buffer_limit(Some(SEND_BUFFER_BYTES));
-    let session = Arc::new(Mutex::new(session));
-    let (read_half, write_half) = socket.into_split();
-    let reader = StreamReader { socket: read_half, session: session.clone(), surplus_ciphertext: Vec::new() };
-    (reader, StreamWriter { socket: write_half, session })
+fn feed_session(session: &mut rustls::Connection, mut bytes: &[u8]) -> io::Result<()> {
+    while !bytes.is_empty() {
+        if session.read_tls(&mut bytes)? == 0 {
+            return Err(build_closed_error());
+        }
+        session.process_new_packets().map_err(convert_tls_error)?;
+    }
+    Ok(())
+}
+
+/// Bytes that wait in a connection. A small backlog reuses its allocation, and a large one frees it.
+#[derive(Default)]
+struct Backlog {
+    bytes: Vec<u8>,
+    consumed_count: usize,
+}
+
+impl Backlog {
+    fn get_bytes(&self) -> &[u8] {
+        &self.bytes[self.consumed_count..]
+    }
+
+    fn append(&mut self, bytes: &[u8]) {
+        self.bytes.reserve_exact(bytes.len());
+        self.bytes.extend_from_slice(bytes);
+    }
+
+    fn consume(&mut self, byte_count: usize) {
+        self.consumed_count += byte_count;
+        if self.consumed_count == self.bytes.len() {
+            self.consumed_count = 0;
+            self.bytes.clear();
+            if self.bytes.capacity() > IDLE_BUFFER_BYTES {
+                self.bytes = Vec::new();
+            }
+        }
+    }
 }
 
 pub(crate) struct StreamReader {
     socket: OwnedReadHalf,
-    session: SharedSession,
-    /// Received bytes that the last output had no room for.
-    surplus_ciphertext: Vec<u8>,
+    cipher: RecordCipher,
+    /// Plaintext that the last output had no room for.
+    surplus: Backlog,
+    /// The received part of the next record.
+    partial_record: Backlog,
+    /// Ends the stream for good, once the plaintext before it is read.
+    failure: Option<rustls::Error>,
 }
 
 impl StreamReader {
-    /// Reads at least one byte into `output`, which must not be empty. Cancel safe.
+    pub fn new(socket: OwnedReadHalf, cipher: RecordCipher) -> Self {
+        Self { socket, cipher, surplus: Backlog::default(), partial_record: Backlog::default(), failure: None }
+    }
+
+    /// Reads at least one byte into `output`, which must not be empty, and may overwrite the rest. Cancel safe.
     pub async fn read_some(&mut self, output: &mut [u8]) -> io::Result<usize> {
-        poll_fn(|context| READ_BUFFER.with_borrow_mut(|buffer| self.poll_read(context, buffer, output))).await
+        poll_fn(|context| CIPHERTEXT_BUFFER.with_borrow_mut(|buffer| self.poll_read(context, buffer, output))).await
     }
 
     fn poll_read(&mut self, context: &mut Context, buffer: &mut [u8], output: &mut [u8]) -> Poll<io::Result<usize>> {
-        let mut surplus = self.surplus_ciphertext.as_slice();
-        let mut output_count = decrypt_into(&mut self.session.lock(), &mut surplus, output)?;
-        self.surplus_ciphertext.drain(..self.surplus_ciphertext.len() - surplus.len());
-        // Ciphertext is longer than its plaintext, so a read of about the output's size leaves little surplus.
-        let read_limit = buffer.len().min(output.len() + READ_AHEAD_BYTES);
+        let mut output_count = self.surplus.get_bytes().len().min(output.len());
+        output[..output_count].copy_from_slice(&self.surplus.get_bytes()[..output_count]);
+        self.surplus.consume(output_count);
         while output_count == 0 {
-            let mut received = ReadBuf::new(&mut buffer[..read_limit]);
+            if let Some(failure) = &self.failure {
+                return Poll::Ready(Err(convert_tls_error(failure.clone())));
+            }
+            // A read of about the output's size, or of the rest of a longer record, leaves little surplus.
+            let partial = self.partial_record.get_bytes();
+            let record_length = partial.first_chunk().and_then(|header| parse_record_length(header).ok()).unwrap_or(0);
+            let read_end = buffer.len().min(output.len().max(record_length) + READ_AHEAD_BYTES);
+            let mut received = ReadBuf::new(&mut buffer[partial.len()..read_end]);
             ready!(Pin::new(&mut self.socket).poll_read(context, &mut received))?;
-            let mut ciphertext = received.filled();
-            if ciphertext.is_empty() {
+            let filled_count = partial.len() + received.filled().len();
+            if filled_count == partial.len() {
                 return Poll::Ready(Err(build_closed_error()));
             }
-            output_count = decrypt_into(&mut self.session.lock(), &mut ciphertext, output)?;
-            self.surplus_ciphertext.extend_from_slice(ciphertext);
+            buffer[..partial.len()].copy_from_slice(partial);
+            self.partial_record.consume(partial.len());
+            self.failure = self.decrypt_records(&mut buffer[..filled_count], output, &mut output_count).err();
         }
         Poll::Ready(Ok(output_count))
     }
-}
 
-/// Consumes `ciphertext` until it is empty or `output` is full, and returns the count of output bytes.
-fn decrypt_into(session: &mut rustls::Connection, ciphertext: &mut &[u8], output: &mut [u8]) -> io::Result<usize> {
-    let mut output_count = 0;
-    loop {
-        match session.reader().read(&mut output[output_count..]) {
-            Ok(0) if output_count == 0 => return Err(build_closed_error()),
-            Ok(0) => return Ok(output_count),
-            Ok(count) => output_count += count,
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-            Err(error) => return Err(error),
+    fn decrypt_records(
+        &mut self,
+        mut ciphertext: &mut [u8],
+        output: &mut [u8],
+        output_count: &mut usize,
+    ) -> Result<(), rustls::Error> {
+        while let Some(header) = ciphertext.first_chunk() {
+            let length = parse_record_length(header)?;
+            if length > ciphertext.len() {
+                break;
+            }
+            let (record, rest) = ciphertext.split_at_mut(length);
+            let (byte_count, surplus) = self.cipher.decrypt_record(record, &mut output[*output_count..])?;
+            *output_count += byte_count;
+            self.surplus.append(surplus);
+            ciphertext = rest;
         }
-        if output_count == output.len() || ciphertext.is_empty() {
-            return Ok(output_count);
-        }
-        session.read_tls(ciphertext)?;
-        session.process_new_packets().map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+        self.partial_record.append(ciphertext);
+        Ok(())
     }
-}
-
-fn build_closed_error() -> io::Error {
-    io::Error::new(io::ErrorKind::UnexpectedEof, "the peer closed the connection")
 }
 
 pub(crate) struct StreamWriter {
     socket: OwnedWriteHalf,
-    session: SharedSession,
+    cipher: RecordCipher,
+    /// Ciphertext that the socket has not taken.
+    unsent: Backlog,
 }
 
 impl StreamWriter {
-    /// Encrypts a prefix of `parts`, up to the send buffer's limit, and returns its length.
-    pub fn encrypt_some(&mut self, parts: &[IoSlice]) -> io::Result<usize> {
-        self.session.lock().writer().write_vectored(parts)
+    pub fn new(socket: OwnedWriteHalf, cipher: RecordCipher) -> Self {
+        Self { socket, cipher, unsent: Backlog::default() }
+    }
+
+    /// Sends or keeps a prefix of `parts` and returns its length. A completed `flush` must precede it.
+    ///
+    /// Each part starts a record, so that the reader can decrypt it straight into its own buffer. With `has_more`, the
+    /// kernel holds back a last short packet until the next write.
+    pub fn write_some(&mut self, parts: [&[u8]; 2], mut has_more: bool) -> io::Result<usize> {
+        const _: () = assert!(MAX_RECORD_BYTES <= WRITE_BYTES && WRITE_BYTES <= CIPHERTEXT_BUFFER_BYTES);
+        CIPHERTEXT_BUFFER.with_borrow_mut(|buffer| {
+            let (mut plaintext_count, mut filled_count) = (0, 0);
+            for plaintext in parts.iter().flat_map(|part| part.chunks(MAX_PLAINTEXT_BYTES)) {
+                if filled_count + plaintext.len() + OVERHEAD_BYTES > WRITE_BYTES {
+                    has_more = true;
+                    break;
+                }
+                let output = &mut buffer[filled_count..];
+                filled_count += self.cipher.encrypt_record(plaintext, output).map_err(convert_tls_error)?;
+                plaintext_count += plaintext.len();
+            }
+            let sent_count = self.try_send(&buffer[..filled_count], has_more)?;
+            self.unsent.append(&buffer[sent_count..filled_count]);
+            Ok(plaintext_count)
+        })
     }
 
     /// Passes all ciphertext to the kernel. Cancel safe.
     pub async fn flush(&mut self) -> io::Result<()> {
-        let socket: &TcpStream = self.socket.as_ref();
-        while self.session.lock().wants_write() {
-            poll_fn(|context| socket.poll_write_ready(context)).await?;
-            match self.session.lock().write_tls(&mut NonblockingWriter(socket)) {
-                Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(error),
-                _ => {}
-            }
+        while !self.unsent.get_bytes().is_empty() {
+            self.socket.writable().await?;
+            let sent_count = self.try_send(self.unsent.get_bytes(), false)?;
+            self.unsent.consume(sent_count);
         }
+        // A socket that is never full must not keep other tasks from running.
+        tokio::task::coop::consume_budget().await;
         Ok(())
     }
-}
 
-struct NonblockingWriter<'a>(&'a TcpStream);
-
-impl Write for NonblockingWriter<'_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.try_write(bytes)
-    }
-
-    fn write_vectored(&mut self, parts: &[IoSlice]) -> io::Result<usize> {
-        self.0.try_write_vectored(parts)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+    /// Returns 0 if the socket is full.
+    fn try_send(&self, bytes: &[u8], has_more: bool) -> io::Result<usize> {
+        let socket: &TcpStream = self.socket.as_ref();
+        let flags = if has_more { SendFlags::NOSIGNAL | SendFlags::MORE } else { SendFlags::NOSIGNAL };
+        match socket.try_io(Interest::WRITABLE, || Ok(rustix::net::send(socket, bytes, flags)?)) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(0),
+            result => result,
+        }
     }
 }

@@ -10,18 +10,18 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{PrivateKeyDer, ServerName};
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
 use shardfold_config::Credentials;
 use shardfold_core::error::Result;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::NodeName;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::frame::{FrameReader, FrameWriter};
 use crate::pki::{self, CertificateInfo, build_credential_error};
-use crate::stream::split_stream;
+use crate::record::{RecordCipher, convert_tls_error, extract_ciphers};
+use crate::stream::{StreamReader, StreamWriter, complete_handshake};
 
 /// The ALPN name of the wire protocol version.
 const PROTOCOL_NAME: &[u8] = b"shardfold/1";
@@ -70,6 +70,7 @@ impl TlsContext {
             config.alpn_protocols = vec![PROTOCOL_NAME.to_vec()];
             config.session_storage = Arc::new(NoServerSessionStorage {});
             config.send_tls13_tickets = 0;
+            config.enable_secret_extraction = true;
             Arc::new(config)
         };
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
@@ -105,7 +106,7 @@ impl TlsContext {
 
 /// The client side of a `TlsContext`, which may lack a certificate.
 #[derive(Clone)]
-pub(crate) struct Dialer(TlsConnector);
+pub(crate) struct Dialer(Arc<ClientConfig>);
 
 impl Dialer {
     fn new(roots: Arc<RootCertStore>, resolver: Option<Arc<SingleCertAndKey>>) -> Self {
@@ -120,7 +121,8 @@ impl Dialer {
         config.alpn_protocols = vec![PROTOCOL_NAME.to_vec()];
         config.resumption = rustls::client::Resumption::disabled();
         config.enable_sni = false;
-        Self(Arc::new(config).into())
+        config.enable_secret_extraction = true;
+        Self(Arc::new(config))
     }
 
     pub fn new_anonymous(ca_certificate: &str) -> Result<Self> {
@@ -136,9 +138,8 @@ impl Dialer {
         let server_name = ServerName::try_from(server_name).expect("the server names are valid DNS names");
         let connection = run_with_timeout(HANDSHAKE_TIMEOUT, "the handshake", async {
             let socket = TcpStream::connect(address).await?;
-            configure_socket(&socket)?;
-            let (socket, session) = self.0.connect(server_name, socket).await?.into_inner();
-            Connection::new(socket, session.into())
+            let session = ClientConnection::new(self.0.clone(), server_name).map_err(convert_tls_error)?;
+            Connection::establish(socket, Box::new(session.into())).await
         })
         .await?;
         match (expected_identity, connection.get_peer_identity()) {
@@ -153,12 +154,15 @@ impl Dialer {
 /// An established connection.
 pub struct Connection {
     socket: TcpStream,
-    session: Box<rustls::Connection>,
+    ciphers: (RecordCipher, RecordCipher),
     peer_certificate: Option<CertificateInfo>,
 }
 
 impl Connection {
-    fn new(socket: TcpStream, session: rustls::Connection) -> io::Result<Self> {
+    /// The session is boxed, so that its state does not stay in the caller's task for the life of the connection.
+    async fn establish(mut socket: TcpStream, mut session: Box<rustls::Connection>) -> io::Result<Self> {
+        configure_socket(&socket)?;
+        complete_handshake(&mut socket, &mut session).await?;
         if session.alpn_protocol() != Some(PROTOCOL_NAME) {
             return Err(io::Error::new(
                 io::ErrorKind::InvalidData,
@@ -167,7 +171,7 @@ impl Connection {
         }
         let certificate = session.peer_certificates().and_then(<[_]>::first);
         let info = certificate.map(|der| pki::read_certificate_der(der)).transpose().map_err(io::Error::other)?;
-        Ok(Self { socket, session: Box::new(session), peer_certificate: info })
+        Ok(Self { socket, ciphers: extract_ciphers(*session).map_err(convert_tls_error)?, peer_certificate: info })
     }
 
     /// Returns `None` only after `accept_allowing_anonymous`. The caller checks revocation.
@@ -186,8 +190,9 @@ impl Connection {
 
     /// Dropping the writer ends the stream that the peer reads.
     pub fn split(self) -> (FrameReader, FrameWriter) {
-        let (reader, writer) = split_stream(self.socket, *self.session);
-        (FrameReader::new(reader), FrameWriter::new(writer))
+        let ((read_half, write_half), (read_cipher, write_cipher)) = (self.socket.into_split(), self.ciphers);
+        let reader = FrameReader::new(StreamReader::new(read_half, read_cipher));
+        (reader, FrameWriter::new(StreamWriter::new(write_half, write_cipher)))
     }
 }
 
@@ -213,11 +218,8 @@ pub(crate) async fn run_with_timeout<T>(
 }
 
 async fn accept_with_config(config: &Arc<ServerConfig>, socket: TcpStream) -> io::Result<Connection> {
-    configure_socket(&socket)?;
-    // Boxed, so that the handshake's state does not stay in the caller's task for the life of the connection.
-    let handshake = Box::pin(TlsAcceptor::from(config.clone()).accept(socket));
-    let (socket, session) = run_with_timeout(HANDSHAKE_TIMEOUT, "the handshake", handshake).await?.into_inner();
-    Connection::new(socket, session.into())
+    let session = Box::new(ServerConnection::new(config.clone()).map_err(convert_tls_error)?.into());
+    run_with_timeout(HANDSHAKE_TIMEOUT, "the handshake", Connection::establish(socket, session)).await
 }
 
 fn configure_socket(socket: &TcpStream) -> io::Result<()> {

@@ -1,6 +1,7 @@
 mod control;
 mod frames;
 mod rate_limiter;
+mod records;
 mod tls;
 
 use std::io;
