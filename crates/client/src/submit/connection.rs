@@ -154,8 +154,9 @@ async fn answer_commands(
                 if slice.0 < geometry.slice_count
                     && first_block.saturating_add(block_count) <= geometry.get_block_count(slice) =>
             {
-                for block in first_block..first_block + block_count {
-                    send_block(session, writer, slice, block, &mut buffer).await?;
+                let end = first_block + block_count;
+                for block in first_block..end {
+                    send_block(session, writer, slice, block, block + 1 == end, &mut buffer).await?;
                 }
             }
             UploadCommand::Prove { slice } if slice.0 < geometry.slice_count => {
@@ -180,6 +181,7 @@ async fn send_block(
     writer: &mut FrameWriter,
     slice: SliceIndex,
     block: u32,
+    is_last: bool,
     buffer: &mut Vec<u8>,
 ) -> ConnectionResult<()> {
     let (geometry, source) = (&session.update.geometry, &session.update.source);
@@ -197,7 +199,8 @@ async fn send_block(
             *buffer = reading.await.map_err(Disconnect::Fatal)?;
         }
         session.record_payload(length as u64).map_err(Disconnect::Fatal)?;
-        writer.write_payload(buffer).await?;
+        let has_more = !is_last || offset + chunk_bytes < range.end;
+        writer.write_payload_part(buffer, has_more && session.limiter.get_rate().is_none()).await?;
     }
     Ok(())
 }
