@@ -5,16 +5,14 @@
 
 use std::ops::Range;
 
-use half::slice::HalfFloatSliceExt;
-use half::{bf16, f16};
-
 use crate::geometry::{Geometry, RoundKind, Run};
+use crate::half_float::{narrow_to_bf16, narrow_to_f16, widen_bf16, widen_f16};
 use crate::layout::LaneType;
 
 pub const MAX_WEIGHT: u64 = 1 << 40;
 /// The bits of 2^100, the largest admitted `|weight * value|`. Infinity and every NaN have larger magnitude bits.
 const MAX_PRODUCT_BITS: i32 = (127 + 100) << 23;
-/// The lane count of the stack buffers that F16 conversion and validation use.
+/// The lane count of the stack buffer that validation uses.
 const CHUNK_LANE_COUNT: usize = 1024;
 
 /// The first lane whose weighted value is NaN, infinite or above 2^100.
@@ -66,16 +64,13 @@ pub fn write_mean(geometry: &Geometry, lanes: Range<u64>, totals: &[f32], total_
     for run in geometry.iterate_runs(lanes) {
         let totals = &totals[run.lane_offset as usize..][..run.lane_count as usize];
         let output = &mut output[run.output_offset as usize..];
-        match run.output_type {
-            _ if is_copied(geometry, &run) => {
-                let width = run.output_type.get_byte_width() as usize;
-                for (bytes, total) in output.chunks_exact_mut(width).zip(totals) {
-                    bytes.copy_from_slice(&total.to_bits().to_le_bytes()[..width]);
-                }
+        if is_copied(geometry, &run) {
+            let width = run.output_type.get_byte_width() as usize;
+            for (bytes, total) in output.chunks_exact_mut(width).zip(totals) {
+                bytes.copy_from_slice(&total.to_bits().to_le_bytes()[..width]);
             }
-            LaneType::BF16 => encode_lanes(totals, output, |total| bf16::from_f32(total / divisor).to_le_bytes()),
-            LaneType::F16 => encode_lanes(totals, output, |total| f16::from_f32(total / divisor).to_le_bytes()),
-            _ => encode_lanes(totals, output, |total| (total / divisor).to_le_bytes()),
+        } else {
+            divide_run(run.output_type, totals, divisor, output);
         }
     }
 }
@@ -91,6 +86,16 @@ fn copy_input(totals: &mut [f32], input: &[u8], width: usize) {
     }
 }
 
+#[multiversion::multiversion(targets("x86_64+avx512f+avx512bw+avx512vl", "x86_64+avx2"))]
+fn divide_run(output_type: LaneType, totals: &[f32], divisor: f32, output: &mut [u8]) {
+    match output_type {
+        LaneType::BF16 => encode_lanes(totals, output, |total| narrow_to_bf16(total / divisor).to_le_bytes()),
+        LaneType::F16 => encode_lanes(totals, output, |total| narrow_to_f16(total / divisor).to_le_bytes()),
+        _ => encode_lanes(totals, output, |total| (total / divisor).to_le_bytes()),
+    }
+}
+
+#[inline(always)]
 fn encode_lanes<const WIDTH: usize>(totals: &[f32], output: &mut [u8], encode: impl Fn(f32) -> [u8; WIDTH]) {
     for (bytes, &total) in output.as_chunks_mut().0.iter_mut().zip(totals) {
         *bytes = encode(total);
@@ -100,21 +105,10 @@ fn encode_lanes<const WIDTH: usize>(totals: &[f32], output: &mut [u8], encode: i
 /// Returns whether every weighted value is valid.
 #[multiversion::multiversion(targets("x86_64+avx512f+avx512bw+avx512vl", "x86_64+avx2"))]
 fn add_run(lane_type: LaneType, totals: &mut [f32], input: &[u8], weight: f32) -> bool {
+    let halves = input.as_chunks().0.iter().map(|&bytes| u16::from_le_bytes(bytes));
     match lane_type {
-        LaneType::BF16 => {
-            let widen = |&bytes| f32::from_bits(u32::from(u16::from_le_bytes(bytes)) << 16);
-            add_values(totals, input.as_chunks().0.iter().map(widen), weight)
-        }
-        LaneType::F16 => {
-            totals.chunks_mut(CHUNK_LANE_COUNT).zip(input.chunks(CHUNK_LANE_COUNT * 2)).all(|(totals, input)| {
-                let (mut halves, mut values) = ([f16::ZERO; CHUNK_LANE_COUNT], [0.0; CHUNK_LANE_COUNT]);
-                for (half, &bytes) in halves.iter_mut().zip(input.as_chunks().0) {
-                    *half = f16::from_le_bytes(bytes);
-                }
-                halves[..totals.len()].convert_to_f32_slice(&mut values[..totals.len()]);
-                add_values(totals, values.iter().copied(), weight)
-            })
-        }
+        LaneType::BF16 => add_values(totals, halves.map(widen_bf16), weight),
+        LaneType::F16 => add_values(totals, halves.map(widen_f16), weight),
         _ => add_values(totals, input.as_chunks().0.iter().map(|&bytes| f32::from_le_bytes(bytes)), weight),
     }
 }

@@ -9,6 +9,7 @@ pub mod error;
 pub mod fold;
 pub mod gate;
 pub mod geometry;
+mod half_float;
 pub mod identity;
 pub mod ids;
 pub mod layout;
