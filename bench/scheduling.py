@@ -12,18 +12,26 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-CLUSTER = "--sites 256 --update-size 24MB --aggregators 4 --max-ingress 25MB/s --site-timeout 3s"
-UPLINK = "--uplink 2.2MB/s"
+SITES = "--sites 256 --update-size 24MB --site-timeout 3s"
+CLUSTER = "--aggregators 4 --max-ingress 25MB/s"
+UNIFORM = f"{CLUSTER} --uplink 2.2MB/s"
+WIDE = "--aggregators 16 --max-ingress 6.25MB/s --uplink 2.2MB/s"
 WORKLOADS = {
-    "uniform": UPLINK,
-    "spread": "--uplink 440KB/s --uplink-spread 20",
-    "late": f"{UPLINK} --ready-spread 30s",
-    "stalls": f"{UPLINK} --stall-fraction 0.1 --restart-fraction 0.1 --stall-time 1s",
-    "dropouts-1": f"{UPLINK} --dropout-fraction 0.01 --absent-fraction 0.01",
-    "dropouts-8": f"{UPLINK} --dropout-fraction 0.08",
-    "slow-aggregator": f"{UPLINK} --slow-aggregator 0.4",
-    "round-trips": f"{UPLINK} --round-trip 10ms --round-trip-spread 30",
+    "uniform": UNIFORM,
+    "spread": f"{CLUSTER} --uplink 440KB/s --uplink-spread 20",
+    "late": f"{UNIFORM} --ready-spread 30s",
+    "stalls": f"{UNIFORM} --stall-fraction 0.1 --restart-fraction 0.1 --stall-time 1s",
+    "dropouts-1": f"{UNIFORM} --dropout-fraction 0.01 --absent-fraction 0.01",
+    "dropouts-8": f"{UNIFORM} --dropout-fraction 0.08",
+    "slow-aggregator": f"{UNIFORM} --slow-aggregator 0.4",
+    "round-trips": f"{UNIFORM} --round-trip 10ms --round-trip-spread 30",
+    "round-trip-300": f"{UNIFORM} --round-trip 300ms",
+    "wide": WIDE,
+    "aggregator-loss": f"{WIDE} --kill-aggregator-at 0.5",
+    "leader-loss": f"{WIDE} --kill-leader-at 0.5",
 }
+# The model has identical aggregators and no coordinators.
+UNMODELLED_WORKLOADS = {"slow-aggregator", "aggregator-loss", "leader-loss"}
 POLICIES = ["none", "adaptive", "all"]
 
 
@@ -34,7 +42,7 @@ class Result:
 
 
 def run_round(arguments: argparse.Namespace, workload: str, policy: str, seed: int) -> Result:
-    options = f"{CLUSTER} {WORKLOADS[workload]} --spool-policy {policy} --seed {seed} {arguments.extra}".split()
+    options = f"{SITES} {WORKLOADS[workload]} --spool-policy {policy} --seed {seed} {arguments.extra}".split()
     command = [str(arguments.binary), "plan" if arguments.model else "bench", "--json", *options]
     process = subprocess.run(command, capture_output=True, text=True, check=False)
     if process.returncode != 0:
@@ -62,8 +70,7 @@ def main() -> None:
     parser.add_argument("--extra", default="", help="more options for each run")
     arguments = parser.parse_args()
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.seeds)
-    # The model has identical aggregators.
-    workloads = [name for name in arguments.workloads if not (arguments.model and name == "slow-aggregator")]
+    workloads = [name for name in arguments.workloads if not (arguments.model and name in UNMODELLED_WORKLOADS)]
 
     print("Each cell: median ratio / worst ratio / median bytes sent per accepted byte\n")
     print("| Workload | " + " | ".join(arguments.policies) + " |\n" + "|---" * (len(arguments.policies) + 1) + "|")
