@@ -8,7 +8,7 @@ from pathlib import Path
 
 from tests.faults.history import HistoryWriter, Incident, MachineFault
 from tests.support.cluster import Cluster
-from tests.support.disks import flip_bits, restore_disk, save_disk
+from tests.support.disks import FlippedBit, flip_bits, restore_disk, save_disk
 from tests.support.network import DIRECTIONS
 
 # Relative frequencies. Every kind but "cluster-restart" affects one machine.
@@ -58,6 +58,8 @@ class FaultInjector:
         self.history = history
         self.kinds = [kind for kind in kinds if kind != "partition" or cluster.network]
         self._snapshots: dict[str, Path] = {}
+        self._corrupt_node = ""
+        self._flipped_bits: list[FlippedBit] = []
         self._start: float | None = None
         self._has_crashed = False
 
@@ -68,6 +70,10 @@ class FaultInjector:
         node = generator.choice(self.cluster.list_nodes(role))
         if role == "coordinator" and generator.random() < 0.5:
             node = self.cluster.get_leader()
+        elif role == "aggregator" and kind in _DISK_EFFECTS and self._flipped_bits:
+            # Unrepaired corruption is a failure in progress, so damage to another disk would be a second one.
+            node = self._corrupt_node
+        self._flipped_bits = [bit for bit in self._flipped_bits if bit.is_present()]
         detail = ""
         if kind == "partition":
             detail = generator.choice(DIRECTIONS)
@@ -111,7 +117,9 @@ class FaultInjector:
             cluster.kill_nodes(*cluster.list_nodes())
         if _DISK_EFFECTS.get(plan.kind) == "corrupt":
             generator = random.Random(plan.seed)
-            flip_bits(cluster.get_data_directory(node), generator, generator.choice([0.0, 0.5, 1.0]))
+            bits = flip_bits(cluster.get_data_directory(node), generator, generator.choice([0.0, 0.5, 1.0]))
+            if node.startswith("aggregator"):
+                self._corrupt_node, self._flipped_bits = node, self._flipped_bits + bits
 
     def heal_fault(self, plan: FaultPlan) -> None:
         if plan.kind == "pause":

@@ -1,10 +1,12 @@
 """Damages the data directory of a node."""
 
 import contextlib
+import os
 import random
 import shutil
 import signal
 import subprocess
+from dataclasses import dataclass
 from pathlib import Path
 
 import psutil
@@ -32,17 +34,31 @@ def restore_disk(cluster: Cluster, node: str, snapshot_directory: Path) -> None:
     subprocess.run(["cp", "--archive", snapshot_directory, cluster.get_data_directory(node)], check=True)
 
 
-def flip_bit(path: Path, offset: int, bit_index: int = 0) -> None:
+@dataclass(frozen=True)
+class FlippedBit:
+    path: Path
+    offset: int
+    damaged_byte: bytes
+
+    def is_present(self) -> bool:
+        """Says whether the file still exists and has not been repaired."""
+        with contextlib.suppress(FileNotFoundError), self.path.open("rb") as file:
+            return os.pread(file.fileno(), 1, self.offset) == self.damaged_byte
+        return False
+
+
+def flip_bit(path: Path, offset: int, bit_index: int = 0) -> FlippedBit:
     with path.open("r+b") as file:
-        file.seek(offset)
-        if byte := file.read(1):
-            file.seek(offset)
-            file.write(bytes([byte[0] ^ (1 << bit_index)]))
+        damaged_byte = bytes(byte ^ (1 << bit_index) for byte in os.pread(file.fileno(), 1, offset))
+        os.pwrite(file.fileno(), damaged_byte, offset)
+    return FlippedBit(path, offset, damaged_byte)
 
 
-def flip_bits(directory: Path, generator: random.Random, file_share: float = 1.0) -> None:
+def flip_bits(directory: Path, generator: random.Random, file_share: float = 1.0) -> list[FlippedBit]:
     """Flips one random bit in `file_share` of the non-empty files under `directory`, at least in one."""
     files = sorted((path, size) for path, size in list_files(directory).items() if size)
+    flipped_bits = []
     for path, size in generator.sample(files, min(len(files), max(1, round(file_share * len(files))))):
         with contextlib.suppress(FileNotFoundError):
-            flip_bit(path, generator.randrange(size), generator.randrange(8))
+            flipped_bits.append(flip_bit(path, generator.randrange(size), generator.randrange(8)))
+    return flipped_bits
