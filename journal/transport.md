@@ -29,15 +29,14 @@ runs. The machine (32 AMD EPYC cores) had a load average above 100, so only the 
 | Read size | 1 connection | 32 connections |
 |---|---|---|
 | 4 KiB | 1.31, 1.24, 1.97 | 1.03, 0.93, 0.98 |
-| 64 KiB (chosen) | 2.65, 2.39, 4.13 | 2.54, 1.87, 1.85 |
-| 256 KiB (first guess) | 2.39, 2.80, 2.98 | 2.14, 1.66, 1.66 |
+| 64 KiB | 2.65, 2.39, 4.13 | 2.54, 1.87, 1.85 |
+| 256 KiB | 2.39, 2.80, 2.98 | 2.14, 1.66, 1.66 |
 
 Raising rustls's send buffer from 66 to 258 KiB gained nothing measurable: the sender had 1.82 to 2.59 against 2.02 to 2.76.
 
 With 32 connections and 256 KiB reads, the receiver spent 66% of its time in the kernel, 14% in AES-GCM, and 20% in the
-rest of user space, mostly rustls's three copies of each record. A record layer of our own, decrypting directly into the
-block, could save at most that 20%. It was not built: nonces, key updates and alerts would become this project's
-cryptographic code. It is the next step if aggregators turn out to be CPU-bound.
+rest of user space, mostly rustls's three copies of each record. `crates/transport/src/record.rs` removes those copies.
+The figures above are from before it (commit 7545270), and the read size stayed at 256 KiB through that change.
 
 ## Start-up cost
 

@@ -93,7 +93,8 @@ impl FrameReader {
         Ok(())
     }
 
-    /// Fills a prefix of `payload` and returns its length, which is 0 only for an empty `payload`. Cancel safe.
+    /// Fills a prefix of `payload` and returns its length, which is 0 only for an empty `payload`. The rest of
+    /// `payload` may be overwritten. Cancel safe.
     pub async fn read_partial_payload(&mut self, payload: &mut [u8]) -> io::Result<usize> {
         if payload.is_empty() { Ok(0) } else { self.stream.read_some(payload).await }
     }
