@@ -51,7 +51,7 @@ pub(super) struct Aggregator {
     pub progress: Option<RoundProgress>,
     /// The sites that should be connected to it.
     pub window: Option<RangeInclusive<SiteId>>,
-    pub is_window_known: bool,
+
     pub first_needed_site: SiteId,
     /// Sites or other aggregators cannot reach it, so it owns no slice for the rest of the round.
     pub is_unreachable: bool,
@@ -81,7 +81,7 @@ impl Aggregator {
             speed: 1.0,
             progress: None,
             window: None,
-            is_window_known: false,
+
             first_needed_site: SiteId::default(),
             is_unreachable: false,
             slow_since: None,

@@ -270,7 +270,12 @@ impl SiteMonitor {
         self.is_network_down = isolated_count >= 2 && 2 * isolated_count > connecting_count;
         complaint_counts.retain(|&index, &mut count| {
             let aggregator = &aggregators[index];
-            aggregator.can_own() && (count >= 2 || count + isolated_count >= connecting_count)
+            let targets = aggregator.window.iter().flat_map(|window| self.records.range(window.clone()));
+            let mut witnesses = targets.filter(|(site, record)| {
+                now - record.heartbeat_at < HEARTBEAT_TIMEOUT_MS
+                    && round.get_site_outcome(**site) == SiteOutcome::Uploading
+            });
+            aggregator.can_own() && (count >= 2 || witnesses.nth(1).is_none())
         });
         self.complaints_since.retain(|index, _| complaint_counts.contains_key(index));
         for index in complaint_counts.into_keys() {

@@ -10,6 +10,7 @@ use crate::chain::{Pass, SumKey, SumName, build_chain};
 use crate::cluster::{Acceptance, ClusterState, Round, SliceCopies, get_required_copy_count};
 use crate::geometry::Geometry;
 use crate::ids::{RoundId, SiteId, SliceIndex, UnixMillis, Version};
+use crate::protocol::view::RoundState;
 
 /// The time without an offer after which passes run past absent sites. It doubles when an offer invalidates them.
 const SPECULATION_PAUSE_MS: u64 = 500;
@@ -23,6 +24,8 @@ const LOSS_CONFIRMATION_MS: u64 = 5000;
 
 pub(super) struct LiveState {
     pub round: RoundId,
+    /// The previous leader ran the round, and this one does not know the aggregators' windows yet.
+    pub is_inherited: bool,
     pub geometry: Geometry,
     pub sites: SiteMonitor,
     pub suspects: Vec<SiteId>,
@@ -45,15 +48,16 @@ pub(super) struct LiveState {
 }
 
 impl LiveState {
-    pub fn new(state: &ClusterState, round: &Round, clock: &Clock) -> Self {
+    pub fn new(state: &ClusterState, round: &Round, is_inherited: bool, clock: &Clock) -> Self {
         let now = clock.get_now();
         Self {
             round: round.shape.round,
+            is_inherited,
             geometry: Geometry::new(&state.get_model().vector, round.shape.kind),
             sites: SiteMonitor::new(now),
             suspects: Vec::new(),
             // A new leader does not know what its predecessor allowed, and must not discard running passes.
-            runnable_group_count: if now == 0 && !round.members.is_empty() {
+            runnable_group_count: if is_inherited && !round.members.is_empty() {
                 round.shape.groups.len() as u32
             } else {
                 0
@@ -64,7 +68,7 @@ impl LiveState {
             invalidation_count: 0,
             decided_group_count: 0,
             plan_inputs: None,
-            synced_version: if now == 0 { state.version } else { Version::default() },
+            synced_version: if is_inherited { state.version } else { Version::default() },
             accepted_limit: round.get_accepted_limit(),
             last_offer_at: now,
             deadline_reviewed_at: now,
@@ -98,7 +102,7 @@ impl LiveState {
     }
 
     fn get_plan_inputs(round: &Round) -> (usize, u32, bool, u32) {
-        let is_open = round.state == crate::protocol::view::RoundState::Open;
+        let is_open = round.state == RoundState::Open;
         (round.member_changes.len(), round.withdrawn_count, is_open, round.accepted_group_count)
     }
 

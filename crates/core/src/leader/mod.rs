@@ -55,6 +55,8 @@ pub enum Topic {
     Rounds,
     /// An aggregator reported.
     Reports,
+    /// A new leader has learned every aggregator's window.
+    Windows,
 }
 
 /// What the coordinator does next with a request.
@@ -225,7 +227,7 @@ impl Leader {
         if self.synced_round != current_round {
             self.synced_round = current_round;
             self.finish_round(state);
-            self.live = live_round.map(|round| LiveState::new(state, round, &self.clock));
+            self.live = live_round.map(|round| LiveState::new(state, round, previous.is_none(), &self.clock));
             self.changed_topics.insert(Topic::Rounds);
             self.aggregators.mark_all_assignments_changed();
         }
@@ -262,6 +264,10 @@ impl Leader {
                 self.aggregators.mark_inventory_changed();
             }
             targets::update_windows(&mut self.aggregators, &live.uploading_sites, &mut self.changed_topics);
+            if live.is_inherited && self.aggregators.has_all_owners_reported() {
+                live.is_inherited = false;
+                self.changed_topics.insert(Topic::Windows);
+            }
         }
         if is_review_due {
             self.review_round(state, round);

@@ -308,14 +308,14 @@ impl Leader {
         }
         let round = state.get_round(id)?;
         let site = get_participant(round, identity)?;
-        let view = self.build_site_view(round, site);
-        if let Some(live) = self.live.as_mut().filter(|_| view.outcome == SiteOutcome::Uploading) {
+        if let Some(live) = self.live.as_mut().filter(|_| round.get_site_outcome(site) == SiteOutcome::Uploading) {
             live.sites.record_heartbeat(site, report, self.clock.get_now());
             // A new leader learns the windows from the first reports. Replying earlier would disconnect the site.
-            if may_wait && known_serial != 0 && self.aggregators.is_any_window_unknown() {
-                return Ok(Step::Wait(Topic::Reports));
+            if may_wait && known_serial != 0 && live.is_inherited {
+                return Ok(Step::Wait(Topic::Windows));
             }
         }
+        let view = self.build_site_view(round, site);
         Ok(wait_or_respond(may_wait && view.serial == known_serial, Topic::Site(site), || Response::Site(view)))
     }
 

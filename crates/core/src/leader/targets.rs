@@ -39,10 +39,6 @@ pub(super) fn update_windows(
     let mut changed_ranges = Vec::new();
     for (_, aggregator) in aggregators.iterate_mut() {
         let window = compute_window(aggregator, uploading_sites);
-        if !aggregator.is_window_known && aggregator.resources.is_some() {
-            aggregator.is_window_known = true;
-            changed_topics.insert(Topic::Reports);
-        }
         if window == aggregator.window {
             continue;
         }
@@ -68,9 +64,9 @@ impl Aggregator {
 }
 
 impl Aggregators {
-    /// Returns whether an owner's window does not reflect its first report to this leader yet.
-    pub(super) fn is_any_window_unknown(&self) -> bool {
-        self.iterate()
-            .any(|(_, owner)| !owner.slices.is_empty() && owner.liveness != Liveness::Down && !owner.is_window_known)
+    /// Returns whether each owner of a slice has reported to this leader or has timed out.
+    pub(super) fn has_all_owners_reported(&self) -> bool {
+        let mut owners = self.iterate().map(|(_, aggregator)| aggregator).filter(|owner| !owner.slices.is_empty());
+        owners.all(|owner| owner.resources.is_some() || owner.liveness == Liveness::Down)
     }
 }
