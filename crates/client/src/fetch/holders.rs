@@ -74,14 +74,26 @@ impl Holders {
         }
     }
 
-    /// Chooses the holder of `slice` that failed least recently, and then the one with the fewest reads from this
-    /// process. The caller must call `release_holder`.
-    pub fn acquire_holder(&self, slice: SliceIndex) -> Option<Endpoint> {
+    /// Removes the last of `slices` that the `connected` holder has, or else the last one. Staying with a holder
+    /// saves a TLS handshake for each slice, and another wait for one of the holder's reader connections.
+    pub fn take_next_slice(&self, slices: &mut Vec<SliceIndex>, connected: Option<&Endpoint>) -> Option<SliceIndex> {
+        let download = &self.state.lock().download;
+        let holder_index = download.endpoints.iter().position(|endpoint| Some(endpoint) == connected);
+        let position = holder_index.and_then(|index| {
+            slices.iter().rposition(|slice| download.slices[slice.0 as usize].holders.contains(&(index as u32)))
+        });
+        position.map(|position| slices.swap_remove(position)).or_else(|| slices.pop())
+    }
+
+    /// Chooses the holder of `slice` that failed least recently, then the `connected` one, and then the one with the
+    /// fewest reads from this process. The caller must call `release_holder`.
+    pub fn acquire_holder(&self, slice: SliceIndex, connected: Option<&Endpoint>) -> Option<Endpoint> {
         let State { download, usage, .. } = &mut *self.state.lock();
         let holders = download.slices[slice.0 as usize].holders.iter();
         let chosen = holders.filter_map(|&index| download.endpoints.get(index as usize)).min_by_key(|&endpoint| {
             let Usage { active_count, failed_at } = *usage.entry(endpoint.clone()).or_default();
-            (failed_at.filter(|time| time.elapsed() < FAILURE_PENALTY), active_count, rand::random::<u32>())
+            let failed_at = failed_at.filter(|time| time.elapsed() < FAILURE_PENALTY);
+            (failed_at, Some(endpoint) != connected, active_count, rand::random::<u32>())
         });
         let Some(endpoint) = chosen else {
             self.refresh_request.notify_one();

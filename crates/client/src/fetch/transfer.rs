@@ -103,8 +103,9 @@ impl Transfer {
                 let (transfer, slices) = &*shared;
                 let mut stream =
                     Stream { sink: transfer.sink.clone(), idle_channel: None, buffer: Vec::new(), pending_write: None };
-                let pop_slice = || slices.lock().pop();
-                while let Some(slice) = pop_slice() {
+                let take_slice =
+                    |stream: &Stream| transfer.holders.take_next_slice(&mut slices.lock(), stream.get_holder());
+                while let Some(slice) = take_slice(&stream) {
                     transfer.download_slice(slice, &mut stream).await?;
                 }
                 Ok(())
@@ -171,7 +172,7 @@ impl Transfer {
         let (mut failure_count, mut overload_count, mut first_failure_at) = (0, 0, None);
         loop {
             let mut cause = "no aggregator holds it".to_owned();
-            if let Some(endpoint) = self.holders.acquire_holder(read.key.slice) {
+            if let Some(endpoint) = self.holders.acquire_holder(read.key.slice, stream.get_holder()) {
                 let start_count = read.hasher.count();
                 let stall_timeout = (STALL_TIMEOUT * (1 + failure_count / 2)).min(MAX_STALL_TIMEOUT);
                 let outcome = self.read_from_holder(&endpoint, read, stream, stall_timeout).await;
@@ -257,6 +258,10 @@ struct Stream {
 }
 
 impl Stream {
+    fn get_holder(&self) -> Option<&Endpoint> {
+        self.idle_channel.as_ref().map(|channel| &channel.endpoint)
+    }
+
     async fn write_buffer(&mut self, offset: u64) -> Result<()> {
         if !self.sink.is_blocking() {
             return self.sink.write_range(offset, &self.buffer);
