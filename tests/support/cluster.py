@@ -162,10 +162,12 @@ class Cluster:
 
     def get_pid(self, node: str) -> int | None:
         """Returns the process ID of `node`, or None if it is not running."""
-        with contextlib.suppress(FileNotFoundError, ValueError, psutil.Error):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError, ValueError):
             pid = int((self.directory / "nodes" / node / "pid").read_text())
-            # The command line rules out a zombie, and a process that has reused the ID.
-            if any(str(self.directory) in argument for argument in psutil.Process(pid).cmdline()):
+            # An exiting process has no command line but still holds its files. One that has reused
+            # the ID has another command line.
+            command_line = Path(f"/proc/{pid}/cmdline").read_text()
+            if not _has_exited(pid) and (not command_line or str(self.directory) in command_line):
                 return pid
         return None
 
