@@ -70,7 +70,7 @@ pub async fn run_coordinator(config: CoordinatorConfig, trust_disk: bool) -> any
 
 async fn run_replica(service: &Service, replica: &Replica, trust_disk: bool) -> anyhow::Result<()> {
     let raft = replica.start_raft(trust_disk).await?;
-    let result = tokio::try_join!(replica.enable_elections(), service.lead_when_elected(raft));
+    let result = tokio::try_join!(replica.control_elections(raft), service.lead_when_elected(raft));
     consensus::get_metrics(raft).running_state?;
     result.map(drop)
 }

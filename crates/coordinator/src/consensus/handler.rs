@@ -81,7 +81,7 @@ impl PeerSession {
                 PeerResponse::Voted(raft.pre_vote(request).await?)
             }
             RaftRequest::TransferLeader(request) => {
-                ensure!(raft.runtime_config().is_elect_enabled(), "{} is catching up.", replica.name);
+                ensure!(replica.has_reached_floor(), "{} is catching up.", replica.name);
                 PeerResponse::LeaderTransferred(raft.handle_transfer_leader(request).await?)
             }
             RaftRequest::SnapshotChunk { offset, bytes } => {

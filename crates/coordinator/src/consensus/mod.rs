@@ -1,5 +1,6 @@
 //! One coordinator's part in Raft: the restart gate, the calls between coordinators, and membership.
 
+mod elections;
 mod handler;
 mod membership;
 mod network;
@@ -117,8 +118,10 @@ fn build_config() -> openraft::Config {
         enable_leader_restore: Some(false),
         // The restart gate makes a follower with an old disk safe, and this lets the leader send its entries again.
         allow_log_reversion: Some(true),
-        // A leader that hears no quorum pauses its heartbeats, so that followers which still hear it can elect.
-        quorum_loss_probe_interval: Some(2 * ELECTION_TIMEOUT_MS.end + 200),
+        // This would let a majority depose a leader that still reaches only one of its members. It is off because
+        // it turns every stall of one lease into an election, and a slow disk into no leader at all. Turn it on if
+        // partial partitions are common (journal/raft-timeouts.md).
+        quorum_loss_probe_interval: None,
         // The leader's fsync overlaps with the followers'.
         broadcast_submitted_on_append: Some(true),
         backoff: Some("10ms 20ms 40ms ...200ms".into()),

@@ -6,20 +6,18 @@ use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use openraft::async_runtime::WatchReceiver;
 use shardfold_core::gate::{Decision, Floor, Gate};
 use shardfold_core::ids::NodeName;
 
 use super::network::Network;
 use super::peer::{PeerClient, PeerRequest, PeerResponse};
 use super::{Replica, build_config};
-use crate::types::{self, Raft, Vote};
+use crate::types::{Raft, Vote};
 
 /// The pause between two requests to one peer doubles within this range.
 const REPORT_INTERVAL: std::ops::Range<Duration> = Duration::from_millis(10)..Duration::from_millis(100);
 /// How long the gate waits for every voter before it fences or obeys `trust_disk`.
 const GRACE_PERIOD: Duration = Duration::from_secs(2);
-const FIRST_CAMPAIGN_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Replica {
     /// Passes the restart gate and starts Raft. `trust_disk` opens the gate whoever is silent.
@@ -32,31 +30,6 @@ impl Replica {
         let raft = Raft::new(raft_id, config, Network(self.peers.clone()), log, machine).await?;
         tracing::info!(raft_id, term = floor.ballot.term, "Raft started");
         Ok(&self.running.get_or_init(|| (raft, floor)).0)
-    }
-
-    /// Lets this coordinator campaign once its log has reached the floor.
-    pub async fn enable_elections(&self) -> anyhow::Result<()> {
-        let (raft, floor) = self.running.get().expect("start_raft has returned");
-        let mut receiver = raft.metrics();
-        while !floor.admits_candidate(self.storage.log.get_last_log_id().map(types::convert_to_position)) {
-            receiver.changed().await?;
-        }
-        raft.runtime_config().elect(true);
-
-        // A starting cluster need not wait for an election timeout. Pre-votes leave an existing leader alone, and the
-        // voters take turns so that they do not compete.
-        let voters = self.storage.build_report().await?.0.voters.into_iter().flat_map(|voters| voters.sets);
-        let Some(rank) = voters.flatten().position(|name| name == self.name) else { return Ok(()) };
-        let initial_vote = self.storage.log.get_vote();
-        tokio::time::sleep(FIRST_CAMPAIGN_INTERVAL * 5 * rank as u32).await;
-        for _ in 0..5 {
-            if self.storage.log.get_vote() != initial_vote || self.find_remote_leader().is_some() {
-                break;
-            }
-            raft.trigger().elect(true).await?;
-            tokio::time::sleep(FIRST_CAMPAIGN_INTERVAL).await;
-        }
-        Ok(())
     }
 
     async fn wait_for_gate(&self, trust_disk: bool) -> anyhow::Result<Floor> {

@@ -24,6 +24,7 @@ use crate::types::{Proposal, Raft, Vote};
 
 /// How often leadership is confirmed when no read needs it.
 const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(200);
+const RETRY_DELAY: Duration = Duration::from_millis(10);
 const MEMBERSHIP_INTERVAL: Duration = Duration::from_millis(50);
 /// After a tick that took longer than this, requests get as much time before the next one.
 const LONG_TICK: Duration = Duration::from_millis(1);
@@ -61,7 +62,7 @@ impl Leadership {
             } else if confirm_leadership(raft, vote).await {
                 break vote;
             } else {
-                sleep(Duration::from_millis(10)).await;
+                sleep(RETRY_DELAY).await;
             }
         };
         let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as UnixMillis;
@@ -164,6 +165,10 @@ impl Leadership {
         if is_acceptance {
             fail::fail_point!("coordinator-after-accept");
         }
+        if response.is_err() {
+            // Raft refuses at once while no quorum answers, and the next tick would propose the command again.
+            sleep(RETRY_DELAY).await;
+        }
         response.ok()?.data
     }
 
@@ -230,7 +235,7 @@ impl Leadership {
                 if is_deposed || attempt > 1 && started_at.elapsed() > LEADER_TIMEOUT {
                     return;
                 }
-                sleep(Duration::from_millis(10)).await;
+                sleep(RETRY_DELAY).await;
             }
             reads.into_iter().for_each(|read| _ = read.send(()));
         }

@@ -6,12 +6,13 @@ use std::fmt::Debug;
 use std::io;
 use std::ops::RangeBounds;
 use std::sync::Arc;
+use std::time::Instant;
 
 use openraft::storage::{IOFlushed, LogState, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use super::database::{Change, Database, Header};
 use super::exit_on_write_error;
@@ -28,6 +29,7 @@ struct Log {
     /// Unbounded, because the connection limits bound the proposals in flight.
     writes: Option<mpsc::UnboundedSender<Write>>,
     writer: Option<std::thread::JoinHandle<()>>,
+    vote_changes: watch::Sender<()>,
 }
 
 impl Log {
@@ -53,7 +55,8 @@ impl LogStore {
         let (writes, receiver) = mpsc::unbounded_channel();
         let builder = std::thread::Builder::new().name("raft-log".into());
         let writer = builder.spawn(move || run_writer(&database, receiver, &commit_seconds))?;
-        Ok(Self(Arc::new(Mutex::new(Log { header, entries, writes: Some(writes), writer: Some(writer) }))))
+        let log = Log { header, entries, writes: Some(writes), writer: Some(writer), vote_changes: Default::default() };
+        Ok(Self(Arc::new(Mutex::new(log))))
     }
 
     /// Completes the queued writes and releases the file. Later writes fail.
@@ -76,6 +79,16 @@ impl LogStore {
 
     pub fn get_vote(&self) -> Option<Vote> {
         self.0.lock().header.vote
+    }
+
+    /// The receiver is notified when Raft begins to store a vote.
+    pub fn watch_vote(&self) -> watch::Receiver<()> {
+        self.0.lock().vote_changes.subscribe()
+    }
+
+    /// Waits until every change so far is durable.
+    pub async fn flush_changes(&self) -> io::Result<()> {
+        self.commit_changes(|_| Vec::new()).await
     }
 
     pub fn count_entries(&self) -> usize {
@@ -134,7 +147,7 @@ fn run_writer(database: &Database, mut receiver: mpsc::UnboundedReceiver<Write>,
     let mut batch = Vec::new();
     while receiver.blocking_recv_many(&mut batch, usize::MAX) > 0 {
         if batch.iter().any(|write| !write.changes.is_empty()) {
-            let started_at = std::time::Instant::now();
+            let started_at = Instant::now();
             fail::fail_point!("coordinator-before-log-sync");
             let changes = batch.iter_mut().flat_map(|write| write.changes.drain(..));
             exit_on_write_error("the Raft log", database.commit_changes(changes));
@@ -177,6 +190,7 @@ impl RaftLogStorage<Types> for LogStore {
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         self.commit_changes(|log| {
             log.header.vote = Some(*vote);
+            log.vote_changes.send_replace(());
             vec![Change::SetHeader(log.header.clone())]
         })
         .await
