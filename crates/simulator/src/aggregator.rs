@@ -36,6 +36,8 @@ pub(crate) struct Memory {
     pub fold: Option<Fold>,
     pub buffer_pool: Rc<()>,
     pub ingress_busy_until: u64,
+    /// Since the engine's last tick.
+    pub ingress_bytes: u64,
     pub disk_failing_until: u64,
     started_at: u64,
     holder: Option<Holder>,
@@ -238,12 +240,10 @@ impl Simulation {
     fn finish_copy(&mut self, index: usize, key: SumKey, copy: Option<StoredSum>) {
         self.aggregators[index].memory.running_copies.remove(&key);
         if let Some(sum) = copy {
-            let (digest, byte_count) = (sum.digest, sum.bytes.len() as u64);
+            let digest = sum.digest;
+            self.aggregators[index].memory.ingress_bytes += sum.bytes.len() as u64;
             if !self.draw_disk_error(index) && self.adopt_sum(index, key, sum) {
-                self.update_engine(index, key.name.round, |engine| {
-                    engine.handle_other_ingress(byte_count);
-                    engine.handle_sum_added(key, digest);
-                });
+                self.update_engine(index, key.name.round, |engine| engine.handle_sum_added(key, digest));
             }
         }
         self.start_copies(index);

@@ -72,8 +72,10 @@ impl Simulation {
 
     pub(crate) fn run_fold_timer(&mut self, index: usize) {
         let now = self.get_engine_time();
-        if let Some(fold) = &mut self.aggregators[index].memory.fold {
-            fold.engine.handle_tick(now);
+        let memory = &mut self.aggregators[index].memory;
+        let ingress_bytes = std::mem::take(&mut memory.ingress_bytes);
+        if let Some(fold) = &mut memory.fold {
+            fold.engine.handle_tick(now, ingress_bytes);
             self.run_engine(index);
         }
         let delay = TICK_INTERVAL.as_micros() as u64;

@@ -92,6 +92,7 @@ impl Simulation {
         let is_current = self.is_connection_current(connection);
         let round_trip = std::time::Duration::from_micros(2 * self.draw_latency());
         let connection_limit = 2 * self.config.limits.upload_connection_limit;
+        self.aggregators[index].memory.ingress_bytes += message.get_byte_count() as u64;
         let pool = self.aggregators[index].memory.buffer_pool.clone();
         let Some(fold) = self.get_fold(index, round) else { return self.send_to_site(connection, None) };
         match message {

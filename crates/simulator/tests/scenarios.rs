@@ -1,0 +1,97 @@
+//! The leader's decisions with real fold engines. All durations are in virtual time, so they are exact.
+
+use shardfold_core::layout::LaneType;
+use shardfold_simulator::{Config, Damage, Fault, MILLISECOND, SECOND, Simulation};
+
+const SITE_COUNT: u64 = 256;
+const LANE_COUNT: u64 = 4096;
+const AGGREGATOR_COUNT: usize = 16;
+/// The bytes per second into one aggregator, which make a round of about a minute.
+const INGRESS_RATE: u64 = 4400;
+
+fn build_config(seed: u64, ingress_rates: Vec<u64>, uplink_rate: u64) -> Config {
+    let mut config = Config {
+        seed,
+        uplink_rates: vec![uplink_rate; SITE_COUNT as usize],
+        ingress_rates,
+        tensors: vec![(LaneType::F32, LANE_COUNT)],
+        slice_count: 8 * AGGREGATOR_COUNT as u32,
+        block_lane_count: 4,
+        ..Config::default()
+    };
+    config.settings.site_timeout_ms = 30_000;
+    config
+}
+
+fn start_cluster(config: Config) -> Simulation {
+    let mut simulation = Simulation::new(config);
+    simulation.run_for(SECOND);
+    simulation
+}
+
+/// Runs a round in which every site must be accepted, and returns its duration.
+fn measure_round_seconds(simulation: &mut Simulation) -> f64 {
+    let id = simulation.run_round(600 * SECOND);
+    let round = simulation.get_state().get_round(id).unwrap();
+    assert_eq!(round.accepted_count as usize, round.invited.len());
+    (round.ended_at_ms.unwrap() - round.opened_at_ms) as f64 / 1000.0
+}
+
+fn compute_lower_bound_seconds(ingress_rates: &[u64]) -> f64 {
+    (SITE_COUNT * LANE_COUNT * 4) as f64 / ingress_rates.iter().sum::<u64>() as f64
+}
+
+#[test]
+fn finish_small_round_without_waiting_for_a_timer() {
+    let rates = vec![10_000_000; 8];
+    let config = Config { uplink_rates: rates.clone(), ingress_rates: rates, max_disk_latency: 0, ..Config::default() };
+    let mut simulation = start_cluster(Config { max_latency: MILLISECOND / 10, ..config });
+    for _ in 0..5 {
+        let seconds = measure_round_seconds(&mut simulation);
+        assert!(seconds < 0.015, "{seconds} s");
+    }
+}
+
+#[test]
+fn move_slices_away_from_a_slow_aggregator_and_remember_it() {
+    let mut rates = vec![INGRESS_RATE; AGGREGATOR_COUNT];
+    rates[5] = INGRESS_RATE * 2 / 5;
+    let mut simulation = start_cluster(build_config(0, rates.clone(), 10 * INGRESS_RATE));
+    let mut move_counts = Vec::new();
+    for _ in 0..2 {
+        let ratio = measure_round_seconds(&mut simulation) / compute_lower_bound_seconds(&rates);
+        println!("ratio {ratio:.3} after {} moves", simulation.statistics.slice_move_count);
+        move_counts.push(simulation.statistics.slice_move_count);
+        assert!(ratio <= 1.2, "ratio {ratio}");
+    }
+    assert_eq!(move_counts, [5, 5]);
+}
+
+#[test]
+fn keep_slices_when_rates_differ_by_noise_or_sites_are_the_limit() {
+    let noisy_rates: Vec<u64> =
+        (0..AGGREGATOR_COUNT as u64).map(|index| INGRESS_RATE * (85 + 2 * index) / 100).collect();
+    for uplink_rate in [10 * INGRESS_RATE, INGRESS_RATE / 16] {
+        let mut simulation = start_cluster(build_config(1, noisy_rates.clone(), uplink_rate));
+        measure_round_seconds(&mut simulation);
+        assert_eq!(simulation.statistics.slice_move_count, 0);
+    }
+}
+
+#[test]
+fn bound_the_cost_of_a_lost_aggregator_or_leader() {
+    let config = build_config(2, vec![INGRESS_RATE; AGGREGATOR_COUNT], 10 * INGRESS_RATE);
+    let measure_with_fault = |fault: Option<Fault>| {
+        let mut simulation = start_cluster(config.clone());
+        fault.into_iter().for_each(|fault| simulation.schedule_fault(30 * SECOND, fault));
+        measure_round_seconds(&mut simulation)
+    };
+    let fault_free = measure_with_fault(None);
+    let crash = Fault::CrashAggregator { index: 3, damage: Damage::Wipe, duration: 3600 * SECOND };
+    let without_aggregator = measure_with_fault(Some(crash));
+    let without_leader =
+        measure_with_fault(Some(Fault::DeposeLeader { stale_duration: 0, election_duration: 2 * SECOND }));
+    println!("{fault_free} s, {without_aggregator} s without an aggregator, {without_leader} s without the leader");
+    assert!(without_aggregator <= 1.25 * fault_free);
+    assert!(without_leader <= fault_free + 3.0);
+}

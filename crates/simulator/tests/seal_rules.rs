@@ -1,0 +1,225 @@
+//! Each rule of sealing, with the event sequence that gives a wrong sum without it.
+//!
+//! One engine folds one slice of two blocks over two passes of one site each. Every action completes at once, in
+//! order, except where a test interferes.
+
+use std::collections::{HashMap, VecDeque};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::SeedableRng;
+use shardfold_core::chain::{Group, Member, RoundShape, SumKey, SumKind};
+use shardfold_core::digest::SliceChecksum;
+use shardfold_core::fold::{
+    Action, BlockAddress, BlockBuffer, ContentHasher, Engine, Limits, TICK_INTERVAL, TaskId, UpstreamSource,
+};
+use shardfold_core::geometry::{Geometry, RoundKind};
+use shardfold_core::ids::{RoundId, SiteId, SliceIndex, Version};
+use shardfold_core::layout::LaneType;
+use shardfold_core::protocol::assignment::RoundAssignment;
+use shardfold_core::protocol::data::UploadCommand;
+use shardfold_core::settings::SpoolPolicy;
+use shardfold_simulator::reference::{Update, compute_result};
+use shardfold_simulator::{Buffer, Config};
+
+const SLICE: SliceIndex = SliceIndex(0);
+const BLOCK_BYTES: usize = 16;
+
+/// Where the first block 0 to pass gets a flipped bit.
+#[derive(Clone, Copy, PartialEq)]
+enum Corruption {
+    Upload,
+    UpstreamRead,
+    SpoolRead,
+}
+
+struct Driver {
+    engine: Engine<Buffer>,
+    assignment: RoundAssignment,
+    updates: [Update; 2],
+    now: Duration,
+    corruption: Option<Corruption>,
+    /// While set, the seal of the first pass does not complete.
+    is_upstream_seal_held: bool,
+    held_actions: VecDeque<Action<Buffer>>,
+    outputs: HashMap<TaskId, Vec<u8>>,
+    sums: HashMap<SumKey, Vec<u8>>,
+    spool: HashMap<BlockAddress, Vec<u8>>,
+}
+
+fn create_buffer(bytes: &[u8]) -> Buffer {
+    Buffer::new(&Rc::new(()), bytes)
+}
+
+impl Driver {
+    fn new(spool_policy: SpoolPolicy, corruption: Option<Corruption>) -> Self {
+        let config =
+            Config { tensors: vec![(LaneType::F32, 8)], slice_count: 1, block_lane_count: 4, ..Config::default() };
+        let geometry = Arc::new(Geometry::new(&config.build_genesis().vector, RoundKind::Average));
+        let mut random = rand_pcg::Pcg64Mcg::seed_from_u64(0);
+        let updates = [(); 2].map(|()| Update::generate(&geometry, &mut random, false));
+        let groups = [0, 1].map(|site| Group { last_site: SiteId(site), is_checkpoint: site == 1, is_barrier: false });
+        let shape = RoundShape { round: RoundId(1), kind: RoundKind::Average, groups: groups.into() };
+        let build_member = |site: u64| {
+            (SiteId(site), Member { offer: updates[site as usize].offer, is_dropped: false, changed_at: Version(1) })
+        };
+        let assignment = RoundAssignment {
+            shape: shape.clone(),
+            changed_members: [0, 1].map(build_member).into(),
+            slices: vec![SLICE],
+            accepted_group_count: 0,
+            base_digests: Vec::new(),
+            runnable_group_count: 0,
+            suspects: Vec::new(),
+        };
+        let limits = Limits { spool_policy, spool_limit_bytes: u64::MAX, ..config.limits };
+        let mut engine = Engine::new(geometry, shape, limits, [], Duration::ZERO);
+        engine.handle_assignment(&assignment);
+        [0, 1].into_iter().for_each(|site| engine.handle_connected(SiteId(site)).unwrap());
+        Self {
+            engine,
+            assignment,
+            updates,
+            now: Duration::ZERO,
+            corruption,
+            is_upstream_seal_held: false,
+            held_actions: VecDeque::new(),
+            outputs: HashMap::new(),
+            sums: HashMap::new(),
+            spool: HashMap::new(),
+        }
+    }
+
+    /// Runs the engine for two seconds of its time.
+    fn run_groups(&mut self, runnable_group_count: u32) {
+        self.engine.handle_assignment(&RoundAssignment { runnable_group_count, ..self.assignment.clone() });
+        for _ in 0..40 {
+            self.now += TICK_INTERVAL;
+            self.engine.handle_tick(self.now, 0);
+            let mut actions = std::mem::take(&mut self.held_actions);
+            actions.extend(self.engine.poll_actions(self.now));
+            while let Some(action) = actions.pop_front() {
+                self.execute_action(action);
+                actions.extend(self.engine.poll_actions(self.now));
+            }
+        }
+    }
+
+    fn read_block(&mut self, source: Corruption, block: u32, mut bytes: Vec<u8>) -> (Buffer, SliceChecksum) {
+        if block == 0 && self.corruption.take_if(|corruption| *corruption == source).is_some() {
+            bytes[2] ^= 0x40;
+        }
+        (create_buffer(&bytes), SliceChecksum::from_block(block, &bytes))
+    }
+
+    fn execute_action(&mut self, action: Action<Buffer>) {
+        let geometry = self.engine.get_geometry().clone();
+        match action {
+            Action::Send { site, command: UploadCommand::Prove { slice } } => {
+                self.engine.handle_proof(site, slice, &self.updates[site.0 as usize].tree.build_proof(slice.0));
+            }
+            Action::Send { site, command: UploadCommand::Pull { slice, first_block, block_count } } => {
+                for block in first_block..first_block + block_count {
+                    let bytes = self.updates[site.0 as usize].get_block(&geometry, slice, block).to_vec();
+                    let (buffer, checksum) = self.read_block(Corruption::Upload, block, bytes);
+                    self.engine.handle_block(BlockAddress { site, slice, block }, buffer, checksum, self.now);
+                }
+            }
+            Action::Fold(job) => {
+                self.engine.handle_folded(job.execute(&geometry, |length| create_buffer(&vec![0; length])))
+            }
+            Action::ReadUpstream { task, block, source } => {
+                let file = match source {
+                    UpstreamSource::Task(upstream) => &self.outputs[&upstream],
+                    UpstreamSource::Sealed(key) => &self.sums[&key],
+                };
+                let bytes = file[block as usize * BLOCK_BYTES..][..BLOCK_BYTES].to_vec();
+                let (buffer, _) = self.read_block(Corruption::UpstreamRead, block, bytes);
+                self.engine.handle_upstream_read(task, block, Some(buffer));
+            }
+            Action::Write { task, blocks } => {
+                self.outputs.entry(task).or_default().extend(blocks.iter().flat_map(BlockBuffer::get_bytes));
+                self.engine.handle_written(task, blocks.len(), true);
+            }
+            Action::Seal { is_durable: false, .. } if self.is_upstream_seal_held => self.held_actions.push_back(action),
+            Action::Seal { task, .. } => {
+                let mut hasher = ContentHasher::new(task.key.name.kind, BLOCK_BYTES);
+                hasher.update(&self.outputs[&task]);
+                self.sums.insert(task.key, self.outputs[&task].clone());
+                self.engine.handle_sealed(task, Some(hasher.finalize()));
+            }
+            Action::DiscardSum(key) => _ = self.sums.remove(&key),
+            Action::WriteSpool { address, buffer } => {
+                self.spool.insert(address, buffer.get_bytes().to_vec());
+                self.engine.handle_spool_written(address, true);
+            }
+            Action::ReadSpool { address, .. } => {
+                let block = self.read_block(Corruption::SpoolRead, address.block, self.spool[&address].clone());
+                self.engine.handle_spool_read(address, Some(block));
+            }
+            _ => {}
+        }
+    }
+
+    fn get_result(&self) -> Option<&Vec<u8>> {
+        self.sums.iter().find(|(key, _)| key.name.kind == SumKind::Final).map(|(_, bytes)| bytes)
+    }
+
+    #[track_caller]
+    fn assert_recovered(&self) {
+        let expected = compute_result(self.engine.get_geometry(), SLICE, &self.updates.each_ref());
+        assert!(self.corruption.is_none(), "the test did not reach its corruption");
+        assert_eq!(self.get_result(), Some(&expected));
+        assert_eq!(self.engine.build_progress().faults, []);
+    }
+}
+
+#[test]
+fn seal_nothing_that_contains_bytes_other_than_the_offered_ones() {
+    let mut driver = Driver::new(SpoolPolicy::None, Some(Corruption::Upload));
+    driver.run_groups(2);
+    assert!(driver.sums.is_empty());
+    assert_eq!(driver.engine.build_progress().faults.iter().map(|(site, _)| *site).collect::<Vec<_>>(), [SiteId(0)]);
+}
+
+#[test]
+fn seal_nothing_for_a_proof_of_another_update() {
+    let mut driver = Driver::new(SpoolPolicy::None, None);
+    driver.updates.swap(0, 1);
+    driver.run_groups(2);
+    assert!(driver.sums.is_empty());
+}
+
+#[test]
+fn seal_a_pass_only_after_its_upstream() {
+    let mut driver = Driver::new(SpoolPolicy::None, None);
+    driver.is_upstream_seal_held = true;
+    driver.run_groups(2);
+    assert_eq!((driver.outputs.len(), driver.get_result()), (2, None));
+    driver.is_upstream_seal_held = false;
+    driver.run_groups(2);
+    driver.assert_recovered();
+}
+
+#[test]
+fn compute_again_after_a_corrupt_read_of_the_upstream() {
+    let mut driver = Driver::new(SpoolPolicy::None, Some(Corruption::UpstreamRead));
+    driver.run_groups(1);
+    driver.run_groups(2);
+    driver.assert_recovered();
+}
+
+/// The first pass folds a corrupt spooled block and hands it downstream, then restarts and gets the right one.
+#[test]
+fn discard_descendants_of_a_pass_that_read_a_corrupt_spool() {
+    let mut driver = Driver::new(SpoolPolicy::All, Some(Corruption::SpoolRead));
+    driver.run_groups(0);
+    driver.is_upstream_seal_held = true;
+    driver.run_groups(2);
+    let final_attempt_count = driver.outputs.keys().filter(|task| task.key.name.kind == SumKind::Final).count();
+    assert_eq!(final_attempt_count, 2, "the final pass did not restart with its upstream");
+    driver.is_upstream_seal_held = false;
+    driver.run_groups(2);
+    driver.assert_recovered();
+}

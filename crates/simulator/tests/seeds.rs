@@ -1,0 +1,32 @@
+//! The fixed seeds. `shardfold-simulator --trace SEED` replays one.
+
+use rayon::prelude::*;
+use shardfold_simulator::{Statistics, run_seed};
+
+const SEED_COUNT: u64 = 500;
+
+#[test]
+fn keep_promises_and_recover_under_random_faults() {
+    let run_or_panic = |seed| run_seed(seed).unwrap_or_else(|violation| panic!("{violation}"));
+    let total: Statistics = (0..SEED_COUNT).into_par_iter().map(run_or_panic).sum();
+    let path_counts = [
+        total.leader_change_count,
+        total.commit_count,
+        total.abort_count,
+        total.checkpoint_count,
+        total.late_offer_count,
+        total.drop_count,
+        total.slice_move_count,
+        total.suspect_assignment_count,
+        total.spool_read_count,
+        total.discarded_sum_count,
+    ];
+    assert!(path_counts.iter().all(|&count| count >= 20), "the seeds miss a path: {total:?}");
+}
+
+#[test]
+fn repeat_a_run_exactly() {
+    for seed in 0..20 {
+        assert_eq!(run_seed(seed), run_seed(seed));
+    }
+}
