@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 use shardfold_core::chain::SumKey;
 use shardfold_core::collect::Retention;
 use shardfold_core::identity::Identity;
-use shardfold_core::ids::{DiskId, Holder};
+use shardfold_core::ids::{DiskId, Holder, SiteId};
 use shardfold_core::protocol::assignment::{Assignment, AssignmentCursor, CopyOrder, HeldSum};
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::report::{AggregatorReport, REPORT_INTERVAL_MS, Resources, SumChanges};
@@ -18,6 +18,7 @@ use crate::config::{get_aggregator_name, parse_aggregator_index};
 use crate::disk::{Disk, StoredSum};
 use crate::events::{MILLISECOND, Process, SECOND, reserve_bandwidth};
 use crate::fold::Fold;
+use crate::upload::Connection;
 
 const COPY_RETRY_DELAY: u64 = 200 * MILLISECOND;
 const SCRUB_INTERVAL: u64 = 5 * SECOND;
@@ -34,6 +35,7 @@ pub(crate) struct Aggregator {
 #[derive(Default)]
 pub(crate) struct Memory {
     pub fold: Option<Fold>,
+    pub waiting_connections: BTreeMap<SiteId, Connection>,
     pub buffer_pool: Rc<()>,
     pub ingress_busy_until: u64,
     /// Since the engine's last tick.
@@ -133,6 +135,9 @@ impl Simulation {
         let garbage: Vec<_> = disk.sums.extract_if(.., |key, _| memory.retention.is_garbage(&key.name)).collect();
         garbage.into_iter().for_each(|(key, _)| self.check_deletion(index, key));
         self.run_engine(index);
+        for connection in self.aggregators[index].memory.waiting_connections.clone().into_values() {
+            self.admit_connection(connection);
+        }
         self.start_copies(index);
         self.send_report(index);
     }

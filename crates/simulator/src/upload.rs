@@ -1,5 +1,7 @@
 //! The connections between sites and aggregators.
 
+use std::time::Duration;
+
 use shardfold_core::digest::{SliceChecksum, SliceProof};
 use shardfold_core::fold::BlockAddress;
 use shardfold_core::ids::{RoundId, SiteId, SliceIndex};
@@ -8,7 +10,9 @@ use shardfold_core::protocol::data::{PING_INTERVAL_MS, UploadCommand};
 use crate::Simulation;
 use crate::config::{get_site_id, get_site_index};
 use crate::disk::Buffer;
-use crate::events::{MILLISECOND, Process, reserve_bandwidth};
+use crate::events::{MILLISECOND, Process, SECOND, reserve_bandwidth};
+
+const ADMISSION_TIMEOUT: u64 = SECOND;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Connection {
@@ -86,25 +90,44 @@ impl Simulation {
         }
     }
 
-    fn receive_upload(&mut self, connection: Connection, message: Message) {
+    /// A site can be ahead of the aggregator's assignment, so its connection waits for one before it is refused.
+    pub(crate) fn admit_connection(&mut self, connection: Connection) {
         let Connection { id, round, aggregator: index, .. } = connection;
+        let (site, round_trip) = (get_site_id(connection.site), Duration::from_micros(2 * self.draw_latency()));
+        let connection_limit = 2 * self.config.limits.upload_connection_limit;
+        if let Some(fold) = self.get_fold(index, round)
+            && (fold.connections.len() < connection_limit || fold.connections.contains_key(&site))
+            && fold.engine.handle_connected(site).is_ok()
+        {
+            fold.engine.handle_round_trip(site, round_trip);
+            fold.connections.insert(site, id);
+            self.aggregators[index].memory.waiting_connections.remove(&site);
+            self.send_pings(connection);
+            return self.run_engine(index);
+        }
+        if self.aggregators[index].memory.waiting_connections.insert(site, connection) != Some(connection) {
+            self.events.schedule(Process::Aggregator(index), ADMISSION_TIMEOUT, move |simulation| {
+                let waiting = &mut simulation.aggregators[index].memory.waiting_connections;
+                if waiting.get(&site) == Some(&connection) {
+                    waiting.remove(&site);
+                    simulation.send_to_site(connection, None);
+                }
+            });
+        }
+    }
+
+    fn receive_upload(&mut self, connection: Connection, message: Message) {
+        let Connection { round, aggregator: index, .. } = connection;
         let (site, now) = (get_site_id(connection.site), self.get_engine_time());
         let is_current = self.is_connection_current(connection);
-        let round_trip = std::time::Duration::from_micros(2 * self.draw_latency());
-        let connection_limit = 2 * self.config.limits.upload_connection_limit;
+
         self.aggregators[index].memory.ingress_bytes += message.get_byte_count() as u64;
         let pool = self.aggregators[index].memory.buffer_pool.clone();
+        if matches!(message, Message::Connect) {
+            return self.admit_connection(connection);
+        }
         let Some(fold) = self.get_fold(index, round) else { return self.send_to_site(connection, None) };
         match message {
-            Message::Connect => {
-                let has_room = fold.connections.len() < connection_limit || fold.connections.contains_key(&site);
-                if !has_room || fold.engine.handle_connected(site).is_err() {
-                    return self.send_to_site(connection, None);
-                }
-                fold.engine.handle_round_trip(site, round_trip);
-                fold.connections.insert(site, id);
-                self.send_pings(connection);
-            }
             _ if !is_current => return self.send_to_site(connection, None),
             Message::Proof(slice, proof) => fold.engine.handle_proof(site, slice, &proof),
             Message::Block(address, bytes) => {
@@ -112,6 +135,7 @@ impl Simulation {
                 let checksum = SliceChecksum::from_block(address.block, &bytes);
                 fold.engine.handle_block(address, Buffer::new(&pool, &bytes), checksum, now);
             }
+            Message::Connect => unreachable!("admit_connection handles it"),
             Message::Disconnect => {
                 fold.connections.remove(&site);
                 fold.engine.handle_disconnected(site);
