@@ -96,7 +96,7 @@ impl<B: Clone> Engine<B> {
     /// Few reads queue at once. Writes then get most of a busy disk, so a recomputation does not slow the ingress, and
     /// the earliest pass gets the rest.
     fn is_read_queue_full(&self) -> bool {
-        self.spool.reading_count >= (self.get_spool_queue_limit() / 2).min(MAX_READING_COUNT)
+        self.spool.reading_count >= (self.get_spool_queue_limit() / 2).clamp(1, MAX_READING_COUNT)
     }
 
     /// Returns whether a pass must wait for the disk before it admits the row of `block`. It does not wait for writes
