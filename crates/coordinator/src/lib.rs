@@ -70,9 +70,13 @@ pub async fn run_coordinator(config: CoordinatorConfig, trust_disk: bool) -> any
 
 async fn run_replica(service: &Service, replica: &Replica, trust_disk: bool) -> anyhow::Result<()> {
     let raft = replica.start_raft(trust_disk).await?;
-    let result = tokio::try_join!(replica.control_elections(raft), service.lead_when_elected(raft));
+    let result = tokio::select! {
+        result = replica.control_elections(raft) => result,
+        result = service.lead_when_elected(raft) => result,
+        () = replica.ping_voters(raft) => Ok(()),
+    };
     consensus::get_metrics(raft).running_state?;
-    result.map(drop)
+    result
 }
 
 /// Opens the data directory. Corrupt Raft state is set aside if another coordinator can replace it.

@@ -1,5 +1,7 @@
 //! Answers the calls of other coordinators.
 
+use std::time::Instant;
+
 use anyhow::{bail, ensure};
 use openraft::raft::{AppendEntriesRequest, VoteRequest};
 use shardfold_core::gate::Floor;
@@ -33,6 +35,8 @@ impl PeerSession {
         match decode_record(frame)? {
             PeerRequest::Raft { target, request } => {
                 self.check_revocation(replica)?;
+                let is_ignored = replica.reachability.lock().is_ignored(&self.peer, Instant::now());
+                ensure!(!is_ignored, "{} cannot connect to {}. Check its firewall.", replica.name, self.peer);
                 self.handle_raft_request(replica, target, *request).await
             }
             PeerRequest::GetReport { fence_term } => {
@@ -43,6 +47,7 @@ impl PeerSession {
                 let (report, members) = replica.storage.build_report().await?;
                 Ok(PeerResponse::Report { report, members })
             }
+            PeerRequest::Ping => Ok(PeerResponse::Pong),
             PeerRequest::Join { raft_id, is_new } => {
                 Ok(PeerResponse::Joined(replica.handle_join(&self.peer, raft_id, is_new).await))
             }

@@ -5,6 +5,7 @@ mod handler;
 mod membership;
 mod network;
 mod peer;
+mod reachability;
 mod startup;
 
 use std::sync::{Arc, OnceLock};
@@ -41,6 +42,7 @@ pub struct Replica {
     membership_lock: tokio::sync::Mutex<()>,
     /// Why this coordinator does not vote, and the remedy.
     warning: Mutex<Option<String>>,
+    reachability: Mutex<reachability::Reachability>,
 }
 
 impl Replica {
@@ -53,6 +55,7 @@ impl Replica {
             vote_lock: Default::default(),
             membership_lock: Default::default(),
             warning: Mutex::default(),
+            reachability: Mutex::default(),
         }
     }
 

@@ -30,11 +30,20 @@ const REPLY_LIFETIME: Duration = Duration::from_millis(2500);
 #[derive(Serialize, Deserialize)]
 pub enum PeerRequest {
     /// Refused unless the receiver has the Raft ID `target` and has passed its restart gate.
-    Raft { target: RaftId, request: Box<RaftRequest> },
+    Raft {
+        target: RaftId,
+        request: Box<RaftRequest>,
+    },
     /// For the caller's restart gate. The receiver first raises its term to `fence_term`.
-    GetReport { fence_term: Option<u64> },
+    GetReport {
+        fence_term: Option<u64>,
+    },
     /// Asks the leader whether `raft_id` is a member. If `is_new`, the ID has never been one and may be added.
-    Join { raft_id: RaftId, is_new: bool },
+    Join {
+        raft_id: RaftId,
+        is_new: bool,
+    },
+    Ping,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -68,6 +77,7 @@ pub enum PeerResponse {
         members: Vec<Member>,
     },
     Joined(JoinOutcome),
+    Pong,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

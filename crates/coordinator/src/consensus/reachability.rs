@@ -1,0 +1,100 @@
+//! Keeps a coordinator that accepts no connections from leading.
+//!
+//! Raft needs only the leader's outgoing connections, so it would keep a leader that no site or aggregator can reach.
+//! Each coordinator therefore dials the other voters, and ignores one that it cannot dial if a majority remains.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use shardfold_core::ids::NodeName;
+
+use super::peer::{PeerClient, PeerRequest};
+use super::{Replica, get_metrics};
+use crate::types::{Member, Raft};
+
+const PING_INTERVAL: Duration = Duration::from_millis(250);
+/// A voter is reachable while its last answer is at most this old.
+const REACHABLE_AGE: Duration = Duration::from_secs(1);
+const UNREACHABLE_AGE: Duration = Duration::from_secs(2);
+
+/// When each of the other voters last answered, or else when it became a voter.
+#[derive(Default)]
+pub(super) struct Reachability(BTreeMap<NodeName, Instant>);
+
+impl Reachability {
+    pub fn is_ignored(&self, name: &str, now: Instant) -> bool {
+        let reachable_count = self.0.values().filter(|answered_at| now - **answered_at <= REACHABLE_AGE).count();
+        let voter_count = self.0.len() + 1;
+        self.0.get(name).is_some_and(|answered_at| now - *answered_at > UNREACHABLE_AGE)
+            && reachable_count + 1 > voter_count / 2
+    }
+}
+
+impl Replica {
+    /// Runs until the future is dropped.
+    pub async fn ping_voters(&self, raft: &Raft) {
+        let mut pings = FuturesUnordered::new();
+        let mut pinged_names = BTreeSet::new();
+        let mut interval = tokio::time::interval(PING_INTERVAL);
+        interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                _ = interval.tick() => {
+                    for Member { name, address } in self.update_voters(raft) {
+                        if pinged_names.insert(name.clone()) {
+                            pings.push(self.ping_voter(name, address));
+                        }
+                    }
+                }
+                Some(name) = pings.next() => drop(pinged_names.remove(&name)),
+            }
+        }
+    }
+
+    /// Returns the other voters, and makes them the keys of `self.reachability`.
+    fn update_voters(&self, raft: &Raft) -> Vec<Member> {
+        let membership = get_metrics(raft).membership_config;
+        let voters = membership.voter_ids().filter_map(|raft_id| membership.get_node(&raft_id));
+        let voters: Vec<_> = voters.filter(|member| member.name != self.name).cloned().collect();
+        let answers = &mut self.reachability.lock().0;
+        let get_answer = |name| answers.get(name).copied().unwrap_or_else(Instant::now);
+        *answers = voters.iter().map(|member| (member.name.clone(), get_answer(&member.name))).collect();
+        voters
+    }
+
+    /// Returns `name` once it is no longer a voter.
+    async fn ping_voter(&self, name: NodeName, address: String) -> NodeName {
+        let mut client = PeerClient::new(self.peers.clone(), address);
+        loop {
+            let has_answered = client.call_peer(&PeerRequest::Ping).await.is_ok();
+            match self.reachability.lock().0.get_mut(&name) {
+                None => return name,
+                Some(answered_at) if has_answered => *answered_at = Instant::now(),
+                Some(_) => {}
+            }
+            tokio::time::sleep(PING_INTERVAL).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ignores_a_silent_voter_only_while_a_majority_answers() {
+        let start = Instant::now();
+        let now = start + UNREACHABLE_AGE * 2;
+        let list_ignored = |answers: &[Instant]| {
+            let reachability = Reachability((0..).map(|index: u8| index.to_string()).zip(answers.to_vec()).collect());
+            reachability.0.keys().filter(|name| reachability.is_ignored(name, now)).cloned().collect::<Vec<_>>()
+        };
+        assert_eq!(list_ignored(&[start, now]), ["0"]);
+        assert_eq!(list_ignored(&[start, now, now, start]), ["0", "3"]);
+        for answers in [&[start][..], &[start, start], &[now, now], &[start, now, start, start]] {
+            assert!(list_ignored(answers).is_empty());
+        }
+    }
+}
