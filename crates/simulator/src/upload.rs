@@ -122,10 +122,11 @@ impl Simulation {
         let is_current = self.is_connection_current(connection);
 
         self.aggregators[index].memory.ingress_bytes += message.get_byte_count() as u64;
-        let pool = self.aggregators[index].memory.buffer_pool.clone();
+
         if matches!(message, Message::Connect) {
             return self.admit_connection(connection);
         }
+        let pool = self.aggregators[index].memory.buffer_pool.clone();
         let Some(fold) = self.get_fold(index, round) else { return self.send_to_site(connection, None) };
         match message {
             _ if !is_current => return self.send_to_site(connection, None),
