@@ -107,10 +107,12 @@ impl<B: Clone> Engine<B> {
         self.iterate_runnable_passes().take_while(is_affordable).count()
     }
 
-    /// Returns the sums that are missing between the last sealed one and the end of each chain.
+    /// Returns the sums that are missing between the last sealed one and the end of each chain. The first checkpoint
+    /// counts as an end, because aggregators without disk space for more wait for its acceptance.
     fn find_needed_sums(&self) -> HashSet<SumKey> {
         let mut needed = HashSet::new();
-        for chain in [&self.chain, &self.speculative_chain] {
+        let first_span = self.chain.split_inclusive(|pass| pass.group.is_checkpoint).next().unwrap_or_default();
+        for chain in [first_span, &self.chain, &self.speculative_chain] {
             for &slice in &self.slices {
                 let keys = chain.iter().rev().map(|pass| SumKey { name: pass.name, slice });
                 needed.extend(keys.take_while(|key| !self.sealed.contains_key(key)));

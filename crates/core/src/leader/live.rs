@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Topic;
 use super::aggregators::{AggregatorIndex, Aggregators, SumCopy};
 use super::clock::Clock;
+use super::copies::iterate_digests;
 use super::drops::SiteMonitor;
 use crate::chain::{Pass, SumKey, SumName, build_chain};
 use crate::cluster::{Acceptance, ClusterState, Round, SliceCopies, get_required_copy_count};
@@ -167,17 +168,12 @@ impl LiveState {
         self.checkpoints.last().map(|pass| pass.name)
     }
 
-    /// Returns the reason to abort, once a slice of the accepted sum is still needed and no aggregator has it.
+    /// Returns the reason to abort, once no aggregator has a slice of the accepted sum.
     pub fn find_lost_base(&mut self, round: &Round, aggregators: &Aggregators, now: u64) -> Option<String> {
         let are_all_up = aggregators.iterate().all(|(_, aggregator)| aggregator.is_up());
-        let lost_slice = round.acceptance.as_ref().filter(|_| are_all_up).and_then(|base| {
-            self.geometry.iterate_slices().find(|&slice| {
-                let digest = base.slices[slice.0 as usize].digest;
-                let get_copies = |name| aggregators.iterate_copies(SumKey { name, slice });
-                !get_copies(base.name).any(|copy| copy.digest == digest)
-                    && self.get_final_name().is_none_or(|name| get_copies(name).next().is_none())
-            })
-        });
+        let mut slices = round.acceptance.iter().filter(|_| are_all_up).flat_map(iterate_digests);
+        let is_lost = |&(key, digest): &_| aggregators.iterate_valid_copies(key, digest).next().is_none();
+        let lost_slice = slices.find(is_lost).map(|(key, _)| key.slice);
         self.base_missing_since = lost_slice.map(|_| self.base_missing_since.unwrap_or(now));
         let slice =
             lost_slice.filter(|_| self.base_missing_since.is_some_and(|at| now - at >= LOSS_CONFIRMATION_MS))?;

@@ -41,9 +41,9 @@ use crate::protocol::view::{Explanation, NodeState, RoundState};
 pub const TICK_INTERVAL_MS: u64 = 20;
 /// The interval of the decisions that depend on timers and rates: drops, suspects and moves.
 const REVIEW_INTERVAL_MS: u64 = 100;
-/// Changes of members and targets are published at most once in a millisecond for this many aggregators, which
-/// bounds the rate of replies in a large cluster and delays nothing in a small one.
-const AGGREGATORS_PER_PUBLISH_MS: u64 = 8;
+/// Changes of members and targets are published at most once per tick interval for each this many aggregators, which
+/// bounds the rate of replies in a large cluster and delays nothing in a smaller one.
+const AGGREGATORS_PER_PUBLISH_INTERVAL: u64 = 100;
 const KEPT_EXPLANATION_COUNT: usize = 128;
 
 /// What a long poll waits for.
@@ -258,7 +258,8 @@ impl Leader {
         }
         let live = self.live.as_mut().expect("a live round has a live state");
         if now >= self.next_publish_ms {
-            self.next_publish_ms = now + self.aggregators.iterate().count() as u64 / AGGREGATORS_PER_PUBLISH_MS;
+            let interval_count = self.aggregators.iterate().count() as u64 / AGGREGATORS_PER_PUBLISH_INTERVAL;
+            self.next_publish_ms = now + interval_count * TICK_INTERVAL_MS;
             if live.refresh_plan(round, &self.aggregators, now) {
                 self.aggregators.mark_all_assignments_changed();
                 self.aggregators.mark_inventory_changed();
