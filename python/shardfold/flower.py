@@ -197,6 +197,7 @@ class ShardfoldFedAvg(FedAvg):
         Empty `initial_arrays` continue from the cluster's latest committed round.
         """
         self._timeout_seconds = timeout
+        self._base = None
         observed_grid = cast(Grid, _ObservedGrid(grid, self._cut_off_when_decided))
         try:
             return super().start(observed_grid, initial_arrays, num_rounds, timeout, *arguments, **options)

@@ -4,7 +4,7 @@ import json
 from pathlib import Path
 
 import numpy as np
-from flwr.app import Array, ArrayRecord, Message, MetricRecord, RecordDict
+from flwr.app import Array, ArrayRecord, ConfigRecord, Message, MetricRecord, RecordDict
 from flwr.clientapp import ClientApp
 from flwr.serverapp import ServerApp
 
@@ -26,22 +26,34 @@ server_app = ServerApp()
 def train_model(message, context):
     partition = context.node_config["partition-id"]
     assert sorted(message.content) == ["arrays", "config"]
-    assert list(message.content["arrays"]) == ["head", "embedding"]
-    if (message.content["config"]["server-round"], partition) in [(1, 0), (3, 0), (3, 1)]:
+    config = message.content["config"]
+    assert list(message.content["arrays"]) == config["names"]
+    if f"{config['server-round']}:{partition}" in config["failures"]:
         raise RuntimeError("training fails before the offer")
     arrays = {
         name: Array(np.asfortranarray(array.numpy() + 2**partition))
         for name, array in message.content["arrays"].items()
     }
-    metrics = MetricRecord({"num-examples": [2, 1, 1][partition], "partition": partition})
+    metrics = MetricRecord({"num-examples": config["weights"][partition], "partition": partition})
     return Message(RecordDict({"arrays": ArrayRecord(arrays), "metrics": metrics}), reply_to=message)
 
 
 @server_app.main()
 def run_training(grid, context):
     matrix = Array(np.arange(6, dtype=np.float32).reshape(2, 3))
-    strategy = ShardfoldFedAvg(min_available_nodes=3, min_train_nodes=3, fraction_evaluate=0.0)
-    result = strategy.start(grid, ArrayRecord({"head": matrix, "embedding": matrix}), num_rounds=3)
+    options = {"min_available_nodes": 3, "min_train_nodes": 3, "fraction_evaluate": 0.0}
+    strategy = ShardfoldFedAvg(**options)
+    initial_arrays = ArrayRecord({"head": matrix, "embedding": matrix})
+    config = {"names": list(initial_arrays), "weights": [2, 1, 1], "failures": ["1:0", "3:0", "3:1"]}
+    result = strategy.start(grid, initial_arrays, 3, train_config=ConfigRecord(config))
+
+    # A second run continues from the cluster's model without holding it. One node has no examples.
+    config = {"names": ["embedding"], "weights": [1, 0, 2], "failures": []}
+    second_result = ShardfoldFedAvg(fetch_results=False, **options).start(
+        grid, ArrayRecord(), 1, train_config=ConfigRecord(config)
+    )
+    assert not second_result.arrays
+
     summary = {
         "accepted": {round: view["accepted"] for round, view in strategy.rounds.items()},
         "partition": {

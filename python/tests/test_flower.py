@@ -140,9 +140,14 @@ def test_rounds_survive_failed_training_a_lost_reply_and_an_abort(tmp_path):
         start_flower(tmp_path, cluster) as run_app,
     ):
         summary = json.loads(run_app("faults", source).read_text())
-        assert cluster.connect_operator().get_round(4)["state"] == "aborted"
+        operator = cluster.connect_operator()
+        assert operator.get_round(4)["state"] == "aborted"
+        assert (operator.get_round(5)["base"], operator.get_round(5)["accepted"]) == (3, [1, 3])
+        continued = operator.fetch_arrays(5)[1]["embedding"]
     assert summary["accepted"] == {"1": [2, 3], "2": [1, 2, 3]}
     assert summary["partition"] == {"1": 1.5, "2": 1 / 3}
     # Round 1 adds (2 + 4) / 2, and round 2 adds (2 * 1 + 2 + 4) / 4.
     expected = [[5, 6, 7], [8, 9, 10]]
     assert summary["arrays"] == {"head": expected, "embedding": expected}
+    # The second run adds (1 + 2 * 4) / 3.
+    np.testing.assert_array_equal(continued, np.array(expected) + 3)
