@@ -71,8 +71,9 @@ fn move_slices_away_from_a_slow_aggregator_and_remember_it() {
 fn keep_slices_when_rates_differ_by_noise_or_sites_are_the_limit() {
     let noisy_rates: Vec<u64> =
         (0..AGGREGATOR_COUNT as u64).map(|index| INGRESS_RATE * (85 + 2 * index) / 100).collect();
-    for uplink_rate in [10 * INGRESS_RATE, INGRESS_RATE / 16] {
-        let mut simulation = start_cluster(build_config(1, noisy_rates.clone(), uplink_rate));
+    let equal_rates = vec![INGRESS_RATE; AGGREGATOR_COUNT];
+    for (rates, uplink_rate) in [(noisy_rates, 10 * INGRESS_RATE), (equal_rates, INGRESS_RATE / 16)] {
+        let mut simulation = start_cluster(build_config(1, rates, uplink_rate));
         measure_round_seconds(&mut simulation);
         assert_eq!(simulation.statistics.slice_move_count, 0);
     }

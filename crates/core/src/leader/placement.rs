@@ -11,13 +11,13 @@ use crate::ids::SliceIndex;
 /// When most aggregators are silent the fault is more likely the leader's or the network's, so slices move later.
 const MAJORITY_REPORT_TIMEOUT_MS: u64 = 6000;
 /// An aggregator is slow while its capacity is below this fraction of the median,
-const SLOW_CAPACITY_RATIO: f64 = 0.75;
+const SLOW_CAPACITY_RATIO: f64 = 0.7;
 /// it receives at this fraction of its own capacity or more,
 const SATURATION_RATIO: f64 = 0.5;
 /// and it needs this many seconds to reach the median's position.
 const MIN_BACKLOG_SECONDS: f64 = 1.0;
 /// It must be slow for this long without a pause, and after the last move.
-const SLOW_CONFIRMATION_MS: u64 = 2000;
+const SLOW_CONFIRMATION_MS: u64 = 3500;
 /// A move during a round must shorten the rest of the round by both this many seconds and this fraction.
 const MIN_GAIN_SECONDS: f64 = 2.0;
 const MIN_GAIN_FRACTION: f64 = 0.1;
@@ -184,7 +184,8 @@ fn update_slow_timers(aggregators: &mut Aggregators, median_capacity: f64, now: 
     for (_, aggregator) in aggregators.iterate_mut() {
         let is_slow =
             aggregator.get_active_progress().zip(aggregator.resources.as_ref()).is_some_and(|(progress, resources)| {
-                let capacity = resources.ingress_capacity;
+                // The capacity lags behind the rate of an aggregator that is still raising its concurrency.
+                let capacity = resources.ingress_capacity.max(resources.ingress_rate);
                 let backlog_bytes = progress.remaining_bytes as f64 - median_count * progress.share_bytes as f64;
                 capacity > 0.0
                     && capacity < SLOW_CAPACITY_RATIO * median_capacity
