@@ -113,6 +113,8 @@ fn run_until_signal(command_line: CommandLine) -> CommandResult {
     let output = Output { is_json: command_line.json };
     let context = Context { output, profile_path: command_line.profile, leader_timeout: command_line.leader_timeout };
     raise_descriptor_limit();
+    #[cfg(feature = "failpoints")]
+    let _scenario = fail::FailScenario::setup();
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     match &command_line.command {
         Command::Aggregator(arguments) => arguments.configure_runtime(&mut builder)?,

@@ -54,8 +54,6 @@ pub async fn serve_aggregator(arguments: AggregatorArguments, context: &Context)
 async fn serve_node(node: impl Future<Output = anyhow::Result<()>>, context: &Context) -> CommandResult {
     initialize_logging(context.output.is_json);
     abort_on_panic();
-    #[cfg(feature = "failpoints")]
-    let _scenario = fail::FailScenario::setup();
     node.await.map_err(|error| {
         let code = error.downcast_ref::<Error>().map_or(ErrorCode::Unavailable, |error| error.code);
         Error::new(code, format!("{error:#}")).into()
