@@ -46,3 +46,17 @@ def test_leader_crashes_around_an_acceptance(start_cluster, workload, name, pass
 
     wait_until(restart_crashed_nodes, "end of the round")
     workload.check_commit(cluster, round_number, submits)
+
+
+@pytest.mark.parametrize("step", ["before-snapshot-write", "after-snapshot-write", "before-log-purge"])
+def test_coordinator_crashes_while_it_refills_an_empty_disk(start_cluster, workload, step):
+    cluster = start_cluster(workload.model_path, workload.sites, binary=FAILPOINTS_BINARY)
+    round_number = workload.run_round(cluster)
+    cluster.wipe_disk("coordinator-1")
+    restart_with_failpoint(cluster, "coordinator-1", f"coordinator-{step}=panic")
+    wait_until(lambda: cluster.get_pid("coordinator-1") is None, "crash")
+    cluster.start_nodes("coordinator-1")
+    cluster.wait_until_healthy()
+    cluster.kill_nodes("coordinator-2")
+    workload.check_output(cluster.fetch_round(round_number))
+    workload.run_round(cluster)

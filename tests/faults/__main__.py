@@ -1,4 +1,4 @@
-"""Command line of the fault harness: `python -m tests.faults run` and `python -m tests.faults check`."""
+"""Command line of the fault harness: `python -m tests.faults run|record|check`."""
 
 import argparse
 import shutil
@@ -8,9 +8,10 @@ from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
 from tests.faults.checker import Violation, check_history
-from tests.faults.harness import Options, record_history
-from tests.faults.history import Fetch, MachineFault, Observation, Record, SiteFault, read_history
+from tests.faults.harness import KEEP_ROUNDS, MEMORY_LIMIT_BYTES, Options, record_history
+from tests.faults.history import Fetch, MachineFault, Observation, Record, Settings, SiteFault, read_history
 from tests.faults.machine_faults import KIND_WEIGHTS
+from tests.faults.remote import Share, record_share
 
 
 def count_events(records: list[Record]) -> Counter[str]:
@@ -75,6 +76,17 @@ def run_clusters(arguments: argparse.Namespace) -> int:
     return print_summary(counts, violations)
 
 
+def record_file(arguments: argparse.Namespace) -> int:
+    settings = Settings(
+        arguments.element_count, MEMORY_LIMIT_BYTES, Options.site_timeout_seconds, KEEP_ROUNDS
+    )
+    share = Share(
+        arguments.sites, arguments.invite, arguments.rounds, arguments.pass_size, arguments.upload_seconds
+    )
+    record_share(arguments.profile_directory.resolve(), arguments.history_path, settings, share)
+    return 0
+
+
 def check_files(arguments: argparse.Namespace) -> int:
     records = read_history(arguments.history_paths)
     violations = check_history(records, arguments.clock_skew_seconds)
@@ -89,16 +101,26 @@ def parse_arguments() -> argparse.Namespace:
     run = commands.add_parser("run", help="record and check faulted rounds on local clusters")
     run.add_argument("output_directory", type=Path)
     run.add_argument("--seed", type=int, default=1, help="of the first cluster; each next one adds 1")
-    run.add_argument("--rounds", type=int, default=20, help="over all clusters")
     run.add_argument("--rounds-per-cluster", type=int, default=20)
     run.add_argument("--parallel", type=int, default=1, help="clusters that run at once")
-    run.add_argument("--element-count", type=int, default=Options.element_count, help="of one update")
-    run.add_argument(
-        "--upload-seconds", type=float, default=Options.upload_seconds, help="of the slowest site"
-    )
     run.add_argument("--kinds", nargs="+", choices=list(KIND_WEIGHTS), default=list(KIND_WEIGHTS))
     run.add_argument("--planted-bug", help="a failpoint to enable everywhere, such as bug-double-count")
     run.set_defaults(run_command=run_clusters)
+
+    record = commands.add_parser("record", help="record this machine's clients against an existing cluster")
+    record.add_argument("profile_directory", type=Path, help="has operator.toml and sites/ID.toml")
+    record.add_argument("history_path", type=Path)
+    record.add_argument("--sites", type=int, nargs="+", default=[], help="the sites that run here")
+    record.add_argument("--invite", type=int, nargs="+", default=[], help="open the rounds, for these sites")
+    record.add_argument("--pass-size", type=int)
+    record.set_defaults(run_command=record_file)
+
+    for command in (run, record):
+        command.add_argument("--rounds", type=int, default=20, help="in total")
+        command.add_argument("--element-count", type=int, default=Options.element_count, help="of one update")
+        command.add_argument(
+            "--upload-seconds", type=float, default=Options.upload_seconds, help="of the slowest site"
+        )
 
     check = commands.add_parser("check", help="check the history files of one cluster")
     check.add_argument("history_paths", type=Path, nargs="+")

@@ -75,6 +75,9 @@ class Recorder:
     def wait_for_outcome(self, round_number: int) -> None:
         self._run_until_answered("round", "wait", round_number)
 
+    def wait_for_next_round(self, site: int, after: int) -> int:
+        return self._run_until_answered("round", "next", site=site, after=after).expect_success()["round"]
+
     def get_update_path(self, site: int, update_seed: int) -> Path:
         return self.history.path.with_name(f"update-{update_seed}-{site}.f32")
 
@@ -108,9 +111,9 @@ class Recorder:
         )
         shutil.rmtree(output_path.parent)
 
-    def _run_until_answered(self, *arguments: object) -> Result:
+    def _run_until_answered(self, *arguments: object, **options: object) -> Result:
         return wait_until(
-            lambda: self.cluster.run_command(*arguments),
+            lambda: self.cluster.run_command(*arguments, **options),
             f"answer to {arguments}",
             lambda result: result.exit_code != EXIT_UNAVAILABLE,
         )

@@ -1,10 +1,10 @@
 """A local cluster of real processes, driven only through the command line."""
 
 import contextlib
-import itertools
 import os
 import shutil
 import signal
+import tempfile
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -39,7 +39,6 @@ class Cluster:
         self.network = Network() if isolated else None
         self.environment: dict[str, str] = {}
         self._processes: list[Process] = []
-        self._output_numbers = itertools.count()
 
     def create(self, model: Path, sites: Iterable[int] | str, **options: object) -> "Cluster":
         arguments = format_options({"like": model, "sites": sites, **options})
@@ -132,9 +131,8 @@ class Cluster:
 
     def get_output_path(self, suffix: str = ".npy") -> Path:
         """Returns an unused path in an empty directory."""
-        output_directory = self.directory.with_name(f"{self.directory.name}-{next(self._output_numbers)}")
-        output_directory.mkdir()
-        return output_directory / f"output{suffix}"
+        output_directory = tempfile.mkdtemp(prefix=f"{self.directory.name}-", dir=self.directory.parent)
+        return Path(output_directory, f"output{suffix}")
 
     def fetch_round(self, round_number: int, suffix: str = ".npy", site: int | None = None) -> Path:
         output_path = self.get_output_path(suffix)
