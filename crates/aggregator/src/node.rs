@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -25,6 +26,8 @@ use crate::upload::UploadHandle;
 
 /// How long a failed write or sync marks the disk as failing.
 const DISK_FAILURE_DURATION: Duration = Duration::from_secs(10);
+/// An operation that takes this long marks the disk as failing, so that the slices move.
+const DISK_HANG_DURATION: Duration = Duration::from_secs(20);
 /// How long a request may wait for an assignment that its sender has already seen the effect of.
 const ASSIGNMENT_LAG: Duration = Duration::from_secs(1);
 
@@ -137,7 +140,16 @@ impl Node {
         operation: impl FnOnce(&mut Buffer) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let pool = self.disk_chunk_pool.clone();
-        run_blocking(&self.disk_permits, move || operation(&mut pool.take_buffer(DISK_CHUNK_BYTES))).await
+        let mut running =
+            pin!(run_blocking(&self.disk_permits, move || operation(&mut pool.take_buffer(DISK_CHUNK_BYTES))));
+        let mut duration = DISK_HANG_DURATION;
+        loop {
+            if let Ok(result) = tokio::time::timeout(duration, &mut running).await {
+                return result;
+            }
+            self.record_disk_failure(&io::Error::new(io::ErrorKind::TimedOut, "a disk operation does not finish"));
+            duration = DISK_FAILURE_DURATION / 2;
+        }
     }
 
     /// Repeats `attempt` after each assignment until it succeeds, for `ASSIGNMENT_LAG` at most.

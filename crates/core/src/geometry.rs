@@ -8,7 +8,7 @@ use crate::digest::Digest;
 use crate::ids::SliceIndex;
 use crate::layout::{LaneType, Layout, Segment};
 
-const MIN_BLOCK_BYTES: u64 = 16 << 10;
+pub(crate) const MIN_BLOCK_BYTES: u64 = 16 << 10;
 const MAX_BLOCK_BYTES: u64 = 256 << 10;
 /// A slice has at least this many blocks where `MIN_BLOCK_BYTES` allows, so that passes can follow each other closely.
 const TARGET_BLOCKS_PER_SLICE: u64 = 16;

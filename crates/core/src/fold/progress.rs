@@ -107,7 +107,9 @@ impl<B: Clone> Engine<B> {
         for site in &awaited {
             let state = &self.sites[site];
             let waited = state.requests.front().map_or(state.silent_time, |request| self.now - request.issued_at);
-            let is_lagging = !is_busy && waited.as_secs_f64() > self.get_overdue_seconds(state);
+            // A first connection can be late because this aggregator is busy with handshakes. Only the timeout judges that.
+            let has_started = state.is_connected || state.delivered_bytes > 0;
+            let is_lagging = !is_busy && has_started && waited.as_secs_f64() > self.get_overdue_seconds(state);
             let state = self.sites.get_mut(site).expect("an awaited site is pending");
             state.silent_time += elapsed;
             state.lag_time += if is_lagging { elapsed } else { Duration::ZERO };

@@ -9,6 +9,7 @@ use super::aggregators::{AggregatorIndex, Aggregators};
 use super::clock::Clock;
 use crate::cluster::Round;
 use crate::error::{Error, ErrorCode};
+use crate::geometry::MIN_BLOCK_BYTES;
 use crate::ids::{SiteId, UnixMillis};
 use crate::protocol::control::LONG_POLL_MS;
 use crate::protocol::report::{SiteReport, SiteWait};
@@ -218,7 +219,8 @@ impl SiteMonitor {
                 entry.lag_ms = entry.lag_ms.max(lag_ms);
                 entry.active_lag_ms = entry.active_lag_ms.max(lag_ms.saturating_sub(silent_ms));
                 entry.weighted_lag += lag_ms as f64 * progress.share_bytes as f64;
-                entry.delivered_bytes += delivered_bytes.saturating_sub(baseline.delivered_bytes);
+                // Bytes count when their block is complete, so up to a block may be on its way.
+                entry.delivered_bytes += delivered_bytes.saturating_sub(baseline.delivered_bytes) + MIN_BLOCK_BYTES;
             }
         }
         evidence
