@@ -25,7 +25,7 @@ impl<B: Clone> Engine<B> {
         }
         let mut free_count = self.limits.memory_block_count.saturating_sub(self.get_reserved_block_count());
         let barrier_group = self.find_barrier_group();
-        let (mut sender_count, mut is_limited) = (0, false);
+        let (mut sender_count, mut is_limited, mut is_idle) = (0, false, true);
         self.is_memory_limited = false;
         for order_index in 0..self.priority_order.len() {
             let index = self.priority_order[order_index];
@@ -43,6 +43,7 @@ impl<B: Clone> Engine<B> {
             let pass = &self.passes[index];
             if pass.open_row_count > 0 && !pass.is_stalled(self.now, self.statistics.latency_seconds) {
                 sender_count += pass.sender_count;
+                is_idle = false;
             }
         }
         self.spool.sender_allowance = if is_limited || self.is_memory_limited {
@@ -50,7 +51,7 @@ impl<B: Clone> Engine<B> {
         } else {
             (self.controller.site_limit - sender_count as f64).max(0.0) as usize
         };
-        self.spool.is_fold_idle = sender_count == 0;
+        self.spool.is_fold_idle = is_idle;
         let is_prefetch_limited = self.prefetch_blocks(free_count);
         self.controller.record_senders(sender_count + self.spool.senders.len(), is_limited || is_prefetch_limited);
     }

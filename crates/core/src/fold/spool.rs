@@ -17,7 +17,7 @@ use crate::settings::SpoolPolicy;
 const MIN_INSURED_SECONDS: f64 = 10.0;
 /// The disk counts as slower than the ingress once this many ticks saw a full write queue, net of those that did not.
 const SLOW_DISK_TICK_COUNT: u32 = 10;
-/// The fold counts as blocked after this many ticks without a sending pass.
+/// The fold counts as blocked after this many ticks without a moving pass.
 const BLOCKED_TICK_COUNT: u32 = 4;
 const MAX_READING_COUNT: usize = 256;
 /// Sites take turns at prefetching in this many steps of their share.
@@ -207,7 +207,7 @@ impl<B: Clone> Engine<B> {
         let is_long = self.controller.capacity > 0.0 && ingress_seconds > MIN_INSURED_SECONDS;
         let is_adaptive = self.limits.spool_policy == SpoolPolicy::Adaptive;
         let spool = &mut self.spool;
-        let has_overflowed = std::mem::take(&mut spool.has_overflowed) && !spool.is_fold_idle;
+        let has_overflowed = std::mem::take(&mut spool.has_overflowed);
         spool.slow_tick_count =
             if has_overflowed { spool.slow_tick_count + 1 } else { spool.slow_tick_count.saturating_sub(1) };
         spool.is_disk_slow |= is_adaptive && spool.slow_tick_count >= SLOW_DISK_TICK_COUNT;
