@@ -1,7 +1,9 @@
 """Flower's gRPC server with its in-place FedAvg. Sites serialize before the clock starts."""
 
 import signal
+import socket
 import sys
+import time
 from typing import Any
 
 from flwr import client, common, server
@@ -10,7 +12,8 @@ from bench.peers import participant
 from bench.peers.participant import ROUND_COUNT, SITE_COUNT, WEIGHTS
 
 # The runner gives each driver a network namespace of its own.
-ADDRESS = "127.0.0.1:9092"
+HOST, PORT = "127.0.0.1", 9092
+ADDRESS = f"{HOST}:{PORT}"
 EMPTY_MODEL = common.ndarrays_to_parameters([])
 
 
@@ -47,6 +50,11 @@ def run_server() -> None:
     server.start_server(server_address=ADDRESS, server=instance, config=server.ServerConfig(ROUND_COUNT))
 
 
+def is_server_listening() -> bool:
+    with socket.socket() as probe:
+        return probe.connect_ex((HOST, PORT)) == 0
+
+
 def main() -> None:
     if len(sys.argv) == 1:
         participant.run_processes("bench.peers.flower_driver", SITE_COUNT + 1)
@@ -54,7 +62,10 @@ def main() -> None:
     if index == SITE_COUNT:
         run_server()
     else:
-        client.start_client(server_address=ADDRESS, client=Site(index), insecure=True, max_retries=20)
+        site = Site(index)
+        while not is_server_listening():
+            time.sleep(0.1)
+        client.start_client(server_address=ADDRESS, client=site, insecure=True)
     signal.pause()
 
 

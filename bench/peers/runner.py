@@ -138,7 +138,7 @@ def measure_peer(
         except RuntimeError as error:
             raise RuntimeError(f"{peer.name}: {error}\n{log_path.read_text()[-4000:]}") from error
         finally:
-            descendants = psutil.Process(process.pid).children(True) if process.poll() is None else []
-            process.kill()
+            # The first process of a PID namespace exits last, and `unshare` after it.
+            for child in psutil.Process(process.pid).children() if process.poll() is None else []:
+                child.kill()
             process.wait()
-            psutil.wait_procs(descendants, timeout=30)
