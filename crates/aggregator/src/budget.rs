@@ -46,7 +46,6 @@ pub fn reserve_host_memory(byte_count: u64) {
 
 #[derive(Clone, Debug)]
 pub struct Budget {
-    pub thread_count: usize,
     pub block_count: usize,
     /// What the leader plans with. A quarter more are admitted, for sites that are about to leave.
     pub upload_connection_limit: usize,
@@ -121,7 +120,6 @@ impl Budget {
             fixed_bytes + MIN_BLOCK_COUNT * bytes_per_block
         );
         Ok(Self {
-            thread_count,
             block_count: block_count as usize,
             upload_connection_limit: upload_connection_limit as usize,
             upload_connection_count: upload_connection_count as usize,

@@ -9,7 +9,6 @@ mod download;
 mod metrics;
 mod node;
 mod planted_bugs;
-mod read_order;
 mod resources;
 mod scrub;
 mod server;

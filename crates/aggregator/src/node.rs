@@ -20,7 +20,6 @@ use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::budget::{Budget, DISK_CHUNK_BYTES, STREAM_CHUNK_BYTES, choose_thread_count};
 use crate::buffer::{Block, Buffer, BufferPool};
-use crate::read_order::ReadQueue;
 use crate::resources::Usage;
 use crate::store::{DataDirectory, StoredSum, SumIndex, SumWriter, WorkFile};
 use crate::upload::UploadHandle;
@@ -70,7 +69,6 @@ pub struct State {
     pub copy_orders: Vec<CopyOrder>,
     pub index: SumIndex,
     pub round: Option<LiveRound>,
-    pub read_queue: ReadQueue,
     pub usage: Usage,
     pub reported_at: Option<Instant>,
     disk_failed_at: Option<Instant>,

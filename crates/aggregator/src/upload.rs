@@ -2,10 +2,8 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -23,7 +21,6 @@ use tokio::time::{MissedTickBehavior, timeout};
 use crate::buffer::Block;
 use crate::dispatch::{get_round, update_state};
 use crate::node::{LiveRound, Node, State};
-use crate::read_order::ReadPermit;
 use crate::server::{MAX_MESSAGE_BYTES, WRITE_TIMEOUT, build_overload_error, send_reply};
 
 static NEXT_CONNECTION_ID: AtomicU64 = AtomicU64::new(0);
@@ -176,32 +173,14 @@ impl Upload<'_> {
         geometry: &Geometry,
         address: BlockAddress,
     ) -> io::Result<()> {
-        let Some(mut permit) = self.request_read_permit(address)? else {
+        let is_expected =
+            self.get_current_round(&mut self.node.state.lock()).map(|live| live.engine.is_block_expected(address));
+        match is_expected {
             // `send_commands` delivers the reason and ends the connection.
-            return std::future::pending().await;
-        };
-        permit.wait_until_granted().await;
-        let mut reading = pin!(self.read_block(reader, geometry, address));
-        let progress = futures::poll!(&mut reading);
-        drop(permit);
-        match progress {
-            Poll::Ready(result) => result,
-            Poll::Pending => reading.await,
+            None => std::future::pending().await,
+            Some(false) => return Err(build_protocol_error(format!("{address:?} was not requested next"))),
+            Some(true) => {}
         }
-    }
-
-    /// Returns `None` if this connection is no longer the site's current one.
-    fn request_read_permit(&self, address: BlockAddress) -> io::Result<Option<ReadPermit<'_>>> {
-        let state = &mut *self.node.state.lock();
-        let Some(live) = self.get_current_round(state) else { return Ok(None) };
-        if !live.engine.is_block_expected(address) {
-            return Err(build_protocol_error(format!("{address:?} was not requested next")));
-        }
-        let is_due = live.engine.is_block_due(address);
-        Ok(Some(ReadPermit::request(self.node, state, address, is_due)))
-    }
-
-    async fn read_block(&self, reader: &mut FrameReader, geometry: &Geometry, address: BlockAddress) -> io::Result<()> {
         let length = get_length(&geometry.get_input_range(geometry.get_block_lanes(address.slice, address.block)));
         let mut buffer = self.node.block_pool.take_buffer(length);
         let mut filled_count = 0;

@@ -94,17 +94,6 @@ impl<B: Clone> Engine<B> {
         }
     }
 
-    /// Returns false if the block's row would have to keep it until an earlier input arrives.
-    pub fn is_block_due(&self, BlockAddress { site, slice, block }: BlockAddress) -> bool {
-        let is_due = |&(index, position): &(usize, usize)| {
-            let task = self.passes[index].tasks.get(&slice)?;
-            let row = task.rows.get(block.checked_sub(task.written_count)? as usize)?;
-            let earlier_inputs = row.inputs.get(row.next_position..position)?;
-            Some(!matches!(row.stage, Stage::AwaitingUpstream) && earlier_inputs.iter().all(Option::is_some))
-        };
-        self.sites.get(&site).and_then(|state| state.positions.iter().find_map(is_due)).unwrap_or(true)
-    }
-
     /// Gives a block to each row that lacks it. A row takes each site's block once.
     pub(super) fn deliver_input(
         &mut self,
