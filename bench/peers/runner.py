@@ -109,7 +109,7 @@ def time_rounds(driver: Driver, peer: Peer, site_count: int, round_count: int) -
 
 
 def measure_peer(
-    peer: Peer, python: Path, site_count: int, update_bytes: int, round_count: int
+    peer: Peer, python: Path, cores: list[int], site_count: int, update_bytes: int, round_count: int
 ) -> list[dict[str, float]]:
     """Returns one record for each round. A peer without a server counts all of its processes as servers."""
     with tempfile.TemporaryDirectory() as directory, socket.socket(socket.AF_UNIX) as listener:
@@ -125,9 +125,11 @@ def measure_peer(
             "runner_address": address,
         }
         variables = {"PEER_SETTINGS": json.dumps(settings), "HOME": directory, "TMPDIR": directory}
+        pinning = ["taskset", "--cpu-list", ",".join(map(str, cores))]
+        module = f"bench.peers.{peer.name}_driver"
         with log_path.open("w") as log:
             process = subprocess.Popen(
-                [*NAMESPACE_COMMAND, *NAMESPACE_SETUP, python, "-m", f"bench.peers.{peer.name}_driver"],
+                [*pinning, *NAMESPACE_COMMAND, *NAMESPACE_SETUP, python, "-m", module],
                 cwd=directory,
                 env=os.environ | ENVIRONMENT | variables,
                 stdout=log,
