@@ -31,16 +31,13 @@ pub fn add_update(
 ) -> Result<(), InvalidLane> {
     for run in geometry.iterate_runs(lanes.clone()) {
         let totals = &mut totals[run.lane_offset as usize..][..run.lane_count as usize];
-        let width = run.lane_type.get_byte_width() as usize;
-        let input = &input[run.input_offset as usize..][..totals.len() * width];
+        let input = get_run_input(&run, input);
         if is_copied(geometry, &run) {
             if is_first {
-                copy_input(totals, input, width);
+                copy_input(totals, input, run.lane_type.get_byte_width() as usize);
             }
         } else if !add_run(run.lane_type, totals, input, weight as f32) {
-            let is_invalid = |lane: &[u8]| !add_run(run.lane_type, &mut [0.0], lane, weight as f32);
-            let index = input.chunks(width).position(is_invalid).expect("the run has an invalid lane");
-            return Err(InvalidLane(lanes.start + run.lane_offset + index as u64));
+            return Err(find_invalid_lane(&run, lanes.start, input, weight));
         }
     }
     Ok(())
@@ -49,13 +46,24 @@ pub fn add_update(
 /// Checks what `add_update` checks, without a sum.
 pub fn validate_update(geometry: &Geometry, lanes: Range<u64>, input: &[u8], weight: u64) -> Result<(), InvalidLane> {
     let mut totals = [0.0; CHUNK_LANE_COUNT];
-    let input_start = geometry.get_input_range(lanes.clone()).start;
-    for start in lanes.clone().step_by(CHUNK_LANE_COUNT) {
-        let chunk = start..lanes.end.min(start + CHUNK_LANE_COUNT as u64);
-        let offset = (geometry.get_input_range(chunk.clone()).start - input_start) as usize;
-        add_update(geometry, chunk, &mut totals, &input[offset..], weight, false)?;
+    for run in geometry.iterate_runs(lanes.clone()).filter(|run| !is_copied(geometry, run)) {
+        let input = get_run_input(&run, input);
+        let mut chunks = input.chunks(CHUNK_LANE_COUNT * run.lane_type.get_byte_width() as usize);
+        if !chunks.all(|chunk| add_run(run.lane_type, &mut totals, chunk, weight as f32)) {
+            return Err(find_invalid_lane(&run, lanes.start, input, weight));
+        }
     }
     Ok(())
+}
+
+fn get_run_input<'a>(run: &Run, input: &'a [u8]) -> &'a [u8] {
+    &input[run.input_offset as usize..][..(run.lane_count * run.lane_type.get_byte_width()) as usize]
+}
+
+fn find_invalid_lane(run: &Run, first_lane: u64, input: &[u8], weight: u64) -> InvalidLane {
+    let is_invalid = |lane: &[u8]| !add_run(run.lane_type, &mut [0.0], lane, weight as f32);
+    let index = input.chunks(run.lane_type.get_byte_width() as usize).position(is_invalid);
+    InvalidLane(first_lane + run.lane_offset + index.expect("the run has an invalid lane") as u64)
 }
 
 /// Divides `totals` by `total_weight` and writes the result's bytes for `lanes` to the start of `output`.
