@@ -4,7 +4,7 @@
 //! never retried, because the kernel may have marked the lost data clean: the file is discarded.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, IoSlice};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
@@ -31,6 +31,21 @@ fn inject_fault(name: &str) -> io::Result<()> {
     fail::fail_point!(name, |_| Err(io::Error::other(format!("failpoint {name}"))));
     let _ = name;
     Ok(())
+}
+
+/// Writes all of `slices`, and returns their total length.
+fn write_slices_at(file: &File, mut slices: &mut [IoSlice], offset: u64) -> io::Result<u64> {
+    let mut written_count = 0;
+    IoSlice::advance_slices(&mut slices, 0);
+    while !slices.is_empty() {
+        let count = rustix::io::retry_on_intr(|| rustix::io::pwritev(file, slices, offset + written_count))?;
+        if count == 0 {
+            return Err(io::ErrorKind::WriteZero.into());
+        }
+        IoSlice::advance_slices(&mut slices, count);
+        written_count += count as u64;
+    }
+    Ok(written_count)
 }
 
 /// Appends a sum's content, while other threads read what is already written.
@@ -73,15 +88,20 @@ impl SumWriter {
         Ok(self.file.get_or_init(|| file))
     }
 
-    /// Writes `parts` through `staging`, which aligns them. Parts of a partial sum are whole blocks.
+    /// Appends `parts`, which are whole blocks of a partial sum. `staging` aligns them unless they are whole pages.
     pub fn append<'a>(&self, parts: impl IntoIterator<Item = &'a [u8]>, staging: &mut Buffer) -> io::Result<()> {
         inject_fault("aggregator-write")?;
         let cursor = &mut *self.cursor.lock();
         let (file, staging) = (self.get_file()?, staging.get_pages_mut());
+        let mut parts = parts.into_iter().inspect(|part| cursor.hasher.update(part)).peekable();
+        let is_aligned = |part: &&[u8]| (part.as_ptr().addr() | part.len()).is_multiple_of(PAGE_BYTES);
+        if cursor.tail.is_empty() {
+            let mut aligned: Vec<_> = std::iter::from_fn(|| parts.next_if(is_aligned)).map(IoSlice::new).collect();
+            cursor.offset += write_slices_at(file, &mut aligned, HEADER_BYTES + cursor.offset)?;
+        }
         let mut filled_count = cursor.tail.len();
         staging[..filled_count].copy_from_slice(&cursor.tail);
         for mut part in parts {
-            cursor.hasher.update(part);
             while !part.is_empty() {
                 let count = part.len().min(staging.len() - filled_count);
                 staging[filled_count..][..count].copy_from_slice(&part[..count]);

@@ -8,6 +8,9 @@ use crate::chain::{SumKey, SumKind};
 use crate::digest::SliceChecksum;
 use crate::ids::SliceIndex;
 
+/// A write waits for this many rows while the task has open ones, because most of its cost is per call.
+const MIN_WRITE_BLOCKS: usize = 8;
+
 impl<B: Clone> Engine<B> {
     /// Reserves memory for the task's next rows and asks for their upstream blocks and inputs.
     pub(super) fn admit_rows(&mut self, index: usize, slice: SliceIndex, blocks: Range<u32>) {
@@ -181,7 +184,8 @@ impl<B: Clone> Engine<B> {
         let get_output =
             |row: &Row<B>| if let Stage::Complete(buffer) = &row.stage { Some(buffer.clone()) } else { None };
         let blocks: Vec<B> = task.rows.iter().map_while(get_output).collect();
-        if !blocks.is_empty() {
+        let is_batch_ready = blocks.len() >= MIN_WRITE_BLOCKS || blocks.len() == task.rows.len();
+        if is_batch_ready && !blocks.is_empty() {
             task.writing_count = blocks.len();
             // The reservation moves to the write, which keeps the buffers even if the task is discarded.
             task.rows.iter_mut().take(blocks.len()).for_each(|row| row.reserved_block_count = 0);
