@@ -9,7 +9,7 @@ use anyhow::ensure;
 use shardfold_config::{AggregatorConfig, SpoolPolicy};
 use shardfold_core::fold::Limits;
 
-use crate::buffer::PAGE_BYTES;
+use crate::buffer::HUGE_PAGE_BYTES;
 
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
@@ -34,6 +34,10 @@ const CONNECTION_BYTES: u64 = 48 * KIB;
 const STREAM_USER_BYTES: u64 = STREAM_CHUNK_BYTES as u64 + 80 * KIB;
 /// Linux's default ceiling for a send buffer that it tunes itself.
 const AUTOTUNED_SEND_BYTES: u64 = 4 * MIB;
+/// Each buffer pool may have one slab that is mostly unused.
+const POOL_COUNT: u64 = 3;
+/// A lower limit cannot spare those slabs.
+const MIN_HUGE_PAGE_MEMORY_LIMIT: u64 = 200_000_000;
 /// A row of the largest pass: 128 sites, the totals and the upstream block.
 const MIN_BLOCK_COUNT: u64 = 130;
 
@@ -47,6 +51,8 @@ pub fn reserve_host_memory(byte_count: u64) {
 #[derive(Clone, Debug)]
 pub struct Budget {
     pub block_count: usize,
+    /// The least that a buffer pool grows by.
+    pub slab_bytes: usize,
     /// What the leader plans with. A quarter more are admitted, for sites that are about to leave.
     pub upload_connection_limit: usize,
     pub upload_connection_count: usize,
@@ -100,6 +106,7 @@ impl Budget {
         let stream_bytes = download_bytes / download_stream_count;
         let reader_connection_count = download_stream_count * 2;
         let send_buffer_bytes = stream_bytes - STREAM_USER_BYTES;
+        let slab_bytes = if memory_limit >= MIN_HUGE_PAGE_MEMORY_LIMIT { HUGE_PAGE_BYTES } else { 0 };
 
         let fixed_bytes = BASE_BYTES
             + HOST_BYTES.load(Ordering::Relaxed)
@@ -108,10 +115,11 @@ impl Budget {
             + (upload_connection_count + handshake_count + reader_connection_count) * CONNECTION_BYTES
             + (reader_connection_count - download_stream_count) * UNSENT_BYTES
             + download_bytes
+            + POOL_COUNT * slab_bytes as u64
             + copy_count * (stream_bytes + 2 * DISK_CHUNK_BYTES as u64 + COPY_RECEIVE_BYTES)
             + disk_operation_count * DISK_CHUNK_BYTES as u64;
         // A requested block has a buffer, and may also sit in the socket with a quarter of packet overhead.
-        let bytes_per_block = (block_bytes + PAGE_BYTES + block_bytes * 5 / 4) as u64;
+        let bytes_per_block = (block_bytes + block_bytes * 5 / 4) as u64;
         let block_count = memory_limit.saturating_sub(fixed_bytes) / bytes_per_block;
         ensure!(
             block_count >= MIN_BLOCK_COUNT,
@@ -121,6 +129,7 @@ impl Budget {
         );
         Ok(Self {
             block_count: block_count as usize,
+            slab_bytes,
             upload_connection_limit: upload_connection_limit as usize,
             upload_connection_count: upload_connection_count as usize,
             handshake_count: handshake_count as usize,

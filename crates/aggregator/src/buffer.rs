@@ -1,27 +1,27 @@
-//! Page-aligned buffers that return to a pool. The callers' budgets bound how many exist.
+//! Page-aligned buffers that return to a pool, which never shrinks. The callers' budgets bound how many exist.
 
 use std::sync::Arc;
 
-use bytemuck::{Pod, Zeroable};
+use memmap2::{Advice, MmapMut};
 use parking_lot::Mutex;
 use shardfold_core::fold::BlockBuffer;
 
 /// The alignment of direct I/O's addresses, offsets and lengths.
 pub const PAGE_BYTES: usize = 4096;
 
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C, align(4096))]
-struct Page([u8; PAGE_BYTES]);
+/// Huge pages save TLB misses, and give the disk a few long segments instead of one for each page.
+pub const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// Hands out the most recently returned buffer first, which is the most likely to be in cache.
 #[derive(Clone)]
 pub struct BufferPool {
     capacity: usize,
-    free: Arc<Mutex<Vec<Box<[Page]>>>>,
+    slab_bytes: usize,
+    free: Arc<Mutex<Vec<&'static mut [u8]>>>,
 }
 
 pub struct Buffer {
-    pages: Box<[Page]>,
+    pages: &'static mut [u8],
     length: usize,
     pool: BufferPool,
 }
@@ -31,16 +31,24 @@ pub struct Buffer {
 pub struct Block(Arc<Buffer>);
 
 impl BufferPool {
-    pub fn new(capacity: usize) -> Self {
-        Self { capacity, free: Arc::default() }
+    /// `capacity` is a power of two of at least one page. The pool grows by `slab_bytes`, or by one buffer if that is more.
+    pub fn new(capacity: usize, slab_bytes: usize) -> Self {
+        Self { capacity, slab_bytes: slab_bytes.max(capacity), free: Arc::default() }
     }
 
     /// The buffer has the content of its last use.
     pub fn take_buffer(&self, length: usize) -> Buffer {
         assert!(length <= self.capacity, "length={length} exceeds capacity={}", self.capacity);
-        let reused = self.free.lock().pop();
-        let pages = reused.unwrap_or_else(|| bytemuck::zeroed_slice_box(self.capacity.div_ceil(PAGE_BYTES)));
-        Buffer { pages, length, pool: self.clone() }
+        let mut free = self.free.lock();
+        if free.is_empty() {
+            let slab = Box::leak(Box::new(MmapMut::map_anon(self.slab_bytes).expect("the address space has room")));
+            if self.slab_bytes == HUGE_PAGE_BYTES {
+                // A kernel without huge pages refuses the advice.
+                let _ = slab.advise(Advice::HugePage);
+            }
+            free.extend(slab.chunks_exact_mut(self.capacity));
+        }
+        Buffer { pages: free.pop().expect("a slab holds at least one buffer"), length, pool: self.clone() }
     }
 }
 
@@ -61,11 +69,11 @@ impl Buffer {
 
     /// Returns the bytes extended to a whole number of pages.
     pub fn get_pages(&self) -> &[u8] {
-        bytemuck::cast_slice(&self.pages[..self.length.div_ceil(PAGE_BYTES)])
+        &self.pages[..self.length.next_multiple_of(PAGE_BYTES)]
     }
 
     pub fn get_pages_mut(&mut self) -> &mut [u8] {
-        bytemuck::cast_slice_mut(&mut self.pages[..self.length.div_ceil(PAGE_BYTES)])
+        &mut self.pages[..self.length.next_multiple_of(PAGE_BYTES)]
     }
 }
 

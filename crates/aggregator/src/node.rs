@@ -94,9 +94,9 @@ impl Node {
         let budget = Budget::new(config.memory_limit, choose_thread_count(&config), block_bytes)?;
         tracing::info!(?budget, block_bytes, disk = %directory.disk, "starting");
         Ok(Self {
-            block_pool: BufferPool::new(block_bytes),
-            disk_chunk_pool: BufferPool::new(DISK_CHUNK_BYTES),
-            stream_chunk_pool: BufferPool::new(STREAM_CHUNK_BYTES),
+            block_pool: BufferPool::new(block_bytes, budget.slab_bytes),
+            disk_chunk_pool: BufferPool::new(DISK_CHUNK_BYTES, budget.slab_bytes),
+            stream_chunk_pool: BufferPool::new(STREAM_CHUNK_BYTES, budget.slab_bytes),
             ingress: RateLimiter::new(config.max_ingress),
             egress: RateLimiter::new(config.max_egress),
             spool_permits: Semaphore::new(budget.disk_operation_count),
