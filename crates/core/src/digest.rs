@@ -54,15 +54,15 @@ impl<'de> Deserialize<'de> for Digest {
 
 /// The checksum of any set of a slice's blocks. Blocks may be added in any order.
 ///
-/// Each block contributes its CRC-64/NVME, mixed with its index by BLAKE3. This detects accidents at memory speed and
+/// Each block contributes its XXH3-128, mixed with its index by BLAKE3. This detects accidents at memory speed and
 /// does not resist forgery, so it covers only a site's own update and the cluster's own partial sums.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct SliceChecksum(u128);
 
 impl SliceChecksum {
     pub fn from_block(block_index: u32, bytes: &[u8]) -> Self {
-        let crc = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, bytes);
-        let mixed = Digest::hash_parts(&[&block_index.to_le_bytes(), &crc.to_le_bytes()]);
+        let hash = twox_hash::XxHash3_128::oneshot(bytes);
+        let mixed = Digest::hash_parts(&[&block_index.to_le_bytes(), &hash.to_le_bytes()]);
         Self(u128::from_le_bytes(*mixed.0.first_chunk().expect("a digest has 32 bytes")))
     }
 
