@@ -1,0 +1,69 @@
+# File I/O at a site
+
+## Problem
+
+One site should upload from a file, and download to one, at 25 Gbit/s (3.1 GB/s) on 4 cores or at the disk's limit. That
+is 0.78 GB per CPU-second for reading, checking, TLS and writing together. Every figure below is from a 32-core virtual
+machine under a load average of 30 or far more, so CPU time says more than wall time.
+
+## Writing the output
+
+A C program wrote and synced 3 GiB from 6 threads on 4 cores, once for each option.
+
+| Option | GB/s | CPU-seconds |
+|---|---|---|
+| Buffered, 256 KiB (the first implementation) | 0.34 | 9.4 |
+| Buffered, `sync_file_range` every 8 MiB | 1.00 | 4.9 |
+| The same with `fallocate`, 1 MiB | 0.62 | 9.8 |
+| `RWF_DONTCACHE`, `fallocate`, 1 MiB | 1.20 | 3.6 |
+| Direct, `fallocate`, 256 KiB | 1.82 | 0.87 |
+| Direct, `fallocate`, 1 MiB | 1.66 | 0.42 |
+| Direct, `fallocate`, 4 MiB | 1.38 | 0.41 |
+
+Direct I/O is chosen. This machine exaggerates the gap, since the first touch of a page faults in the host, but the output
+must be synced anyway. Slices and tensors start at any byte, so writes share their first and last pages:
+
+| Option | Outcome |
+|---|---|
+| Buffered edges, direct middle | Not tried: mixing both within one large folio depends on the file system |
+| Keep partial pages in memory until they are complete | Not tried: a slice that is written again, or resumed, breaks the count of filled bytes |
+| Read the edge pages under a lock, and write once | Chosen: correct for any disjoint writes, at two page reads for each 2 MiB |
+
+`fetch` then runs at 80 to 103% of `dd`'s direct write in the same run. Its CPU time is BLAKE3 (18%), copies (17% in user
+space, 7% in the kernel) and AES-GCM (9%). At 0.7 to 1.1 GB per CPU-second it would reach 3.1 GB/s on 4 cores only just.
+Receiving into an aligned buffer would save the bounce copy; it is not done, because no disk here is fast enough to show it.
+
+## Reading the update
+
+| `pread` from 4 threads | GB/s | CPU-seconds for 3 GiB |
+|---|---|---|
+| Page cache, 256 KiB | 46.5 | 0.15 |
+| Page cache, 64 KiB | 39.0 | 0.20 |
+| Cold, buffered | 0.75 | 9.0 |
+| Cold, direct | 2.15 | 0.73 |
+
+Reads stay buffered. An update was usually just written, and is read twice. In the product the cold offer reached 2.1 to
+3.1 GB/s, above `dd`'s direct read in the same runs (1.0 GB/s beside the 2.1), so the 0.75 did not carry over. `mmap` would
+save a copy, but turns a truncated file into SIGBUS.
+
+An upload connection reads 64 KiB with `RWF_NOWAIT` on its own thread, and moves to a blocking thread only on a cache miss.
+A global buffer pool was planned and dropped: connections to one stalled aggregator would hold all of it. A connection
+allocates its chunk while it has credit and frees it after, which bounds 1,024 stalled connections at 64 MiB of plaintext.
+
+## Single changes
+
+| Change | Before | After |
+|---|---|---|
+| Parse the safetensors header with one serde visitor, not the library's `Metadata`. Offer of 1.5 GB in 100,000 tensors, alternating | 2.14 GB/s (1.68-2.33) | 3.66 (3.51-4.25) |
+| Keep a download stream on its holder. 1,024 slices on 128 holders, alternating | 2.95-3.31 CPU-seconds | 1.95-1.99 |
+| Convert F16 by slice in `verify`, not by element, alternating | 0.48 (0.44-0.54) GB per CPU-second | 1.38 (1.17-1.53) |
+| Cache slice digests. A repeated `submit` of 1.5 GB in the page cache, once | 0.28 CPU-seconds | 0.05 |
+
+The digest cache is there for robustness: a cold 120 GB update takes longer to checksum than the default `site_timeout`, so
+a restarted site would be dropped. Sending blocks while checksumming again was the alternative, but a different file would
+then get the site dropped instead of being refused as a conflict.
+
+## A file that changes during the upload
+
+Comparing the modification time at each read was rejected: `touch`, or a change to bytes that are already sent, would fail
+a correct upload and make the round wait `site_timeout`. The aggregators' digests decide, and the site only adds the cause.
