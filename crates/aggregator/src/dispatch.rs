@@ -16,6 +16,7 @@ use tokio::time::MissedTickBehavior;
 use crate::buffer::Block;
 use crate::node::{LiveRound, Node, State, run_blocking};
 use crate::planted_bugs;
+use crate::scrub::scrub_sum;
 use crate::store::{SumIndex, SumReader, SumWriter, WorkFile};
 
 /// Runs `change` under the lock, then the engine's actions. Additions run on this thread, outside the lock, while
@@ -101,6 +102,12 @@ fn start_action(
         Action::DiscardSum(key) => {
             tracing::warn!(?key, "discarding a sum that does not match its digest");
             index.delete_sum(&key);
+        }
+        Action::VerifySum(key) => {
+            if let Some(stored) = index.get_sum(&key).cloned() {
+                let node = node.clone();
+                tokio::spawn(async move { scrub_sum(&node, &stored).await });
+            }
         }
         Action::WriteSpool { address, buffer } => start_spool_write(node.clone(), round, address, buffer),
         Action::ReadSpool { address, unwritten } => start_spool_read(node.clone(), round, address, unwritten),

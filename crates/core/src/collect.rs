@@ -32,3 +32,30 @@ impl Retention {
         name.round <= self.last_round && !self.is_kept_result(name) && !self.live_names.contains(name)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::chain::SumKind;
+
+    #[test]
+    fn collect_only_what_the_applied_assignments_prove_unreachable() {
+        let [deleted, kept, live, future] = [1, 2, 3, 4].map(|round| SumName {
+            round: RoundId(round),
+            kind: SumKind::Final,
+            prefix: Default::default(),
+        });
+        let mut retention = Retention::default();
+        assert!(!retention.is_garbage(&deleted));
+        for kept_results in [Some(vec![kept]), None] {
+            let (cursor, last_round) = (Default::default(), RoundId(3));
+            let assignment =
+                Assignment { cursor, last_round, kept_results, revocations: None, round: None, copies: vec![] };
+            retention.apply_assignment(&assignment, [live].into());
+            assert_eq!(
+                [deleted, kept, live, future].map(|name| retention.is_garbage(&name)),
+                [true, false, false, false]
+            );
+        }
+    }
+}

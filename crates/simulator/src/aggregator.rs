@@ -261,7 +261,7 @@ impl Simulation {
         });
     }
 
-    fn scrub_sums(&mut self, index: usize) {
+    pub(crate) fn scrub_sums(&mut self, index: usize) {
         let sums = &mut self.aggregators[index].disk.sums;
         for (key, _) in sums.extract_if(.., |_, sum| sum.is_durable && sum.is_corrupt).collect::<Vec<_>>() {
             self.update_engine(index, key.name.round, |engine| engine.handle_sum_removed(key));

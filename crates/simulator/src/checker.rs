@@ -83,7 +83,7 @@ impl Simulation {
             }
             (Command::MoveSlices(moves), _) => self.statistics.slice_move_count += moves.len() as u64,
             (Command::Abort { reason, .. }, Ok(_)) => {
-                assert!(self.config.may_lose_all_copies, "a round aborted although a copy survived: {reason}");
+                assert!(self.config.may_lose_all_copies, "a round aborted although faults spared a copy: {reason}");
             }
             _ => {}
         }

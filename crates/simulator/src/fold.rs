@@ -154,9 +154,13 @@ impl Simulation {
             Action::DiscardTask(task) => drop(fold.outputs.remove(&task)),
             Action::DiscardSum(key) => {
                 self.statistics.discarded_sum_count += 1;
-                self.record_loss(index, key);
-                self.aggregators[index].disk.sums.remove(&key);
+                let sum = self.aggregators[index].disk.sums.remove(&key);
+                assert!(
+                    sum.is_none_or(|sum| !sum.is_intact_copy()),
+                    "P1: aggregator {index} discarded an intact {key:?}"
+                );
             }
+            Action::VerifySum(_) => self.schedule_disk_operation(index, move |simulation| simulation.scrub_sums(index)),
             Action::WriteSpool { address, buffer } => {
                 let file = fold.spool_files.entry(address.site).or_default().clone();
                 self.schedule_disk_operation(index, move |simulation| {
@@ -184,21 +188,12 @@ impl Simulation {
         let geometry = fold.engine.get_geometry();
         let start = block as usize * geometry.get_max_block_bytes();
         let range = start..start + get_length(&geometry.get_block_lanes(task.key.slice, block)) * 4;
-        let (bytes, is_durable) = match source {
-            UpstreamSource::Task(upstream) => {
-                (fold.outputs.get(&upstream).map(|file| file.borrow()[range].to_vec()), false)
-            }
-            UpstreamSource::Sealed(key) => {
-                let sum = aggregator.disk.sums.get(&key);
-                (sum.map(|sum| sum.bytes[range].to_vec()), sum.is_some_and(|sum| sum.is_durable))
-            }
+        let bytes = match source {
+            UpstreamSource::Task(upstream) => fold.outputs.get(&upstream).map(|file| file.borrow()[range].to_vec()),
+            UpstreamSource::Sealed(key) => aggregator.disk.sums.get(&key).map(|sum| sum.bytes[range].to_vec()),
         };
         self.schedule_disk_operation(index, move |simulation| {
-            // A bad read destroys the copy, so for a checkpoint it is left to the faults that damage disks.
-            let buffer = match is_durable {
-                true => bytes.map(|bytes| Buffer::new(&simulation.aggregators[index].memory.buffer_pool, &bytes)),
-                false => simulation.draw_read_result(index, bytes),
-            };
+            let buffer = simulation.draw_read_result(index, bytes);
             simulation
                 .update_engine(index, task.key.name.round, |engine| engine.handle_upstream_read(task, block, buffer));
         });

@@ -44,6 +44,8 @@ pub enum Action<B> {
     DiscardTask(TaskId),
     /// Deletes a stored sum that does not match its digest.
     DiscardSum(SumKey),
+    /// Checks a synced sum against its digest. If it is damaged, deletes it and calls `handle_sum_removed`.
+    VerifySum(SumKey),
     /// `handle_spool_written`.
     WriteSpool { address: BlockAddress, buffer: B },
     /// `unwritten` is the block if its write has not finished. `handle_spool_read`.

@@ -89,6 +89,8 @@ pub struct Engine<B> {
 
     /// Block buffers reserved by requests outside rows and by running disk operations. Rows count their own.
     extra_block_count: usize,
+    /// The running jobs of discarded tasks, by task and block, with their part of `extra_block_count`.
+    orphaned_jobs: HashMap<(TaskId, u32), usize>,
     is_memory_limited: bool,
     /// No row is admitted before this time, which keeps a failing disk from causing a stream of resends.
     resume_at: Duration,
@@ -127,6 +129,7 @@ impl<B: Clone> Engine<B> {
             sites: BTreeMap::new(),
             next_attempt: 0,
             extra_block_count: 0,
+            orphaned_jobs: HashMap::new(),
             is_memory_limited: false,
             resume_at: Duration::ZERO,
             spool: Spool::default(),

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use super::pass::{PassState, Task};
+use super::pass::{PassState, Stage, Task};
 use super::site::SiteState;
 use super::{Action, Engine, TaskId};
 use crate::chain::{Pass, SumKey, SumName, build_chain};
@@ -204,6 +204,12 @@ impl<B: Clone> Engine<B> {
     /// Returns whether there was such a task.
     fn discard_task(&mut self, index: usize, slice: SliceIndex) -> bool {
         let Some(task) = self.passes[index].remove_task(slice) else { return false };
+        for (block, row) in (task.written_count..).zip(&task.rows).filter(|(_, row)| matches!(row.stage, Stage::Adding))
+        {
+            let block_count = row.reserved_block_count - (row.inputs.len() - row.next_position);
+            self.orphaned_jobs.insert((task.id, block), block_count);
+            self.extra_block_count += block_count;
+        }
         if task.get_next_block() > 0 {
             self.actions.push(Action::DiscardTask(task.id));
             for (site, _) in self.passes[index].plan.sites.clone() {

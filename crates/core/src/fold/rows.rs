@@ -144,12 +144,16 @@ impl<B: Clone> Engine<B> {
 
     pub fn handle_folded(&mut self, outcome: FoldOutcome<B>) {
         let FoldOutcome { task: id, block, upstream_checksum, result } = outcome;
+        self.extra_block_count -= self.orphaned_jobs.remove(&(id, block)).unwrap_or(0);
         let (Some(index), slice) = (self.find_pass_index(id), id.key.slice) else { return };
         let buffer = match result {
             Ok(buffer) => buffer,
             Err((position, lane)) => {
                 let cause = format!("element {} of the vector is NaN, infinite or above 2^100 once weighted", lane.0);
-                return self.reject_input(index, slice, position, cause);
+                self.reject_input(index, slice, position, cause);
+                // That discarded the task, and this job of it has ended.
+                self.extra_block_count -= self.orphaned_jobs.remove(&(id, block)).unwrap_or(0);
+                return;
             }
         };
         let pass = &mut self.passes[index];

@@ -69,10 +69,16 @@ impl<B: Clone> Engine<B> {
     }
 
     /// The upstream sum is unreadable or corrupt. It is computed again or, if it is the base, copied again.
+    /// A checkpoint is verified first, because only the read may have failed and the log may count on this copy.
     pub(super) fn reject_upstream(&mut self, index: usize, slice: SliceIndex) {
         let key = SumKey { name: self.passes[index].plan.upstream.expect("the pass read an upstream"), slice };
         self.restart_task(index, slice);
-        if self.sealed.remove(&key).is_some() {
+        let is_checkpoint =
+            self.pass_indexes.get(&key.name).is_none_or(|&index| self.passes[index].plan.group.is_checkpoint);
+        if is_checkpoint && self.sealed.contains_key(&key) {
+            self.actions.push(Action::VerifySum(key));
+            self.resume_at = self.now + DISK_ERROR_BACKOFF;
+        } else if self.sealed.remove(&key).is_some() {
             self.actions.push(Action::DiscardSum(key));
             self.reconcile_passes();
         } else if let Some(&upstream_index) = self.pass_indexes.get(&key.name) {
