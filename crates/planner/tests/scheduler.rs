@@ -1,0 +1,113 @@
+//! Holds the production scheduler to its targets on modelled hardware, where time is virtual and results repeat.
+
+use shardfold_core::digest::Digest;
+use shardfold_core::fold::Limits;
+use shardfold_core::geometry::VectorSpec;
+use shardfold_core::layout::{LaneType, Segment};
+use shardfold_core::settings::SpoolPolicy;
+use shardfold_planner::{Hardware, Scenario, SiteBehavior, predict_round};
+
+const UPDATE_BYTES: u64 = 24_000_000;
+/// 256 updates through 4 aggregators of 25 MB/s.
+const INGRESS_SECONDS: f64 = 61.44;
+const FAST_DISK_RATE: f64 = 2e9;
+
+fn build_scenario(spool_policy: SpoolPolicy, disk_rate: f64, change: fn(usize, &mut SiteBehavior)) -> Scenario {
+    let build_site = |index| {
+        let mut site =
+            SiteBehavior { uplink_rate: 2.2e6, round_trip_seconds: 0.0, ready_seconds: Some(0.0), pause: None };
+        change(index, &mut site);
+        site
+    };
+    let limits = Limits {
+        memory_block_count: 1600,
+        upload_connection_limit: 512,
+        spool_limit_bytes: u64::MAX,
+        spool_policy,
+        max_ingress: None,
+    };
+    Scenario {
+        vector: VectorSpec {
+            layout_id: Digest::default(),
+            segments: vec![Segment { lane_type: LaneType::F32, lane_count: UPDATE_BYTES / 4 }],
+            slice_count: 32,
+            block_lane_count: 8192,
+            is_output_f32: false,
+        },
+        hardware: Hardware { aggregator_count: 4, ingress_rate: 25e6, disk_rate, disk_bytes: u64::MAX, limits },
+        sites: (0..256).map(build_site).collect(),
+        site_timeout_seconds: 3.0,
+        cutoff_seconds: 35.0,
+        aggregator_loss_seconds: None,
+        max_seconds: 600.0,
+    }
+}
+
+fn predict_ratio(spool_policy: SpoolPolicy, disk_rate: f64, change: fn(usize, &mut SiteBehavior)) -> f64 {
+    let scenario = build_scenario(spool_policy, disk_rate, change);
+    let healthy_fraction = scenario.sites.iter().filter(|site| site.is_healthy()).count() as f64 / 256.0;
+    predict_round(&scenario).round_seconds.expect("the round commits") / (INGRESS_SECONDS * healthy_fraction)
+}
+
+fn assert_ratios(no_spool_limit: f64, spool_limit: f64, change: fn(usize, &mut SiteBehavior)) {
+    for (policy, limit) in [(SpoolPolicy::None, no_spool_limit), (SpoolPolicy::Adaptive, spool_limit)] {
+        let ratio = predict_ratio(policy, FAST_DISK_RATE, change);
+        assert!((1.0..=limit).contains(&ratio), "policy={policy:?} ratio={ratio}, expected 1 to {limit}");
+    }
+}
+
+/// Returns a fraction that looks unrelated to the ID order.
+fn scatter_index(index: usize) -> f64 {
+    (index * 97 % 256) as f64 / 256.0
+}
+
+fn delay_offers(index: usize, site: &mut SiteBehavior) {
+    site.ready_seconds = Some(30.0 * (1.0 - scatter_index(index)));
+}
+
+#[test]
+fn fill_the_ingress_with_uniform_sites() {
+    assert_ratios(1.10, 1.10, |_, _| ());
+}
+
+#[test]
+fn fill_the_ingress_with_spread_uplinks() {
+    assert_ratios(1.35, 1.20, |index, site| site.uplink_rate = 440e3 * 20f64.powf(scatter_index(index)));
+}
+
+#[test]
+fn fill_the_ingress_over_long_round_trips() {
+    assert_ratios(1.10, 1.10, |_, site| site.round_trip_seconds = 0.3);
+}
+
+#[test]
+fn spool_early_sites_behind_a_late_lowest_id() {
+    assert_ratios(1.60, 1.35, delay_offers);
+}
+
+#[test]
+fn absorb_brief_stalls() {
+    assert_ratios(1.25, 1.15, |index, site| site.pause = (index % 5 == 0).then_some((scatter_index(index), 1.0)));
+}
+
+#[test]
+fn bound_the_cost_of_dropouts_and_absent_sites() {
+    assert_ratios(1.75, 1.40, |index, site| match index {
+        40 | 130 | 220 => site.pause = Some((0.5, f64::INFINITY)),
+        3 | 100 | 200 => site.ready_seconds = None,
+        _ => {}
+    });
+}
+
+#[test]
+fn beat_both_fixed_policies_on_a_disk_near_the_ingress_rate() {
+    let [none, adaptive, all] = [SpoolPolicy::None, SpoolPolicy::Adaptive, SpoolPolicy::All]
+        .map(|policy| predict_ratio(policy, 30e6, delay_offers));
+    assert!(adaptive < none.min(all), "none={none} adaptive={adaptive} all={all}");
+}
+
+#[test]
+fn stop_spooling_on_a_slow_disk() {
+    assert!(predict_ratio(SpoolPolicy::Adaptive, 10e6, |_, _| ()) < 1.10);
+    assert!(predict_ratio(SpoolPolicy::All, 10e6, |_, _| ()) > 2.0);
+}

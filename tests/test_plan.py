@@ -1,0 +1,32 @@
+"""`shardfold plan` through the command line."""
+
+from tests.support.command import run_shardfold
+
+HARDWARE = "--sites 128 --update-size 8MB --aggregators 4 --max-ingress 10MB/s"
+
+
+def run_plan(options):
+    result = run_shardfold("plan", *options.split())
+    return result.exit_code, result.last_line
+
+
+def test_names_the_ingress_when_sites_fill_it():
+    exit_code, plan = run_plan(f"{HARDWARE} --uplink 2MB/s")
+    assert exit_code == 0
+    assert plan["lower_bound_seconds"] == plan["download_seconds"] == 25.6
+    assert 25.6 < plan["round_seconds"] < 25.6 * 1.15
+    assert (plan["bottleneck"], plan["closes_in_time"], plan["remedies"]) == ("aggregator ingress", True, [])
+
+
+def test_names_a_remedy_when_the_round_does_not_close():
+    exit_code, plan = run_plan(f"{HARDWARE} --uplink 100KB/s --round-time 1m")
+    assert exit_code == 0
+    assert (plan["bottleneck"], plan["closes_in_time"]) == ("site uplinks", False)
+    assert plan["remedies"][0]["change"] == "twice the site uplinks"
+    assert plan["remedies"][0]["round_seconds"] < 60
+
+
+def test_refuses_a_missing_uplink():
+    exit_code, error = run_plan(HARDWARE)
+    assert (exit_code, error["error"]) == (2, "invalid_argument")
+    assert "--uplink" in error["message"]
