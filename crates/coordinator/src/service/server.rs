@@ -53,9 +53,9 @@ pub async fn serve_connections(listener: TcpListener, tls: TlsContext, service: 
         tasks.spawn(async move {
             let closed = CancellationToken::new();
             match closed.run_until_cancelled(serve_socket(socket, &tls, &service, &table, &closed)).await {
-                None => service.metrics.evicted_connections.inc(),
-                Some(result) => return tracing::trace!(%address, ?result, "connection closed"),
-            };
+                None => _ = service.metrics.evicted_connections.inc(),
+                Some(result) => tracing::trace!(%address, ?result, "connection closed"),
+            }
         });
         // In a burst of reconnects, this lets Raft's heartbeats run between the handshakes.
         tokio::task::yield_now().await;

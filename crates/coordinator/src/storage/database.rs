@@ -21,6 +21,9 @@ pub struct Header {
     pub last_purged: Option<LogId>,
 }
 
+/// The log, by index.
+pub type Entries = BTreeMap<u64, Entry>;
+
 pub enum Change {
     SetHeader(Header),
     Append(Vec<Entry>),
@@ -41,7 +44,7 @@ impl Database {
     }
 
     /// Returns the header and the log, or `None` if nothing was ever committed.
-    pub fn read_contents(&self) -> Result<Option<(Header, BTreeMap<u64, Entry>)>, StorageError> {
+    pub fn read_contents(&self) -> Result<Option<(Header, Entries)>, StorageError> {
         let Some((header, records)) = self.read_records()? else { return Ok(None) };
         let header: Header = decode_record(&header)?;
         let mut entries = BTreeMap::new();

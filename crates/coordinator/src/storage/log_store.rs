@@ -143,14 +143,18 @@ fn get_last_log_id(log: &Log) -> Option<LogId> {
     log.entries.values().next_back().map(|entry| entry.log_id).or(log.header.last_purged)
 }
 
+fn write_changes(database: &Database, changes: impl Iterator<Item = Change>) -> Result<(), redb::Error> {
+    fail::fail_point!("coordinator-before-log-sync", |_| Err(io::Error::other("injected I/O error").into()));
+    database.commit_changes(changes)
+}
+
 fn run_writer(database: &Database, mut receiver: mpsc::UnboundedReceiver<Write>, commit_seconds: &Histogram) {
     let mut batch = Vec::new();
     while receiver.blocking_recv_many(&mut batch, usize::MAX) > 0 {
         if batch.iter().any(|write| !write.changes.is_empty()) {
             let started_at = Instant::now();
-            fail::fail_point!("coordinator-before-log-sync");
             let changes = batch.iter_mut().flat_map(|write| write.changes.drain(..));
-            exit_on_write_error("the Raft log", database.commit_changes(changes));
+            exit_on_write_error("the Raft log", write_changes(database, changes));
             fail::fail_point!("coordinator-after-log-sync");
             commit_seconds.observe(started_at.elapsed().as_secs_f64());
         }
