@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from tests.support.command import wait_until
+from tests.support.command import run_shardfold, wait_until
 from tests.support.connections import create_tls_context, get_node_address, open_connection
 from tests.support.memory import MemoryMonitor
 from tests.support.resources import list_descriptors
@@ -76,15 +76,22 @@ def test_round_commits_beside_excess_connections(cluster, workload, role, kind):
 
 
 @pytest.mark.parametrize("role", ["aggregator", "leader"])
-def test_round_commits_through_simultaneous_reconnects(cluster, workload, role):
+def test_round_commits_beside_many_sites_that_never_send(cluster, workload, role):
     address = get_node_address(cluster, get_target_node(cluster, role))
     contexts = [create_tls_context(cluster.get_profile(site)) for site in range(5, 605)] * 3
     round_number = cluster.open_round(workload.sites)
     submits = workload.start_submits(cluster, round_number, max_rate=workload.get_rate(8))
-    for _ in range(3):
-        with hold_connections(address, contexts):
-            pass
-    workload.check_commit(cluster, round_number, submits)
+    with hold_connections(address, contexts):
+        workload.check_commit(cluster, round_number, submits)
+
+
+def test_round_commits_through_simultaneous_reconnects():
+    """Every site loses its control connection at once, and restarts its data connections once."""
+    shape = ["--sites", 1800, "--update-size", "1MB", "--aggregators", 2, "--memory-limit", "256MB"]
+    faults = ["--kill-leader-at", 0.1, "--restart-fraction", 1, "--stall-time", "100ms"]
+    report = run_shardfold("bench", *shape, *faults, timeout_seconds=800).expect_success()
+    assert (report["verified"], report["accepted_count"]) == (True, 1800)
+    assert report["aggregator_peak_memory_bytes"] <= MEMORY_LIMIT_BYTES
 
 
 def test_readers_that_never_read_block_neither_uploads_nor_other_readers(cluster, workload):

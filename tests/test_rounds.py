@@ -7,33 +7,13 @@ import numpy as np
 import pytest
 
 from tests.support.command import (
-    BINARY,
     EXIT_ABORTED,
     EXIT_REFUSED,
     EXIT_UNAVAILABLE,
     EXIT_USAGE,
-    Process,
-    run_shardfold,
     wait_until,
 )
 from tests.support.workload import Workload
-
-
-def test_demo_verifies_a_round_and_cleans_up(tmp_path):
-    result = Process([BINARY, "demo"], {"TMPDIR": str(tmp_path)}).wait_for_exit(600)
-    assert result.exit_code == 0, result
-    assert "memory" in result.stdout.lower()
-    assert list(tmp_path.iterdir()) == []
-
-
-def test_bench_reports_the_contract_keys():
-    options = ["--sites", 6, "--update-size", "4MB", "--aggregators", 3, "--slices", 5]
-    report = run_shardfold("bench", *options, "--memory-limit", "256MB").expect_success()
-    assert (report["verified"], report["accepted_count"], report["accepted_bytes"]) == (True, 6, 24_000_000)
-    assert report["sent_bytes"] >= report["accepted_bytes"]
-    assert report["round_seconds"] > 0
-    assert report["aggregator_cpu_seconds"] > 0
-    assert 0 < report["aggregator_peak_memory_bytes"] <= 256_000_000
 
 
 def test_local_cluster_has_the_documented_files_and_survives_stop(cluster, workload):

@@ -1,6 +1,7 @@
 """Holds a history to the promises. Needs no cluster: it regenerates each update from its seed."""
 
 import itertools
+import signal
 from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import TypeVar
@@ -248,7 +249,7 @@ class _Checker:
                 yield Violation("availability", f"a healthy site got no answer: {submit}")
 
     def was_killed(self, submit: Submit) -> bool:
-        return submit.exit_code < 0 and bool(
+        return submit.exit_code == -signal.SIGKILL and bool(
             self.select_records(SiteFault, round=submit.round, site=submit.site)
         )
 
