@@ -241,7 +241,14 @@ impl SiteMonitor {
         if !is_gone && evidence.silent_ms < timeout_ms.max(MIN_PRESENT_SITE_TIMEOUT_MS) {
             return None;
         }
-        let spec = &aggregators[evidence.waiter?].spec;
+        let waiter = evidence.waiter?;
+        if !is_gone
+            && self.complaints_since.get(&waiter).is_some_and(|&at| limits.now - at <= COMPLAINT_CONFIRMATION_MS)
+        {
+            // The fault may yet prove to be the aggregator's.
+            return None;
+        }
+        let spec = &aggregators[waiter].spec;
         Some(if !is_gone && record.report.unreachable.contains(&spec.name) {
             (ErrorCode::DroppedUnreachable, format!("it cannot reach {} at {}", spec.name, spec.public_address))
         } else {
