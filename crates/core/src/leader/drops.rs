@@ -280,11 +280,17 @@ impl SiteMonitor {
         complaint_counts.retain(|&index, &mut count| {
             let aggregator = &aggregators[index];
             let targets = aggregator.window.iter().flat_map(|window| self.records.range(window.clone()));
-            let mut witnesses = targets.filter(|(site, record)| {
+            let waits = aggregator.progress.iter().flat_map(|progress| &progress.waits);
+            // A witness shows that the aggregator can be reached.
+            let mut witnesses = targets.filter(|&(&site, record)| {
                 now - record.heartbeat_at < HEARTBEAT_TIMEOUT_MS
-                    && round.get_site_outcome(**site) == SiteOutcome::Uploading
+                    && round.get_site_outcome(site) == SiteOutcome::Uploading
+                    && !record.report.unreachable.contains(&aggregator.spec.name)
+                    && !waits.clone().any(|wait| wait.site == site && wait.silent_ms >= COMPLAINT_CONFIRMATION_MS)
             });
-            aggregator.can_own() && (count >= 2 || witnesses.nth(1).is_none())
+            // A window that moves brings new targets, which have not had the time to complain.
+            let is_pending = self.complaints_since.contains_key(&index);
+            aggregator.can_own() && (count >= 2 || is_pending || witnesses.next().is_none())
         });
         self.complaints_since.retain(|index, _| complaint_counts.contains_key(index));
         for index in complaint_counts.into_keys() {
