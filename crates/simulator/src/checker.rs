@@ -14,7 +14,8 @@ use shardfold_core::protocol::control::Request;
 use shardfold_core::protocol::view::{Download, RoundState, SiteOutcome};
 
 use crate::Simulation;
-use crate::config::parse_aggregator_index;
+use crate::config::{get_site_id, parse_aggregator_index};
+use crate::events::{Process, SECOND};
 use crate::reference::{Update, compute_result};
 
 #[derive(Default)]
@@ -30,6 +31,8 @@ struct RoundHistory {
 pub(crate) struct History {
     rounds: BTreeMap<RoundId, RoundHistory>,
     sealed_digests: BTreeMap<SumKey, Digest>,
+    /// By site index.
+    message_loss_times: BTreeMap<usize, Vec<u64>>,
     /// For each aggregator that lost a copy to a fault, the time of the last such loss.
     losses: BTreeMap<SumKey, BTreeMap<usize, u64>>,
     /// When the process of each incarnation started.
@@ -65,6 +68,16 @@ fn iterate_keys(sum: &Acceptance) -> impl Iterator<Item = SumKey> {
 }
 
 impl Simulation {
+    /// Three lost calls within five seconds cut a site off for longer than the shortest timeout, like a partition.
+    pub(crate) fn record_lost_message(&mut self, process: Process) {
+        let Process::Site(index) = process else { return };
+        let times = self.history.message_loss_times.entry(index).or_default();
+        times.push(self.events.now);
+        if times.iter().rev().nth(2).is_some_and(|time| self.events.now - time <= 5 * SECOND) {
+            self.history.excuse_site(get_site_id(index));
+        }
+    }
+
     pub(crate) fn record_loss(&mut self, index: usize, key: SumKey) {
         self.history.losses.entry(key).or_default().insert(index, self.events.now);
     }

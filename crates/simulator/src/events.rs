@@ -110,7 +110,9 @@ impl Simulation {
         destination: Process,
         deliver: impl FnOnce(&mut Simulation) + 'static,
     ) {
-        if !self.events.is_blocked(source, destination) && !self.draw_fault(self.config.message_loss_probability) {
+        if self.draw_fault(self.config.message_loss_probability) {
+            [source, destination].into_iter().for_each(|process| self.record_lost_message(process));
+        } else if !self.events.is_blocked(source, destination) {
             let latency = self.draw_latency();
             self.events.schedule(destination, latency, deliver);
         }
