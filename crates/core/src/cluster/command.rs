@@ -9,8 +9,7 @@ use crate::ids::{DiskId, Holder, Incarnation, NodeName, RoundId, SiteId, SliceIn
 use crate::protocol::control::{NewSite, RoundChange, RoundOptions, Schedule};
 use crate::settings::{Genesis, NodeSpec};
 
-/// Applying a command a second time changes nothing. The stored encoding is the variant's position, so new variants go
-/// last.
+/// Applying a command a second time changes nothing. Variants and fields are stored by name, so none may be renamed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
     /// The first command. Later ones are ignored.

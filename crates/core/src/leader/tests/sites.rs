@@ -17,7 +17,7 @@ impl Harness {
         let build_wait =
             |&site| SiteWait { site: SiteId(site), is_connected: silent_ms == 0, silent_ms, lag_ms, delivered_bytes };
         self.scripts[index].progress.waits = sites.iter().map(build_wait).collect();
-        self.scripts[index].progress.share_bytes = 1_000_000;
+        self.scripts[index].progress.share_bytes = 1_000_000_000;
     }
 
     fn list_drops(&self) -> Vec<(u64, ErrorCode)> {
@@ -68,8 +68,8 @@ fn restart_timers_and_extend_deadline_after_time_without_a_leader() {
 
 #[test]
 fn drop_only_the_site_whose_own_rate_misses_the_deadline() {
-    // The round's 600 s need 1,667 bytes a second.
-    for (bytes_per_second, expected) in [(2000, vec![]), (1000, vec![(2, ErrorCode::DroppedSlow)])] {
+    // The round's 600 s need 1.67 MB a second.
+    for (bytes_per_second, expected) in [(2_000_000, vec![]), (1_000_000, vec![(2, ErrorCode::DroppedSlow)])] {
         let mut harness = start_harness();
         harness.run_scripted(40, |harness, elapsed_ms| {
             harness.set_wait(0, &[2], 0, elapsed_ms, bytes_per_second * elapsed_ms / 1000);
