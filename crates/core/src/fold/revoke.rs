@@ -12,13 +12,15 @@ impl<B: Clone> Engine<B> {
         if !self.is_memory_limited || self.count_requested_blocks() > 0 {
             return;
         }
-        let horizon = self.find_horizon();
+
         let mut stranded_tasks: Vec<(usize, SliceIndex)> = Vec::new();
-        for (&site, state) in self.sites.iter().filter(|(site, _)| !horizon.contains(site)) {
+        for (&site, state) in &self.sites {
             for request in &state.requests {
                 stranded_tasks.extend(self.iterate_waiting_passes(site, request).map(|index| (index, request.slice)));
             }
         }
+        // No site of such a pass counts as awaited, so none would be dropped either.
+        stranded_tasks.retain(|&(index, _)| !self.passes[index].is_in_horizon);
         stranded_tasks.sort_unstable();
         stranded_tasks.dedup();
         for (index, slice) in stranded_tasks {
