@@ -1,0 +1,38 @@
+# What the simulator runs, and what it found
+
+**Problem.** A faulted round on real processes takes seconds, and cannot be replayed. The rare cases are overlaps of two
+or three faults.
+
+**Options.** A simulated tokio runtime would also cover Raft and the sockets, but needs every crate's I/O behind a trait.
+Driving only the state machines of `core` needs models of the rest, and costs about 13 ms of CPU for a seed of 15,000
+events. We chose the second; it was not compared with the first. Its price is that the aggregator's call order is written
+twice. One difference showed: the model refused a site that connected before the assignment arrived, the real process
+waits, and a small round took 252 ms instead of 3.
+
+## Bugs found
+
+A seed reproduces only on the commit before its fix.
+
+| Seed | Frequency | Bug | Fix |
+|---|---|---|---|
+| 29 | 1 in 80 | A deposed leader told a site that its round did not exist | Offers pass the read barrier |
+| 481 | 1 in 80, mostly at the minimum budget | After a slice moved in, later passes kept all memory while their sites were disconnected. The round never ended | `fold/revoke.rs` |
+| 2911 | 1 in 250 | With `site_timeout` of 2 s, a healthy site was dropped while its poll was at the old leader | Minimums of 5 s and 10 s |
+| 1448 | 1 in 4,000 | Sites were dropped for not reaching the only working aggregator | Timers stop below two aggregators |
+| 8722, 24641, 47160 | 1 in 10,000 to 100,000 | A site was dropped for an aggregator's partition: it was the only target, the drop beat the confirmation, or a silent site counted as proof of reachability | `review_reachability` |
+| 1196 | 1 in 3,000 | The only copy of the first checkpoint was corrupt. The engine skipped it because a later pass was sealed, and waited for its acceptance to free disk space | The first checkpoint is always needed |
+| 14452 | 1 in 100,000 | One bad read deleted an intact copy of the base while the other copy was corrupt, and the round aborted | `Action::VerifySum` |
+| 28192 | 1 in 100,000 | 14 blocks in a budget of 11: running jobs of a discarded task were not counted | They count until they end |
+| 65981 | 1 in 100,000 | The fix for 481 missed a dead site inside the horizon whose pass reached beyond it | Credit is revoked by pass |
+
+No seed gave a wrong result. Two failures were the checker's. It excused a lost copy only after the holder's registration,
+although the holder's process starts earlier (seed 2020). And it called a site healthy whose heartbeats were absent for
+5 s, against a timeout of 2 s, under 2% message loss (seed 87370); three lost calls in 5 s now count as that site's fault.
+
+## Removing each safety rule
+
+15 rules were disabled one at a time. 500 random seeds caught 6: the checks of site bytes, upstream order and upstream
+bytes, the live round, keeping the base, and the empty pass. The others are second lines of defense, or need a message
+delayed across two log entries. The model check caught the live round, the current prefix, the drop of an accepted site,
+the current holder, `changed_at` and keeping the base. Scripted tests caught 13, all but two rules of collection; sparing
+the files of rounds above `last_round` had no test at all until then. Random simulation alone is not enough for these rules.
