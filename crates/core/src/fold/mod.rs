@@ -92,6 +92,10 @@ pub struct Engine<B> {
     /// The running jobs of discarded tasks, by task and block, with their part of `extra_block_count`.
     orphaned_jobs: HashMap<(TaskId, u32), usize>,
     is_memory_limited: bool,
+    /// Granting credit scans all passes, so it runs only after an event that can allow more.
+    is_credit_due: bool,
+    /// The last scan was short of memory or of room in a disk queue, which any event may free.
+    is_short_of_resources: bool,
     /// No row is admitted before this time, which keeps a failing disk from causing a stream of resends.
     resume_at: Duration,
     controller: ConcurrencyController,
@@ -131,6 +135,8 @@ impl<B: Clone> Engine<B> {
             extra_block_count: 0,
             orphaned_jobs: HashMap::new(),
             is_memory_limited: false,
+            is_credit_due: false,
+            is_short_of_resources: false,
             resume_at: Duration::ZERO,
             spool: Spool::default(),
             statistics: Statistics::new(now),
@@ -164,7 +170,9 @@ impl<B: Clone> Engine<B> {
     /// Grants what credit it can and returns all pending actions.
     pub fn poll_actions(&mut self, now: Duration) -> Vec<Action<B>> {
         self.now = self.now.max(now);
-        self.grant_credit();
+        if std::mem::take(&mut self.is_credit_due) {
+            self.grant_credit();
+        }
         std::mem::take(&mut self.actions)
     }
 
@@ -172,6 +180,7 @@ impl<B: Clone> Engine<B> {
     pub fn handle_tick(&mut self, now: Duration, ingress_bytes: u64) {
         self.now = self.now.max(now);
         self.controller.handle_tick(self.now, ingress_bytes, self.statistics.latency_seconds);
+        self.is_credit_due = true;
         self.update_statistics();
         self.update_spool_mode();
         self.update_priorities();

@@ -122,6 +122,7 @@ impl<B: Clone> Engine<B> {
     }
 
     pub(super) fn reconcile_passes(&mut self) {
+        self.is_credit_due = true;
         let runnable = self.iterate_runnable_passes().take(self.count_affordable_passes());
         let runnable: Vec<(Pass, bool)> =
             runnable.map(|(pass, is_speculative)| (pass.clone(), is_speculative)).collect();
@@ -221,6 +222,7 @@ impl<B: Clone> Engine<B> {
 
     /// Starts a task again, and with it its unsealed descendants, which may have consumed its output.
     pub(super) fn restart_task(&mut self, index: usize, slice: SliceIndex) {
+        self.is_credit_due = true;
         let mut pending = vec![index];
         while let Some(index) = pending.pop() {
             if self.discard_task(index, slice) {

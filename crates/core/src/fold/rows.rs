@@ -79,6 +79,7 @@ impl<B: Clone> Engine<B> {
     /// `buffer` is `None` if the read failed.
     pub fn handle_upstream_read(&mut self, task: TaskId, block: u32, buffer: Option<B>) {
         self.extra_block_count -= 1;
+        self.is_credit_due |= self.is_short_of_resources;
         let Some(index) = self.find_pass_index(task) else { return };
         match buffer {
             Some(buffer) => self.deliver_upstream(index, task.key.slice, block, Totals::Upstream(buffer)),
@@ -144,6 +145,7 @@ impl<B: Clone> Engine<B> {
 
     pub fn handle_folded(&mut self, outcome: FoldOutcome<B>) {
         let FoldOutcome { task: id, block, upstream_checksum, result } = outcome;
+        self.is_credit_due |= self.is_short_of_resources;
         self.extra_block_count -= self.orphaned_jobs.remove(&(id, block)).unwrap_or(0);
         let (Some(index), slice) = (self.find_pass_index(id), id.key.slice) else { return };
         let buffer = match result {
@@ -169,6 +171,7 @@ impl<B: Clone> Engine<B> {
         }
         row.stage = Stage::Complete(buffer.clone());
         pass.open_row_count -= 1;
+        self.is_credit_due = true;
         pass.advanced_at = self.now;
         for downstream_index in pass.downstream.clone() {
             self.deliver_upstream(downstream_index, slice, block, Totals::Upstream(buffer.clone()));
@@ -200,6 +203,7 @@ impl<B: Clone> Engine<B> {
     /// `block_count` is the length of the action's `blocks`.
     pub fn handle_written(&mut self, id: TaskId, block_count: usize, is_written: bool) {
         self.extra_block_count -= block_count;
+        self.is_credit_due |= self.is_short_of_resources;
         self.statistics.writing_block_count -= block_count;
         let (Some(index), slice) = (self.find_pass_index(id), id.key.slice) else { return };
         if !is_written {

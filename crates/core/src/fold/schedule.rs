@@ -26,7 +26,7 @@ impl<B: Clone> Engine<B> {
         let mut free_count = self.limits.memory_block_count.saturating_sub(self.get_reserved_block_count());
         let barrier_group = self.find_barrier_group();
         let (mut sender_count, mut is_limited, mut is_idle) = (0, false, true);
-        self.is_memory_limited = false;
+        (self.is_memory_limited, self.is_short_of_resources) = (false, false);
         for order_index in 0..self.priority_order.len() {
             let index = self.priority_order[order_index];
             if barrier_group.is_none_or(|group_index| self.passes[index].plan.group_index <= group_index) {
@@ -73,14 +73,16 @@ impl<B: Clone> Engine<B> {
         while let Some((slice, mut blocks)) = self.find_admissible_rows(index, row_count) {
             if self.is_upstream_open(index, slice, blocks.start) && *free_count < self.limits.memory_block_count / 4 {
                 // The last of the memory is not spent on rows that wait for others.
+                self.is_short_of_resources = true;
                 return;
             }
             if self.is_waiting_for_spool(index, slice, blocks.start) {
+                self.is_short_of_resources = true;
                 return;
             }
             blocks.end = blocks.end.min(blocks.start + (*free_count / row_block_count) as u32);
             if blocks.is_empty() {
-                self.is_memory_limited = true;
+                (self.is_memory_limited, self.is_short_of_resources) = (true, true);
                 return;
             }
             row_count -= blocks.len();
@@ -95,14 +97,16 @@ impl<B: Clone> Engine<B> {
         if pass.unadmitted_row_count == 0 || row_count == 0 {
             return None;
         }
+        let upstream = pass.plan.upstream.and_then(|name| Some(&self.passes[*self.pass_indexes.get(&name)?]));
         let (slice, blocks) = pass.tasks.iter().find_map(|(&slice, task)| {
             let start = task.get_next_block();
             if task.phase != Phase::Folding || start == task.block_count {
                 return None;
             }
-            let upstream_end = match pass.plan.upstream.map(|name| SumKey { name, slice }) {
-                Some(key) if !self.sealed.contains_key(&key) => self.find_task_by_key(key)?.get_next_block(),
-                _ => task.block_count,
+            let is_sealed = |name| self.sealed.contains_key(&SumKey { name, slice });
+            let upstream_end = match upstream.and_then(|upstream| upstream.tasks.get(&slice)) {
+                Some(upstream_task) => upstream_task.get_next_block(),
+                None => pass.plan.upstream.is_none_or(is_sealed).then_some(task.block_count)?,
             };
             (start < upstream_end).then(|| (slice, start..upstream_end.min(start.saturating_add(row_count as u32))))
         })?;

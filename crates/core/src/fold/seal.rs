@@ -40,6 +40,7 @@ impl<B: Clone> Engine<B> {
 
     /// `digest` is the `ContentHasher` digest of the written bytes, or `None` if the sync or the rename failed.
     pub fn handle_sealed(&mut self, id: TaskId, digest: Option<Digest>) {
+        self.is_credit_due = true;
         match (self.find_pass_index(id), digest) {
             (Some(index), Some(digest)) => {
                 self.sealed.insert(id.key, digest);

@@ -86,7 +86,7 @@ impl<B: Clone> Engine<B> {
             let message = format!("site {site} has no pending offer in round {} on this aggregator", self.shape.round);
             return Err(Error::new(ErrorCode::Unavailable, message));
         };
-        state.is_connected = true;
+        (state.is_connected, self.is_credit_due) = (true, true);
         for (&slice, _) in state.slices.iter().filter(|(_, slice)| slice.digest.is_none()) {
             self.actions.push(Action::Send { site, command: UploadCommand::Prove { slice } });
         }
@@ -147,6 +147,7 @@ impl<B: Clone> Engine<B> {
         self.statistics.record_block(byte_count, is_resent);
         self.spool_block(address, &buffer, request.is_extra);
         self.deliver_input(address, &buffer, checksum, false);
+        self.continue_prefetch(address.site);
     }
 
     /// Gives credit for a block, unless the site holds it already.

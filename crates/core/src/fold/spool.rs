@@ -135,6 +135,7 @@ impl<B: Clone> Engine<B> {
     /// `block` is `None` if the read failed.
     pub fn handle_spool_read(&mut self, address: BlockAddress, block: Option<(B, SliceChecksum)>) {
         self.spool.reading_count -= 1;
+        self.is_credit_due |= self.is_short_of_resources;
         self.extra_block_count -= 1;
         match block {
             Some((buffer, checksum)) => self.deliver_input(address, &buffer, checksum, true),
@@ -170,6 +171,7 @@ impl<B: Clone> Engine<B> {
     pub fn handle_spool_written(&mut self, address: BlockAddress, is_written: bool) {
         self.extra_block_count -= 1;
         self.spool.writing.remove(&address);
+        self.is_credit_due |= self.is_short_of_resources;
         if !is_written {
             self.disable_spool(address.site);
         }
@@ -279,28 +281,44 @@ impl<B: Clone> Engine<B> {
 
     /// Tops up the chosen sites' credit, leaving a quarter of the memory to rows. Returns whether the sender
     /// limit leaves other sites waiting.
-    pub(super) fn prefetch_blocks(&mut self, free_count: usize) -> bool {
-        let mut spare_count = free_count.saturating_sub(self.limits.memory_block_count / 4);
-        let block_bytes = self.geometry.get_max_block_bytes() as f64;
-        let sender_rate = self.controller.capacity / self.spool.senders.len().max(1) as f64;
+    pub(super) fn prefetch_blocks(&mut self, mut free_count: usize) -> bool {
         for sender_index in 0..self.spool.senders.len() {
-            let site = self.spool.senders[sender_index];
-            if spare_count == 0 || self.spool.writing.len() >= self.get_spool_queue_limit() {
+            if !self.prefetch_from_site(self.spool.senders[sender_index], &mut free_count) {
                 break;
-            }
-            let Some(state) = self.sites.get(&site).filter(|state| state.spool.is_reserved) else { continue };
-            let round_trip = state.round_trip.unwrap_or_default().as_secs_f64();
-            let window = (MIN_WINDOW + 1.5 * sender_rate * round_trip / block_bytes) as usize;
-            let count = window.saturating_sub(state.requests.len()).min(spare_count);
-            if count > 0 && state.is_connected {
-                let blocks =
-                    self.iterate_unspooled_blocks(site).filter(|next| !state.is_requested(next.slice, next.block));
-                for address in blocks.take(count).collect::<Vec<_>>() {
-                    self.request_block(address, true);
-                    spare_count -= 1;
-                }
             }
         }
         self.spool.has_more_candidates
+    }
+
+    /// Replaces the credit that a block of `site` has just used, without a scan of all passes and senders.
+    pub(super) fn continue_prefetch(&mut self, site: SiteId) {
+        self.is_credit_due |= self.is_short_of_resources;
+        if !self.is_credit_due && self.now >= self.resume_at && self.spool.senders.contains(&site) {
+            let mut free_count = self.limits.memory_block_count.saturating_sub(self.get_reserved_block_count());
+            self.prefetch_from_site(site, &mut free_count);
+        }
+    }
+
+    /// Returns false if the memory or the write queue allows no credit.
+    fn prefetch_from_site(&mut self, site: SiteId, free_count: &mut usize) -> bool {
+        let spare_count = free_count.saturating_sub(self.limits.memory_block_count / 4);
+        if spare_count == 0 || self.spool.writing.len() >= self.get_spool_queue_limit() {
+            self.is_short_of_resources = true;
+            return false;
+        }
+        let Some(state) = self.sites.get(&site).filter(|state| state.spool.is_reserved) else { return true };
+        let sender_rate = self.controller.capacity / self.spool.senders.len() as f64;
+        let round_trip = state.round_trip.unwrap_or_default().as_secs_f64();
+        let window =
+            (MIN_WINDOW + 1.5 * sender_rate * round_trip / self.geometry.get_max_block_bytes() as f64) as usize;
+        let count = window.saturating_sub(state.requests.len()).min(spare_count);
+        if count > 0 && state.is_connected {
+            let blocks = self.iterate_unspooled_blocks(site).filter(|next| !state.is_requested(next.slice, next.block));
+            for address in blocks.take(count).collect::<Vec<_>>() {
+                self.request_block(address, true);
+                *free_count -= 1;
+            }
+        }
+        true
     }
 }
