@@ -24,6 +24,8 @@ const CHUNK_BYTES: u64 = 64 << 10;
 const UNREACHABLE_TICK_COUNT: i32 = 4;
 /// A connection without a message for this long is replaced.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(8 * PING_INTERVAL_MS);
+/// An attempt to connect gives up its handshake permit after this long, so that silent aggregators delay no others.
+const MAX_PERMIT_DURATION: Duration = Duration::from_secs(3);
 const MIN_BACKOFF: Duration = Duration::from_millis(4);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
 /// Another process of this site has the connection. Taking it back at once would starve both.
@@ -35,11 +37,13 @@ pub(super) struct Liveness {
     /// The ping intervals since the last message. It is negative during a backoff that the aggregator caused.
     silent_tick_count: AtomicI32,
     has_answered: AtomicBool,
+    /// The wait for a handshake permit is not the aggregator's silence.
+    is_queued: AtomicBool,
 }
 
 impl Liveness {
     pub fn record_tick(&self) {
-        self.silent_tick_count.fetch_add(1, Ordering::Relaxed);
+        self.silent_tick_count.fetch_add(i32::from(!self.is_queued.load(Ordering::Relaxed)), Ordering::Relaxed);
     }
 
     /// Returns `None` while the first attempts to connect are under way.
@@ -98,11 +102,25 @@ pub(super) async fn serve_target(session: Arc<Session>, endpoint: Endpoint, live
     }
 }
 
-async fn serve_connection(session: &Session, endpoint: &Endpoint, liveness: &Liveness) -> ConnectionResult<Infallible> {
-    session.wait_while_paused().await;
+async fn open_upload(session: &Session, endpoint: &Endpoint) -> ConnectionResult<(FrameReader, FrameWriter)> {
     let (mut reader, mut writer) = session.client.connect_aggregator(endpoint).await?;
     writer.send_message(&DataRequest::Upload { round: session.round }).await?;
     read_message::<Result<u64, Error>>(&mut reader).await?.map_err(Disconnect::Refused)?;
+    Ok((reader, writer))
+}
+
+async fn serve_connection(session: &Session, endpoint: &Endpoint, liveness: &Liveness) -> ConnectionResult<Infallible> {
+    session.wait_while_paused().await;
+    liveness.is_queued.store(true, Ordering::Relaxed);
+    let permit = session.handshake_permits.acquire().await;
+    liveness.is_queued.store(false, Ordering::Relaxed);
+    let mut opening = Box::pin(open_upload(session, endpoint));
+    let opened = timeout(MAX_PERMIT_DURATION, &mut opening).await;
+    drop(permit);
+    let (mut reader, mut writer) = match opened {
+        Ok(result) => result?,
+        Err(_) => opening.await?,
+    };
     liveness.record_answer(Duration::ZERO);
     // Commands are read while blocks are sent, so that pings prove liveness even behind a long queue of credit.
     let (sender, receiver) = mpsc::unbounded_channel();

@@ -14,8 +14,8 @@ use shardfold_core::protocol::data::PING_INTERVAL_MS;
 use shardfold_core::protocol::report::SiteReport;
 use shardfold_core::protocol::view::{Endpoint, SiteOutcome, SiteView};
 use shardfold_transport::RateLimiter;
-use tokio::sync::{OnceCell, mpsc};
-use tokio::time::{Instant, sleep};
+use tokio::sync::{OnceCell, Semaphore, mpsc};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::connection::{Liveness, serve_target};
@@ -26,6 +26,9 @@ use crate::progress::Phase;
 
 /// How long one heartbeat is retried before it is rebuilt with a current report.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Hundreds of sites that each dial every aggregator at once would queue past their timeouts, and then start again.
+const MAX_HANDSHAKE_COUNT: usize = 16;
+const MAX_TICK_DELAY: Duration = Duration::from_millis(200);
 const REPEATED_OFFER_DELAY: Duration = Duration::from_millis(200);
 
 /// What a session shares with its connections.
@@ -35,6 +38,7 @@ pub(super) struct Session {
     pub update: PreparedUpdate,
     pub options: SubmitOptions,
     pub limiter: RateLimiter,
+    pub handshake_permits: Semaphore,
     bytes_sent: AtomicU64,
     /// Set when `options.pause` is over.
     pause_end: OnceCell<()>,
@@ -59,6 +63,7 @@ pub(super) async fn run_session(
         update: update.clone(),
         options: options.clone(),
         limiter: RateLimiter::new(options.max_rate),
+        handshake_permits: Semaphore::new(MAX_HANDSHAKE_COUNT),
         bytes_sent: AtomicU64::new(0),
         pause_end: OnceCell::new(),
     });
@@ -121,11 +126,15 @@ fn start_target(session: &Arc<Session>, endpoint: &Endpoint, failure_sender: &mp
     Target { liveness, _task: AbortOnDropHandle::new(task) }
 }
 
-/// Silence is counted in ticks, not read from the clock, so that a suspended site does not blame its targets.
+/// Silence is counted in ticks, not read from the clock, and a late tick does not count. A suspended or overloaded
+/// site therefore does not blame its targets.
 async fn count_silence(targets: &Targets) -> Infallible {
     loop {
-        sleep(Duration::from_millis(PING_INTERVAL_MS)).await;
-        targets.lock().values().for_each(|target| target.liveness.record_tick());
+        let due_at = Instant::now() + Duration::from_millis(PING_INTERVAL_MS);
+        sleep_until(due_at).await;
+        if due_at.elapsed() <= MAX_TICK_DELAY {
+            targets.lock().values().for_each(|target| target.liveness.record_tick());
+        }
     }
 }
 

@@ -13,8 +13,13 @@ use crate::protocol::assignment::{CopyOrder, HeldSum};
 use crate::protocol::report::{AggregatorReport, Resources, RoundProgress, SumChanges};
 use crate::settings::{NodeRole, NodeSpec};
 
-/// An aggregator is down after this long without a report.
-pub(super) const REPORT_TIMEOUT_MS: u64 = 2000;
+/// An aggregator is down after this long without a report, unless the others are late too.
+const MIN_REPORT_TIMEOUT_MS: u64 = 2000;
+const MAX_REPORT_TIMEOUT_MS: u64 = 10_000;
+/// The timeout is this many times the median aggregator's longest recent gap between reports.
+const REPORT_GAP_FACTOR: u64 = 5;
+/// A gap is forgotten by a millisecond in this many.
+const REPORT_GAP_DECAY_DIVISOR: u64 = 20;
 
 /// Stays valid for the leader's lifetime, also after the node is removed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,6 +44,8 @@ pub(super) struct Aggregator {
     /// Since when this incarnation has reported without a timeout.
     pub responsive_since: u64,
     pub reported_at: u64,
+    /// The longest recent time between two reports that did not time out.
+    peak_report_gap_ms: u64,
     sequence: Option<u64>,
     has_complete_inventory: bool,
     pub sums: BTreeSet<SumKey>,
@@ -56,6 +63,8 @@ pub(super) struct Aggregator {
     /// Sites or other aggregators cannot reach it, so it owns no slice for the rest of the round.
     pub is_unreachable: bool,
     pub slow_since: Option<u64>,
+    /// How many slices were taken from it.
+    pub moved_slice_count: usize,
 
     pub copies: Vec<CopyOrder>,
     pub serial: u64,
@@ -73,6 +82,7 @@ impl Aggregator {
             liveness: Liveness::Unknown,
             responsive_since: now,
             reported_at: now,
+            peak_report_gap_ms: 0,
             sequence: None,
             has_complete_inventory: false,
             sums: BTreeSet::new(),
@@ -85,6 +95,7 @@ impl Aggregator {
             first_needed_site: SiteId::default(),
             is_unreachable: false,
             slow_since: None,
+            moved_slice_count: 0,
             copies: Vec::new(),
             serial,
             is_assignment_changed: false,
@@ -141,6 +152,7 @@ pub(super) struct Aggregators {
     is_inventory_changed: bool,
     /// When a slice last changed its owner.
     pub moved_at: u64,
+    pub report_timeout_ms: u64,
     seed: u64,
 }
 
@@ -168,6 +180,7 @@ impl Aggregators {
             degraded_keys: BTreeSet::new(),
             is_inventory_changed: true,
             moved_at: 0,
+            report_timeout_ms: MIN_REPORT_TIMEOUT_MS,
             seed,
         }
     }
@@ -258,6 +271,7 @@ impl Aggregators {
         }
         for (entry, slices) in self.entries.iter_mut().zip(slices) {
             entry.is_assignment_changed |= entry.slices != slices;
+            entry.moved_slice_count += entry.slices.iter().filter(|slice| !slices.contains(slice)).count();
             entry.slices = slices;
         }
         (self.owners, self.moved_at, self.is_inventory_changed) = (owners, now, true);
@@ -284,6 +298,10 @@ impl Aggregators {
         let previous = (entry.liveness, entry.can_store());
         if entry.liveness == Liveness::Down {
             entry.responsive_since = now;
+        } else if entry.sequence.is_some() {
+            let gap_ms = now - entry.reported_at;
+            entry.peak_report_gap_ms =
+                gap_ms.max(entry.peak_report_gap_ms.saturating_sub(gap_ms.div_ceil(REPORT_GAP_DECAY_DIVISOR)));
         }
         entry.has_complete_inventory = report.sums.is_complete || is_consecutive;
         entry.liveness = if entry.has_complete_inventory { Liveness::Up } else { Liveness::Unknown };
@@ -328,8 +346,13 @@ impl Aggregators {
     }
 
     pub fn update_liveness(&mut self, now: u64) {
+        let running = self.iterate().filter(|(_, entry)| entry.is_up());
+        let mut gaps: Vec<u64> = running.map(|(_, entry)| entry.peak_report_gap_ms).collect();
+        let median_gap_ms = gaps.len().checked_sub(1).map_or(0, |last| *gaps.select_nth_unstable(last / 2).1);
+        self.report_timeout_ms =
+            (REPORT_GAP_FACTOR * median_gap_ms).clamp(MIN_REPORT_TIMEOUT_MS, MAX_REPORT_TIMEOUT_MS);
         for index in (0..self.entries.len()).map(AggregatorIndex) {
-            if self[index].liveness != Liveness::Down && now >= self[index].reported_at + REPORT_TIMEOUT_MS {
+            if self[index].liveness != Liveness::Down && now >= self[index].reported_at + self.report_timeout_ms {
                 self[index].liveness = Liveness::Down;
                 self.mark_degraded(index);
             }
@@ -374,6 +397,7 @@ impl Aggregators {
         for entry in &mut self.entries {
             (entry.progress, entry.window, entry.slow_since) = (None, None, None);
             (entry.first_needed_site, entry.is_unreachable) = (SiteId::default(), false);
+            entry.moved_slice_count = 0;
         }
     }
 }

@@ -31,6 +31,12 @@ const SLOW_MARGIN: f64 = 1.5;
 const MIN_OVERDUE_LAG_MS: u64 = 250;
 /// Complaints about an aggregator must last this long while it is up, which outlasts a reconnection.
 const COMPLAINT_CONFIRMATION_MS: u64 = 3000;
+/// The same while more than `MAX_INDEPENDENT_FAULT_COUNT` aggregators have complaints, which suggests a common cause.
+const COMMON_COMPLAINT_CONFIRMATION_MS: u64 = 10_000;
+const MAX_INDEPENDENT_FAULT_COUNT: usize = 4;
+/// Unlike a broken path, an overload shows in complaints that resolve by themselves: those of this many sites.
+const MIN_OVERLOAD_SITE_COUNT: usize = 16;
+const OVERLOAD_INTERVAL_MS: u64 = 10_000;
 /// How often in one round an unreachable aggregator may be tried again, in exchange for one that is unreachable now.
 const MAX_EXCHANGE_COUNT: u32 = 4;
 /// Older waits describe an aggregator that may have stopped.
@@ -65,8 +71,11 @@ struct SiteRecord {
     /// `None` when the offer preceded this leader.
     offered_at_ms: Option<UnixMillis>,
     heartbeat_at: u64,
-    /// When `bytes_sent` last changed.
-    sent_at: u64,
+    /// When `bytes_sent` last changed, or the site reached more aggregators than ever before.
+    progressed_at: u64,
+    peak_reachable_count: u32,
+    /// When it last stopped reporting an aggregator as unreachable that is still its target.
+    recovered_at: Option<u64>,
     report: SiteReport,
     lag_ms: u64,
 }
@@ -103,6 +112,8 @@ pub(super) struct SiteMonitor {
     pub awaited_sites: Vec<SiteId>,
     /// Most sites that have targets reach none of them.
     pub is_network_down: bool,
+    /// Many sites have recently reached aggregators only after a long delay.
+    pub is_overloaded: bool,
 }
 
 impl SiteMonitor {
@@ -115,6 +126,7 @@ impl SiteMonitor {
             exchange_count: 0,
             awaited_sites: Vec::new(),
             is_network_down: false,
+            is_overloaded: false,
         }
     }
 
@@ -130,8 +142,15 @@ impl SiteMonitor {
 
     pub fn record_heartbeat(&mut self, site: SiteId, report: &SiteReport, now: u64) {
         let record = self.records.entry(site).or_default();
-        if record.report.bytes_sent != report.bytes_sent {
-            record.sent_at = now;
+        if record.report.bytes_sent != report.bytes_sent || report.reachable_count > record.peak_reachable_count {
+            record.progressed_at = now;
+        }
+        record.peak_reachable_count = record.peak_reachable_count.max(report.reachable_count);
+        let count_targets = |report: &SiteReport| report.reachable_count as usize + report.unreachable.len();
+        if count_targets(report) >= count_targets(&record.report)
+            && record.report.unreachable.iter().any(|name| report.unreachable.binary_search(name).is_err())
+        {
+            record.recovered_at = Some(now);
         }
         record.heartbeat_at = now;
         record.report.clone_from(report);
@@ -151,7 +170,8 @@ impl SiteMonitor {
         self.review_reachability(round, aggregators, limits.now);
         // Without two aggregators no site can be accepted, and an unreachable one cannot be replaced.
         let is_cluster_down = aggregators.iterate().filter(|(_, aggregator)| aggregator.can_store()).count() < 2;
-        if is_cluster_down || (self.is_network_down && !limits.is_past_deadline) {
+        let is_common_fault = self.is_network_down || self.is_overloaded;
+        if is_cluster_down || (is_common_fault && !limits.is_past_deadline) {
             self.restart_timers(limits.now);
         }
         self.baselines.retain(|&site, _| is_uploading(site));
@@ -203,9 +223,9 @@ impl SiteMonitor {
                 }
                 let is_unreachable = record.report.unreachable.contains(&aggregator.spec.name);
                 let mut silent_ms = wait.silent_ms.min(now - baseline.observed_at);
-                if wait.is_connected && !is_unreachable {
-                    // A site with a slow uplink can be busy with the other aggregators.
-                    silent_ms = silent_ms.min(now - record.sent_at);
+                if !is_unreachable {
+                    // A site with a slow uplink or CPU can be busy with the other aggregators.
+                    silent_ms = silent_ms.min(now - record.progressed_at);
                 }
                 let entry = evidence.entry(site).or_default();
                 if silent_ms >= entry.silent_ms {
@@ -277,6 +297,12 @@ impl SiteMonitor {
             }
         }
         self.is_network_down = isolated_count >= 2 && 2 * isolated_count > connecting_count;
+        let recoveries = self.records.values().filter_map(|record| record.recovered_at);
+        self.is_overloaded = recoveries.filter(|at| now - at < OVERLOAD_INTERVAL_MS).count() >= MIN_OVERLOAD_SITE_COUNT;
+        if self.is_overloaded {
+            // Moving slices would only add work.
+            complaint_counts.clear();
+        }
         complaint_counts.retain(|&index, &mut count| {
             let aggregator = &aggregators[index];
             let targets = aggregator.window.iter().flat_map(|window| self.records.range(window.clone()));
@@ -293,9 +319,11 @@ impl SiteMonitor {
             aggregator.can_own() && (count >= 2 || is_pending || witnesses.next().is_none())
         });
         self.complaints_since.retain(|index, _| complaint_counts.contains_key(index));
+        let is_common = complaint_counts.len() > MAX_INDEPENDENT_FAULT_COUNT;
+        let confirmation_ms = if is_common { COMMON_COMPLAINT_CONFIRMATION_MS } else { COMPLAINT_CONFIRMATION_MS };
         for index in complaint_counts.into_keys() {
             let since = *self.complaints_since.entry(index).or_insert(now);
-            let is_confirmed = now - since.max(aggregators[index].responsive_since) >= COMPLAINT_CONFIRMATION_MS;
+            let is_confirmed = now - since.max(aggregators[index].responsive_since) >= confirmation_ms;
             if is_confirmed && !aggregators.mark_unreachable(index) && self.exchange_count < MAX_EXCHANGE_COUNT {
                 let excluded = aggregators.iterate_mut().find(|(_, entry)| entry.is_unreachable && entry.can_store());
                 if let Some((_, excluded)) = excluded {

@@ -104,6 +104,10 @@ impl Leader {
             let (name, percent) = (&aggregator.spec.name, aggregator.speed * 100.0);
             findings.push(format!("{name} has {percent:.0}% of the median bandwidth, and owns fewer slices."));
         }
+        let donors = self.aggregators.iterate().filter(|(_, aggregator)| aggregator.moved_slice_count > 0);
+        findings.extend(donors.take(LISTED_COUNT).map(|(_, aggregator)| {
+            format!("{} slices moved away from {}.", aggregator.moved_slice_count, aggregator.spec.name)
+        }));
         if live.invalidation_count > 0 {
             findings.push(format!("{} offers invalidated speculative passes.", live.invalidation_count));
         }
@@ -114,6 +118,9 @@ impl Leader {
         let mut findings = Vec::new();
         if live.sites.is_network_down {
             findings.push("Most sites reach no aggregator, so none is dropped before the deadline.".into());
+        }
+        if live.sites.is_overloaded {
+            findings.push("Many sites reach aggregators only after long delays, so none is dropped now.".into());
         }
         if !live.suspects.is_empty() {
             findings.push(format!("No bytes are arriving from {}.", format_sites(&live.suspects)));

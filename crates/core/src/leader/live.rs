@@ -16,6 +16,9 @@ use crate::protocol::view::RoundState;
 /// The time without an offer after which passes run past absent sites. It doubles when an offer invalidates them.
 const SPECULATION_PAUSE_MS: u64 = 500;
 const SPOOLED_SPECULATION_PAUSE_MS: u64 = 50;
+/// The burst of offers that follows the opening ends with a pause this long, or after `MAX_OFFER_BURST_MS`.
+const OFFER_BURST_PAUSE_MS: u64 = 250;
+const MAX_OFFER_BURST_MS: u64 = 5000;
 /// Without a spool, no new speculation starts once the resends reach this fraction of the offered bytes.
 const MAX_RESENT_FRACTION: f64 = 0.5;
 /// A smaller extension of the deadline is not logged yet.
@@ -44,6 +47,8 @@ pub(super) struct LiveState {
     synced_version: Version,
     accepted_limit: Option<SiteId>,
     last_offer_at: u64,
+    /// `Some` until the first burst of offers ends.
+    offer_burst_ends_at: Option<u64>,
     deadline_reviewed_at: u64,
     base_missing_since: Option<u64>,
 }
@@ -72,6 +77,7 @@ impl LiveState {
             synced_version: if is_inherited { state.version } else { Version::default() },
             accepted_limit: round.get_accepted_limit(),
             last_offer_at: now,
+            offer_burst_ends_at: (!is_inherited).then_some(now + MAX_OFFER_BURST_MS),
             deadline_reviewed_at: now,
             base_missing_since: None,
         }
@@ -100,6 +106,14 @@ impl LiveState {
             changed_topics.extend(accepted.iter().copied().map(Topic::Site));
             self.accepted_limit = accepted_limit;
         }
+    }
+
+    /// Returns the sites over which the windows are laid. In the first burst of offers these are the invited sites:
+    /// otherwise the earliest to offer would connect, only to be displaced by lower IDs a moment later.
+    pub fn select_window_sites<'a>(&'a mut self, round: &'a Round, now: u64) -> &'a [SiteId] {
+        let has_paused = !round.members.is_empty() && now - self.last_offer_at >= OFFER_BURST_PAUSE_MS;
+        self.offer_burst_ends_at.take_if(|at| now >= *at || has_paused || round.state != RoundState::Open);
+        if self.offer_burst_ends_at.is_some() { &round.invited } else { &self.uploading_sites }
     }
 
     fn get_plan_inputs(round: &Round) -> (usize, u32, bool, u32) {

@@ -264,7 +264,11 @@ impl Leader {
                 self.aggregators.mark_all_assignments_changed();
                 self.aggregators.mark_inventory_changed();
             }
-            targets::update_windows(&mut self.aggregators, &live.uploading_sites, &mut self.changed_topics);
+            targets::update_windows(
+                &mut self.aggregators,
+                live.select_window_sites(round, now),
+                &mut self.changed_topics,
+            );
             if live.is_inherited && self.aggregators.has_all_owners_reported() {
                 live.is_inherited = false;
                 self.changed_topics.insert(Topic::Windows);

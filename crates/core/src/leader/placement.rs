@@ -1,6 +1,6 @@
 //! Moving slices: away from lost and slow aggregators, and back into balance between rounds.
 
-use super::aggregators::{Aggregator, AggregatorIndex, Aggregators, Liveness, REPORT_TIMEOUT_MS};
+use super::aggregators::{Aggregator, AggregatorIndex, Aggregators, Liveness};
 use super::live::LiveState;
 use super::{Leader, ProposalId};
 use crate::chain::SumKey;
@@ -103,7 +103,7 @@ impl Leader {
 fn plan_evacuation(aggregators: &Aggregators, live: Option<(&LiveState, &Round)>, now: u64) -> Moves {
     let count_aggregators = |liveness| aggregators.iterate().filter(|(_, entry)| entry.liveness == liveness).count();
     let is_majority_down = count_aggregators(Liveness::Down) > count_aggregators(Liveness::Up);
-    let timeout_ms = if is_majority_down { MAJORITY_REPORT_TIMEOUT_MS } else { REPORT_TIMEOUT_MS };
+    let timeout_ms = aggregators.report_timeout_ms.max(if is_majority_down { MAJORITY_REPORT_TIMEOUT_MS } else { 0 });
     // After an outage of all aggregators, the first one to return must not receive every slice.
     let candidates = aggregators.iterate().filter(|(_, aggregator)| aggregator.can_own());
     let Some(observed_since) = candidates.map(|(_, aggregator)| aggregator.responsive_since).min() else {

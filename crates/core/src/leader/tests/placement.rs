@@ -100,3 +100,16 @@ fn drain_aggregator_and_refuse_to_remove_the_last_copy() {
     assert_eq!(harness.get_error_code(&Identity::Operator, removal), None);
     assert!(harness.get_status().healthy);
 }
+
+#[test]
+fn wait_longer_for_an_aggregator_while_all_report_late() {
+    let mut harness = Harness::new(2, 4, 12);
+    harness.start_round(None);
+    harness.scripts.iter_mut().for_each(|script| script.is_silent = true);
+    harness.run_for(1000);
+    harness.scripts[1..].iter_mut().for_each(|script| script.is_silent = false);
+    harness.run_for(3000);
+    assert_eq!(harness.count_slices(), [3, 3, 3, 3]);
+    harness.run_for(3000);
+    assert_eq!(harness.count_slices(), [0, 4, 4, 4]);
+}

@@ -148,3 +148,45 @@ fn keep_site_view_across_a_change_of_leader() {
     harness.run_for(REPORT_INTERVAL_MS);
     assert_eq!(harness.handle_request(&get_site_identity(100), &request, true), Step::Wait(Topic::Site(SiteId(100))));
 }
+
+/// Each of 40 sites misses 2 of 8 aggregators, other ones every 5 s if `is_changing`, and sends nothing for 50 s.
+fn run_with_many_complaints(is_changing: bool) -> Harness {
+    let mut harness = Harness::new(40, 8, 8);
+    harness.start_round(None);
+    harness.run_scripted(50, |harness, elapsed_ms| {
+        let shift = if is_changing { elapsed_ms / 5000 } else { 0 };
+        let get_first_index = |site: u64| (site + shift) as usize % 4 * 2;
+        for site in 1..=40 {
+            let unreachable = [0, 1].map(|offset| get_name(get_first_index(site) + offset)).into();
+            harness.poll_site(site, SiteReport { bytes_sent: 0, unreachable, reachable_count: 6 });
+        }
+        let sites: Vec<u64> = (1..=40).collect();
+        (0..8).for_each(|index| harness.set_wait(index, &sites, elapsed_ms, elapsed_ms, 0));
+    });
+    harness
+}
+
+#[test]
+fn drop_and_move_nothing_while_complaints_resolve_by_themselves() {
+    let harness = run_with_many_complaints(true);
+    assert_eq!((harness.list_drops(), harness.count_slices()), (vec![], vec![1; 8]));
+}
+
+#[test]
+fn act_on_many_complaints_that_persist() {
+    assert!(run_with_many_complaints(false).count_slices().contains(&0));
+}
+
+#[test]
+fn connect_no_high_id_during_the_first_burst_of_offers() {
+    let mut harness = Harness::new(200, 2, 2);
+    harness.fixture.open_round(build_options(None));
+    harness.run_tick();
+    harness.fixture.offer([1, 200]);
+    harness.run_tick();
+    let count_targets =
+        |harness: &mut Harness| [1, 200].map(|site| harness.poll_site(site, SiteReport::default()).targets.len());
+    assert_eq!(count_targets(&mut harness), [2, 0]);
+    harness.run_for(400);
+    assert_eq!(count_targets(&mut harness), [2, 2]);
+}
