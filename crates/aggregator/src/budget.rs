@@ -17,8 +17,14 @@ const MIB: u64 = 1 << 20;
 pub const MIN_MEMORY_LIMIT: u64 = 64_000_000;
 /// One disk operation moves at most this much. It is a multiple of every block size.
 pub const DISK_CHUNK_BYTES: usize = 1 << 20;
-/// A download sends this much at a time.
-pub const STREAM_CHUNK_BYTES: usize = 256 << 10;
+/// The source of a copy reads this much at a time from its disk.
+pub const COPY_CHUNK_BYTES: usize = 256 << 10;
+/// A download reads this much at a time from the page cache, which makes one socket write.
+pub const READER_CHUNK_BYTES: usize = 64 << 10;
+/// A download's chunk, the ciphertext that waits for the socket, and its file.
+pub const READER_USER_BYTES: u64 = 2 * READER_CHUNK_BYTES as u64 + 16 * KIB;
+/// The least send buffer of a download.
+pub const MIN_SEND_BYTES: u64 = 96 * KIB;
 /// The most unsent data in a download's socket, and so what a peer that never reads can pin.
 pub const UNSENT_BYTES: u64 = 128 * KIB;
 /// The kernel's receive buffer of a copy, which doubles the requested size.
@@ -30,10 +36,12 @@ const BASE_BYTES: u64 = 16 * MIB;
 const THREAD_BYTES: u64 = MIB;
 /// An idle connection's TLS state, task and socket.
 const CONNECTION_BYTES: u64 = 48 * KIB;
-/// A download's chunk and the ciphertext that waits for the socket.
-const STREAM_USER_BYTES: u64 = STREAM_CHUNK_BYTES as u64 + 80 * KIB;
+/// The task, ciphers and socket of a reader, which sends only requests.
+const READER_CONNECTION_BYTES: u64 = 8 * KIB;
+/// A copy source's chunk and the ciphertext that waits for the socket.
+const COPY_USER_BYTES: u64 = COPY_CHUNK_BYTES as u64 + 80 * KIB;
 /// Linux's default ceiling for a send buffer that it tunes itself.
-const AUTOTUNED_SEND_BYTES: u64 = 4 * MIB;
+pub const AUTOTUNED_SEND_BYTES: u64 = 4 * MIB;
 /// A row of the largest pass: 128 sites, the totals and the upstream block.
 const MIN_BLOCK_COUNT: u64 = 130;
 
@@ -50,13 +58,15 @@ pub struct Budget {
     /// What the leader plans with. A quarter more are admitted, for sites that are about to leave.
     pub upload_connection_limit: usize,
     pub upload_connection_count: usize,
-    /// Connections in their handshake or before their first request.
+    /// Connections in their handshake.
     pub handshake_count: usize,
+    /// Readers that download or wait for memory.
     pub reader_connection_count: usize,
-    pub download_stream_count: usize,
+    /// What the downloading readers share.
+    pub download_bytes: u64,
     /// Copies in progress, in each direction.
     pub copy_count: usize,
-    /// The kernel's send buffer of a stream. `None` leaves it to the kernel.
+    /// The largest send buffer of a download or a copy. `None` leaves it to the kernel.
     pub send_buffer_bytes: Option<u64>,
     /// Concurrent disk operations on sums, and on the spool.
     pub disk_operation_count: usize,
@@ -95,20 +105,18 @@ impl Budget {
         let handshake_count = upload_connection_limit / 4;
         let disk_operation_count = (memory_limit / 32_000_000).clamp(2, 12);
         let copy_count = (memory_limit / 64_000_000).clamp(1, 8);
-        let download_bytes = memory_limit / 7;
-        let download_stream_count = (download_bytes / (STREAM_USER_BYTES + 400 * KIB)).min(256);
-        let stream_bytes = download_bytes / download_stream_count;
-        let reader_connection_count = download_stream_count * 2;
-        let send_buffer_bytes = stream_bytes - STREAM_USER_BYTES;
+        let download_bytes = memory_limit * 4 / 25;
+        let reader_connection_count = (memory_limit / 300_000).min(4096);
+        let send_buffer_bytes = (download_bytes / 80).clamp(400 * KIB, AUTOTUNED_SEND_BYTES);
 
         let fixed_bytes = BASE_BYTES
             + HOST_BYTES.load(Ordering::Relaxed)
             + memory_limit / 50 // Metadata grows with the rounds that a larger machine takes on.
             + thread_count as u64 * THREAD_BYTES
-            + (upload_connection_count + handshake_count + reader_connection_count) * CONNECTION_BYTES
-            + (reader_connection_count - download_stream_count) * UNSENT_BYTES
+            + (upload_connection_count + handshake_count) * CONNECTION_BYTES
+            + reader_connection_count * READER_CONNECTION_BYTES
             + download_bytes
-            + copy_count * (stream_bytes + 2 * DISK_CHUNK_BYTES as u64 + COPY_RECEIVE_BYTES)
+            + copy_count * (COPY_USER_BYTES + send_buffer_bytes + 2 * DISK_CHUNK_BYTES as u64 + COPY_RECEIVE_BYTES)
             + disk_operation_count * DISK_CHUNK_BYTES as u64;
         // A requested block has a buffer, and may also sit in the socket with a quarter of packet overhead.
         let bytes_per_block = (block_bytes + PAGE_BYTES + block_bytes * 5 / 4) as u64;
@@ -125,7 +133,7 @@ impl Budget {
             upload_connection_count: upload_connection_count as usize,
             handshake_count: handshake_count as usize,
             reader_connection_count: reader_connection_count as usize,
-            download_stream_count: download_stream_count as usize,
+            download_bytes,
             copy_count: copy_count as usize,
             send_buffer_bytes: (send_buffer_bytes < AUTOTUNED_SEND_BYTES).then_some(send_buffer_bytes),
             disk_operation_count: disk_operation_count as usize,

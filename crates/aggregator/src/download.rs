@@ -13,15 +13,16 @@ use tokio::sync::SemaphorePermit;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use crate::budget::STREAM_CHUNK_BYTES;
-use crate::buffer::PAGE_BYTES;
+use crate::budget::{COPY_CHUNK_BYTES, READER_CHUNK_BYTES};
+use crate::buffer::{Buffer, PAGE_BYTES};
 use crate::node::Node;
+use crate::readers::Reader;
 use crate::scrub::scrub_sum;
 use crate::server::{WRITE_TIMEOUT, build_overload_error, check_revocation, send_reply};
 use crate::store::{StoredSum, SumReader};
 
-/// How long a request queues for a stream before it is refused as overloaded.
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a request queues for a stream before the reply `Overloaded` shows that the aggregator is alive.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Only aggregators may read a sum that is not a committed result: a partial sum can reveal a site's update.
 pub fn find_readable_sum(node: &Node, identity: &Identity, key: SumKey) -> Result<StoredSum> {
@@ -38,22 +39,24 @@ async fn open_stream<'a>(
     identity: &Identity,
     key: SumKey,
     offset: u64,
-) -> Result<(StoredSum, SumReader, SemaphorePermit<'a>)> {
+    reader: Option<&mut Reader<'_>>,
+) -> Result<(StoredSum, SumReader, Option<SemaphorePermit<'a>>)> {
     let stored = node.retry_on_assignment(|| find_readable_sum(node, identity, key)).await?;
     if offset > stored.sum.byte_count {
         let message = format!("offset={offset} is beyond the slice's {} bytes", stored.sum.byte_count);
         return Err(Error::new(ErrorCode::InvalidArgument, message));
     }
-    let is_copy = matches!(identity, Identity::Aggregator(_));
-    let permits = if is_copy { &node.copy_source_permits } else { &node.download_permits };
-    let Ok(Ok(permit)) = timeout(QUEUE_TIMEOUT, permits.acquire()).await else {
-        return Err(build_overload_error("downloads"));
+    let is_copy = reader.is_none();
+    let admission = match reader {
+        Some(reader) => reader.wait_for_admission(QUEUE_TIMEOUT).await.then_some(None),
+        None => timeout(2 * QUEUE_TIMEOUT, node.copy_source_permits.acquire()).await.ok().map(|permit| permit.ok()),
     };
+    let permit = admission.ok_or_else(|| build_overload_error("downloads"))?;
     // Every site downloads the same bytes, which the page cache then serves. A copy reads them once.
     match SumReader::open(stored.get_path(), is_copy && offset.is_multiple_of(PAGE_BYTES as u64)) {
         Ok(reader) => Ok((stored, reader, permit)),
         Err(error) => {
-            scrub_sum(node, &stored).await;
+            Box::pin(scrub_sum(node, &stored)).await;
             Err(Error::new(
                 ErrorCode::NotFound,
                 format!("{} cannot open slice {}: {error}", node.config.name, key.slice),
@@ -62,31 +65,47 @@ async fn open_stream<'a>(
     }
 }
 
+async fn read_chunk(file: &Arc<SumReader>, mut chunk: Buffer, offset: u64) -> io::Result<Buffer> {
+    if file.try_read_cached(&mut chunk, offset) {
+        return Ok(chunk);
+    }
+    let file = file.clone();
+    spawn_blocking(move || file.read_at(&mut chunk, offset).map(|()| chunk)).await?
+}
+
+/// `reader` is `None` for another aggregator.
 pub async fn serve_read(
     node: &Arc<Node>,
     identity: &Identity,
     key: SumKey,
     offset: u64,
+    mut reader: Option<&mut Reader<'_>>,
     writer: &mut FrameWriter,
 ) -> io::Result<()> {
-    let (stored, reader, _permit) = match open_stream(node, identity, key, offset).await {
+    let (stored, file, _permit) = match open_stream(node, identity, key, offset, reader.as_deref_mut()).await {
         Ok(stream) => stream,
         Err(error) => return send_reply(writer, Err(error)).await,
     };
-    let (reader, byte_count) = (Arc::new(reader), stored.sum.byte_count);
+    let (file, byte_count) = (Arc::new(file), stored.sum.byte_count);
+    let (pool, chunk_bytes) = match reader {
+        Some(_) => (&node.reader_chunk_pool, READER_CHUNK_BYTES),
+        None => (&node.copy_chunk_pool, COPY_CHUNK_BYTES),
+    };
     send_reply(writer, Ok(byte_count - offset)).await?;
-    for offset in (offset..byte_count).step_by(STREAM_CHUNK_BYTES) {
+    for offset in (offset..byte_count).step_by(chunk_bytes) {
         check_revocation(node, identity).map_err(io::Error::other)?;
-        let length = (byte_count - offset).min(STREAM_CHUNK_BYTES as u64);
+        let length = (byte_count - offset).min(chunk_bytes as u64);
         node.egress.acquire(length).await;
-        let (reader, mut chunk) = (reader.clone(), node.stream_chunk_pool.take_buffer(length as usize));
-        let chunk = match spawn_blocking(move || reader.read_at(&mut chunk, offset).map(|()| chunk)).await? {
+        let chunk = match read_chunk(&file, pool.take_buffer(length as usize), offset).await {
             Ok(chunk) => chunk,
             Err(error) => {
-                scrub_sum(node, &stored).await;
+                Box::pin(scrub_sum(node, &stored)).await;
                 return Err(error);
             }
         };
+        if let Some(reader) = &mut reader {
+            reader.resize_send_buffer(writer.get_socket())?;
+        }
         timeout(WRITE_TIMEOUT, writer.write_payload(chunk.get_bytes())).await??;
         node.sent_bytes.fetch_add(length, Ordering::Relaxed);
     }

@@ -9,6 +9,7 @@ mod download;
 mod metrics;
 mod node;
 mod planted_bugs;
+mod readers;
 mod resources;
 mod scrub;
 mod server;

@@ -18,8 +18,9 @@ use shardfold_core::protocol::assignment::{AssignmentCursor, CopyOrder};
 use shardfold_transport::{ControlClient, RateLimiter, TlsContext};
 use tokio::sync::{Notify, Semaphore, watch};
 
-use crate::budget::{Budget, DISK_CHUNK_BYTES, STREAM_CHUNK_BYTES, choose_thread_count};
+use crate::budget::{Budget, COPY_CHUNK_BYTES, DISK_CHUNK_BYTES, READER_CHUNK_BYTES, choose_thread_count};
 use crate::buffer::{Block, Buffer, BufferPool};
+use crate::readers::Readers;
 use crate::resources::Usage;
 use crate::store::{DataDirectory, StoredSum, SumIndex, SumWriter, WorkFile};
 use crate::upload::UploadHandle;
@@ -40,11 +41,12 @@ pub struct Node {
     pub budget: Budget,
     pub block_pool: BufferPool,
     pub disk_chunk_pool: BufferPool,
-    pub stream_chunk_pool: BufferPool,
+    pub copy_chunk_pool: BufferPool,
+    pub reader_chunk_pool: BufferPool,
     ingress: RateLimiter,
     pub egress: RateLimiter,
     pub spool_permits: Semaphore,
-    pub download_permits: Semaphore,
+    pub readers: Readers,
     pub copy_source_permits: Semaphore,
     pub received_bytes: AtomicU64,
     pub sent_bytes: AtomicU64,
@@ -96,11 +98,12 @@ impl Node {
         Ok(Self {
             block_pool: BufferPool::new(block_bytes),
             disk_chunk_pool: BufferPool::new(DISK_CHUNK_BYTES),
-            stream_chunk_pool: BufferPool::new(STREAM_CHUNK_BYTES),
+            copy_chunk_pool: BufferPool::new(COPY_CHUNK_BYTES),
+            reader_chunk_pool: BufferPool::new(READER_CHUNK_BYTES),
             ingress: RateLimiter::new(config.max_ingress),
             egress: RateLimiter::new(config.max_egress),
             spool_permits: Semaphore::new(budget.disk_operation_count),
-            download_permits: Semaphore::new(budget.download_stream_count),
+            readers: Readers::new(&budget),
             copy_source_permits: Semaphore::new(budget.copy_count),
             disk_permits: Semaphore::new(budget.disk_operation_count),
             received_bytes: AtomicU64::new(0),

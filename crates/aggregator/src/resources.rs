@@ -6,7 +6,6 @@ use std::sync::atomic::Ordering;
 use procfs::process::Process;
 use shardfold_core::protocol::report::Resources;
 
-use crate::budget::UNSENT_BYTES;
 use crate::node::{Node, State};
 
 /// The last measurements, which take system calls and so are made outside the lock.
@@ -33,9 +32,7 @@ pub fn measure_usage(node: &Node) -> io::Result<()> {
 
     // Sockets hold at most the outstanding credit, and a send buffer for each download.
     let credit_count = state.round.as_ref().map_or(0, |round| round.engine.count_requested_blocks());
-    let stream_count = node.budget.download_stream_count - node.download_permits.available_permits();
-    let socket_bytes = (credit_count * node.get_block_bytes()) as u64
-        + stream_count as u64 * node.budget.send_buffer_bytes.unwrap_or(UNSENT_BYTES);
+    let socket_bytes = (credit_count * node.get_block_bytes()) as u64 + node.readers.get_send_bytes();
     let memory_bytes = status.vmrss.unwrap_or(0) * 1024 + socket_bytes;
     state.usage = Usage {
         disk_available_bytes: allowed_bytes.min(free_bytes + reclaimable_bytes),

@@ -17,6 +17,7 @@ use tokio::time::timeout;
 
 use crate::budget::UNSENT_BYTES;
 use crate::node::Node;
+use crate::readers::set_send_buffer;
 use crate::{download, scrub, upload};
 
 pub const MAX_MESSAGE_BYTES: usize = 2048;
@@ -24,14 +25,13 @@ pub const MAX_MESSAGE_BYTES: usize = 2048;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a peer may leave its socket full.
 pub const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
-/// Accepted sockets that have not started their handshake. Each holds a few kilobytes.
+/// Accepted sockets that have not sent their first request. Each holds a few kilobytes, except in its handshake.
 const MAX_WAITING_SOCKETS: usize = 2048;
 const MAX_CONNECTIONS_PER_SITE: usize = 8;
 
 struct Server {
     node: Arc<Node>,
     handshake_permits: Arc<Semaphore>,
-    reader_permits: Arc<Semaphore>,
     /// Other aggregators have their own connections, so that readers cannot starve replication.
     peer_permits: Arc<Semaphore>,
     site_permits: Mutex<HashMap<Identity, Arc<Semaphore>>>,
@@ -42,7 +42,6 @@ pub async fn serve_connections(node: Arc<Node>, listener: TcpListener) {
     let waiting_permits = create_semaphore(MAX_WAITING_SOCKETS);
     let server = Arc::new(Server {
         handshake_permits: create_semaphore(node.budget.handshake_count),
-        reader_permits: create_semaphore(node.budget.reader_connection_count),
         peer_permits: create_semaphore(node.budget.copy_count * 8),
         site_permits: Mutex::default(),
         node,
@@ -85,14 +84,13 @@ impl Server {
         // A socket that never sends takes no handshake permit.
         timeout(REQUEST_TIMEOUT, socket.readable()).await??;
         let handshake_permit = self.handshake_permits.clone().acquire_owned().await.map_err(io::Error::other)?;
-        drop(waiting_permit);
         SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES as u32)?;
         if let Some(byte_count) = self.node.budget.send_buffer_bytes {
-            // The kernel doubles the requested size.
-            SockRef::from(&socket).set_send_buffer_size(byte_count as usize / 2)?;
+            set_send_buffer(&socket, byte_count)?;
         }
         // The handshake's state is large, and boxed so that it does not stay in every connection's task.
         let connection = Box::pin(self.node.tls.accept(socket)).await?;
+        drop(handshake_permit);
         let identity = connection.get_peer_identity().cloned().ok_or(io::ErrorKind::PermissionDenied)?;
         let (mut reader, mut writer) = connection.split();
         let _site_permit = match self.admit_identity(&identity) {
@@ -100,30 +98,35 @@ impl Server {
             Err(error) => return send_reply(&mut writer, Err(error)).await,
         };
         let mut request: DataRequest = timeout(REQUEST_TIMEOUT, reader.read_message(MAX_MESSAGE_BYTES)).await??;
-        let mut permit = handshake_permit;
-        if !matches!(request, DataRequest::Upload { .. }) {
-            let permits =
-                if matches!(identity, Identity::Aggregator(_)) { &self.peer_permits } else { &self.reader_permits };
-            let Ok(reader_permit) = permits.clone().try_acquire_owned() else {
-                return send_reply(&mut writer, Err(build_overload_error("reader connections"))).await;
-            };
-            permit = reader_permit;
+        if let DataRequest::Upload { round } = request {
+            // Boxed, so that the tasks of readers do not reserve the memory of this future.
+            return Box::pin(upload::serve_upload(&self.node, identity, round, reader, writer, waiting_permit)).await;
+        }
+        drop(waiting_permit);
+        let is_peer = matches!(identity, Identity::Aggregator(_));
+        let peer_permit = is_peer.then(|| self.peer_permits.try_acquire().ok()).flatten();
+        let mut download_reader = (!is_peer).then(|| self.node.readers.add_reader()).flatten();
+        if peer_permit.is_none() && download_reader.is_none() {
+            return send_reply(&mut writer, Err(build_overload_error("reader connections"))).await;
         }
         loop {
             if let Err(error) = check_revocation(&self.node, &identity) {
                 return send_reply(&mut writer, Err(error)).await;
             }
             match request {
-                DataRequest::Upload { round } => {
-                    return upload::serve_upload(&self.node, identity, round, reader, writer, permit).await;
+                DataRequest::Upload { .. } => {
+                    let error =
+                        Error::new(ErrorCode::InvalidArgument, "an upload must be a connection's first request");
+                    return send_reply(&mut writer, Err(error)).await;
                 }
                 DataRequest::Read { key, offset } => {
-                    download::serve_read(&self.node, &identity, key, offset, &mut writer).await?
+                    download::serve_read(&self.node, &identity, key, offset, download_reader.as_mut(), &mut writer)
+                        .await?
                 }
                 DataRequest::Scrub { key } => {
                     let stored = download::find_readable_sum(&self.node, &identity, key);
                     if let Ok(stored) = &stored {
-                        scrub::scrub_sum(&self.node, stored).await;
+                        Box::pin(scrub::scrub_sum(&self.node, stored)).await;
                     }
                     send_reply(&mut writer, stored.map(|_| 0)).await?;
                 }

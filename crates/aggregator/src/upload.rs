@@ -21,7 +21,7 @@ use tokio::time::{MissedTickBehavior, timeout};
 use crate::buffer::Block;
 use crate::dispatch::{get_round, update_state};
 use crate::node::{LiveRound, Node, State};
-use crate::server::{MAX_MESSAGE_BYTES, WRITE_TIMEOUT, build_overload_error, send_reply};
+use crate::server::{MAX_MESSAGE_BYTES, WRITE_TIMEOUT, build_overload_error, check_revocation, send_reply};
 
 static NEXT_CONNECTION_ID: AtomicU64 = AtomicU64::new(0);
 
@@ -61,6 +61,9 @@ pub async fn serve_upload(
         Identity::Operator => (PUBLISHER_SITE, RoundKind::Publish),
         _ => return send_reply(&mut writer, Err(Error::new(ErrorCode::Unauthorized, "a node cannot upload"))).await,
     };
+    if let Err(error) = check_revocation(node, &identity) {
+        return send_reply(&mut writer, Err(error)).await;
+    }
     let connection_id = NEXT_CONNECTION_ID.fetch_add(1, Ordering::Relaxed);
     let upload = Upload { node, round, site, connection_id, unanswered_pings: Mutex::default() };
     let admission =

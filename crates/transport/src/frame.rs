@@ -113,6 +113,11 @@ impl FrameWriter {
         Self { stream, queue: Vec::new(), sent_count: 0 }
     }
 
+    /// Returns the socket, for its options.
+    pub fn get_socket(&self) -> &tokio::net::TcpStream {
+        self.stream.get_socket()
+    }
+
     /// Appends a frame to the queue, which the next `flush`, `send_message` or `write_payload` sends.
     pub fn queue_message<T: Serialize + ?Sized>(&mut self, message: &T) -> io::Result<()> {
         let start = self.queue.len();

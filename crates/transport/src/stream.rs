@@ -173,6 +173,10 @@ impl StreamWriter {
         Self { socket, cipher, unsent: Backlog::default() }
     }
 
+    pub fn get_socket(&self) -> &TcpStream {
+        self.socket.as_ref()
+    }
+
     /// Sends or keeps a prefix of `parts` and returns its length. A completed `flush` must precede it.
     ///
     /// Each part starts a record, so that the reader can decrypt it straight into its own buffer. With `has_more`, the

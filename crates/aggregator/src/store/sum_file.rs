@@ -157,6 +157,13 @@ impl SumReader {
         self.file.read_exact_at(bytes, HEADER_BYTES + offset)
     }
 
+    /// Fills `buffer` and returns true if that needs no disk access.
+    pub fn try_read_cached(&self, buffer: &mut Buffer, offset: u64) -> bool {
+        let (length, flags) = (buffer.get_bytes().len(), rustix::io::ReadWriteFlags::NOWAIT);
+        let slices = &mut [io::IoSliceMut::new(buffer.get_bytes_mut())];
+        !self.is_direct && rustix::io::preadv2(&self.file, slices, HEADER_BYTES + offset, flags) == Ok(length)
+    }
+
     /// Returns the header of a durable sum, after checking it and the file's length.
     pub fn read_header(&self, staging: &mut Buffer) -> io::Result<HeldSum> {
         let header = &mut staging.get_pages_mut()[..PAGE_BYTES];

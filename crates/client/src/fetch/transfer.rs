@@ -39,6 +39,10 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(30);
 const BACKOFF_STEP: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
+/// A holder that takes this long to reply `Overloaded` has queued the connection, which then asks again at once.
+const MIN_QUEUE_DURATION: Duration = Duration::from_millis(900);
+/// A holder whose queue is full has seconds of work, and each attempt costs it a handshake.
+const OVERLOAD_BACKOFF_STEP: Duration = Duration::from_millis(500);
 const MAX_OVERLOAD_BACKOFF: Duration = Duration::from_secs(3);
 /// Enough for a corrupt copy, a read that mixed it with a good one, and a repair that is still under way.
 const MAX_MISMATCH_COUNT: u32 = 5;
@@ -175,6 +179,7 @@ impl Transfer {
             if let Some(endpoint) = self.holders.acquire_holder(read.key.slice, stream.get_holder()) {
                 let start_count = read.hasher.count();
                 let stall_timeout = (STALL_TIMEOUT * (1 + failure_count / 2)).min(MAX_STALL_TIMEOUT);
+                let requested_at = Instant::now();
                 let outcome = self.read_from_holder(&endpoint, read, stream, stall_timeout).await;
                 self.holders.release_holder(&endpoint);
                 if read.hasher.count() > start_count {
@@ -187,7 +192,10 @@ impl Transfer {
                     // Waiting behind other readers is no failure, however long it takes.
                     Err(ReadError::Refused(error)) if error.code == ErrorCode::Overloaded => {
                         (overload_count, first_failure_at) = (overload_count + 1, None);
-                        sleep_with_jitter((BACKOFF_STEP * overload_count).min(MAX_OVERLOAD_BACKOFF)).await;
+                        if requested_at.elapsed() < MIN_QUEUE_DURATION {
+                            stream.idle_channel = None;
+                            sleep_with_jitter((OVERLOAD_BACKOFF_STEP * overload_count).min(MAX_OVERLOAD_BACKOFF)).await;
+                        }
                         continue;
                     }
                     Err(ReadError::Refused(error)) => error.to_string(),
@@ -220,7 +228,13 @@ impl Transfer {
         let reply =
             timeout(stall_timeout, self.holders.send_request(endpoint, stream.idle_channel.take(), &request)).await;
         let (mut channel, reply) = reply.map_err(io::Error::from)??;
-        let byte_count = reply.map_err(ReadError::Refused)?;
+        let byte_count = match reply {
+            Ok(byte_count) => byte_count,
+            Err(error) => {
+                stream.idle_channel = (error.code == ErrorCode::Overloaded).then_some(channel);
+                return Err(ReadError::Refused(error));
+            }
+        };
         if byte_count != remaining.end - remaining.start {
             let message = format!("it has {byte_count} bytes, expected {}", remaining.end - remaining.start);
             return Err(io::Error::other(message).into());

@@ -12,12 +12,13 @@ pub const PUBLISHER_SITE: SiteId = SiteId(0);
 /// An aggregator sends a message on each upload connection at least this often.
 pub const PING_INTERVAL_MS: u64 = 1000;
 
-/// What the dialing side asks for. The reply is a `Result<u64>`, and only `Upload` ends the sequence of requests.
+/// What the dialing side asks for. The reply is a `Result<u64>`. A connection has one `Upload`, or any of the others.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DataRequest {
     /// After `Ok(0)` the connection carries `UploadCommand` and `UploadReply`. A retryable error asks for a backoff.
     Upload { round: RoundId },
     /// After `Ok(n)` come the sum's `n` content bytes from `offset` to its end. The reader verifies them.
+    /// After `Overloaded`, repeating the request on the same connection keeps its position in the holder's queue.
     Read { key: SumKey, offset: u64 },
     /// The reader's digest check failed, so the holder verifies its copy now. The reply is `Ok(0)`.
     Scrub { key: SumKey },
