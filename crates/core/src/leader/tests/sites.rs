@@ -17,7 +17,7 @@ impl Harness {
         let build_wait =
             |&site| SiteWait { site: SiteId(site), is_connected: silent_ms == 0, silent_ms, lag_ms, delivered_bytes };
         self.scripts[index].progress.waits = sites.iter().map(build_wait).collect();
-        self.scripts[index].progress.share_bytes = 1_000_000;
+        self.scripts[index].progress.share_bytes = 1_000_000_000;
     }
 
     fn list_drops(&self) -> Vec<(u64, ErrorCode)> {
@@ -68,8 +68,8 @@ fn restart_timers_and_extend_deadline_after_time_without_a_leader() {
 
 #[test]
 fn drop_only_the_site_whose_own_rate_misses_the_deadline() {
-    // The round's 600 s need 1,667 bytes a second.
-    for (bytes_per_second, expected) in [(2000, vec![]), (1000, vec![(2, ErrorCode::DroppedSlow)])] {
+    // The round's 600 s need 1.67 MB a second.
+    for (bytes_per_second, expected) in [(2_000_000, vec![]), (1_000_000, vec![(2, ErrorCode::DroppedSlow)])] {
         let mut harness = start_harness();
         harness.run_scripted(40, |harness, elapsed_ms| {
             harness.set_wait(0, &[2], 0, elapsed_ms, bytes_per_second * elapsed_ms / 1000);
@@ -147,4 +147,46 @@ fn keep_site_view_across_a_change_of_leader() {
     assert_eq!(harness.handle_request(&get_site_identity(100), &request, true), Step::Wait(Topic::Windows));
     harness.run_for(REPORT_INTERVAL_MS);
     assert_eq!(harness.handle_request(&get_site_identity(100), &request, true), Step::Wait(Topic::Site(SiteId(100))));
+}
+
+/// Each of 40 sites misses 2 of 8 aggregators, other ones every 5 s if `is_changing`, and sends nothing for 50 s.
+fn run_with_many_complaints(is_changing: bool) -> Harness {
+    let mut harness = Harness::new(40, 8, 8);
+    harness.start_round(None);
+    harness.run_scripted(50, |harness, elapsed_ms| {
+        let shift = if is_changing { elapsed_ms / 5000 } else { 0 };
+        let get_first_index = |site: u64| (site + shift) as usize % 4 * 2;
+        for site in 1..=40 {
+            let unreachable = [0, 1].map(|offset| get_name(get_first_index(site) + offset)).into();
+            harness.poll_site(site, SiteReport { bytes_sent: 0, unreachable, reachable_count: 6 });
+        }
+        let sites: Vec<u64> = (1..=40).collect();
+        (0..8).for_each(|index| harness.set_wait(index, &sites, elapsed_ms, elapsed_ms, 0));
+    });
+    harness
+}
+
+#[test]
+fn drop_and_move_nothing_while_complaints_resolve_by_themselves() {
+    let harness = run_with_many_complaints(true);
+    assert_eq!((harness.list_drops(), harness.count_slices()), (vec![], vec![1; 8]));
+}
+
+#[test]
+fn act_on_many_complaints_that_persist() {
+    assert!(run_with_many_complaints(false).count_slices().contains(&0));
+}
+
+#[test]
+fn connect_no_high_id_during_the_first_burst_of_offers() {
+    let mut harness = Harness::new(200, 2, 2);
+    harness.fixture.open_round(build_options(None));
+    harness.run_tick();
+    harness.fixture.offer([1, 200]);
+    harness.run_tick();
+    let count_targets =
+        |harness: &mut Harness| [1, 200].map(|site| harness.poll_site(site, SiteReport::default()).targets.len());
+    assert_eq!(count_targets(&mut harness), [2, 0]);
+    harness.run_for(400);
+    assert_eq!(count_targets(&mut harness), [2, 2]);
 }
