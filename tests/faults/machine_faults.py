@@ -34,7 +34,10 @@ FAILPOINTS = {
         *((f"aggregator-{step}", action) for step in _DISK_STEPS for action in ("panic", "return")),
         ("aggregator-before-copy-seal", "panic"),
     ],
-    "coordinator": [(f"coordinator-{step}", "panic") for step in _LOG_STEPS],
+    "coordinator": [
+        *((f"coordinator-{step}", "panic") for step in _LOG_STEPS),
+        ("coordinator-before-log-sync", "return"),
+    ],
 }
 
 
