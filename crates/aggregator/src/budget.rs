@@ -150,12 +150,19 @@ impl Budget {
 
 #[cfg(test)]
 mod tests {
+    use shardfold_core::geometry::VectorSpec;
+    use shardfold_core::layout::{LaneType, Layout, TensorSpec};
+
     use super::*;
 
     #[test]
     fn fit_the_largest_block_that_each_limit_allows() {
-        for memory_limit in [MIN_MEMORY_LIMIT, 64 * MIB, 128 * MIB, 256_000_000, 256 * MIB, 8_000_000_000] {
-            let block_bytes = 1 << (memory_limit / 1024).min(256 * KIB).ilog2();
+        let (name, dtype, shape) = ("vector".into(), "F32".into(), vec![1 << 30]);
+        let tensor = TensorSpec { name, dtype, shape, byte_count: 4 << 30, lane_type: LaneType::F32 };
+        let layout = Layout { tensors: vec![tensor], metadata: Default::default() };
+        let small_limits = (MIN_MEMORY_LIMIT..600_000_000).step_by(250_000);
+        for memory_limit in small_limits.chain([64 * MIB, 128 * MIB, 256 * MIB, 8_000_000_000]) {
+            let block_bytes = VectorSpec::new(&layout, 1, memory_limit, false).block_lane_count as usize * 4;
             let budget = Budget::new(memory_limit, (memory_limit / 32_000_000).min(64) as usize, block_bytes).unwrap();
             assert!(budget.block_count as u64 * block_bytes as u64 * 2 < memory_limit, "{budget:?}");
         }

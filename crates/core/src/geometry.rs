@@ -12,8 +12,10 @@ pub(crate) const MIN_BLOCK_BYTES: u64 = 16 << 10;
 const MAX_BLOCK_BYTES: u64 = 256 << 10;
 /// A slice has at least this many blocks where `MIN_BLOCK_BYTES` allows, so that passes can follow each other closely.
 const TARGET_BLOCKS_PER_SLICE: u64 = 16;
-/// The memory limit holds at least this many blocks where `MIN_BLOCK_BYTES` allows.
-const TARGET_BLOCKS_PER_MEMORY_LIMIT: u64 = 1024;
+/// About what an aggregator needs besides blocks, however low its memory limit is.
+const FIXED_MEMORY_BYTES: u64 = 56_000_000;
+/// The rest of the memory limit holds at least this many blocks where `MIN_BLOCK_BYTES` allows.
+const TARGET_BLOCKS_PER_MEMORY_LIMIT: u64 = 768;
 
 /// All that a node or site needs to know about the model to move and add its bytes. It is fixed at cluster creation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,7 +35,7 @@ impl VectorSpec {
         let lane_count: u64 = segments.iter().map(|segment| segment.lane_count).sum();
         let slice_count = u64::from(slice_count).min(lane_count).max(1);
         let block_bytes = (lane_count * 4 / slice_count / TARGET_BLOCKS_PER_SLICE)
-            .min(memory_limit_bytes / TARGET_BLOCKS_PER_MEMORY_LIMIT)
+            .min(memory_limit_bytes.saturating_sub(FIXED_MEMORY_BYTES) / TARGET_BLOCKS_PER_MEMORY_LIMIT)
             .clamp(MIN_BLOCK_BYTES, MAX_BLOCK_BYTES);
         Self {
             layout_id: layout.compute_id(),
