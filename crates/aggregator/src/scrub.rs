@@ -3,7 +3,6 @@
 //! A sum that fails is deleted. The next report lacks it, and the leader orders a new copy.
 
 use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -27,9 +26,7 @@ fn is_damage(error: &io::Error) -> bool {
 
 /// Indexes `sums/`. The highest round's sums may still be accepted, so they are verified before any report names them.
 pub async fn load_sums(node: &Arc<Node>) -> anyhow::Result<()> {
-    let paths: Vec<PathBuf> =
-        std::fs::read_dir(&node.directory.sums_path)?.map(|entry| Ok(entry?.path())).collect::<io::Result<_>>()?;
-    for path in paths {
+    for path in node.directory.list_sum_files()? {
         let file_path = path.clone();
         match node.run_disk_operation(move |staging| SumReader::open(&file_path, true)?.read_header(staging)).await {
             Ok(sum) => node.state.lock().index.insert_sum(StoredSum::from_file(sum, path)),

@@ -11,7 +11,7 @@ use shardfold_core::digest::Digest;
 use shardfold_core::ids::DiskId;
 
 use super::record::{decode_record, encode_record};
-use super::work_file::open_direct;
+use super::work_file::{list_own_files, open_direct};
 use crate::buffer::PAGE_BYTES;
 
 /// The file system keeps this much free, or a twentieth of its size if that is less.
@@ -62,13 +62,15 @@ impl DataDirectory {
             }
             Err(error) => return Err(error.into()),
         };
-        if work_path.exists() {
-            fs::remove_dir_all(&work_path)?;
-        }
-        fs::create_dir(&work_path)?;
+        fs::create_dir_all(&work_path)?;
+        list_own_files(&work_path)?.iter().try_for_each(fs::remove_file)?;
         root.sync_all()?;
         open_direct(File::options().read(true), &record_path).context("its file system does not support direct I/O")?;
         Ok(Self { disk, sums_path, work_path, work_bytes: AtomicU64::new(0), root })
+    }
+
+    pub fn list_sum_files(&self) -> io::Result<Vec<PathBuf>> {
+        list_own_files(&self.sums_path)
     }
 
     pub fn get_work_bytes(&self) -> u64 {

@@ -7,6 +7,8 @@ mod directory;
 mod index;
 mod record;
 mod sum_file;
+#[cfg(test)]
+mod tests;
 mod work_file;
 
 pub use directory::DataDirectory;

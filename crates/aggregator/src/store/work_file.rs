@@ -27,6 +27,18 @@ pub(super) fn delete_in_background(path: PathBuf, on_deleted: impl FnOnce() + Se
     });
 }
 
+/// Returns the files of `directory` that have the name of a `WorkFile`. The rest may be a user's, and is never touched.
+pub(super) fn list_own_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let is_own_name = |name: &str| {
+        let suffix = name.rsplit('-').next().unwrap_or_default();
+        let is_labelled = name.starts_with("round-") || name.starts_with("spool-site-");
+        is_labelled && suffix.len() == 16 && u64::from_str_radix(suffix, 16).is_ok()
+    };
+    let mut paths = fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+    paths.retain(|path| path.file_name().and_then(|name| name.to_str()).is_some_and(is_own_name));
+    Ok(paths)
+}
+
 pub struct WorkFile {
     pub(super) directory: Arc<DataDirectory>,
     pub(super) path: PathBuf,
@@ -34,6 +46,7 @@ pub struct WorkFile {
 }
 
 impl WorkFile {
+    /// `label` starts with a prefix that `list_own_files` knows.
     pub fn new(directory: &Arc<DataDirectory>, label: &str) -> Self {
         let path = directory.work_path.join(format!("{label}-{:016x}", rand::random::<u64>()));
         Self { directory: directory.clone(), path, used_bytes: AtomicU64::new(0) }
