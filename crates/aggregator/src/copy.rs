@@ -53,9 +53,10 @@ pub async fn run_copies(node: Arc<Node>) {
         }
         tokio::select! {
             _ = assignments.changed() => {}
-            Some(finished) = tasks.join_next() => {
-                if let Ok((sum, is_copied)) = finished {
-                    running.remove(&sum);
+            Some(finished) = tasks.join_next_with_id() => {
+                if let Ok((id, (sum, is_copied))) = finished {
+                    // A task that finished just before its abort may already have a successor.
+                    running.retain(|_, (task, _)| task.id() != id);
                     *failure_counts.entry(sum).or_default() += usize::from(!is_copied);
                 }
             }
