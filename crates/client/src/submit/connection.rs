@@ -26,6 +26,8 @@ const UNREACHABLE_TICK_COUNT: i32 = 4;
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(8 * PING_INTERVAL_MS);
 /// An attempt to connect gives up its handshake permit after this long, so that silent aggregators delay no others.
 const MAX_PERMIT_DURATION: Duration = Duration::from_secs(3);
+/// How long the aggregator's last commands are read after a failed write.
+const CLOSE_REASON_TIMEOUT: Duration = Duration::from_millis(500);
 const MIN_BACKOFF: Duration = Duration::from_millis(4);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
 /// Another process of this site has the connection. Taking it back at once would starve both.
@@ -130,7 +132,8 @@ async fn serve_connection(session: &Session, endpoint: &Endpoint, liveness: &Liv
         result = &mut reading => result,
         result = answer_commands(session, &mut writer, receiver) => match result {
             // A write fails when the aggregator has closed the connection, and its reason may still be unread.
-            Err(Disconnect::Network(_)) => reading.await,
+            // It also fails at the TLS key's record limit, and the aggregator's pings then keep `reading` alive.
+            Err(Disconnect::Network(error)) => timeout(CLOSE_REASON_TIMEOUT, reading).await.unwrap_or(Err(error.into())),
             result => result,
         },
     }
