@@ -40,6 +40,9 @@ impl TensorSet {
         let entry_path = if path.is_dir() { find_checkpoint(path)? } else { path.into() };
         if get_extension(&entry_path) == "json" {
             set.add_shards(&entry_path)?;
+            if path.is_dir() {
+                set.check_single_checkpoint(path, &entry_path)?;
+            }
         } else {
             let (file, header) = read_header(&entry_path)?;
             set.add_file(file, header);
@@ -164,6 +167,19 @@ impl TensorSet {
             self.add_file(file, header);
         }
         Ok(())
+    }
+
+    /// Saving `model.safetensors` into a fetched directory leaves its index, and the reverse happens too. Either can be
+    /// the stale one, and a wrong guess would submit old weights without any error.
+    fn check_single_checkpoint(&self, directory: &Path, index_path: &Path) -> Result<()> {
+        let single_path = directory.join(SINGLE_FILE_NAME);
+        let is_single_file = |storage: &Storage| matches!(storage, Storage::File(file) if file.path == single_path);
+        if !single_path.exists() || self.storages.iter().any(is_single_file) {
+            return Ok(());
+        }
+        let (single_path, index_path) = (single_path.display(), index_path.display());
+        let cause = format!("the directory has two checkpoints; name {single_path} or {index_path}, or delete one");
+        Err(build_file_error(directory, cause))
     }
 
     fn sort_tensors(mut self) -> Result<Self> {

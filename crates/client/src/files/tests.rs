@@ -189,6 +189,26 @@ fn replace_a_checkpoint_and_keep_other_files() {
 }
 
 #[test]
+fn refuse_a_directory_with_an_index_and_an_unlisted_single_file() {
+    let (directory, tensors) = (tempfile::tempdir().unwrap(), build_mixed_tensors(10));
+    let (single_path, index_path) =
+        (directory.path().join("model.safetensors"), directory.path().join("model.safetensors.index.json"));
+    let (layout, trained) =
+        (read_model(&save_tensors(&single_path, &tensors, &[]), &[]).unwrap(), concatenate_bytes(&tensors));
+    let fetched = vec![1; trained.len()];
+    write_output(directory.path(), &layout, &fetched).unwrap();
+    save_tensors(&single_path, &tensors, &[]);
+    let error = read_update(directory.path(), &layout).unwrap_err();
+    assert!(error.code == ErrorCode::InvalidFile && error.message.contains("two checkpoints"), "{error}");
+    assert_eq!(read_update(&single_path, &layout).unwrap(), trained);
+    assert_eq!(read_update(&index_path, &layout).unwrap(), fetched);
+
+    let weight_map = tensors.iter().map(|tensor| (tensor.name.as_str(), "./model.safetensors".into())).collect();
+    fs::write(index_path, formats::encode_index(&weight_map, 0)).unwrap();
+    assert_eq!(read_update(directory.path(), &layout).unwrap(), trained);
+}
+
+#[test]
 fn resume_only_the_same_content_and_in_one_process() {
     let directory = tempfile::tempdir().unwrap();
     let (path, layout) = (directory.path().join("output.npy"), build_flat_layout(100));
