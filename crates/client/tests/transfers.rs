@@ -110,6 +110,14 @@ async fn fetch_from_the_other_holder() {
 }
 
 #[tokio::test]
+async fn leave_a_trickling_holder_and_keep_its_bytes() {
+    let (fixture, options) =
+        (Fixture::new([Fault::Trickling, Fault::None, Fault::Trickling, Fault::None]), FetchOptions::default());
+    tokio::time::timeout(Duration::from_secs(120), fixture.fetch_output(&options)).await.unwrap().unwrap();
+    assert_eq!(options.progress.get_transferred_bytes(), UPDATE_BYTES);
+}
+
+#[tokio::test]
 async fn write_no_output_when_both_copies_are_corrupt() {
     let fixture = Fixture::new([Fault::Corrupt, Fault::Corrupt, Fault::None, Fault::None]);
     let error = fixture.fetch_output(&FetchOptions::default()).await.unwrap_err();

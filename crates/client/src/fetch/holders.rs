@@ -22,6 +22,8 @@ const PIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(READER_PIN_MS / 6);
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(250);
 /// A holder that failed is the last choice for this long.
 const FAILURE_PENALTY: Duration = Duration::from_secs(30);
+/// A read leaves its holder only for one that is expected to be this many times faster.
+const MIN_SPEEDUP: f64 = 4.0;
 
 /// A connection to a holder.
 pub(super) struct Channel {
@@ -45,6 +47,8 @@ struct State {
 struct Usage {
     active_count: u32,
     failed_at: Option<Instant>,
+    /// Bytes per second on one stream, as last measured. A failure or a refusal sets it to 0.
+    rate: Option<f64>,
 }
 
 impl Holders {
@@ -91,7 +95,7 @@ impl Holders {
         let State { download, usage, .. } = &mut *self.state.lock();
         let holders = download.slices[slice.0 as usize].holders.iter();
         let chosen = holders.filter_map(|&index| download.endpoints.get(index as usize)).min_by_key(|&endpoint| {
-            let Usage { active_count, failed_at } = *usage.entry(endpoint.clone()).or_default();
+            let Usage { active_count, failed_at, .. } = *usage.entry(endpoint.clone()).or_default();
             let failed_at = failed_at.filter(|time| time.elapsed() < FAILURE_PENALTY);
             (failed_at, Some(endpoint) != connected, active_count, rand::random::<u32>())
         });
@@ -108,8 +112,35 @@ impl Holders {
     }
 
     pub fn record_failure(&self, endpoint: &Endpoint) {
-        self.state.lock().usage.entry(endpoint.clone()).or_default().failed_at = Some(Instant::now());
+        self.record_rate(endpoint, 0.0);
+        self.demote_holder(endpoint);
         self.refresh_request.notify_one();
+    }
+
+    /// Makes `endpoint` the last choice for `FAILURE_PENALTY`.
+    pub fn demote_holder(&self, endpoint: &Endpoint) {
+        self.state.lock().usage.entry(endpoint.clone()).or_default().failed_at = Some(Instant::now());
+    }
+
+    pub fn record_rate(&self, endpoint: &Endpoint, rate: f64) {
+        self.state.lock().usage.entry(endpoint.clone()).or_default().rate = Some(rate);
+    }
+
+    /// Returns whether another holder of `slice` is expected to be much faster than the `rate` of `current`.
+    ///
+    /// A holder without a measurement is expected to be like the median of the others, so a slow link at the site
+    /// causes no switch once any second holder is measured.
+    pub fn has_faster_holder(&self, slice: SliceIndex, current: &Endpoint, rate: f64) -> bool {
+        let State { download, usage, .. } = &*self.state.lock();
+        let others = usage.iter().filter(|(endpoint, _)| *endpoint != current);
+        let mut rates: Vec<f64> = others.filter_map(|(_, usage)| usage.rate).filter(|&rate| rate > 0.0).collect();
+        rates.sort_by(f64::total_cmp);
+        let median_rate = rates.get(rates.len() / 2).copied().unwrap_or(f64::INFINITY);
+        let estimate_rate = |endpoint| usage.get(endpoint).and_then(|usage| usage.rate).unwrap_or(median_rate);
+        let holders = download.slices[slice.0 as usize].holders.iter();
+        holders
+            .filter_map(|&index| download.endpoints.get(index as usize))
+            .any(|endpoint| endpoint != current && estimate_rate(endpoint) > MIN_SPEEDUP * rate)
     }
 
     /// Sends `request`, on `idle_channel` if that leads to `endpoint`. The reply is the count of payload bytes that

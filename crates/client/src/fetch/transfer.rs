@@ -14,7 +14,7 @@ use shardfold_core::geometry::{Geometry, get_length};
 use shardfold_core::ids::SliceIndex;
 use shardfold_core::protocol::data::DataRequest;
 use shardfold_core::protocol::view::Endpoint;
-use shardfold_transport::{FrameReader, RateLimiter};
+use shardfold_transport::RateLimiter;
 use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
 use tokio::time::{Instant, timeout};
 
@@ -37,6 +37,8 @@ const BLOCKING_CHUNK_BYTES: u64 = 2 << 20;
 /// How long a holder may send nothing. It grows with each failure of a slice, in case all holders are only busy.
 const STALL_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// A holder's rate is judged each time that a read has waited this long for it in all.
+const RATE_WINDOW: Duration = Duration::from_secs(2);
 const BACKOFF_STEP: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
 /// A holder that takes this long to reply `Overloaded` has queued the connection, which then asks again at once.
@@ -62,11 +64,30 @@ struct SliceRead {
     range: Range<u64>,
     hasher: blake3::Hasher,
     sources: Vec<Endpoint>,
+    /// Only the first attempt leaves a slow holder, because a faster one may be the source of a digest mismatch.
+    is_first_attempt: bool,
+}
+
+/// Measures a holder by the time spent waiting for it, which excludes the rate limit and the sink.
+#[derive(Default)]
+struct RateMeter {
+    byte_count: usize,
+    waited: Duration,
+}
+
+impl RateMeter {
+    /// Returns the bytes per second since the last call.
+    fn take_rate(&mut self) -> f64 {
+        let Self { byte_count, waited } = std::mem::take(self);
+        byte_count as f64 / waited.as_secs_f64()
+    }
 }
 
 enum ReadError {
     Holder(io::Error),
     Refused(Error),
+    /// Another holder is expected to be much faster.
+    Slow,
     Sink(Error),
 }
 
@@ -146,8 +167,14 @@ impl Transfer {
     async fn download_slice(&self, slice: SliceIndex, stream: &mut Stream) -> Result<()> {
         let (key, expected_digest) = self.holders.get_key_and_digest(slice);
         let range = self.geometry.get_output_range(self.geometry.get_slice_lanes(slice));
-        for _ in 0..MAX_MISMATCH_COUNT {
-            let mut read = SliceRead { key, range: range.clone(), hasher: blake3::Hasher::new(), sources: Vec::new() };
+        for attempt in 0..MAX_MISMATCH_COUNT {
+            let mut read = SliceRead {
+                key,
+                range: range.clone(),
+                hasher: blake3::Hasher::new(),
+                sources: Vec::new(),
+                is_first_attempt: attempt == 0,
+            };
             self.read_with_failover(&mut read, stream).await?;
             stream.wait_for_write().await?;
             if Digest::from(read.hasher.finalize()) == expected_digest {
@@ -189,8 +216,13 @@ impl Transfer {
                 let error = match outcome {
                     Ok(()) => return Ok(()),
                     Err(ReadError::Sink(error)) => return Err(error),
+                    Err(ReadError::Slow) => {
+                        self.holders.demote_holder(&endpoint);
+                        continue;
+                    }
                     // Waiting behind other readers is no failure, however long it takes.
                     Err(ReadError::Refused(error)) if error.code == ErrorCode::Overloaded => {
+                        self.holders.record_rate(&endpoint, 0.0);
                         (overload_count, first_failure_at) = (overload_count + 1, None);
                         if requested_at.elapsed() < MIN_QUEUE_DURATION {
                             stream.idle_channel = None;
@@ -224,6 +256,7 @@ impl Transfer {
         stall_timeout: Duration,
     ) -> std::result::Result<(), ReadError> {
         let remaining = read.range.start + read.hasher.count()..read.range.end;
+        let requested_at = Instant::now();
         let request = DataRequest::Read { key: read.key, offset: read.hasher.count() };
         let reply =
             timeout(stall_timeout, self.holders.send_request(endpoint, stream.idle_channel.take(), &request)).await;
@@ -241,26 +274,65 @@ impl Transfer {
         }
         let max_chunk_bytes = if self.sink.is_blocking() { BLOCKING_CHUNK_BYTES } else { CHUNK_BYTES };
         let chunk_bytes = choose_chunk_bytes(&self.limiter, max_chunk_bytes);
+        // The request's time keeps a slice that fits in the socket buffers from measuring as a memory copy.
+        let mut meter = RateMeter { byte_count: 0, waited: requested_at.elapsed().min(RATE_WINDOW / 2) };
         for offset in remaining.clone().step_by(chunk_bytes as usize) {
             let length = get_length(&(offset..remaining.end.min(offset + chunk_bytes)));
             self.limiter.acquire(length as u64).await;
             stream.buffer.resize(length, 0);
-            read_payload(&mut channel.reader, &mut stream.buffer, stall_timeout).await?;
-            read.hasher.update(&stream.buffer);
-            self.progress.add_transferred_bytes(length as u64);
-            stream.write_buffer(offset).await.map_err(ReadError::Sink)?;
+            let mut filled_count = 0;
+            let outcome = async {
+                while filled_count < length {
+                    let (started_at, unfilled) = (Instant::now(), &mut stream.buffer[filled_count..]);
+                    let byte_count = timeout(stall_timeout, channel.reader.read_partial_payload(unfilled)).await;
+                    let byte_count = byte_count.map_err(io::Error::from)??;
+                    filled_count += byte_count;
+                    meter.byte_count += byte_count;
+                    meter.waited += started_at.elapsed();
+                    if meter.waited >= RATE_WINDOW {
+                        self.check_rate(
+                            endpoint,
+                            read,
+                            meter.take_rate(),
+                            remaining.end - offset - filled_count as u64,
+                        )?;
+                    }
+                }
+                Ok::<(), ReadError>(())
+            };
+            let outcome = outcome.await;
+            // An unfinished chunk is kept, so that every attempt advances however slow it is.
+            read.hasher.update(&stream.buffer[..filled_count]);
+            self.progress.add_transferred_bytes(filled_count as u64);
+            if filled_count > 0 {
+                stream.buffer.truncate(filled_count);
+                stream.write_buffer(offset).await.map_err(ReadError::Sink)?;
+            }
+            outcome?;
+        }
+        if meter.byte_count > 0 {
+            self.holders.record_rate(endpoint, meter.take_rate());
         }
         stream.idle_channel = Some(channel);
         Ok(())
     }
-}
 
-async fn read_payload(reader: &mut FrameReader, mut payload: &mut [u8], stall_timeout: Duration) -> io::Result<()> {
-    while !payload.is_empty() {
-        let byte_count = timeout(stall_timeout, reader.read_partial_payload(payload)).await??;
-        payload = &mut payload[byte_count..];
+    /// Records `rate`, and fails if another holder should send the slice's `remaining_bytes`.
+    fn check_rate(
+        &self,
+        endpoint: &Endpoint,
+        read: &SliceRead,
+        rate: f64,
+        remaining_bytes: u64,
+    ) -> std::result::Result<(), ReadError> {
+        self.holders.record_rate(endpoint, rate);
+        let is_far_from_end = remaining_bytes as f64 > 2.0 * rate * RATE_WINDOW.as_secs_f64();
+        if read.is_first_attempt && is_far_from_end && self.holders.has_faster_holder(read.key.slice, endpoint, rate) {
+            tracing::debug!("leaving {}, which sends slice {} at {rate:.0} bytes/s", endpoint.node, read.key.slice);
+            return Err(ReadError::Slow);
+        }
+        Ok(())
     }
-    Ok(())
 }
 
 /// Reads one slice at a time. A blocking write overlaps with the receipt of the next chunk.

@@ -40,6 +40,8 @@ pub enum Fault {
     Disconnecting,
     /// Flips a bit of each read.
     Corrupt,
+    /// Sends 10 bytes of a read every 100 ms, so that one slice takes hours.
+    Trickling,
 }
 
 #[derive(Default)]
@@ -190,7 +192,14 @@ impl MockCluster {
                         chunk.resize(get_length(&(start..range.end)).min(READ_CHUNK_BYTES), 0);
                         self.result.read_range(start, &mut chunk).unwrap();
                         chunk[0] ^= u8::from(fault == Fault::Corrupt);
-                        writer.write_payload(&chunk).await?;
+                        if fault == Fault::Trickling {
+                            for piece in chunk.chunks(10) {
+                                writer.write_payload(piece).await?;
+                                sleep(Duration::from_millis(100)).await;
+                            }
+                        } else {
+                            writer.write_payload(&chunk).await?;
+                        }
                         if fault == Fault::Disconnecting {
                             return Ok(());
                         }
