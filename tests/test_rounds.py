@@ -174,6 +174,15 @@ def test_fetch_after_waits_for_a_newer_round(cluster, workload, tmp_path):
     second.check_output(output_path)
 
 
+def test_fetch_after_refuses_a_bad_output_before_it_waits(cluster, workload, tmp_path):
+    for output_path, cause in [
+        (tmp_path / "output.pt", "cannot write .pt files"),
+        (tmp_path / "absent/output.npy", "No such file or directory"),
+        (workload.model_path / "output.npy", "Not a directory"),
+    ]:
+        cluster.run_command("fetch", output_path, site=1, after=1).expect_error(EXIT_USAGE, cause)
+
+
 def test_failed_fetch_keeps_an_existing_output(cluster, workload):
     round_number = workload.run_round(cluster)
     output_path = cluster.fetch_round(round_number)

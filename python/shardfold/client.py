@@ -183,6 +183,8 @@ class Client:
         """
         if Path(output).suffix in PICKLE_SUFFIXES:
             raise build_argument_error(f"output={output} names a pickle file; use the suffix .safetensors")
+        if after is not None:
+            self._get_native().check_output(Path(output), build_timeout_check(timeout, "committed round"))
         return self._download(self._find_result(round, after, timeout), Path(output), max_rate, progress)
 
     def fetch_into(

@@ -141,6 +141,12 @@ impl Client {
         Ok(json!(self.wait_for_future(py, future, &progress, on_poll)?).to_string())
     }
 
+    fn check_output(&self, py: Python<'_>, output: std::path::PathBuf, on_poll: PollCallback<'_>) -> PyResult<()> {
+        let client = self.clone_client();
+        let future = async move { client.check_output(&output).await };
+        self.wait_for_future(py, future, &Progress::default(), on_poll)
+    }
+
     fn find_result(&self, py: Python<'_>, selector: &str, on_poll: PollCallback<'_>) -> PyResult<RoundResult> {
         let (client, selector) = (self.clone_client(), parse_arguments(selector)?);
         let future = async move { client.find_result(selector).await };

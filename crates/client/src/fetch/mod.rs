@@ -54,6 +54,15 @@ impl Client {
         Ok(RoundResult { round: download.name.round, layout, byte_count, download })
     }
 
+    /// Fails if `fetch_to_path` would refuse `output` for any round. Call it before a long wait in `find_result`.
+    pub async fn check_output(&self, output: &Path) -> Result<()> {
+        let (path, mut layout) = (output.to_owned(), self.get_layout().await?);
+        if self.get_vector().await?.is_output_f32 {
+            layout = Arc::new(widen_layout(&layout));
+        }
+        run_blocking(move || StagedOutput::check_path(&path, &layout)).await
+    }
+
     /// Writes `result` in the format that the name of `output` selects. It appears only when whole, verified and synced.
     ///
     /// After a cancellation, a kill or an `Unavailable` error, the same call resumes from a hidden staging directory.

@@ -49,15 +49,20 @@ impl StagedOutput {
         Ok(output)
     }
 
+    /// Fails, without creating anything, if `open` would refuse the name of `path` or cannot write to its directory.
+    pub fn check_path(path: &Path, layout: &Layout) -> Result<()> {
+        OutputPlan::new(path, layout, "").map_err(|cause| build_file_error(path, cause))?;
+        let check_access = || -> io::Result<()> {
+            // The empty file name leaves a trailing slash, which only a directory matches.
+            let directory = locate_staging_directory(&std::path::absolute(path)?).with_file_name("");
+            Ok(rustix::fs::access(directory, rustix::fs::Access::WRITE_OK)?)
+        };
+        check_access().map_err(|error| build_write_error(path, error))
+    }
+
     fn lock_staging_directory(path: &Path, plan: OutputPlan) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
-        // An existing directory may be a mount point, so its files are staged inside it.
-        let staging_directory = match path.file_name() {
-            Some(name) if !path.is_dir() => {
-                path.with_file_name(OsString::from_iter([".".as_ref(), name, ".partial".as_ref()]))
-            }
-            _ => path.join(".shardfold.partial"),
-        };
+        let staging_directory = locate_staging_directory(&path);
         match fs::create_dir(&staging_directory) {
             Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
             _ => {}
@@ -169,6 +174,16 @@ impl RangeSource for StagedOutput {
             read.map_err(|error| build_file_error(&self.staging_directory, error))?;
         }
         Ok(())
+    }
+}
+
+/// An existing directory may be a mount point, so its files are staged inside it.
+fn locate_staging_directory(absolute_path: &Path) -> PathBuf {
+    match absolute_path.file_name() {
+        Some(name) if !absolute_path.is_dir() => {
+            absolute_path.with_file_name(OsString::from_iter([".".as_ref(), name, ".partial".as_ref()]))
+        }
+        _ => absolute_path.join(".shardfold.partial"),
     }
 }
 

@@ -158,6 +158,9 @@ pub async fn fetch_round(arguments: FetchArguments, context: &Context) -> Comman
     let FetchArguments { output, round, after, transfer } = arguments;
     let selector = round.map(RoundSelector::Exactly).or(after.map(RoundSelector::After));
     let client = context.create_client()?;
+    if after.is_some() {
+        client.check_output(&output).await?;
+    }
     let result = client.find_result(selector.unwrap_or(RoundSelector::Latest)).await?;
     let options = FetchOptions { max_rate: transfer.max_rate, ..Default::default() };
     let started_at = Instant::now();
