@@ -108,6 +108,33 @@ def test_committed_round_survives_the_loss_of_any_aggregator(create_cluster, wor
         cluster.start_nodes(node)
 
 
+@pytest.mark.parametrize("slices", [1, 2])
+def test_idle_spares_take_over_from_every_owner(create_cluster, workload, slices):
+    cluster = create_cluster(aggregators=5, slices=slices)
+    workload.run_round(cluster)
+    nodes = cluster.run_command("status").expect_success()["nodes"]
+    owners = [node["name"] for node in nodes if node["slice_count"] > 0]
+    assert len(owners) == slices
+    round_number = cluster.open_round()
+    submits = workload.start_submits(cluster, round_number, max_rate=workload.get_rate(4))
+    cluster.wait_for_offers(round_number, submits)
+    cluster.kill_nodes(*owners)
+    workload.check_commit(cluster, round_number, submits)
+
+
+@pytest.mark.parametrize("node", ["aggregator-0", "aggregator-1"])
+def test_two_aggregators_finish_after_one_restarts_mid_round(create_cluster, workload, node):
+    cluster = create_cluster(aggregators=2)
+    round_number = cluster.open_round(pass_size=1)
+    submits = workload.start_submits(cluster, round_number, max_rate=workload.get_rate(4))
+    cluster.wait_for_offers(round_number, submits)
+    cluster.kill_nodes(node)
+    cluster.start_nodes(node)
+    workload.check_commit(cluster, round_number, submits)
+    cluster.kill_nodes(node)
+    workload.check_output(cluster.fetch_round(round_number))
+
+
 def test_round_waits_for_a_second_machine(create_cluster, workload):
     cluster = create_cluster(aggregators=2)
     cluster.kill_nodes("aggregator-1")
