@@ -1,7 +1,7 @@
 """Runs bandwidth-limited rounds under each spool policy, and prints round time over the lower bound.
 
-The workloads keep the production target's ratios: 18% of the sites fill the ingress, the slowest site of a 20x spread
-needs 89% of the round, and the site timeout is a twentieth of the round.
+The workloads keep the production target's ratios: 18% of the sites fill the ingress, the slowest site of a
+20x spread needs 89% of the round, and the site timeout is a twentieth of the round.
 """
 
 import argparse
@@ -70,10 +70,18 @@ def main() -> None:
     parser.add_argument("--extra", default="", help="more options for each run")
     arguments = parser.parse_args()
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.seeds)
-    workloads = [name for name in arguments.workloads if not (arguments.model and name in UNMODELLED_WORKLOADS)]
+    workloads = [
+        name for name in arguments.workloads if not (arguments.model and name in UNMODELLED_WORKLOADS)
+    ]
 
     print("Each cell: median ratio / worst ratio / median bytes sent per accepted byte\n")
-    print("| Workload | " + " | ".join(arguments.policies) + " |\n" + "|---" * (len(arguments.policies) + 1) + "|")
+    print(
+        "| Workload | "
+        + " | ".join(arguments.policies)
+        + " |\n"
+        + "|---" * (len(arguments.policies) + 1)
+        + "|"
+    )
     with ThreadPoolExecutor(arguments.jobs) as executor:
         rows = {
             workload: [
