@@ -118,6 +118,11 @@ impl FrameWriter {
         self.stream.get_socket()
     }
 
+    /// Sets the size of a socket write, which is also the most ciphertext that waits for a full socket.
+    pub fn set_write_bytes(&mut self, byte_count: usize) {
+        self.stream.set_write_bytes(byte_count);
+    }
+
     /// Appends a frame to the queue, which the next `flush`, `send_message` or `write_payload` sends.
     pub fn queue_message<T: Serialize + ?Sized>(&mut self, message: &T) -> io::Result<()> {
         let start = self.queue.len();

@@ -20,7 +20,7 @@ use crate::record::{
 const READ_AHEAD_BYTES: usize = 1 << 10;
 const CIPHERTEXT_BUFFER_BYTES: usize = (256 << 10) + READ_AHEAD_BYTES;
 /// One socket write, and so the most ciphertext that a connection holds while its socket is full.
-const WRITE_BYTES: usize = 66 << 10;
+const DEFAULT_WRITE_BYTES: usize = 66 << 10;
 /// The capacity that a connection's buffers keep while they are empty.
 const IDLE_BUFFER_BYTES: usize = 2 * READ_AHEAD_BYTES;
 
@@ -166,11 +166,16 @@ pub(crate) struct StreamWriter {
     cipher: RecordCipher,
     /// Ciphertext that the socket has not taken.
     unsent: Backlog,
+    write_bytes: usize,
 }
 
 impl StreamWriter {
     pub fn new(socket: OwnedWriteHalf, cipher: RecordCipher) -> Self {
-        Self { socket, cipher, unsent: Backlog::default() }
+        Self { socket, cipher, unsent: Backlog::default(), write_bytes: DEFAULT_WRITE_BYTES }
+    }
+
+    pub fn set_write_bytes(&mut self, byte_count: usize) {
+        self.write_bytes = byte_count.clamp(MAX_RECORD_BYTES, CIPHERTEXT_BUFFER_BYTES);
     }
 
     pub fn get_socket(&self) -> &TcpStream {
@@ -182,11 +187,10 @@ impl StreamWriter {
     /// Each part starts a record, so that the reader can decrypt it straight into its own buffer. With `has_more`, the
     /// kernel holds back a last short packet until the next write.
     pub fn write_some(&mut self, parts: [&[u8]; 2], mut has_more: bool) -> io::Result<usize> {
-        const _: () = assert!(MAX_RECORD_BYTES <= WRITE_BYTES && WRITE_BYTES <= CIPHERTEXT_BUFFER_BYTES);
         CIPHERTEXT_BUFFER.with_borrow_mut(|buffer| {
             let (mut plaintext_count, mut filled_count) = (0, 0);
             for plaintext in parts.iter().flat_map(|part| part.chunks(MAX_PLAINTEXT_BYTES)) {
-                if filled_count + plaintext.len() + OVERHEAD_BYTES > WRITE_BYTES {
+                if filled_count + plaintext.len() + OVERHEAD_BYTES > self.write_bytes {
                     has_more = true;
                     break;
                 }

@@ -20,7 +20,9 @@ use crate::client::{MAX_DATA_MESSAGE_BYTES, choose_chunk_bytes, sleep_with_jitte
 use crate::parallel::run_blocking;
 
 /// A connection holds this much plaintext while it sends, and none while it is idle.
-const CHUNK_BYTES: u64 = 64 << 10;
+const CHUNK_BYTES: u64 = 128 << 10;
+/// A chunk with its frame and record overhead. One write for each wakes the aggregator half as often as the default.
+const WRITE_BYTES: usize = CHUNK_BYTES as usize + 1024;
 const UNREACHABLE_TICK_COUNT: i32 = 4;
 /// A connection without a message for this long is replaced.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(8 * PING_INTERVAL_MS);
@@ -165,6 +167,7 @@ async fn answer_commands(
 ) -> ConnectionResult<Infallible> {
     let geometry = &session.update.geometry;
     let mut buffer = Vec::new();
+    writer.set_write_bytes(WRITE_BYTES);
     while let Some((arrived_at, command)) = commands.recv().await {
         if !session.options.added_round_trip.is_zero() {
             sleep_until(arrived_at + session.options.added_round_trip).await;
