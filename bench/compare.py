@@ -86,7 +86,7 @@ class Comparison:
             yield f"{kind} sink", {"GB/CPU-s": sink["gb_per_cpu_second"]}
         workloads = {
             "64 sites": "--sites 64 --update-size 256MB --spool-limit 0",
-            "1,800 sites": "--sites 1800 --update-size 32MB --slices 2 --spool-limit 0",
+            "1,800 sites": "--sites 1800 --update-size 16MB --slices 2 --spool-limit 0",
         }
         for name, options in workloads.items():
             for build in self.builds:
