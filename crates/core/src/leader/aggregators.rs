@@ -18,6 +18,9 @@ const MIN_REPORT_TIMEOUT_MS: u64 = 2000;
 const MAX_REPORT_TIMEOUT_MS: u64 = 10_000;
 /// The timeout is this many times the median aggregator's longest recent gap between reports.
 const REPORT_GAP_FACTOR: u64 = 5;
+/// Every site dials a new leader at once, which delays reports. For this long each site adds to the least timeout.
+const RECONNECTION_PERIOD_MS: u64 = 20_000;
+const RECONNECTION_MS_PER_SITE: u64 = 4;
 /// A gap is forgotten by a millisecond in this many.
 const REPORT_GAP_DECAY_DIVISOR: u64 = 20;
 
@@ -44,7 +47,7 @@ pub(super) struct Aggregator {
     /// Since when this incarnation has reported without a timeout.
     pub responsive_since: u64,
     pub reported_at: u64,
-    /// The longest recent time between two reports that did not time out.
+    /// The longest recent time between two reports.
     peak_report_gap_ms: u64,
     sequence: Option<u64>,
     has_complete_inventory: bool,
@@ -298,8 +301,9 @@ impl Aggregators {
         let previous = (entry.liveness, entry.can_store());
         if entry.liveness == Liveness::Down {
             entry.responsive_since = now;
-        } else if entry.sequence.is_some() {
-            let gap_ms = now - entry.reported_at;
+        }
+        if entry.sequence.is_some() {
+            let gap_ms = (now - entry.reported_at).min(MAX_REPORT_TIMEOUT_MS / REPORT_GAP_FACTOR);
             entry.peak_report_gap_ms =
                 gap_ms.max(entry.peak_report_gap_ms.saturating_sub(gap_ms.div_ceil(REPORT_GAP_DECAY_DIVISOR)));
         }
@@ -345,12 +349,14 @@ impl Aggregators {
         }
     }
 
-    pub fn update_liveness(&mut self, now: u64) {
+    pub fn update_liveness(&mut self, now: u64, site_count: usize) {
         let running = self.iterate().filter(|(_, entry)| entry.is_up());
         let mut gaps: Vec<u64> = running.map(|(_, entry)| entry.peak_report_gap_ms).collect();
         let median_gap_ms = gaps.len().checked_sub(1).map_or(0, |last| *gaps.select_nth_unstable(last / 2).1);
+        let reconnection_ms =
+            if now < RECONNECTION_PERIOD_MS { RECONNECTION_MS_PER_SITE * site_count as u64 } else { 0 };
         self.report_timeout_ms =
-            (REPORT_GAP_FACTOR * median_gap_ms).clamp(MIN_REPORT_TIMEOUT_MS, MAX_REPORT_TIMEOUT_MS);
+            (REPORT_GAP_FACTOR * median_gap_ms).max(MIN_REPORT_TIMEOUT_MS + reconnection_ms).min(MAX_REPORT_TIMEOUT_MS);
         for index in (0..self.entries.len()).map(AggregatorIndex) {
             if self[index].liveness != Liveness::Down && now >= self[index].reported_at + self.report_timeout_ms {
                 self[index].liveness = Liveness::Down;

@@ -34,7 +34,8 @@ const COMPLAINT_CONFIRMATION_MS: u64 = 3000;
 /// The same while more than `MAX_INDEPENDENT_FAULT_COUNT` aggregators have complaints, which suggests a common cause.
 const COMMON_COMPLAINT_CONFIRMATION_MS: u64 = 10_000;
 const MAX_INDEPENDENT_FAULT_COUNT: usize = 4;
-/// Unlike a broken path, an overload shows in complaints that resolve by themselves: those of this many sites.
+/// Unlike a broken path, an overload shows in this many sites whose complaints resolve by themselves, or
+/// which send heartbeats but no bytes.
 const MIN_OVERLOAD_SITE_COUNT: usize = 16;
 const OVERLOAD_INTERVAL_MS: u64 = 10_000;
 /// How often in one round an unreachable aggregator may be tried again, in exchange for one that is unreachable now.
@@ -112,7 +113,9 @@ pub(super) struct SiteMonitor {
     pub awaited_sites: Vec<SiteId>,
     /// Most sites that have targets reach none of them.
     pub is_network_down: bool,
-    /// Many sites have recently reached aggregators only after a long delay.
+    /// When many sites were last suspects at once although their heartbeats arrived.
+    mass_silence_at: Option<u64>,
+    /// Many sites have recently had long delays that are probably not their own fault.
     pub is_overloaded: bool,
 }
 
@@ -126,6 +129,7 @@ impl SiteMonitor {
             exchange_count: 0,
             awaited_sites: Vec::new(),
             is_network_down: false,
+            mass_silence_at: None,
             is_overloaded: false,
         }
     }
@@ -179,6 +183,11 @@ impl SiteMonitor {
         evidence.retain(|&site, _| is_uploading(site));
         self.awaited_sites = evidence.keys().copied().collect();
 
+        if !limits.is_past_deadline && self.is_mass_silence(&evidence, round, aggregators, limits) {
+            self.mass_silence_at = Some(limits.now);
+            evidence.clear();
+        }
+
         let mut drops = BTreeMap::new();
         let faults = aggregators.iterate().filter_map(|(_, aggregator)| aggregator.get_active_progress());
         for (site, cause) in faults.flat_map(|progress| &progress.faults).filter(|(site, _)| is_uploading(*site)) {
@@ -200,6 +209,30 @@ impl SiteMonitor {
             verdict.drops.push((site, Error::new(code, message)));
         }
         verdict
+    }
+
+    /// Returns whether a quarter of the sites that should be connected are silent, yet alive and without a complaint.
+    fn is_mass_silence(
+        &self,
+        evidence: &BTreeMap<SiteId, Evidence>,
+        round: &Round,
+        aggregators: &Aggregators,
+        limits: &Limits,
+    ) -> bool {
+        let is_delayed = |&(site, evidence): &(&SiteId, &Evidence)| {
+            let record = &self.records[site];
+            evidence.silent_ms >= limits.get_suspect_ms()
+                && limits.now - record.heartbeat_at + HEARTBEAT_TIMEOUT_MS < evidence.silent_ms
+                && evidence
+                    .waiter
+                    .is_some_and(|index| !record.report.unreachable.contains(&aggregators[index].spec.name))
+        };
+        let delayed_count = evidence.iter().filter(is_delayed).count();
+        let limits =
+            aggregators.iterate().filter_map(|(_, entry)| Some(entry.resources.as_ref()?.upload_connection_limit));
+        let connection_limit = limits.min().unwrap_or(0) as usize;
+        delayed_count >= MIN_OVERLOAD_SITE_COUNT
+            && 4 * delayed_count >= round.iterate_uploading_sites().take(connection_limit).count()
     }
 
     fn collect_evidence(&mut self, aggregators: &Aggregators, now: u64) -> BTreeMap<SiteId, Evidence> {
@@ -263,7 +296,7 @@ impl SiteMonitor {
         }
         let waiter = evidence.waiter?;
         if !is_gone
-            && self.complaints_since.get(&waiter).is_some_and(|&at| limits.now - at <= COMPLAINT_CONFIRMATION_MS)
+            && self.complaints_since.get(&waiter).is_some_and(|&at| limits.now - at <= self.get_confirmation_ms())
         {
             // The fault may yet prove to be the aggregator's.
             return None;
@@ -274,6 +307,11 @@ impl SiteMonitor {
         } else {
             (ErrorCode::DroppedSilent, format!("it sent nothing for site_timeout ({timeout_ms} ms)"))
         })
+    }
+
+    fn get_confirmation_ms(&self) -> u64 {
+        let is_common = self.complaints_since.len() > MAX_INDEPENDENT_FAULT_COUNT;
+        if is_common { COMMON_COMPLAINT_CONFIRMATION_MS } else { COMPLAINT_CONFIRMATION_MS }
     }
 
     /// Marks the aggregators that several sites, or all of their own, cannot reach.
@@ -298,7 +336,9 @@ impl SiteMonitor {
         }
         self.is_network_down = isolated_count >= 2 && 2 * isolated_count > connecting_count;
         let recoveries = self.records.values().filter_map(|record| record.recovered_at);
-        self.is_overloaded = recoveries.filter(|at| now - at < OVERLOAD_INTERVAL_MS).count() >= MIN_OVERLOAD_SITE_COUNT;
+        let is_recent = |at: &u64| now - at < OVERLOAD_INTERVAL_MS;
+        self.is_overloaded = recoveries.filter(is_recent).count() >= MIN_OVERLOAD_SITE_COUNT
+            || self.mass_silence_at.iter().any(is_recent);
         if self.is_overloaded {
             // Moving slices would only add work.
             complaint_counts.clear();
@@ -319,8 +359,7 @@ impl SiteMonitor {
             aggregator.can_own() && (count >= 2 || is_pending || witnesses.next().is_none())
         });
         self.complaints_since.retain(|index, _| complaint_counts.contains_key(index));
-        let is_common = complaint_counts.len() > MAX_INDEPENDENT_FAULT_COUNT;
-        let confirmation_ms = if is_common { COMMON_COMPLAINT_CONFIRMATION_MS } else { COMPLAINT_CONFIRMATION_MS };
+        let confirmation_ms = self.get_confirmation_ms();
         for index in complaint_counts.into_keys() {
             let since = *self.complaints_since.entry(index).or_insert(now);
             let is_confirmed = now - since.max(aggregators[index].responsive_since) >= confirmation_ms;

@@ -120,7 +120,7 @@ impl Leader {
             findings.push("Most sites reach no aggregator, so none is dropped before the deadline.".into());
         }
         if live.sites.is_overloaded {
-            findings.push("Many sites reach aggregators only after long delays, so none is dropped now.".into());
+            findings.push("Many sites are delayed at once, which suggests an overload, so none is dropped now.".into());
         }
         if !live.suspects.is_empty() {
             findings.push(format!("No bytes are arriving from {}.", format_sites(&live.suspects)));

@@ -162,7 +162,7 @@ impl Leader {
         if is_review_due {
             self.next_review_ms = now + REVIEW_INTERVAL_MS;
         }
-        self.aggregators.update_liveness(now);
+        self.aggregators.update_liveness(now, state.sites.len());
         let is_inventory_changed = self.aggregators.take_inventory_change();
         (self.ticked_version, self.has_urgent_work) = (state.version, false);
 

@@ -113,3 +113,15 @@ fn wait_longer_for_an_aggregator_while_all_report_late() {
     harness.run_for(3000);
     assert_eq!(harness.count_slices(), [0, 4, 4, 4]);
 }
+
+#[test]
+fn wait_longer_for_an_aggregator_while_many_sites_dial_a_new_leader() {
+    let mut harness = Harness::new(1000, 4, 12);
+    harness.start_round(None);
+    harness.replace_leader();
+    harness.scripts[0].is_silent = true;
+    harness.run_for(5000);
+    assert_eq!(harness.count_slices(), [3, 3, 3, 3]);
+    harness.run_for(2000);
+    assert_eq!(harness.count_slices(), [0, 4, 4, 4]);
+}

@@ -20,6 +20,10 @@ impl Harness {
         self.scripts[index].progress.share_bytes = 1_000_000_000;
     }
 
+    fn has_moved_slices(&self) -> bool {
+        self.proposals.iter().any(|command| matches!(command, Command::MoveSlices(_)))
+    }
+
     fn list_drops(&self) -> Vec<(u64, ErrorCode)> {
         self.fixture.get_round().refusals.iter().map(|(site, error)| (site.0, error.code)).collect()
     }
@@ -160,8 +164,12 @@ fn run_with_many_complaints(is_changing: bool) -> Harness {
             let unreachable = [0, 1].map(|offset| get_name(get_first_index(site) + offset)).into();
             harness.poll_site(site, SiteReport { bytes_sent: 0, unreachable, reachable_count: 6 });
         }
-        let sites: Vec<u64> = (1..=40).collect();
-        (0..8).for_each(|index| harness.set_wait(index, &sites, elapsed_ms, elapsed_ms, 0));
+        for index in 0..8 {
+            // While complaints change, the aggregators keep waiting for every site.
+            let sites: Vec<u64> =
+                (1..=40).filter(|&site| is_changing || get_first_index(site) == index / 2 * 2).collect();
+            harness.set_wait(index, &sites, elapsed_ms, elapsed_ms, 0);
+        }
     });
     harness
 }
@@ -169,12 +177,28 @@ fn run_with_many_complaints(is_changing: bool) -> Harness {
 #[test]
 fn drop_and_move_nothing_while_complaints_resolve_by_themselves() {
     let harness = run_with_many_complaints(true);
-    assert_eq!((harness.list_drops(), harness.count_slices()), (vec![], vec![1; 8]));
+    assert_eq!((harness.list_drops(), harness.has_moved_slices()), (vec![], false));
 }
 
 #[test]
 fn act_on_many_complaints_that_persist() {
-    assert!(run_with_many_complaints(false).count_slices().contains(&0));
+    assert!(run_with_many_complaints(false).has_moved_slices());
+}
+
+#[test]
+fn drop_many_silent_sites_only_if_their_heartbeats_stop() {
+    for (has_heartbeats, expected_count) in [(true, 0), (false, 20)] {
+        let mut harness = Harness::new(40, 4, 4);
+        harness.start_round(None);
+        let sites: Vec<u64> = (1..=20).collect();
+        harness.run_scripted(if has_heartbeats { 100 } else { 32 }, |harness, elapsed_ms| {
+            for &site in sites.iter().filter(|_| has_heartbeats) {
+                harness.poll_site(site, SiteReport::default());
+            }
+            harness.set_wait(0, &sites, elapsed_ms, elapsed_ms, 0);
+        });
+        assert_eq!(harness.list_drops().len(), expected_count);
+    }
 }
 
 #[test]
