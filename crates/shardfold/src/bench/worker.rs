@@ -42,6 +42,10 @@ pub struct WorkerArguments {
 impl WorkerArguments {
     /// Pins the calling thread, whose affinity the runtime's threads inherit.
     pub fn configure_runtime(&self, builder: &mut tokio::runtime::Builder) -> Result<()> {
+        // Linux's autogroup scheduler shares the CPU among sessions, and each local node has its own. In one session,
+        // all sites together would get as much CPU time as one aggregator.
+        rustix::process::setsid()
+            .map_err(|error| Error::new(ErrorCode::Unavailable, format!("cannot create a session: {error}")))?;
         if !self.cores.is_empty() {
             let mut cores = CpuSet::new();
             self.cores.iter().for_each(|&core| cores.set(core));
