@@ -1,10 +1,12 @@
 """Deletion, full disks, interrupted readers, and resource use over many rounds."""
 
+import contextlib
 import signal
 
 import pytest
 
 from tests.support.command import EXIT_REFUSED, EXIT_UNAVAILABLE, EXIT_USAGE, wait_until
+from tests.support.connections import create_tls_context, get_node_address, open_connection
 from tests.support.resources import get_resident_bytes, list_descriptors, list_files
 from tests.support.workload import Workload
 
@@ -107,11 +109,16 @@ def test_full_disk_refuses_a_new_round_and_deletes_nothing(start_cluster, tmp_pa
 
 @pytest.mark.parametrize("round_count", [100, pytest.param(600, marks=pytest.mark.large)])
 def test_resources_level_off_over_many_rounds(start_cluster, workload, round_count):
-    """Every second round is abandoned mid-upload, by a site whose connections stay open."""
+    """Every second round is abandoned mid-upload, by a site whose connections stay open. Idle connections
+    accumulate throughout, and the test closes none of them before its last measurement."""
     cluster = start_cluster(workload.model_path, workload.sites, keep_rounds=2)
+    context = create_tls_context(cluster.get_profile(4))
+    addresses = [get_node_address(cluster, node) for node in (cluster.get_leader(), "aggregator-0")]
 
-    def run_rounds():
-        for _ in range(round_count // 4):
+    def run_rounds(idle_connections):
+        for index in range(round_count // 4):
+            for address in addresses:
+                idle_connections.enter_context(open_connection(address, context if index % 2 else None))
             round_number = cluster.open_round([1, 2])
             submits = workload.start_submits(cluster, round_number, [1, 2], max_rate=workload.get_rate(5))
             submits[1].wait_for_bytes_sent(1)
@@ -122,21 +129,25 @@ def test_resources_level_off_over_many_rounds(start_cluster, workload, round_cou
             submits[1].kill()
 
     def measure_resources():
-        pids = [cluster.get_pid(node) for node in cluster.list_nodes()]
-        return {
-            "descriptors": sum(len(list_descriptors(pid)) for pid in pids),
-            "resident bytes": sum(map(get_resident_bytes, pids)),
-            "aggregator disk": get_disk_bytes(cluster, "aggregator"),
-            "coordinator disk": get_disk_bytes(cluster, "coordinator"),
-        }
+        resources = {}
+        for role in ("aggregator", "coordinator"):
+            pids = [cluster.get_pid(node) for node in cluster.list_nodes(role)]
+            resources[f"{role} descriptors"] = sum(len(list_descriptors(pid)) for pid in pids)
+            resources[f"{role} resident bytes"] = sum(map(get_resident_bytes, pids))
+            resources[f"{role} disk"] = get_disk_bytes(cluster, role)
+        print(resources)
+        return resources
 
-    run_rounds()
-    halfway = measure_resources()
-    run_rounds()
     # A log is compacted in steps, so it gets a fixed allowance.
-    allowances = {"descriptors": 10, "coordinator disk": 3_000_000}
-    wait_until(
-        measure_resources,
-        f"return to the level of {halfway}",
-        lambda final: all(final[name] <= 1.25 * halfway[name] + allowances.get(name, 0) for name in final),
-    )
+    allowances = {"aggregator descriptors": 5, "coordinator descriptors": 5, "coordinator disk": 3_000_000}
+    with contextlib.ExitStack() as idle_connections:
+        run_rounds(idle_connections)
+        halfway = measure_resources()
+        run_rounds(idle_connections)
+        wait_until(
+            measure_resources,
+            f"return to the level of {halfway}",
+            lambda final: all(
+                final[name] <= 1.25 * halfway[name] + allowances.get(name, 0) for name in final
+            ),
+        )
