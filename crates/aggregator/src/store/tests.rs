@@ -32,7 +32,7 @@ fn describe_refusal(path: &Path, ca_certificate: &str) -> String {
 
 /// A reused buffer has old content, so this one is not zero.
 fn create_buffer(length: usize) -> Buffer {
-    let mut buffer = BufferPool::new(length).take_buffer(length);
+    let mut buffer = BufferPool::new(length.next_power_of_two().max(4096), 0).take_buffer(length);
     buffer.get_pages_mut().fill(0xaa);
     buffer
 }
