@@ -8,7 +8,7 @@ import time
 import pytest
 
 from tests.support.command import EXIT_ABORTED, wait_until
-from tests.support.disks import flip_bits, restore_disk, save_disk
+from tests.support.disks import flip_bit, flip_bits, restore_disk, save_disk
 from tests.support.network import DIRECTIONS
 from tests.support.workload import Workload
 
@@ -133,6 +133,21 @@ def test_two_aggregators_finish_after_one_restarts_mid_round(create_cluster, wor
     workload.check_commit(cluster, round_number, submits)
     cluster.kill_nodes(node)
     workload.check_output(cluster.fetch_round(round_number))
+
+
+def test_owner_replaces_a_base_that_is_damaged_mid_round(create_cluster, workload):
+    cluster = create_cluster()
+    round_number = cluster.open_round(pass_size=1)
+    submits = workload.start_submits(cluster, round_number, [1, 2], until="accepted")
+    for submit in submits.values():
+        submit.wait_for_exit().expect_success()
+    # Only the content is damaged, so the next pass is the first to notice.
+    base_paths = list(cluster.get_data_directory("aggregator-0").glob("sums/*-partial-*"))
+    for path in base_paths:
+        flip_bit(path, path.stat().st_size // 8 * 4 + 2, 6)
+    submits |= workload.start_submits(cluster, round_number, [3, 4, 5, 6])
+    workload.check_commit(cluster, round_number, submits)
+    assert "deleting a damaged sum" in (cluster.directory / "nodes/aggregator-0/log").read_text()
 
 
 def test_round_waits_for_a_second_machine(create_cluster, workload):
