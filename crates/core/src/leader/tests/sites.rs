@@ -82,6 +82,19 @@ fn drop_only_the_site_whose_own_rate_misses_the_deadline() {
     }
 }
 
+/// One block in flight is a large part of this share, so the verdict comes later than for a large one.
+#[test]
+fn drop_a_slow_site_with_a_small_share_by_the_deadline() {
+    for (bytes_per_second, seconds, expected) in [(2000, 499, vec![]), (1000, 601, vec![(2, ErrorCode::DroppedSlow)])] {
+        let mut harness = start_harness();
+        harness.run_scripted(seconds, |harness, elapsed_ms| {
+            harness.set_wait(0, &[2], 0, elapsed_ms, bytes_per_second * elapsed_ms / 1000);
+            harness.scripts[0].progress.share_bytes = 1_000_000;
+        });
+        assert_eq!(harness.list_drops(), expected);
+    }
+}
+
 #[test]
 fn drop_site_with_bad_data() {
     let mut harness = start_harness();
