@@ -34,6 +34,8 @@ struct Server {
     handshake_permits: Arc<Semaphore>,
     /// Other aggregators have their own connections, so that readers cannot starve replication.
     peer_permits: Arc<Semaphore>,
+    /// Readers' scrubs take turns: they leave the disk to the fold, and many complaints about one copy cost one read.
+    scrub_permits: Semaphore,
     site_permits: Mutex<HashMap<Identity, Arc<Semaphore>>>,
 }
 
@@ -43,6 +45,7 @@ pub async fn serve_connections(node: Arc<Node>, listener: TcpListener) {
     let server = Arc::new(Server {
         handshake_permits: create_semaphore(node.budget.handshake_count),
         peer_permits: create_semaphore(node.budget.copy_count * 8),
+        scrub_permits: Semaphore::new(1),
         site_permits: Mutex::default(),
         node,
     });
@@ -124,6 +127,7 @@ impl Server {
                         .await?
                 }
                 DataRequest::Scrub { key } => {
+                    let _permit = if is_peer { None } else { self.scrub_permits.acquire().await.ok() };
                     let stored = download::find_readable_sum(&self.node, &identity, key);
                     if let Ok(stored) = &stored {
                         Box::pin(scrub::scrub_sum(&self.node, stored)).await;
