@@ -23,3 +23,4 @@ Download seconds for 400 sites, 4 MB and 16 aggregators, alternately, on 32 core
 
 1,800 sites take 25 s, which is 2.5 times the 400-site figure for each site. The likely cause, not measured, is that 10,800
 streams compete for about 1,500 reader connections and each refusal costs a handshake.
+[download-memory.md](download-memory.md) continues from here.

@@ -25,6 +25,9 @@ changes were measured only together.
 | 2.2 MB/s each | 1.059 | 1.013 |
 | 0.44 to 8.8 MB/s | 1.366 | 1.049 |
 
+1,800 sites x 4 MB on 16 aggregators, without rate limits, took 8.8 s against 25 s in an earlier run at a similar load. An
+alternating comparison ran out of time twice at a load average above 200.
+
 ## What remains
 
 Past 166 streams on one aggregator, a slow site can again wait in the queue. Readers that stop reading keep their share
