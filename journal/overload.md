@@ -17,7 +17,7 @@ The machine ran other jobs throughout (load average 100 to 550), so each row is 
 | Scan for credit only after events that can allow more | `poll_actions`, `find_admissible_rows` and the prefetch scan fall from 23% of all samples to 6%. 228 sites dropped after 82 s, 64 aggregators marked unreachable |
 | A site ignores its own late ticks; overload defined as complaints that resolve by themselves; 10 s of confirmation when more than 4 aggregators have complaints | No slice moved in 42 s. 15 sites dropped in about 80 s |
 | Many silent sites whose heartbeats arrive also count as overload; each benchmark worker gets its own session | No site dropped, but slices moved after an election: the new leader had no history of gaps while 1,800 sites dialed it |
-| A new leader's report timeout grows with the site count; gaps that timed out count too | Alone: 59 s, nothing dropped, moved or resent. With a killed leader beside two other benchmarks: nothing dropped, but slices moved |
+| A new leader's report timeout grows with the site count; gaps that timed out count too | Alone: 59 s, nothing dropped, moved or resent. With a killed leader: 83 s, nothing dropped or moved. The same beside two other benchmarks: nothing dropped, but slices moved |
 
 ## Wrong guesses
 
