@@ -60,3 +60,17 @@ def test_coordinator_crashes_while_it_refills_an_empty_disk(start_cluster, workl
     cluster.kill_nodes("coordinator-2")
     workload.check_output(cluster.fetch_round(round_number))
     workload.run_round(cluster)
+
+
+def test_read_errors_on_every_holder_delete_nothing(start_cluster, workload):
+    cluster = start_cluster(
+        workload.model_path, workload.sites, binary=FAILPOINTS_BINARY, aggregators=2, slices=2
+    )
+    round_number = workload.run_round(cluster)
+    aggregators = cluster.list_nodes("aggregator")
+    cluster.kill_nodes(*aggregators)
+    cluster.start_nodes(*aggregators, failpoints="aggregator-scrub-read=return")
+    wait_until(lambda: cluster.get_status()["under_replicated_slice_count"] == 2, "unreadable slices")
+    cluster.kill_nodes(*aggregators)
+    cluster.start_nodes(*aggregators)
+    workload.check_output(cluster.fetch_round(round_number))

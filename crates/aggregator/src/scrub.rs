@@ -1,6 +1,7 @@
 //! Verifies stored sums against their digests: at start-up, on a reader's complaint, and in the background.
 //!
-//! A sum that fails is deleted. The next report lacks it, and the leader orders a new copy.
+//! A sum that fails leaves the index. The next report lacks it, and the leader orders a new copy. Its file is deleted
+//! only if it is proven wrong: one that cannot be read may be the last copy, and the next start tries it again.
 
 use std::io;
 use std::sync::Arc;
@@ -16,17 +17,24 @@ use crate::store::{StoredSum, SumReader};
 
 /// After each sum the scrubber rests this many times as long as it worked.
 const REST_FACTOR: u32 = 50;
+const READ_RETRY_DELAY: Duration = Duration::from_secs(1);
 const CYCLE_PAUSE: Duration = Duration::from_secs(10);
 
 /// Returns whether `error` shows that the file is missing or damaged, as opposed to a shortage in this process.
 fn is_damage(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
-        || error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error())
+}
+
+fn is_read_failure(error: &io::Error) -> bool {
+    error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error())
 }
 
 /// Indexes `sums/`. The highest round's sums may still be accepted, so they are verified before any report names them.
 pub async fn load_sums(node: &Arc<Node>) -> anyhow::Result<()> {
-    for path in node.directory.list_sum_files()? {
+    let mut paths = node.directory.list_sum_files()?;
+    // A copy that repaired an unreadable file is newer, and replaces it in the index.
+    paths.sort_by_cached_key(|path| path.metadata().and_then(|metadata| metadata.modified()).ok());
+    for path in paths {
         let file_path = path.clone();
         match node.run_disk_operation(move |staging| SumReader::open(&file_path, true)?.read_header(staging)).await {
             Ok(sum) => node.state.lock().index.insert_sum(StoredSum::from_file(sum, path)),
@@ -34,6 +42,7 @@ pub async fn load_sums(node: &Arc<Node>) -> anyhow::Result<()> {
                 tracing::warn!(?path, %error, "deleting a damaged sum");
                 std::fs::remove_file(&path)?;
             }
+            Err(error) if is_read_failure(&error) => tracing::warn!(?path, %error, "skipping an unreadable sum"),
             Err(error) => return Err(error).with_context(|| format!("cannot read {}", path.display())),
         }
     }
@@ -64,21 +73,32 @@ pub async fn run_scrubber(node: Arc<Node>) {
 }
 
 pub async fn scrub_sum(node: &Arc<Node>, stored: &StoredSum) {
-    let Err(error) = verify_sum(node, stored).await else { return };
-    let key = stored.sum.key;
+    let mut result = verify_sum(node, stored).await;
+    if result.as_ref().is_err_and(is_read_failure) {
+        tokio::time::sleep(READ_RETRY_DELAY).await;
+        result = verify_sum(node, stored).await;
+    }
+    let Some(error) = result.err().filter(|error| is_damage(error) || is_read_failure(error)) else { return };
+    let (key, path) = (stored.sum.key, stored.get_path());
     update_state(node, |state| {
-        if is_damage(&error) && state.index.get_sum(&key).is_some_and(|current| current.get_path() == stored.get_path())
-        {
-            tracing::warn!(path = ?stored.get_path(), %error, "deleting a damaged sum");
+        if state.index.get_sum(&key).is_none_or(|current| current.get_path() != path) {
+            return;
+        }
+        if is_damage(&error) {
+            tracing::warn!(?path, %error, "deleting a damaged sum");
             state.index.delete_sum(&key);
-            if let Some(round) = &mut state.round {
-                round.engine.handle_sum_removed(key);
-            }
+        } else {
+            tracing::warn!(?path, %error, "skipping an unreadable sum");
+            state.index.remove_sum(&key);
+        }
+        if let Some(round) = &mut state.round {
+            round.engine.handle_sum_removed(key);
         }
     });
 }
 
 async fn verify_sum(node: &Node, stored: &StoredSum) -> io::Result<()> {
+    fail::fail_point!("aggregator-scrub-read", |_| Err(rustix::io::Errno::IO.into()));
     let (path, sum) = (stored.get_path().to_owned(), stored.sum);
     let open_reader = move |staging: &mut _| {
         let reader = SumReader::open(&path, true)?;

@@ -71,9 +71,15 @@ impl SumIndex {
         self.sums.insert(key, stored);
     }
 
+    /// Leaves the sum's file on disk.
+    pub fn remove_sum(&mut self, key: &SumKey) -> Option<StoredSum> {
+        let stored = self.sums.remove(key)?;
+        self.changed_keys.extend(stored.is_durable().then_some(*key));
+        Some(stored)
+    }
+
     pub fn delete_sum(&mut self, key: &SumKey) {
-        if let Some(stored) = self.sums.remove(key) {
-            self.changed_keys.extend(stored.is_durable().then_some(*key));
+        if let Some(stored) = self.remove_sum(key) {
             stored.delete();
         }
     }
