@@ -27,7 +27,7 @@ A seed reproduces only on the commit before its fix.
 
 No seed gave a wrong result. Two failures were the checker's. It excused a lost copy only after the holder's registration,
 although the holder's process starts earlier (seed 2020). And it called a site healthy whose heartbeats were absent for
-5 s, against a timeout of 2 s, under 2% message loss (seed 87370); three lost calls in 5 s now count as that site's fault.
+5 s, against a timeout of 2 s, under 2% message loss (seed 87370); three consecutive lost calls in 5 s now count as that site's fault.
 
 ## Removing each safety rule
 

@@ -68,7 +68,14 @@ fn iterate_keys(sum: &Acceptance) -> impl Iterator<Item = SumKey> {
 }
 
 impl Simulation {
-    /// Three lost calls within five seconds cut a site off for longer than the shortest timeout, like a partition.
+    /// A reply ends the site's run of lost calls.
+    pub(crate) fn record_delivered_message(&mut self, destination: Process) {
+        if let Process::Site(index) = destination {
+            self.history.message_loss_times.remove(&index);
+        }
+    }
+
+    /// Three consecutive lost calls within five seconds cut a site off for longer than the shortest timeout, like a partition.
     pub(crate) fn record_lost_message(&mut self, process: Process) {
         let Process::Site(index) = process else { return };
         let times = self.history.message_loss_times.entry(index).or_default();

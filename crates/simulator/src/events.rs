@@ -113,6 +113,7 @@ impl Simulation {
         if self.draw_fault(self.config.message_loss_probability) {
             [source, destination].into_iter().for_each(|process| self.record_lost_message(process));
         } else if !self.events.is_blocked(source, destination) {
+            self.record_delivered_message(destination);
             let latency = self.draw_latency();
             self.events.schedule(destination, latency, deliver);
         }

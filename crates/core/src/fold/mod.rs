@@ -40,7 +40,7 @@ use self::site::SiteState;
 use self::spool::Spool;
 use crate::chain::{Members, Pass, RoundShape, SumKey, SumName};
 use crate::digest::Digest;
-use crate::geometry::Geometry;
+use crate::geometry::{Geometry, get_length};
 use crate::ids::{RoundId, SiteId, SliceIndex};
 use crate::settings::SpoolPolicy;
 
@@ -57,6 +57,29 @@ pub struct Limits {
     pub max_ingress: Option<u64>,
 }
 
+/// The size of the owned slices together.
+#[derive(Clone, Copy, Default)]
+struct Share {
+    /// In one site's update.
+    input_bytes: u64,
+    /// In one partial sum.
+    sum_bytes: u64,
+    row_count: usize,
+}
+
+impl Share {
+    fn measure(geometry: &Geometry, slices: &[SliceIndex]) -> Self {
+        let mut share = Self::default();
+        for &slice in slices {
+            let lanes = geometry.get_slice_lanes(slice);
+            share.sum_bytes += get_length(&lanes) as u64 * 4;
+            share.input_bytes += get_length(&geometry.get_input_range(lanes)) as u64;
+            share.row_count += geometry.get_block_count(slice) as usize;
+        }
+        share
+    }
+}
+
 /// `B` is a shared handle to one block buffer.
 pub struct Engine<B> {
     geometry: Arc<Geometry>,
@@ -66,6 +89,7 @@ pub struct Engine<B> {
 
     members: Members,
     slices: Vec<SliceIndex>,
+    share: Share,
     /// The last accepted pass's sum.
     base: Option<SumName>,
     /// The unaccepted passes in order.
@@ -73,6 +97,8 @@ pub struct Engine<B> {
     /// The same without the suspects. Empty when there is none.
     speculative_chain: Vec<Pass>,
     runnable_group_count: u32,
+    /// The groups from this index on are too far beyond the connected sites to have tasks yet.
+    near_group_count: u32,
     /// The disk space for this round's sums and spool.
     disk_bytes: u64,
 
@@ -122,10 +148,12 @@ impl<B: Clone> Engine<B> {
             now,
             members: Members::new(),
             slices: Vec::new(),
+            share: Share::default(),
             base: None,
             chain: Vec::new(),
             speculative_chain: Vec::new(),
             runnable_group_count: 0,
+            near_group_count: 0,
             disk_bytes: u64::MAX,
             passes: Vec::new(),
             pass_indexes: HashMap::new(),
@@ -181,6 +209,9 @@ impl<B: Clone> Engine<B> {
         self.now = self.now.max(now);
         self.controller.handle_tick(self.now, ingress_bytes, self.statistics.latency_seconds);
         self.is_credit_due = true;
+        if self.count_near_groups() > self.near_group_count {
+            self.reconcile_passes();
+        }
         self.update_statistics();
         self.update_spool_mode();
         self.update_priorities();

@@ -1,10 +1,11 @@
 //! Measures the round for the leader: progress, where the time goes, and which sites hold it up.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::site::SiteState;
 use super::{BlockAddress, Engine, TICK_INTERVAL};
-use crate::geometry::get_length;
+
 use crate::ids::{SiteId, SliceIndex};
 use crate::protocol::report::{PassProgress, RoundProgress, SiteWait, TimeBreakdown};
 
@@ -56,22 +57,12 @@ impl<B: Clone> Engine<B> {
         (self.controller.rate, self.controller.capacity)
     }
 
-    /// Returns one site's input bytes for the owned slices.
-    pub(super) fn get_share_bytes(&self) -> u64 {
-        let get_input_bytes = |&slice| get_length(&self.geometry.get_input_range(self.geometry.get_slice_lanes(slice)));
-        self.slices.iter().map(get_input_bytes).sum::<usize>() as u64
-    }
-
-    pub(super) fn count_share_rows(&self) -> usize {
-        self.slices.iter().map(|&slice| self.geometry.get_block_count(slice) as usize).sum()
-    }
-
     pub(super) fn get_remaining_bytes(&self) -> u64 {
-        let share_row_count = self.count_share_rows();
+        let share_row_count = self.share.row_count;
         let count_rows =
             |name| self.pass_indexes.get(name).map_or(share_row_count, |&i| self.passes[i].get_remaining_row_count());
         let block_count: usize = self.chain.iter().map(|pass| pass.sites.len() * count_rows(&pass.name)).sum();
-        (block_count as f64 * self.get_share_bytes() as f64 / share_row_count.max(1) as f64) as u64
+        (block_count as f64 * self.share.input_bytes as f64 / share_row_count.max(1) as f64) as u64
     }
 
     /// Returns how long a site may take to answer before it counts as lagging.
@@ -131,7 +122,7 @@ impl<B: Clone> Engine<B> {
     }
 
     pub fn build_progress(&self) -> RoundProgress {
-        let share_row_count = self.count_share_rows().max(1);
+        let share_row_count = self.share.row_count.max(1);
         let started = self.passes.iter().filter(|pass| pass.unadmitted_row_count < share_row_count);
         let passes = started.map(|pass| PassProgress {
             group_index: pass.plan.group_index,
@@ -141,10 +132,10 @@ impl<B: Clone> Engine<B> {
         RoundProgress {
             round: self.shape.round,
             first_needed_site: self.find_first_needed_site(),
-            share_bytes: self.get_share_bytes(),
+            share_bytes: self.share.input_bytes,
             remaining_bytes: self.get_remaining_bytes(),
             passes: passes.collect(),
-            slices: self.slices.iter().map(|&slice| (slice, self.compute_done_fraction(slice))).collect(),
+            slices: self.compute_done_fractions(),
             waits: self.statistics.awaited_sites.iter().filter_map(|&site| self.build_wait(site)).collect(),
             faults: self.sites.iter().filter_map(|(site, state)| Some((*site, state.fault.clone()?))).collect(),
             times: self.statistics.times,
@@ -169,19 +160,23 @@ impl<B: Clone> Engine<B> {
         })
     }
 
-    fn compute_done_fraction(&self, slice: SliceIndex) -> f32 {
-        let get_remaining_fraction = |name| match self.pass_indexes.get(name) {
-            None => 1.0,
-            Some(&index) => self.passes[index]
-                .tasks
-                .get(&slice)
-                .map_or(0.0, |task| 1.0 - task.written_count as f32 / task.block_count as f32),
-        };
-        let remaining: f32 =
-            self.chain.iter().map(|pass| pass.sites.len() as f32 * get_remaining_fraction(&pass.name)).sum();
-        match self.members.values().filter(|member| !member.is_dropped).count() {
-            0 => 0.0,
-            member_count => 1.0 - remaining / member_count as f32,
+    fn compute_done_fractions(&self) -> Vec<(SliceIndex, f32)> {
+        let mut remaining_site_counts: BTreeMap<SliceIndex, f32> =
+            self.slices.iter().map(|&slice| (slice, 0.0)).collect();
+        let mut waiting_site_count = 0;
+        for pass in &self.chain {
+            let Some(&index) = self.pass_indexes.get(&pass.name) else {
+                waiting_site_count += pass.sites.len();
+                continue;
+            };
+            for (&slice, task) in &self.passes[index].tasks {
+                let remaining_fraction = 1.0 - task.written_count as f32 / task.block_count as f32;
+                *remaining_site_counts.entry(slice).or_default() += pass.sites.len() as f32 * remaining_fraction;
+            }
         }
+        let member_count = self.members.values().filter(|member| !member.is_dropped).count() as f32;
+        let compute_fraction =
+            |remaining: f32| (member_count - remaining - waiting_site_count as f32) / member_count.max(1.0);
+        remaining_site_counts.into_iter().map(|(slice, remaining)| (slice, compute_fraction(remaining))).collect()
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use super::pass::{PassState, Stage, Task};
 use super::site::SiteState;
-use super::{Action, Engine, TaskId};
+use super::{Action, Engine, Share, TaskId};
 use crate::chain::{Pass, SumKey, SumName, build_chain};
 use crate::digest::Digest;
 use crate::ids::{SiteId, SliceIndex};
@@ -14,6 +14,7 @@ impl<B: Clone> Engine<B> {
     pub fn handle_assignment(&mut self, assignment: &RoundAssignment) {
         self.members.extend(assignment.changed_members.iter().copied());
         self.slices.clone_from(&assignment.slices);
+        self.share = Share::measure(&self.geometry, &self.slices);
         self.runnable_group_count = assignment.runnable_group_count;
         let is_accepted = |pass: &Pass| pass.group_index < assignment.accepted_group_count;
 
@@ -80,10 +81,8 @@ impl<B: Clone> Engine<B> {
 
     /// Returns the disk space of the base and of `passes`. A checkpoint counts twice, for the replicas of others.
     pub(super) fn estimate_sum_bytes<'a>(&self, passes: impl Iterator<Item = &'a Pass>) -> u64 {
-        let lanes = self.slices.iter().map(|&slice| self.geometry.get_slice_lanes(slice));
-        let pass_bytes: u64 = lanes.map(|lanes| (lanes.end - lanes.start) * 4).sum();
         let copy_count: u64 = passes.map(|pass| 1 + u64::from(pass.group.is_checkpoint)).sum();
-        pass_bytes * (copy_count + 2 * u64::from(self.base.is_some()))
+        self.share.sum_bytes * (copy_count + 2 * u64::from(self.base.is_some()))
     }
 
     /// Returns the passes that may run, with whether each is speculative.
@@ -91,7 +90,20 @@ impl<B: Clone> Engine<B> {
         let shared_count = self.chain.iter().zip(&self.speculative_chain).take_while(|(a, b)| a.name == b.name).count();
         let main = self.chain.iter().map(|pass| (pass, false));
         let speculative = self.speculative_chain[shared_count..].iter().map(|pass| (pass, true));
-        main.chain(speculative).filter(|(pass, _)| pass.group_index < self.runnable_group_count)
+        let group_count = self.runnable_group_count.min(self.near_group_count);
+        main.chain(speculative).filter(move |(pass, _)| pass.group_index < group_count)
+    }
+
+    /// Returns how many leading groups are started, or within two connection limits of the first needed site. Leaving
+    /// out the rest keeps the cost of each event independent of the round's site count.
+    pub(super) fn count_near_groups(&self) -> u32 {
+        let first_site = self.find_first_needed_site().unwrap_or(SiteId(u64::MAX));
+        let Some((last_site, _)) = self.sites.range(first_site..).nth(2 * self.limits.upload_connection_limit) else {
+            return u32::MAX;
+        };
+        let last_group_index = self.shape.groups.partition_point(|group| group.last_site < *last_site) as u32;
+        let started = self.passes.iter().filter(|pass| pass.tasks.values().any(|task| task.get_next_block() > 0));
+        started.map(|pass| pass.plan.group_index).fold(last_group_index, u32::max) + 1
     }
 
     /// The passes up to the first checkpoint always run, because only their acceptance frees any space.
@@ -107,15 +119,23 @@ impl<B: Clone> Engine<B> {
         self.iterate_runnable_passes().take_while(is_affordable).count()
     }
 
-    /// Returns the sums that are missing between the last sealed one and the end of each chain. The first checkpoint
+    /// Returns the runnable sums that are missing between the last sealed one and the end of each chain. The first checkpoint
     /// counts as an end, because aggregators without disk space for more wait for its acceptance.
-    fn find_needed_sums(&self) -> HashSet<SumKey> {
+    fn find_needed_sums(&self, is_runnable: impl Fn(&SumName) -> bool) -> HashSet<SumKey> {
         let mut needed = HashSet::new();
         let first_span = self.chain.split_inclusive(|pass| pass.group.is_checkpoint).next().unwrap_or_default();
         for chain in [first_span, &self.chain, &self.speculative_chain] {
-            for &slice in &self.slices {
-                let keys = chain.iter().rev().map(|pass| SumKey { name: pass.name, slice });
-                needed.extend(keys.take_while(|key| !self.sealed.contains_key(key)));
+            let positions: HashMap<SumName, usize> =
+                chain.iter().enumerate().map(|(position, pass)| (pass.name, position)).collect();
+            let mut sealed_counts: HashMap<SliceIndex, usize> = HashMap::new();
+            for (key, position) in self.sealed.keys().filter_map(|key| Some((key, positions.get(&key.name)?))) {
+                let sealed_count = sealed_counts.entry(key.slice).or_default();
+                *sealed_count = (position + 1).max(*sealed_count);
+            }
+            for (position, pass) in chain.iter().enumerate().filter(|(_, pass)| is_runnable(&pass.name)) {
+                let slices =
+                    self.slices.iter().filter(|slice| sealed_counts.get(slice).is_none_or(|&count| position >= count));
+                needed.extend(slices.map(|&slice| SumKey { name: pass.name, slice }));
             }
         }
         needed
@@ -123,12 +143,12 @@ impl<B: Clone> Engine<B> {
 
     pub(super) fn reconcile_passes(&mut self) {
         self.is_credit_due = true;
+        self.near_group_count = self.count_near_groups();
         let runnable = self.iterate_runnable_passes().take(self.count_affordable_passes());
         let runnable: Vec<(Pass, bool)> =
             runnable.map(|(pass, is_speculative)| (pass.clone(), is_speculative)).collect();
         let upstreams: HashMap<SumName, _> = runnable.iter().map(|(pass, _)| (pass.name, pass.upstream)).collect();
-        let mut needed = self.find_needed_sums();
-        needed.retain(|key| upstreams.contains_key(&key.name));
+        let needed = self.find_needed_sums(|name| upstreams.contains_key(name));
 
         // Upstream passes come first, so a task whose upstream was just discarded sees that here.
         let mut discarded = HashSet::new();

@@ -159,7 +159,7 @@ impl<B: Clone> Engine<B> {
         // No pass overtakes its upstream, and one that has not started is assumed to be as slow as the slowest so far.
         let row_seconds = unfinished().map(|pass| pass.pace.best_row_seconds).fold(0.0, f64::max);
         let ingress_seconds = self.get_remaining_bytes() as f64 / self.controller.capacity.max(1.0);
-        let share_row_count = self.count_share_rows();
+        let share_row_count = self.share.row_count;
         let first_doubtful_group =
             self.passes.iter().find(|pass| pass.is_speculative).map_or(u32::MAX, |pass| pass.plan.group_index);
         let mut order: Vec<usize> =

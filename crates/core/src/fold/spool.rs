@@ -75,7 +75,7 @@ pub(super) struct SiteSpool {
 impl<B: Clone> Engine<B> {
     /// Returns the disk space set aside for the spool.
     pub fn get_spool_bytes(&self) -> u64 {
-        self.spool.reserved_site_count * self.get_share_bytes()
+        self.spool.reserved_site_count * self.share.input_bytes
     }
 
     /// Returns whether a recomputation would read the disk instead of asking sites again.
@@ -86,7 +86,7 @@ impl<B: Clone> Engine<B> {
 
     fn count_spoolable_sites(&self) -> u64 {
         let sum_bytes = self.estimate_sum_bytes(self.passes.iter().map(|pass| &pass.plan));
-        self.limits.spool_limit_bytes.min(self.disk_bytes.saturating_sub(sum_bytes)) / self.get_share_bytes().max(1)
+        self.limits.spool_limit_bytes.min(self.disk_bytes.saturating_sub(sum_bytes)) / self.share.input_bytes.max(1)
     }
 
     fn get_spool_queue_limit(&self) -> usize {
@@ -239,7 +239,7 @@ impl<B: Clone> Engine<B> {
         }
         // A site that a moving pass pulls from comes last: it is busy already, unless its pass waits for a slower one.
         // The others advance evenly, so that the last ones are not left alone with their uplinks.
-        let step_bytes = (self.get_share_bytes() / PREFETCH_STEP_COUNT).max(1);
+        let step_bytes = (self.share.input_bytes / PREFETCH_STEP_COUNT).max(1);
         candidates[self.spool.barrier_sites.len()..].sort_by_cached_key(|site| {
             let state = &self.sites[site];
             let is_busy = state.positions.iter().map(|&(index, _)| &self.passes[index]).any(|pass| {
