@@ -15,7 +15,8 @@ const REPLICA_FANOUT: usize = 8;
 /// How many repairs one aggregator is ordered to receive, between rounds and during one.
 const IDLE_REPAIR_LIMIT: usize = 8;
 const BUSY_REPAIR_LIMIT: usize = 1;
-/// A second destination is added after this long, plus `COPY_TIMEOUT_FACTOR` times the expected transfer time.
+/// A second destination is added after this long, plus `COPY_TIMEOUT_FACTOR` times the expected transfer time, in
+/// which neither the source nor the destination has completed any copy.
 const MIN_COPY_TIMEOUT_MS: u64 = 3000;
 const COPY_TIMEOUT_FACTOR: f64 = 4.0;
 /// The bytes per second assumed for aggregators without a measured rate.
@@ -34,6 +35,8 @@ struct Transfer {
 #[derive(Default)]
 pub(super) struct Replication {
     transfers: BTreeMap<SumKey, Transfer>,
+    /// When each aggregator last completed a copy, as its source or its destination.
+    copied_at: BTreeMap<AggregatorIndex, u64>,
     /// The slices of kept rounds that lack a copy, or may.
     pub repair_keys: BTreeSet<SumKey>,
     last_checked_round: RoundId,
@@ -68,6 +71,7 @@ struct Planner<'a> {
     ring: Vec<AggregatorIndex>,
     now: u64,
     previous: &'a BTreeMap<SumKey, Transfer>,
+    copied_at: &'a mut BTreeMap<AggregatorIndex, u64>,
     transfers: BTreeMap<SumKey, Transfer>,
     orders: BTreeMap<AggregatorIndex, Vec<CopyOrder>>,
     /// The sources whose copies keep timing out.
@@ -92,14 +96,20 @@ impl Planner<'_> {
     fn replicate(&mut self, key: SumKey, digest: Digest, preferred: Option<AggregatorIndex>, order_limit: usize) {
         let aggregators = self.aggregators;
         let copies = aggregators.iterate_valid_copies(key, digest);
-        let Some(source) = copies.min_by_key(|copy| !aggregators[copy.holder].can_store()) else { return };
+        let Some(source) = copies.clone().min_by_key(|copy| !aggregators[copy.holder].can_store()) else { return };
         if aggregators.is_replicated(key, digest) {
+            if self.previous.contains_key(&key) {
+                self.copied_at.extend(copies.map(|copy| (copy.holder, self.now)));
+            }
             return;
         }
         let mut transfer = self.previous.get(&key).cloned().unwrap_or_default();
         transfer.destinations.retain(|&destination| self.can_receive(destination, key));
         let is_overdue = transfer.destinations.last().is_some_and(|&destination| {
-            self.now - transfer.ordered_at >= self.get_timeout(source, destination) << transfer.timeout_count.min(4)
+            // An aggregator runs a few copies at a time, so an order may wait behind many others at either end.
+            let completions = [source.holder, destination].into_iter().filter_map(|index| self.copied_at.get(&index));
+            let progressed_at = completions.copied().fold(transfer.ordered_at, u64::max);
+            self.now - progressed_at >= self.get_timeout(source, destination) << transfer.timeout_count.min(4)
         });
         if is_overdue {
             transfer.timeout_count += 1;
@@ -221,6 +231,7 @@ impl Leader {
             ring: aggregators.iterate().filter(|(_, entry)| entry.can_store()).map(|(index, _)| index).collect(),
             now: self.clock.get_now(),
             previous: &replication.transfers,
+            copied_at: &mut replication.copied_at,
             transfers: BTreeMap::new(),
             orders: BTreeMap::new(),
             unreachable_sources: BTreeSet::new(),

@@ -83,6 +83,33 @@ fn add_second_destination_when_a_copy_times_out() {
 }
 
 #[test]
+fn keep_the_slices_of_a_source_whose_copies_complete_slowly() {
+    let mut harness = Harness::new(2, 4, 64);
+    harness.start_round(None);
+    harness.seal_sum(harness.fixture.build_chain()[0].name);
+    for remaining_count in (1..=16).rev() {
+        let orders: Vec<_> = (0..4).map(|index| harness.get_assignment(index).copies).collect();
+        assert_eq!(orders.iter().map(Vec::len).sum::<usize>(), 4 * remaining_count);
+        for (script, orders) in harness.scripts.iter_mut().zip(orders) {
+            script.sums.insert(orders[0].sum.key);
+        }
+        assert_eq!(harness.count_slices(), [16; 4]);
+        harness.run_for(2000);
+    }
+    assert!(harness.fixture.get_round().get_manifest().is_some());
+}
+
+#[test]
+fn move_the_slices_of_a_source_whose_copies_never_complete() {
+    let mut harness = Harness::new(2, 4, 1);
+    harness.start_round(None);
+    harness.seal_sum(harness.fixture.build_chain()[0].name);
+    assert_eq!(harness.count_slices()[0], 1);
+    harness.run_for(22_000);
+    assert_eq!(harness.count_slices()[0], 0);
+}
+
+#[test]
 fn drain_aggregator_and_refuse_to_remove_the_last_copy() {
     let mut harness = Harness::new(2, 3, 3);
     harness.run_round();
