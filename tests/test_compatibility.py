@@ -1,0 +1,69 @@
+"""The binary under test runs the cluster directories that each release wrote (tests/fixtures)."""
+
+import json
+import subprocess
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from safetensors.numpy import load_file
+
+from tests.support.cluster import Cluster
+from tests.support.command import EXIT_REFUSED
+from tests.support.network import can_isolate_network
+from tests.support.reference import assert_same_tensors, compute_model_mean
+
+FIXTURE_DIRECTORY = Path(__file__).with_name("fixtures")
+VERSIONS = ["0.1.0"]
+TEST_DURATION_SECONDS = 3600
+
+
+@pytest.fixture(params=VERSIONS)
+def stored_cluster(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Cluster]:
+    """A stopped copy of a stored cluster, in a network namespace where the addresses in its log are free."""
+    if not can_isolate_network():
+        pytest.skip("needs nftables and the right to create a network namespace")
+    archive_path = FIXTURE_DIRECTORY / f"{request.param}.tar.xz"
+    subprocess.run(["tar", "--extract", "--file", archive_path, "--directory", tmp_path], check=True)
+    cluster = Cluster(tmp_path / "cluster", isolated=True)
+    yield cluster
+    cluster.close()
+
+
+def renew_certificates(cluster):
+    profiles = [cluster.get_profile(), *cluster.directory.glob("sites/*.toml")]
+    files = [("--profile", path) for path in profiles]
+    files += [("--config", path) for path in cluster.directory.glob("nodes/*/config.toml")]
+    for option, path in files:
+        renewal = cluster.spawn("renew", option, path, "--authority", cluster.directory / "authority.toml")
+        renewal.wait_for_exit().expect_success()
+
+
+@pytest.mark.parametrize("certificates", ["stored", "renewed"])
+def test_fetch_stored_rounds_and_commit_a_new_one(stored_cluster, tmp_path, certificates):
+    cluster = stored_cluster
+    manifest = json.loads((tmp_path / "manifest.json").read_text())
+    if certificates == "renewed":
+        renew_certificates(cluster)
+    elif not manifest["valid_from"] <= time.time() <= manifest["valid_until"] - TEST_DURATION_SECONDS:
+        pytest.skip("the stored certificates are not valid at the current time")
+    paths = {site: tmp_path / f"updates/site-{site}.safetensors" for site in (1, 2, 3)}
+
+    def check_round(round_number, weights):
+        assert cluster.show_round(round_number)["accepted"] == sorted(weights)
+        expected = compute_model_mean({site: load_file(paths[site]) for site in weights}, weights)
+        assert_same_tensors(load_file(cluster.fetch_round(round_number, ".safetensors", site=2)), expected)
+
+    cluster.start_nodes(*cluster.list_nodes())
+    cluster.wait_until_healthy()
+    # Round 1 and its pin are in the snapshots. Round 2 and the revocation are in the log entries after them.
+    for round_number in (1, 2):
+        weights = manifest["weights"][str(round_number)]
+        check_round(round_number, {int(site): weight for site, weight in weights.items()})
+    assert cluster.show_round(1)["is_pinned"]
+    assert cluster.run_command("round", "list", site=4).expect_error(EXIT_REFUSED)["error"] == "unauthorized"
+
+    weights = {1: 11, 2: 13, 3: 17}
+    assert cluster.run_round(paths, weights) == 3
+    check_round(3, weights)
