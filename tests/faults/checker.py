@@ -17,12 +17,13 @@ from tests.faults.history import (
     Observation,
     Open,
     Record,
+    Repair,
     Settings,
     SiteFault,
     Submit,
     compute_digest,
 )
-from tests.support.command import EXIT_ABORTED, EXIT_REFUSED
+from tests.support.command import EXIT_ABORTED, EXIT_REFUSED, EXIT_USAGE
 from tests.support.reference import compute_mean, generate_vector
 
 RecordType = TypeVar("RecordType")
@@ -41,6 +42,10 @@ def check_history(records: list[Record], clock_skew_seconds: float = 0.0) -> lis
     return list(_Checker(records, clock_skew_seconds).find_violations())
 
 
+def _is_coordinator(node: str) -> bool:
+    return node.startswith("coordinator")
+
+
 class _Checker:
     def __init__(self, records: list[Record], clock_skew_seconds: float):
         self.records = records
@@ -49,9 +54,10 @@ class _Checker:
         if self.settings.format_version != FORMAT_VERSION:
             raise ValueError(f"history format_version={self.settings.format_version} is not {FORMAT_VERSION}")
         self.opens = {record.round: record for record in self.select_records(Open)}
+        # The earliest observation of each round's final state.
         self.outcomes = {
             record.round: record
-            for record in self.select_records(Observation)
+            for record in sorted(self.select_records(Observation), key=lambda shown: -shown.end)
             if record.state in ("committed", "aborted")
         }
         self.committed = {number for number, shown in self.outcomes.items() if shown.state == "committed"}
@@ -80,6 +86,7 @@ class _Checker:
         for opened in self.opens.values():
             if outcome := self.outcomes.get(opened.round):
                 yield from self.check_observations(outcome)
+                yield from self.check_site_lists(outcome)
                 yield from self.check_answers(outcome)
                 yield from self.check_cutoff(outcome)
                 yield from self.check_output(opened, outcome)
@@ -95,16 +102,27 @@ class _Checker:
             yield Violation("availability", incident.description)
 
     def check_observations(self, outcome: Observation) -> Iterator[Violation]:
-        """An outcome is final, and an acceptance is undone only by an abort."""
-        observations = self.select_records(Observation, round=outcome.round)
-        for shown in observations:
-            is_final = shown.state in ("committed", "aborted") or self.is_before(outcome.end, shown.start)
+        """An outcome is final once any client has seen it, and only an abort undoes an acceptance."""
+        proofs = [outcome, *(proof for proof in self.commit_proofs if proof.round == outcome.round)]
+        final_time = min(proof.end for proof in proofs)
+        for shown in self.select_records(Observation, round=outcome.round):
+            is_final = shown.state in ("committed", "aborted") or self.is_before(final_time, shown.start)
             if is_final and (shown.state, shown.accepted) != (outcome.state, outcome.accepted):
                 yield Violation("P1", f"{shown} contradicts {outcome}")
             elif outcome.state == "committed" and not set(shown.accepted) <= set(outcome.accepted):
                 yield Violation("P3", f"a site accepted in {shown} is missing from {outcome}")
-        if len(set(outcome.accepted)) != len(outcome.accepted):
-            yield Violation("P3", f"a site is accepted twice in {outcome}")
+
+    def check_site_lists(self, outcome: Observation) -> Iterator[Violation]:
+        """A commit lists each site that offered exactly once: as accepted, or as refused with a reason."""
+        if outcome.state != "committed":
+            return
+        refused = {refusal["site"] for refusal in outcome.refused if refusal["reason"]}
+        observations = self.select_records(Observation, round=outcome.round)
+        offered = {site for shown in observations for site in shown.offered}
+        if sorted(outcome.accepted) != sorted(set(outcome.accepted) & offered - refused):
+            yield Violation("P3", f"an accepted site is repeated, refused or without an offer in {outcome}")
+        for site in sorted(offered - refused - set(outcome.accepted)):
+            yield Violation("P5", f"site {site} offered and was dropped without a reason: {outcome}")
 
     def check_answers(self, outcome: Observation) -> Iterator[Violation]:
         """What each site was told agrees with the round's outcome."""
@@ -137,12 +155,13 @@ class _Checker:
         return set() if len(confirmed) > 1 else (confirmed or sent) - refused
 
     def check_cutoff(self, outcome: Observation) -> Iterator[Violation]:
-        """A site that first submits after the cutoff is refused explicitly."""
+        """A site that first submits after the cutoff is refused as `late`."""
         submits = self.select_records(Submit, round=outcome.round)
         for cutoff in self.select_records(Cutoff, round=outcome.round):
             punctual = {submit.site for submit in submits if not self.is_before(cutoff.end, submit.start)}
             for submit in submits:
-                is_refused = submit.exit_code in (EXIT_REFUSED, EXIT_ABORTED) or submit.exit_code < 0
+                is_late = submit.exit_code == EXIT_REFUSED and submit.message.startswith("late")
+                is_refused = is_late or submit.exit_code == EXIT_ABORTED or self.was_killed(submit)
                 if submit.site not in punctual and (submit.site in outcome.accepted or not is_refused):
                     yield Violation("P4", f"{submit} started after {cutoff} and was not refused")
 
@@ -206,19 +225,27 @@ class _Checker:
         )
 
     def has_multiple_failures(self, start: float, end: float, written_time: float, only_disks: bool) -> bool:
-        """Says whether two machines failed at once between `start` and `end`.
+        """Says whether two machines of one role failed at once between `start` and `end`.
 
-        Corruption since `written_time` counts as a failure that never ends, since nobody may have noticed it.
+        An aggregator's corruption since `written_time` counts as a failure until its `Repair`.
         """
         intervals = []
         for fault in self.machine_faults:
-            is_latent = fault.disk == "corrupt" and not self.is_before(fault.end, written_time)
-            fault_end = end if is_latent else fault.end
-            is_outside = self.is_before(fault_end, start) or self.is_before(end, fault.start)
-            if not is_outside and (fault.disk != "intact" or not only_disks):
-                intervals += [(node, fault.start, fault_end) for node in fault.nodes]
+            for node in fault.nodes:
+                fault_end = fault.end
+                is_latent = fault.disk == "corrupt" and not _is_coordinator(node)
+                if is_latent and not self.is_before(fault.end, written_time):
+                    repairs = self.select_records(Repair, node=node)
+                    fault_end = min(
+                        (repair.end for repair in repairs if repair.end > fault.start), default=end
+                    )
+                is_outside = self.is_before(fault_end, start) or self.is_before(end, fault.start)
+                if not is_outside and (fault.disk != "intact" or not only_disks):
+                    intervals.append((node, fault.start, fault_end))
         return any(
-            first_node != second_node and max(first_start, second_start) <= min(first_end, second_end)
+            first_node != second_node
+            and _is_coordinator(first_node) == _is_coordinator(second_node)
+            and max(first_start, second_start) <= min(first_end, second_end)
             for (first_node, first_start, first_end), (second_node, second_start, second_end) in (
                 itertools.combinations(intervals, 2)
             )
@@ -231,12 +258,13 @@ class _Checker:
         submits = self.select_records(Submit, round=outcome.round)
         healthy_sites = {submit.site for submit in submits} - self.list_unhealthy_sites(outcome.round)
         cutoffs = self.select_records(Cutoff, round=outcome.round)
+        observations = self.select_records(Observation, round=outcome.round)
         # A submission that overlaps the cutoff may fall on either side of it.
-        punctual_sites = {
-            site
-            for site in healthy_sites
-            if not cutoffs
-            or any(site in shown.offered for shown in self.select_records(Observation, round=outcome.round))
+        punctual_sites = healthy_sites & {
+            submit.site
+            for submit in submits
+            if all(self.is_before(submit.end, cutoff.start) for cutoff in cutoffs)
+            or any(submit.site in shown.offered for shown in observations)
         }
         if outcome.state == "committed":
             for site in sorted(punctual_sites - set(outcome.accepted)):
@@ -245,8 +273,13 @@ class _Checker:
             yield Violation("availability", f"round {outcome.round} aborted: {outcome}")
         for submit in submits:
             is_answer = submit.exit_code in (0, EXIT_REFUSED, EXIT_ABORTED)
-            if submit.site in healthy_sites and not is_answer and not self.was_killed(submit):
-                yield Violation("availability", f"a healthy site got no answer: {submit}")
+            if not is_answer and not self.was_killed(submit) and not self.has_changed_file(submit):
+                yield Violation("availability", f"a site got no answer: {submit}")
+
+    def has_changed_file(self, submit: Submit) -> bool:
+        return submit.exit_code == EXIT_USAGE and bool(
+            self.select_records(SiteFault, kind="corrupt", round=submit.round, site=submit.site)
+        )
 
     def was_killed(self, submit: Submit) -> bool:
         return submit.exit_code == -signal.SIGKILL and bool(

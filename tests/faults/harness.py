@@ -88,6 +88,7 @@ class _Harness:
         self.stopping.set()
         for reader in readers:
             reader.join()
+        self.injector.record_panics()
         for node, peak_bytes in monitor.peak_bytes.items():
             self.history.add_record(MemoryPeak(node, peak_bytes))
 

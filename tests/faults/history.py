@@ -100,13 +100,22 @@ class Fetch:
 class MachineFault:
     """Lasts from the injection until the cluster reports itself healthy again.
 
-    `disk` is "intact", "lost" (wiped or rolled back) or "corrupt". Corruption can stay unnoticed after `end`.
+    `disk` is "intact", "lost" (wiped or rolled back) or "corrupt". An aggregator's corruption can stay
+    unnoticed after `end`, until its `Repair`. A node whose name starts with "coordinator" has that role.
     """
 
     kind: str
     nodes: list[str]
     disk: str
     start: float
+    end: float
+
+
+@dataclass(frozen=True)
+class Repair:
+    """No flipped bit remained on `node`, and the cluster was then healthy at `end`."""
+
+    node: str
     end: float
 
 
@@ -144,6 +153,7 @@ Record = (
     | Submit
     | Fetch
     | MachineFault
+    | Repair
     | SiteFault
     | MemoryPeak
     | Incident

@@ -1,12 +1,13 @@
 """Chooses and injects the machine fault of one round."""
 
 import random
+import re
 import signal
 import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from tests.faults.history import HistoryWriter, Incident, MachineFault
+from tests.faults.history import HistoryWriter, Incident, MachineFault, Repair
 from tests.support.cluster import Cluster
 from tests.support.disks import FlippedBit, flip_bits, restore_disk, save_disk
 from tests.support.network import DIRECTIONS
@@ -104,6 +105,8 @@ class FaultInjector:
             self.cluster.spawn_nodes([plan.node], plan.detail)[0].wait_for_exit()
 
     def inject_fault(self, plan: FaultPlan) -> None:
+        # The fault's own restart would hide an earlier exit.
+        self._restart_exited_nodes(plan)
         self._start = self._start or time.time()
         cluster, node = self.cluster, plan.node
         if plan.kind in ("kill", "kill-after-commit", "flip-and-restart"):
@@ -138,13 +141,13 @@ class FaultInjector:
     def finish_fault(self, plan: FaultPlan) -> None:
         """Waits until the cluster has recovered, and records the fault."""
         try:
-            for node in self.cluster.list_nodes():
-                if self.cluster.get_pid(node) is None:
-                    self.history.add_record(Incident(f"{node} exited by itself during {plan}", time.time()))
-                    self.cluster.start_nodes(node)
+            self._restart_exited_nodes(plan)
             # A planted bug may keep the copy count low for good.
             if "FAILPOINTS" not in self.cluster.environment:
                 self.cluster.wait_until_healthy()
+            if self._corrupt_node and not self._flipped_bits:
+                self.history.add_record(Repair(self._corrupt_node, time.time()))
+                self._corrupt_node = ""
         finally:
             self.record_fault(plan)
 
@@ -161,6 +164,20 @@ class FaultInjector:
         nodes = self._list_affected_nodes(plan)
         self.history.add_record(MachineFault(kind, nodes, disk, self._start, time.time()))
         self._start = None
+
+    def record_panics(self) -> None:
+        """Finds in the logs the crashes that coincided with an injected kill or a failpoint."""
+        for node in self.cluster.list_nodes():
+            log = (self.cluster.directory / "nodes" / node / "log").read_text(errors="replace")
+            for panic in re.findall(r"panicked at.*\n?.*", log):
+                if "failpoint" not in panic:
+                    self.history.add_record(Incident(f"{node} {panic}", time.time()))
+
+    def _restart_exited_nodes(self, plan: FaultPlan) -> None:
+        for node in self.cluster.list_nodes():
+            if self.cluster.get_pid(node) is None:
+                self.history.add_record(Incident(f"{node} exited by itself during {plan}", time.time()))
+                self.cluster.start_nodes(node)
 
     def _list_affected_nodes(self, plan: FaultPlan) -> list[str]:
         return self.cluster.list_nodes() if plan.kind == "cluster-restart" else [plan.node]

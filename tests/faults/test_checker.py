@@ -15,6 +15,7 @@ from tests.faults.history import (
     MemoryPeak,
     Observation,
     Open,
+    Repair,
     Settings,
     SiteFault,
     Submit,
@@ -51,7 +52,7 @@ def build_round(number):
 FIRST, SECOND = build_round(1), build_round(2)
 FAILED_FETCH = Fetch(2, None, None, 5, "unavailable", 240, 241)
 WITHOUT_SITE_3 = {
-    "outcome": replace(SECOND["outcome"], accepted=[1, 2]),
+    "outcome": replace(SECOND["outcome"], accepted=[1, 2], refused=[{"site": 3, "reason": "dropped_silent"}]),
     "fetch": replace(SECOND["fetch"], digest=compute_output_digest(2, [1, 2])),
     "submit3": replace(SECOND["submit3"], exit_code=3),
 }
@@ -100,6 +101,48 @@ CASES = {
         },
         set(),
     ),
+    "repaired corruption and a wipe": (
+        {
+            "fetch2": FAILED_FETCH,
+            "first": MachineFault("flip", ["a"], "corrupt", 232, 233),
+            "repair": Repair("a", 234),
+            "second": MachineFault("wipe", ["b"], "lost", 235, 236),
+        },
+        {"P1"},
+    ),
+    "one machine of each role down": (
+        {"fetch2": FAILED_FETCH, "fault": MachineFault("kill", ["a", "coordinator-0"], "intact", 235, 250)},
+        {"P1"},
+    ),
+    "download before the commit": (
+        {
+            "early": replace(SECOND["fetch"], start=212, end=213),
+            "closed": replace(SECOND["outcome"], state="closed", start=214, end=215),
+        },
+        {"P1"},
+    ),
+    "accepted twice": (
+        {**replace_output([1, 2, 3]), "outcome": replace(SECOND["outcome"], accepted=[1, 2, 3, 3])},
+        {"P3"},
+    ),
+    "dead site dropped without a reason": (
+        {
+            **WITHOUT_SITE_3,
+            "outcome": replace(WITHOUT_SITE_3["outcome"], refused=[]),
+            "fault": SiteFault("die", 2, 3, 205, None),
+        },
+        {"P5"},
+    ),
+    "frozen site gets no answer": (
+        {
+            **WITHOUT_SITE_3,
+            "submit3": replace(SECOND["submit3"], exit_code=5),
+            "fault": SiteFault("freeze", 2, 3, 205, 219),
+        },
+        {"availability"},
+    ),
+    "refused before the cutoff": ({"late": replace(SECOND["late"], start=203, end=204)}, {"availability"}),
+    "late site gets another reason": ({"late": replace(SECOND["late"], message="conflict")}, {"P4"}),
     "outcome changed": ({"again": replace(SECOND["outcome"], state="closed", start=240, end=241)}, {"P1"}),
     "confirmed but missing": ({**WITHOUT_SITE_3, "submit3": SECOND["submit3"]}, {"P3", "availability"}),
     "refused but included": ({"submit3": WITHOUT_SITE_3["submit3"]}, {"P3"}),
@@ -112,7 +155,7 @@ CASES = {
         {
             **replace_output([1, 2, 3, 4]),
             "late": replace(SECOND["late"], exit_code=0),
-            "outcome": replace(SECOND["outcome"], accepted=[1, 2, 3, 4]),
+            "outcome": replace(SECOND["outcome"], offered=[1, 2, 3, 4], accepted=[1, 2, 3, 4]),
         },
         {"P4"},
     ),

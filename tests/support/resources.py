@@ -69,9 +69,13 @@ def get_dirty_bytes(directory: Path) -> int:
 
 
 def get_memory_bytes(pid: int, data_directory: Path) -> int:
-    """Returns what the memory cap covers: resident memory, queued socket bytes and dirty pages."""
+    """Returns what the memory cap covers: resident memory, queued socket bytes and dirty pages.
+
+    The result is at least the kernel's peak of resident memory, which also covers the time between samples.
+    """
     try:
         socket_bytes = sum(socket.queued_bytes for socket in list_sockets(pid))
-        return get_resident_bytes(pid) + socket_bytes + get_dirty_bytes(data_directory)
+        current_bytes = get_resident_bytes(pid) + socket_bytes + get_dirty_bytes(data_directory)
+        return max(current_bytes, get_resident_bytes(pid, "VmHWM"))
     except (FileNotFoundError, ProcessLookupError):
         return 0
