@@ -12,7 +12,7 @@ that uses only what a user sees, and that was written from the contract without 
 | Partitions | TCP proxies on the advertised addresses; one namespace for each node; one namespace for each cluster | The last. A proxy cannot tell who dials, and one namespace a node needs other addresses than `local start` writes. Each process runs under its own group ID, which nftables copies into the connection mark. That gives both kinds of one-way fault: by packet direction, and by who dials |
 | Expected output | Store the updates; regenerate them from seeds | Seeds. The history of 20 rounds is a small text file, and the checker needs no cluster |
 | Two copies | Search the data directories; kill an aggregator at the commit and download | The kill, which does not depend on the file format. It comes at once, because repair would hide a commit with one copy |
-| Memory | A cgroup; sampling /proc and `cachestat` | Sampling, which needs no privilege. It can miss a peak shorter than 0.2 s and counts queued socket bytes without the kernel's overhead, so `--enforce-memory` remains the stricter check |
+| Memory | A cgroup; sampling /proc and `cachestat` | Sampling, which needs no privilege. Apart from resident memory, whose peak the kernel keeps, it can miss a peak shorter than 0.2 s, and it counts queued socket bytes without the kernel's overhead, so `--enforce-memory` remains the stricter check |
 
 ## What it found
 
@@ -21,6 +21,8 @@ that uses only what a user sees, and that was written from the contract without 
 - Two local clusters created at once drew the same port, in 2 of about 70 creations.
 - Sites that finished the TLS handshake and then sent nothing held an aggregator's handshake slots for 10 s each. 1,800 of them
   stretched an 8 s round to 70 s.
+- With the cutoff equal to the deadline, a site that offered 6 s before it and needed 9 s was accepted, with a third of its
+  bytes sent after the deadline. The only earlier test used a site five times too slow, and the harness has no near deadline.
 - The planted torn read at first changed nothing, because only node commands read `FAILPOINTS`.
 
 ## Wrong guesses
@@ -28,6 +30,9 @@ that uses only what a user sees, and that was written from the contract without 
 - The first version ended a bit flip when `status` was healthy again. Seed 104 then wiped the other holder before the scrubber
   had found the flip, and lost a slice. That is two failures at once. The harness now damages no second disk while a flipped
   byte is still on the first. The time to notice corruption is thus a window of one copy that `status` cannot show.
+- The first checker excused too much. A coordinator and an aggregator that failed together counted as two failures, a flipped
+  bit counted as one for ever, and finality was measured from the last observation of a round. It did not check that a dropped
+  site is listed with a reason, or that a crash had not preceded an injected kill. Each now has a rule.
 - A process that is exiting has no command line, but still holds its lock. Starting the node at that moment failed (seed 1001).
 - The first overload tests offered no ALPN name, so their idle connections were refused early and tested little.
 - In one run a `submit` ended by SIGHUP, which the harness never sends, and its site was rightly dropped (seed 1007). The

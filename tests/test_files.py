@@ -174,10 +174,14 @@ def test_defective_update_is_refused_before_upload(open_model_round, tmp_path, d
     expect_refusal_before_upload(*open_model_round, path, *message_parts)
 
 
-def test_pickle_file_is_refused_with_the_remedy(open_model_round, tmp_path):
+@pytest.mark.parametrize("container", ["zip", "damaged zip", "none"])
+def test_pickle_file_is_refused_with_the_remedy(open_model_round, tmp_path, container):
     path = tmp_path / "pytorch_model.bin"
-    with zipfile.ZipFile(path, "w") as archive:
-        archive.writestr("archive/data.pkl", pickle.dumps(MODEL))
+    if container == "zip":
+        with zipfile.ZipFile(path, "w") as archive:
+            archive.writestr("archive/data.pkl", pickle.dumps(MODEL))
+    else:
+        path.write_bytes(pickle.dumps(MODEL, 2) if container == "none" else b"PK\x03\x04" + bytes(100))
     expect_refusal_before_upload(*open_model_round, path, path.name, "safetensors")
 
 

@@ -99,6 +99,38 @@ def test_drained_aggregator_can_be_removed_mid_round(create_cluster, workload):
         workload.check_output(cluster.fetch_round(committed_round))
 
 
+@pytest.mark.parametrize("other_node", ["aggregator-1", "aggregator-2"])
+def test_drain_under_load_leaves_two_copies_elsewhere(create_cluster, workload, other_node):
+    """When `--wait` returns, the drained disk and one more machine fail at once, before any repair."""
+    cluster = create_cluster(aggregators=3)
+    committed_rounds = [workload.run_round(cluster) for _ in range(3)]
+    output_path = cluster.get_output_path()
+    fetch = cluster.start_command("fetch", output_path, site=1, round=1, max_rate=workload.get_rate(10))
+    round_number, submits = start_half_accepted_round(cluster, workload)
+    cluster.run_command("node", "drain", "aggregator-0", "--wait").expect_success()
+    cluster.kill_nodes("aggregator-0", other_node)
+    cluster.wipe_disk("aggregator-0")
+    for committed_round in committed_rounds:
+        workload.check_output(cluster.fetch_round(committed_round))
+    fetch.wait_for_exit().expect_success()
+    workload.check_output(output_path)
+    cluster.wipe_disk(other_node)
+    cluster.start_nodes(other_node)
+    workload.check_commit(cluster, round_number, submits)
+
+
+@pytest.mark.parametrize("node", ["aggregator-0", "coordinator-0"])
+def test_start_directly_after_a_kill_leaves_the_node_running(create_cluster, workload, node):
+    """The killed process may still hold its lock and its port."""
+    cluster = create_cluster()
+    for _ in range(5):
+        workload.run_round(cluster)
+        killed_pid = cluster.get_pid(node)
+        cluster.signal_node(node, signal.SIGKILL)
+        cluster.start_nodes(node)
+        assert cluster.get_pid(node) not in (None, killed_pid)
+
+
 def test_committed_round_survives_the_loss_of_any_aggregator(create_cluster, workload):
     cluster = create_cluster()
     for node in cluster.list_nodes("aggregator"):
@@ -176,6 +208,26 @@ def test_repair_restores_two_copies_after_each_damaged_disk(create_cluster, work
         cluster.wait_until_healthy()
 
 
+@pytest.mark.parametrize("trigger", ["restart", "scrub"])
+def test_corruption_is_repaired_without_a_reader(create_cluster, workload, trigger):
+    cluster = create_cluster(aggregators=2)
+    round_number = cluster.run_round(workload.paths, workload.weights)
+
+    def list_results():
+        return list(cluster.get_data_directory("aggregator-0").glob("sums/*-final-*"))
+
+    flipped_bits = [flip_bit(path, path.stat().st_size // 2) for path in list_results()]
+    assert flipped_bits
+    if trigger == "restart":
+        cluster.kill_nodes("aggregator-0")
+        cluster.start_nodes("aggregator-0")
+    wait_until(lambda: not any(bit.is_present() for bit in flipped_bits), "deletion of the damaged files")
+    wait_until(list_results, "new copies", lambda paths: len(paths) == len(flipped_bits))
+    cluster.wait_until_healthy()
+    cluster.wipe_disk("aggregator-1")
+    workload.check_output(cluster.fetch_round(round_number))
+
+
 def test_reader_gets_an_error_when_every_copy_is_corrupt(create_cluster, workload):
     cluster = create_cluster()
     round_number = workload.run_round(cluster)
@@ -212,14 +264,18 @@ def test_round_aborts_when_both_copies_are_lost(create_cluster, workload):
     assert workload.run_round(cluster) == round_number + 1
 
 
-@pytest.mark.parametrize("outage_seconds", [20, pytest.param(120, marks=pytest.mark.large)])
+@pytest.mark.parametrize("outage_seconds", [20, pytest.param(300, marks=pytest.mark.large)])
 def test_sites_finish_unattended_after_a_coordinator_outage(create_cluster, workload, outage_seconds):
     cluster = create_cluster()
+    output_path = cluster.get_output_path()
+    fetch = cluster.start_command("fetch", output_path, site=1, after=workload.run_round(cluster))
     round_number, submits = start_half_accepted_round(cluster, workload, cutoff="20s", deadline="20s")
     cluster.kill_nodes(*cluster.list_nodes("coordinator"))
     time.sleep(outage_seconds)
     cluster.start_nodes(*cluster.list_nodes("coordinator"))
     workload.check_commit(cluster, round_number, submits)
+    assert fetch.wait_for_exit().expect_success()["round"] == round_number
+    workload.check_output(output_path)
 
 
 @pytest.mark.parametrize("spool_limit", ["0B", "1GB"])

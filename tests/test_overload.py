@@ -77,10 +77,14 @@ def test_round_commits_beside_excess_connections(cluster, workload, role, kind):
 
 @pytest.mark.parametrize("role", ["aggregator", "leader"])
 def test_round_commits_beside_many_sites_that_never_send(cluster, workload, role):
+    """Three waves of 1,800 connections. The last stays open until the commit."""
     address = get_node_address(cluster, get_target_node(cluster, role))
     contexts = [create_tls_context(cluster.get_profile(site)) for site in range(5, 605)] * 3
     round_number = cluster.open_round(workload.sites)
     submits = workload.start_submits(cluster, round_number, max_rate=workload.get_rate(8))
+    for _ in range(2):
+        with hold_connections(address, contexts):
+            pass
     with hold_connections(address, contexts):
         workload.check_commit(cluster, round_number, submits)
 

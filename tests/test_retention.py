@@ -10,6 +10,10 @@ from tests.support.connections import create_tls_context, get_node_address, open
 from tests.support.resources import get_resident_bytes, list_descriptors, list_files
 from tests.support.workload import Workload
 
+SLICE_COUNT = 32
+# A slice's file has a header and is padded to whole pages.
+FILE_OVERHEAD_BYTES = 8192
+
 
 def get_disk_bytes(cluster, role):
     return sum(
@@ -17,11 +21,11 @@ def get_disk_bytes(cluster, role):
     )
 
 
-def start_slow_fetch(cluster, workload, round_number):
+def start_slow_fetch(cluster, workload, round_number, download_seconds=10):
     """Returns a `fetch` that has received part of the round, and its output path."""
     output_path = cluster.get_output_path()
     fetch = cluster.start_command(
-        "fetch", output_path, site=1, round=round_number, max_rate=workload.get_rate(10)
+        "fetch", output_path, site=1, round=round_number, max_rate=workload.get_rate(download_seconds)
     )
 
     def count_written_bytes():
@@ -31,27 +35,52 @@ def start_slow_fetch(cluster, workload, round_number):
     return fetch, output_path
 
 
-def test_only_kept_and_pinned_rounds_remain(start_cluster, tmp_path):
-    # Slices are large enough that the files' headers and padding are far below one copy.
-    workload = Workload(tmp_path, [1, 2], element_count=2_000_000)
-    cluster = start_cluster(workload.model_path, workload.sites, keep_rounds=2)
+def wait_for_deletion(cluster, round_number):
+    wait_until(lambda: cluster.show_round(round_number)["is_deleted"], f"deletion of round {round_number}")
+
+
+@pytest.mark.parametrize("element_count", [100_003, 2_000_000])
+def test_only_kept_and_pinned_rounds_remain(start_cluster, tmp_path, element_count):
+    workload = Workload(tmp_path, range(1, 5), element_count)
+    cluster = start_cluster(workload.model_path, workload.sites, keep_rounds=2, slices=SLICE_COUNT)
+
+    def wait_for_two_copies(round_count):
+        copy_bytes = workload.update_bytes + SLICE_COUNT * FILE_OVERHEAD_BYTES
+        wait_until(
+            lambda: get_disk_bytes(cluster, "aggregator"),
+            f"two copies of {round_count} rounds",
+            lambda byte_count: workload.update_bytes <= byte_count / (2 * round_count) <= copy_bytes,
+        )
+
     cluster.run_command("round", "pin", workload.run_round(cluster)).expect_success()
     for _ in range(5):
         cluster.run_round(workload.paths, workload.weights)
     for kept_round in (1, 5, 6):
         workload.check_output(cluster.fetch_round(kept_round))
-    assert cluster.run_command("fetch", cluster.get_output_path(), round=2).exit_code in (
-        EXIT_USAGE,
-        EXIT_REFUSED,
-    )
-    wait_until(
-        lambda: get_disk_bytes(cluster, "aggregator"),
-        "two copies of three rounds",
-        lambda byte_count: byte_count < 7 * workload.update_bytes,
-    )
+    wait_for_two_copies(3)
+    for deleted_round in (2, 3, 4):
+        result = cluster.run_command("fetch", cluster.get_output_path(), round=deleted_round)
+        assert result.expect_error(EXIT_REFUSED)["error"] == "expired"
+    cluster.run_command("round", "unpin", 1).expect_success()
+    wait_for_two_copies(2)
 
 
-def test_paused_reader_gets_the_whole_round_or_an_error(start_cluster, tmp_path):
+def test_running_reader_keeps_its_round_and_its_output(start_cluster, tmp_path):
+    """The download outlasts the 30 s for which one request keeps a round."""
+    first, later = (Workload(tmp_path, [1, 2], element_count=8_000_000, seed=seed) for seed in (1, 2))
+    cluster = start_cluster(first.model_path, first.sites, keep_rounds=1)
+    fetch, output_path = start_slow_fetch(cluster, first, first.run_round(cluster), download_seconds=50)
+    later.run_round(cluster)
+    assert (
+        cluster.run_command("fetch", output_path, site=2).expect_error(EXIT_USAGE)["error"] == "invalid_file"
+    )
+    fetch.wait_for_exit().expect_success()
+    first.check_output(output_path)
+    wait_for_deletion(cluster, 1)
+
+
+@pytest.mark.parametrize("until_deleted", [False, True], ids=["short pause", "paused until the deletion"])
+def test_paused_reader_gets_the_whole_round_or_an_error(start_cluster, tmp_path, until_deleted):
     first, later = (Workload(tmp_path, [1, 2], element_count=8_000_000, seed=seed) for seed in (1, 2))
     cluster = start_cluster(first.model_path, first.sites, keep_rounds=1)
     fetch, output_path = start_slow_fetch(cluster, first, first.run_round(cluster))
@@ -59,13 +88,15 @@ def test_paused_reader_gets_the_whole_round_or_an_error(start_cluster, tmp_path)
     assert not output_path.exists()
     for _ in range(3):
         later.run_round(cluster)
+    if until_deleted:
+        wait_for_deletion(cluster, 1)
     fetch.send_signal(signal.SIGCONT)
     result = fetch.wait_for_exit()
     if result.exit_code == 0:
         first.check_output(output_path)
     else:
-        result.expect_error(result.exit_code, "round")
-        assert not output_path.exists()
+        assert result.expect_error(EXIT_REFUSED, "round")["error"] == "expired"
+        assert list(output_path.parent.iterdir()) == []
 
 
 @pytest.mark.parametrize("resumed_round", [1, 2])

@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 
 import numpy as np
 import pytest
@@ -13,6 +14,7 @@ from tests.support.command import (
     EXIT_USAGE,
     wait_until,
 )
+from tests.support.reference import assert_same_bits, compute_mean
 from tests.support.workload import Workload
 
 
@@ -123,6 +125,46 @@ def test_simultaneous_duplicates_count_once(cluster, workload):
     submits = workload.start_submits(cluster, round_number, max_rate=workload.get_rate(2))
     workload.check_commit(cluster, round_number, submits)
     workload.check_commit(cluster, round_number, duplicates)
+
+
+def test_simultaneous_different_updates_of_one_site_count_once(cluster, workload, tmp_path):
+    other = Workload(tmp_path, workload.sites, seed=1)
+    round_number = cluster.open_round(pass_size=1)
+    attempts = {
+        site: [(source, source.start_submit(cluster, site, round_number)) for source in (workload, other)]
+        for site in workload.sites
+    }
+    vectors, weights = {}, {}
+    for site, pair in attempts.items():
+        (source, confirmed), (_, refused) = sorted(
+            pair, key=lambda attempt: attempt[1].wait_for_exit().exit_code
+        )
+        confirmed.wait_for_exit().expect_success()
+        assert refused.wait_for_exit().expect_error(EXIT_REFUSED)["error"] == "conflict"
+        assert refused.get_bytes_sent() == 0
+        vectors[site], weights[site] = source.vectors[site], source.weights[site]
+    assert_same_bits(np.load(cluster.fetch_round(round_number)), compute_mean(vectors, weights))
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGSTOP], ids=["cancelled", "frozen"])
+def test_first_process_finishes_when_its_duplicate_stops(start_cluster, tmp_path, signal_number):
+    workload = Workload(tmp_path, [1, 2, 3], element_count=4_000_037)
+    cluster = start_cluster(workload.model_path, workload.sites)
+    round_number = cluster.open_round()
+    submits = workload.start_submits(cluster, round_number, max_rate=workload.get_rate(15))
+    submits[2].wait_for_bytes_sent(1)
+    duplicate = workload.start_submit(cluster, 2, round_number, max_rate=workload.get_rate(15))
+    wait_until(lambda: duplicate.get_bytes_sent() or not duplicate.is_running(), "bytes of the duplicate")
+    duplicate.send_signal(signal_number)
+    workload.check_commit(cluster, round_number, submits)
+
+
+def test_update_path_may_be_replaced_while_submit_runs(cluster, workload):
+    round_number = cluster.open_round()
+    submits = workload.start_submits(cluster, round_number, max_rate=workload.get_rate(4))
+    cluster.wait_for_offers(round_number, submits)
+    workload.paths[1].replace(workload.paths[2])
+    workload.check_commit(cluster, round_number, submits)
 
 
 def test_abort_is_reported_and_its_number_is_not_reused(cluster, workload):

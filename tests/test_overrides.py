@@ -1,0 +1,31 @@
+"""The operator's steps after more machines are lost than the cluster tolerates."""
+
+from tests.support.command import EXIT_ABORTED, wait_until
+
+
+def test_trust_disk_restores_a_majority_without_the_lost_coordinator(cluster, workload):
+    round_number = workload.run_round(cluster)
+    cluster.wait_until_healthy()
+    cluster.kill_nodes("coordinator-0", "coordinator-1")
+    cluster.spawn(
+        "coordinator", "--config", cluster.directory / "nodes/coordinator-1/config.toml", "--trust-disk"
+    )
+    workload.check_output(cluster.fetch_round(round_number))
+    assert workload.run_round(cluster) == round_number + 1
+
+
+def test_forced_removal_of_both_holders_aborts_the_round_and_publish_recovers(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, aggregators=5)
+    site_copy = cluster.fetch_round(workload.run_round(cluster), site=1)
+    round_number = cluster.open_round(pass_size=1)
+    submits = workload.start_submits(cluster, round_number, [1, 2])
+    wait_until(lambda: cluster.show_round(round_number), "acceptance", lambda shown: shown["accepted"])
+    lost_nodes = cluster.list_nodes("aggregator")[:3]
+    cluster.kill_nodes(*lost_nodes)
+    for node in lost_nodes:
+        cluster.run_command("node", "remove", node, "--force").expect_success()
+    for submit in submits.values():
+        submit.wait_for_exit().expect_error(EXIT_ABORTED, "lost")
+    published_round = cluster.run_command("model", "publish", site_copy).expect_success()["round"]
+    workload.check_output(cluster.fetch_round(published_round))
+    workload.run_round(cluster)
