@@ -3,9 +3,9 @@
 **Problem.** At 10,000 sites and 1,024 aggregators the leader answers about 15,000 polls and reports a second under one lock.
 Waking every long poll on every offer would be 10^8 wake-ups in a round.
 
-**Choice.** `tick` lists the topics that changed, and only their polls run again. Each aggregator has a window of site IDs,
+**Choice.** `handle_tick` lists the topics that changed, and only their polls run again. Each aggregator has a window of site IDs,
 and a window that moves wakes only the sites at its ends. Assignments take their members from a change list. The chain is
-rebuilt in `tick`, at most every 20 ms for each 100 aggregators. The leader's timers use a clock that skips its own stalls.
+rebuilt in `handle_tick`, at most every 20 ms for each 100 aggregators. The leader's timers use a clock that skips its own stalls.
 
 One run at that size, release build, on a machine with a load average near 200:
 

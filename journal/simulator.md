@@ -19,7 +19,7 @@ A seed reproduces only on the commit before its fix.
 | 481 | 1 in 80, mostly at the minimum budget | After a slice moved in, later passes kept all memory while their sites were disconnected. The round never ended | `fold/revoke.rs` |
 | 2911 | 1 in 250 | With `site_timeout` of 2 s, a healthy site was dropped while its poll was at the old leader | Minimums of 5 s and 10 s |
 | 1448 | 1 in 4,000 | Sites were dropped for not reaching the only working aggregator | Timers stop below two aggregators |
-| 8722, 24641, 47160 | 1 in 10,000 to 100,000 | A site was dropped for an aggregator's partition: it was the only target, the drop beat the confirmation, or a silent site counted as proof of reachability | `review_reachability` |
+| 8722, 24641, 47160 | 1 in 10,000 to 100,000 | A site was dropped for an aggregator's partition: it was the only target, the drop beat the confirmation, or a silent site counted as proof of reachability | `check_reachability` |
 | 1196 | 1 in 3,000 | The only copy of the first checkpoint was corrupt. The engine skipped it because a later pass was sealed, and waited for its acceptance to free disk space | The first checkpoint is always needed |
 | 14452 | 1 in 100,000 | One bad read deleted an intact copy of the base while the other copy was corrupt, and the round aborted | `Action::VerifySum` |
 | 28192 | 1 in 100,000 | 14 blocks in a budget of 11: running jobs of a discarded task were not counted | They count until they end |

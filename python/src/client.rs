@@ -36,7 +36,7 @@ impl Location<'_> {
         match self {
             Self::Path(path) => (Update::Path(path.clone()), None),
             Self::Memory(set) => {
-                let lease = set.get().lease();
+                let lease = set.get().acquire_lease();
                 (Update::Tensors(lease.build_tensors().into_iter().map(|(tensor, _)| tensor).collect()), Some(lease))
             }
         }
@@ -169,7 +169,7 @@ impl Client {
                 self.wait_for_future(py, future, &progress, on_poll)
             }
             Location::Memory(set) => {
-                let lease = set.get().lease();
+                let lease = set.get().acquire_lease();
                 let sink = bind_targets(lease.build_tensors(), &result.layout).map_err(convert_error)?;
                 let future = async move { client.fetch_to_sink(&result, sink, &options).await };
                 self.wait_for_future(py, future, &progress, on_poll)

@@ -44,7 +44,7 @@ impl TensorSet {
 }
 
 impl TensorSet {
-    pub fn lease(&self) -> Lease<'_> {
+    pub fn acquire_lease(&self) -> Lease<'_> {
         Lease { set: self, is_valid: Arc::new(RwLock::new(true)) }
     }
 }

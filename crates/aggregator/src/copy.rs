@@ -137,7 +137,7 @@ async fn seal_copy(node: Arc<Node>, file: Arc<SumWriter>) -> io::Result<()> {
     let stored = seal.await.inspect_err(|error| node.record_disk_failure(error))?;
     update_state(&node, |state| {
         let HeldSum { key, digest, .. } = stored.sum;
-        if state.adopt_sum(stored)
+        if state.register_sum(stored)
             && let Some(round) = &mut state.round
         {
             round.engine.handle_sum_added(key, digest);

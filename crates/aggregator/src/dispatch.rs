@@ -142,7 +142,7 @@ async fn seal_task(node: Arc<Node>, writer: Arc<SumWriter>, task: TaskId, is_dur
     let result = node.run_disk_operation(move |staging| writer.seal(is_durable, staging)).await;
     let stored = result.inspect_err(|error| node.record_disk_failure(error)).ok();
     update_state(&node, |state| {
-        let digest = stored.and_then(|stored| Some(stored.sum.digest).filter(|_| state.adopt_sum(stored)));
+        let digest = stored.and_then(|stored| Some(stored.sum.digest).filter(|_| state.register_sum(stored)));
         if let Some(round) = get_round(state, task.key.name.round) {
             round.writers.remove(&task);
             round.engine.handle_sealed(task, digest);

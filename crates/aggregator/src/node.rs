@@ -192,7 +192,7 @@ impl State {
     }
 
     /// Indexes a newly sealed sum, or deletes it if it became garbage meanwhile. Returns whether it is kept.
-    pub fn adopt_sum(&mut self, stored: StoredSum) -> bool {
+    pub fn register_sum(&mut self, stored: StoredSum) -> bool {
         let is_garbage = self.retention.is_garbage(&stored.sum.key.name);
         if is_garbage {
             stored.delete()

@@ -78,7 +78,7 @@ pub enum Decision<Name> {
 /// The gate of one restarted coordinator.
 ///
 /// Call order: request a report from every peer, passing [`Gate::get_fence_term`]; give each reply to
-/// [`Gate::record_report`]; act on [`Gate::decide`]; repeat until it opens. Only replies to requests sent after this
+/// [`Gate::record_report`]; act on [`Gate::compute_decision`]; repeat until it opens. Only replies to requests sent after this
 /// restart may be recorded.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Gate<Name: Ord> {
@@ -104,7 +104,7 @@ impl<Name: Ord + Clone> Gate<Name> {
 
     /// Stops waiting for the silent voters. Has no effect unless the decision is [`Decision::MayFence`].
     pub fn start_fence(&mut self) {
-        if self.decide() == Decision::MayFence {
+        if self.compute_decision() == Decision::MayFence {
             self.fence_term = Some(self.compute_floor().ballot.term + FENCE_TERM_MARGIN);
         }
     }
@@ -117,7 +117,7 @@ impl<Name: Ord + Clone> Gate<Name> {
         }
     }
 
-    pub fn decide(&self) -> Decision<Name> {
+    pub fn compute_decision(&self) -> Decision<Name> {
         // The own disk may name old voters, so the newest membership in any report counts.
         let newest = self.reports.values().filter_map(|report| report.voters.as_ref()).max_by_key(|v| v.position);
         let sets = newest.map_or(&[][..], |voters| &voters.sets);
@@ -162,7 +162,7 @@ mod tests {
     #[test]
     fn opens_at_once_for_a_single_voter() {
         let gate = Gate::new(0, build_report(1, 1, &[&[0]]));
-        assert_eq!(gate.decide(), Decision::Open(gate.compute_floor()));
+        assert_eq!(gate.compute_decision(), Decision::Open(gate.compute_floor()));
     }
 
     #[test]
@@ -171,10 +171,10 @@ mod tests {
         gate.record_report(1, build_report(2, 7, &[&[0, 1, 2]]));
         gate.start_fence();
         assert_eq!(gate.get_fence_term(), None);
-        assert_eq!(gate.decide(), Decision::Wait { silent: BTreeSet::from([2]), required_count: 1 });
+        assert_eq!(gate.compute_decision(), Decision::Wait { silent: BTreeSet::from([2]), required_count: 1 });
 
         gate.record_report(2, Report { ballot: Ballot::default(), last_log: None, voters: None });
-        let Decision::Open(floor) = gate.decide() else { panic!("expected an open gate") };
+        let Decision::Open(floor) = gate.compute_decision() else { panic!("expected an open gate") };
         assert_eq!(floor.ballot.term, 2);
         assert!(!floor.admits_candidate(build_report(2, 6, &[]).last_log));
         assert!(floor.admits_candidate(build_report(2, 7, &[]).last_log));
@@ -184,7 +184,7 @@ mod tests {
     fn uses_the_newest_membership_and_both_of_its_sets() {
         let mut gate = Gate::new(0, build_report(1, 1, &[&[0, 1]]));
         gate.record_report(1, build_report(1, 5, &[&[0, 1], &[0, 1, 2]]));
-        assert_eq!(gate.decide(), Decision::Wait { silent: BTreeSet::from([2]), required_count: 1 });
+        assert_eq!(gate.compute_decision(), Decision::Wait { silent: BTreeSet::from([2]), required_count: 1 });
     }
 
     #[test]
@@ -192,12 +192,12 @@ mod tests {
         let voters: &[&[u8]] = &[&[0, 1, 2, 3, 4]];
         let mut gate = Gate::new(0, build_report(1, 1, voters));
         (1..4).for_each(|name| gate.record_report(name, build_report(3, 1, voters)));
-        assert_eq!(gate.decide(), Decision::MayFence);
+        assert_eq!(gate.compute_decision(), Decision::MayFence);
 
         gate.start_fence();
         assert_eq!(gate.get_fence_term(), Some(3 + FENCE_TERM_MARGIN));
-        assert!(matches!(gate.decide(), Decision::Wait { required_count: 3, .. }));
+        assert!(matches!(gate.compute_decision(), Decision::Wait { required_count: 3, .. }));
         (1..4).for_each(|name| gate.record_report(name, build_report(3 + FENCE_TERM_MARGIN, 1, voters)));
-        assert!(matches!(gate.decide(), Decision::Open(_)));
+        assert!(matches!(gate.compute_decision(), Decision::Open(_)));
     }
 }

@@ -111,7 +111,7 @@ impl GateModel {
         gate.record_report(target, self.build_report(&state.nodes[target].disk));
         let node = &mut state.nodes[source];
         node.gate = None;
-        match gate.decide() {
+        match gate.compute_decision() {
             Decision::Open(floor) => node.floor = floor,
             Decision::MayFence if self.rule == Rule::NoFence => node.floor = gate.compute_floor(),
             _ => node.gate = Some(gate),

@@ -154,7 +154,7 @@ impl Model<'_> {
             for action in actions {
                 let disk_bytes = match &action {
                     Action::Send { site, command } => {
-                        self.answer_command(*site, command);
+                        self.handle_command(*site, command);
                         continue;
                     }
                     Action::Fold(job) => {
@@ -178,7 +178,7 @@ impl Model<'_> {
         }
     }
 
-    fn answer_command(&mut self, site: SiteId, command: &UploadCommand) {
+    fn handle_command(&mut self, site: SiteId, command: &UploadCommand) {
         let link = &mut self.links[site.0 as usize];
         match *command {
             UploadCommand::Pull { slice, first_block, block_count } => {

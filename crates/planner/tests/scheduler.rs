@@ -86,7 +86,7 @@ fn spool_early_sites_behind_a_late_lowest_id() {
 }
 
 #[test]
-fn absorb_brief_stalls() {
+fn tolerate_brief_stalls() {
     assert_ratios(1.25, 1.15, |index, site| site.pause = (index % 5 == 0).then_some((scatter_index(index), 1.0)));
 }
 
@@ -100,7 +100,7 @@ fn bound_the_cost_of_dropouts_and_absent_sites() {
 }
 
 #[test]
-fn beat_both_fixed_policies_on_a_disk_near_the_ingress_rate() {
+fn outperform_both_fixed_policies_on_a_disk_near_the_ingress_rate() {
     let [none, adaptive, all] = [SpoolPolicy::None, SpoolPolicy::Adaptive, SpoolPolicy::All]
         .map(|policy| predict_ratio(policy, 30e6, delay_offers));
     assert!(adaptive < none.min(all), "none={none} adaptive={adaptive} all={all}");

@@ -192,7 +192,7 @@ impl Simulation {
     }
 
     /// Stores a sum unless it became garbage meanwhile. Returns whether it is kept.
-    pub(crate) fn adopt_sum(&mut self, index: usize, key: SumKey, sum: StoredSum) -> bool {
+    pub(crate) fn register_sum(&mut self, index: usize, key: SumKey, sum: StoredSum) -> bool {
         let Aggregator { disk, memory, .. } = &mut self.aggregators[index];
         let (is_kept, is_durable) = (!memory.retention.is_garbage(&key.name), sum.is_durable);
         if is_kept {
@@ -247,7 +247,7 @@ impl Simulation {
         if let Some(sum) = copy {
             let digest = sum.digest;
             self.aggregators[index].memory.ingress_bytes += sum.bytes.len() as u64;
-            if !self.draw_disk_error(index) && self.adopt_sum(index, key, sum) {
+            if !self.draw_disk_error(index) && self.register_sum(index, key, sum) {
                 self.update_engine(index, key.name.round, |engine| engine.handle_sum_added(key, digest));
             }
         }

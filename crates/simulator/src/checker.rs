@@ -22,7 +22,7 @@ use crate::reference::{Update, compute_result};
 struct RoundHistory {
     updates: BTreeMap<SiteId, Rc<Update>>,
     /// The sites that had a fault of their own, and so may be dropped.
-    excused_sites: BTreeSet<SiteId>,
+    droppable_sites: BTreeSet<SiteId>,
     /// The digest of each slice of the reference result, once the round is committed.
     result_digests: Vec<Digest>,
 }
@@ -48,9 +48,9 @@ impl History {
         self.rounds.entry(round).or_default().updates.insert(site, update);
     }
 
-    pub fn excuse_site(&mut self, site: SiteId) {
+    pub fn permit_site_drop(&mut self, site: SiteId) {
         if let Some(mut round) = self.rounds.last_entry() {
-            round.get_mut().excused_sites.insert(site);
+            round.get_mut().droppable_sites.insert(site);
         }
     }
 
@@ -81,7 +81,7 @@ impl Simulation {
         let times = self.history.message_loss_times.entry(index).or_default();
         times.push(self.events.now);
         if times.iter().rev().nth(2).is_some_and(|time| self.events.now - time <= 5 * SECOND) {
-            self.history.excuse_site(get_site_id(index));
+            self.history.permit_site_drop(get_site_id(index));
         }
     }
 
@@ -125,8 +125,8 @@ impl Simulation {
         assert!(!is_past_cutoff || round.members.len() == previous.members.len(), "P4: an offer passed the cutoff");
         for (site, member) in round.members.iter().filter(|(site, member)| previous.members.get(site) != Some(member)) {
             assert_eq!(member.offer, history.updates[site].offer, "P3: site {site} has another offer");
-            let is_excused = !member.is_dropped || history.excused_sites.contains(site);
-            assert!(is_excused, "a healthy site was dropped: {}", round.refusals[site]);
+            let is_permitted = !member.is_dropped || history.droppable_sites.contains(site);
+            assert!(is_permitted, "a healthy site was dropped: {}", round.refusals[site]);
             self.statistics.drop_count += u64::from(member.is_dropped);
         }
         if round.state == RoundState::Aborted {
@@ -158,8 +158,8 @@ impl Simulation {
                 let index = parse_aggregator_index(&holder.node);
                 let lost_at = self.history.losses.get(&key).and_then(|losses| losses.get(&index));
                 let is_stored = self.aggregators[index].disk.sums.get(&key).is_some_and(|sum| sum.is_durable);
-                let is_excused = lost_at.is_some_and(|&time| time >= self.history.start_times[&holder.incarnation]);
-                assert!(is_stored || is_excused, "P1: {key:?} was accepted without a copy on {}", holder.node);
+                let is_permitted = lost_at.is_some_and(|&time| time >= self.history.start_times[&holder.incarnation]);
+                assert!(is_stored || is_permitted, "P1: {key:?} was accepted without a copy on {}", holder.node);
             }
         }
     }

@@ -87,7 +87,7 @@ impl Simulation {
     }
 
     /// The old leader keeps answering for `stale_duration`, and the new one starts after `election_duration`.
-    pub(crate) fn depose_leader(&mut self, stale_duration: u64, election_duration: u64) {
+    pub(crate) fn replace_leader(&mut self, stale_duration: u64, election_duration: u64) {
         if !self.control.has_leader() {
             return;
         }
@@ -127,7 +127,7 @@ impl Simulation {
 
     fn run_tick(&mut self, term: u64) {
         let now_ms = self.events.get_now_ms();
-        let actions = self.control.with_leader(term, |leader, state| leader.tick(state, now_ms));
+        let actions = self.control.with_leader(term, |leader, state| leader.handle_tick(state, now_ms));
         for (proposal, command) in actions.proposals {
             self.append_entry(term, command, Proposer::Leader(proposal));
         }

@@ -130,7 +130,7 @@ impl Simulation {
             }
             Fault::CorruptSum { index } => self.corrupt_sum(index),
             Fault::CrashSite { index, duration } => {
-                self.history.excuse_site(get_site_id(index));
+                self.history.permit_site_drop(get_site_id(index));
                 match duration {
                     Some(duration) => self.start_site(index, duration),
                     // A publisher that never offers would hold the cluster until its distant cutoff.
@@ -139,11 +139,11 @@ impl Simulation {
                 }
             }
             Fault::Pause { process, duration } => {
-                self.excuse_process(process);
+                self.permit_process_failure(process);
                 self.events.pause_process(process, duration);
             }
             Fault::Partition { process, peers, is_one_way, duration } => {
-                self.excuse_process_for(process, duration);
+                self.permit_process_failure_for(process, duration);
                 for peer in peers {
                     self.events.block_link(process, peer, duration);
                     if !is_one_way {
@@ -152,7 +152,7 @@ impl Simulation {
                 }
             }
             Fault::DeposeLeader { stale_duration, election_duration } => {
-                self.depose_leader(stale_duration, election_duration)
+                self.replace_leader(stale_duration, election_duration)
             }
         }
     }
@@ -161,21 +161,22 @@ impl Simulation {
         self.get_state().get_live_round().is_some_and(|round| round.invited.len() == 1 && round.members.is_empty())
     }
 
-    fn excuse_process(&mut self, process: Process) {
+    fn permit_process_failure(&mut self, process: Process) {
         if let Process::Site(index) = process {
-            self.history.excuse_site(get_site_id(index));
+            self.history.permit_site_drop(get_site_id(index));
         }
     }
 
     /// A partition can outlast the round in which it starts.
-    fn excuse_process_for(&mut self, process: Process, duration: u64) {
+    fn permit_process_failure_for(&mut self, process: Process, duration: u64) {
         for delay in (0..duration + SECOND).step_by(SECOND as usize) {
-            self.events.schedule(Process::Operator, delay, move |simulation| simulation.excuse_process(process));
+            self.events
+                .schedule(Process::Operator, delay, move |simulation| simulation.permit_process_failure(process));
         }
     }
 
     /// Returns whether the cluster promises to survive the loss of these copies, or the run allows more than that.
-    fn may_destroy(&self, index: usize, keys: &[SumKey]) -> bool {
+    fn can_destroy_copies(&self, index: usize, keys: &[SumKey]) -> bool {
         let has_other_copy = |key| {
             self.aggregators.iter().enumerate().any(|(other, entry)| other != index && entry.disk.has_intact_copy(key))
         };
@@ -192,7 +193,7 @@ impl Simulation {
         };
         let keys = aggregator.disk.sums.keys().copied();
         let lost_keys: Vec<SumKey> = keys.filter(|&key| !replacement.has_intact_copy(key)).collect();
-        if self.may_destroy(index, &lost_keys) {
+        if self.can_destroy_copies(index, &lost_keys) {
             lost_keys.into_iter().for_each(|key| self.record_loss(index, key));
             self.aggregators[index].disk = replacement;
         }
@@ -202,7 +203,7 @@ impl Simulation {
         let sums = self.aggregators[index].disk.sums.iter().rev().take(6).filter(|(_, sum)| !sum.is_corrupt);
         let Some((&key, sum)) = sums.choose(&mut self.random) else { return };
         let mut sum = sum.clone();
-        if self.may_destroy(index, &[key]) {
+        if self.can_destroy_copies(index, &[key]) {
             self.flip_random_bit(&mut sum.bytes);
             sum.is_corrupt = true;
             self.aggregators[index].disk.sums.insert(key, sum);

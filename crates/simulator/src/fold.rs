@@ -203,7 +203,7 @@ impl Simulation {
         let digest = compute_content_digest(task.key, self.config.block_lane_count, &bytes);
         self.check_sealed_sum(task.key, digest);
         let sum = StoredSum { digest, bytes, is_durable, is_corrupt: false };
-        let is_sealed = !self.draw_disk_error(index) && self.adopt_sum(index, task.key, sum);
+        let is_sealed = !self.draw_disk_error(index) && self.register_sum(index, task.key, sum);
         if let Some(fold) = self.get_fold(index, task.key.name.round) {
             fold.outputs.remove(&task);
         }

@@ -86,7 +86,7 @@ impl Simulation {
             let corruption_probability = if self.draw_fault(0.04) { 0.05 } else { 0.0 };
             self.history.record_update(id, site, update.clone());
             if has_nan || corruption_probability > 0.0 {
-                self.history.excuse_site(site);
+                self.history.permit_site_drop(site);
             }
             let identity = Identity::Site { site, generation: 0 };
             let conflicting_offer = Offer { weight: update.offer.weight ^ 2, ..update.offer };

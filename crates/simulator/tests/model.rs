@@ -113,19 +113,28 @@ impl State {
         let (before, accepted) = (self.get_round().clone(), self.list_accepted_sites());
         let _outcome = self.apply_entry(command);
         let is_aborted = self.get_round().state == RoundState::Aborted;
-        self.check(is_aborted || self.list_accepted_sites().starts_with(&accepted), "the accepted sites changed");
-        self.check(before.is_live() || before.state == self.get_round().state, "an ended round changed its outcome");
+        self.check_invariant(
+            is_aborted || self.list_accepted_sites().starts_with(&accepted),
+            "the accepted sites changed",
+        );
+        self.check_invariant(
+            before.is_live() || before.state == self.get_round().state,
+            "an ended round changed its outcome",
+        );
         let is_open = before.state == RoundState::Open;
-        self.check(is_open || before.members.len() == self.get_round().members.len(), "an offer passed the cutoff");
+        self.check_invariant(
+            is_open || before.members.len() == self.get_round().members.len(),
+            "an offer passed the cutoff",
+        );
         (before != *self.get_round()).then_some(())
     }
 
-    fn offer(&mut self, site: SiteId) -> Option<()> {
+    fn offer_update(&mut self, site: SiteId) -> Option<()> {
         let offer = Offer { weight: 1, digest: Digest::default() };
         self.change_round(Command::Offer { round: ROUND, site, offer, base: None })
     }
 
-    fn check(&mut self, condition: bool, violation: &'static str) {
+    fn check_invariant(&mut self, condition: bool, violation: &'static str) {
         self.violation = self.violation.or((!condition).then_some(violation));
     }
 
@@ -167,7 +176,10 @@ impl State {
         let retained_names = std::mem::take(&mut aggregator.applied.retained_names);
         let deleted: Vec<SumName> = aggregator.disk.extract_if(.., |name| !retained_names.contains(name)).collect();
         let accepted_name = self.get_round().acceptance.as_ref().map(|acceptance| acceptance.name);
-        self.check(accepted_name.is_none_or(|name| !deleted.contains(&name)), "the accepted sum was collected");
+        self.check_invariant(
+            accepted_name.is_none_or(|name| !deleted.contains(&name)),
+            "the accepted sum was collected",
+        );
         Some(())
     }
 
@@ -193,7 +205,7 @@ impl State {
             };
             self.call_leader(&mut leader, index, Request::Report(Box::new(report)));
         }
-        leader.tick(&self.cluster, 0).proposals.into_iter().find_map(|(_, command)| match command {
+        leader.handle_tick(&self.cluster, 0).proposals.into_iter().find_map(|(_, command)| match command {
             Command::Accept(acceptance) => Some(acceptance),
             _ => None,
         })
@@ -207,7 +219,7 @@ impl State {
             return Some(());
         }
         let is_replicated = self.aggregators.iter().all(|aggregator| aggregator.disk.contains(&name));
-        self.check(is_replicated, "a sum was accepted without two copies");
+        self.check_invariant(is_replicated, "a sum was accepted without two copies");
         Some(())
     }
 
@@ -284,7 +296,7 @@ impl Model for RoundModel {
         state.apply_entry(Command::Genesis(self.config.build_genesis())).unwrap();
         state.aggregators = (0..2).map(|index| state.register(index)).collect();
         state.apply_entry(Command::OpenRound { request_id: 0, options: self.config.round_options.clone() }).unwrap();
-        self.initial_offers.iter().for_each(|&site| state.offer(site).unwrap());
+        self.initial_offers.iter().for_each(|&site| state.offer_update(site).unwrap());
         vec![state]
     }
 
@@ -312,7 +324,7 @@ impl Model for RoundModel {
     fn next_state(&self, state: &State, event: Event) -> Option<State> {
         let mut next = state.clone();
         match event {
-            Event::Offer(site) => next.offer(site)?,
+            Event::Offer(site) => next.offer_update(site)?,
             Event::Drop(site) => {
                 let drops = vec![(site, Error::new(ErrorCode::DroppedSilent, ""))];
                 next.change_round(Command::DropSites { round: ROUND, drops })?;

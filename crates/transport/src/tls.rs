@@ -139,7 +139,7 @@ impl Dialer {
         let connection = run_with_timeout(HANDSHAKE_TIMEOUT, "the handshake", async {
             let socket = TcpStream::connect(address).await?;
             let session = ClientConnection::new(self.0.clone(), server_name).map_err(convert_tls_error)?;
-            Connection::establish(socket, Box::new(session.into())).await
+            Connection::complete_handshake(socket, Box::new(session.into())).await
         })
         .await?;
         match (expected_identity, connection.get_peer_identity()) {
@@ -160,7 +160,7 @@ pub struct Connection {
 
 impl Connection {
     /// The session is boxed, so that its state does not stay in the caller's task for the life of the connection.
-    async fn establish(mut socket: TcpStream, mut session: Box<rustls::Connection>) -> io::Result<Self> {
+    async fn complete_handshake(mut socket: TcpStream, mut session: Box<rustls::Connection>) -> io::Result<Self> {
         configure_socket(&socket)?;
         complete_handshake(&mut socket, &mut session).await?;
         if session.alpn_protocol() != Some(PROTOCOL_NAME) {
@@ -219,7 +219,7 @@ pub(crate) async fn run_with_timeout<T>(
 
 async fn accept_with_config(config: &Arc<ServerConfig>, socket: TcpStream) -> io::Result<Connection> {
     let session = Box::new(ServerConnection::new(config.clone()).map_err(convert_tls_error)?.into());
-    run_with_timeout(HANDSHAKE_TIMEOUT, "the handshake", Connection::establish(socket, session)).await
+    run_with_timeout(HANDSHAKE_TIMEOUT, "the handshake", Connection::complete_handshake(socket, session)).await
 }
 
 fn configure_socket(socket: &TcpStream) -> io::Result<()> {

@@ -73,7 +73,7 @@ impl TensorSet {
                 differences.unexpected.push(&tensor.spec);
             }
         }
-        if let Some(description) = differences.describe() {
+        if let Some(description) = differences.describe_mismatch() {
             let message = format!("{} does not match the cluster's model: {description}", self.origin);
             return Err(Error::new(ErrorCode::LayoutMismatch, message));
         }
@@ -121,7 +121,7 @@ fn has_same_type(left: &TensorSpec, right: &TensorSpec) -> bool {
 
 impl Differences<'_> {
     /// Returns `None` if there is no difference.
-    fn describe(&self) -> Option<String> {
+    fn describe_mismatch(&self) -> Option<String> {
         let list_names = |tensors: &[&TensorSpec]| tensors.iter().map(|tensor| format!("{:?}", tensor.name)).collect();
         let describe_change = |(actual, expected): &(&TensorSpec, &TensorSpec)| {
             let TensorSpec { name, dtype, shape, .. } = actual;
@@ -137,10 +137,10 @@ impl Differences<'_> {
             .filter(|(_, items)| !items.is_empty())
             .map(|(label, items)| format!("{label}{}", format_list(items)))
             .collect();
-        (!parts.is_empty()).then(|| format!("{}. Likely cause: {}", parts.join("; "), self.guess_cause()))
+        (!parts.is_empty()).then(|| format!("{}. Likely cause: {}", parts.join("; "), self.infer_cause()))
     }
 
-    fn guess_cause(&self) -> String {
+    fn infer_cause(&self) -> String {
         let is_flat = |tensors: &[&TensorSpec]| matches!(tensors, [tensor] if tensor.name == FLAT_TENSOR_NAME);
         let has_name_part = |tensors: &[&TensorSpec], part| tensors.iter().any(|tensor| tensor.name.contains(part));
         if let Some(prefix) = find_extra_prefix(&self.unexpected, &self.missing) {

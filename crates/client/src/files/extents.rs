@@ -23,7 +23,7 @@ pub(super) struct Location {
 }
 
 impl Location {
-    pub fn advance(self, byte_count: u64) -> Self {
+    pub fn add_offset(self, byte_count: u64) -> Self {
         Self { offset: self.offset + byte_count, ..self }
     }
 }
@@ -42,7 +42,9 @@ impl ExtentMap {
         let start = self.0.last().map_or(0, |last| last.range.end);
         match self.0.last_mut() {
             _ if byte_count == 0 => {}
-            Some(last) if last.location.advance(start - last.range.start) == location => last.range.end += byte_count,
+            Some(last) if last.location.add_offset(start - last.range.start) == location => {
+                last.range.end += byte_count
+            }
             _ => self.0.push(Extent { range: start..start + byte_count, location }),
         }
     }
@@ -54,7 +56,7 @@ impl ExtentMap {
         let first_index = self.0.partition_point(|extent| extent.range.end <= offset);
         self.0[first_index..].iter().take_while(move |extent| extent.range.start < end).map(move |extent| {
             let start = extent.range.start.max(offset);
-            (extent.location.advance(start - extent.range.start), (extent.range.end.min(end) - start) as usize)
+            (extent.location.add_offset(start - extent.range.start), (extent.range.end.min(end) - start) as usize)
         })
     }
 
@@ -77,7 +79,7 @@ impl ExtentMap {
                 Some((_, run)) if run_end == Some(location) => run.push(piece),
                 _ => runs.push((location, vec![piece])),
             }
-            run_end = Some(location.advance(length as u64));
+            run_end = Some(location.add_offset(length as u64));
         }
         runs
     }

@@ -132,7 +132,7 @@ async fn serve_connection(session: &Session, endpoint: &Endpoint, liveness: &Liv
     tokio::pin!(reading);
     tokio::select! {
         result = &mut reading => result,
-        result = answer_commands(session, &mut writer, receiver) => match result {
+        result = handle_commands(session, &mut writer, receiver) => match result {
             // A write fails when the aggregator has closed the connection, and its reason may still be unread.
             // It also fails at the TLS key's record limit, and the aggregator's pings then keep `reading` alive.
             Err(Disconnect::Network(error)) => timeout(CLOSE_REASON_TIMEOUT, reading).await.unwrap_or(Err(error.into())),
@@ -160,7 +160,7 @@ async fn read_commands(
     }
 }
 
-async fn answer_commands(
+async fn handle_commands(
     session: &Session,
     writer: &mut FrameWriter,
     mut commands: mpsc::UnboundedReceiver<(Instant, UploadCommand)>,

@@ -126,11 +126,11 @@ impl MockCluster {
             if matches!(request, Request::PollSite { known_serial: 1.., .. }) {
                 sleep(Duration::from_millis(10)).await;
             }
-            writer.send_message(&self.answer_request(request)).await?;
+            writer.send_message(&self.handle_request(request)).await?;
         }
     }
 
-    fn answer_request(&self, request: Request) -> Response {
+    fn handle_request(&self, request: Request) -> Response {
         let mut state = self.state.lock();
         match request {
             Request::GetModel { with_layout } => {

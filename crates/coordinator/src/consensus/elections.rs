@@ -20,7 +20,7 @@ impl Replica {
         while !self.has_reached_floor() {
             receiver.changed().await?;
         }
-        tokio::try_join!(self.pace_elections(raft), self.start_first_election(raft)).map(drop)
+        tokio::try_join!(self.throttle_elections(raft), self.start_first_election(raft)).map(drop)
     }
 
     pub(super) fn has_reached_floor(&self) -> bool {
@@ -30,7 +30,7 @@ impl Replica {
 
     /// Suspends campaigning after each change of vote, for as long as an election takes on this disk. openraft's
     /// timeouts are fixed, so on a slow disk each election would otherwise be overtaken by the next.
-    async fn pace_elections(&self, raft: &Raft) -> anyhow::Result<()> {
+    async fn throttle_elections(&self, raft: &Raft) -> anyhow::Result<()> {
         let mut votes = self.storage.log.watch_vote();
         loop {
             raft.runtime_config().elect(true);

@@ -42,7 +42,7 @@ impl Replica {
         let mut is_logged = false;
         let floor = loop {
             let is_overdue = started_at.elapsed() > GRACE_PERIOD;
-            match gate.decide() {
+            match gate.compute_decision() {
                 Decision::Open(floor) => break floor,
                 Decision::MayFence if is_overdue => gate.start_fence(),
                 Decision::MayFence => {}

@@ -179,7 +179,7 @@ impl Leadership {
             let tick = |decisions: &mut Decisions, state: &ClusterState, now_ms| {
                 let started_at = Instant::now();
                 finished.drain(..).for_each(|proposal| decisions.leader.finish_proposal(proposal));
-                let actions = decisions.leader.tick(state, now_ms);
+                let actions = decisions.leader.handle_tick(state, now_ms);
                 actions.changed_topics.iter().for_each(|topic| drop(decisions.topics.remove(topic)));
                 (actions.proposals, started_at.elapsed())
             };

@@ -164,11 +164,6 @@ impl ClusterState {
         self.nodes.values().map(|node| &node.spec)
     }
 
-    /// Returns the shard of each slice, in slice order.
-    pub fn get_shards(&self) -> &[Shard] {
-        &self.shards
-    }
-
     pub fn get_round(&self, round: RoundId) -> Result<&Round> {
         self.rounds.get(&round).map(Arc::as_ref).ok_or_else(|| {
             if (RoundId(1)..=self.last_round).contains(&round) {
@@ -205,7 +200,7 @@ impl ClusterState {
         if self.is_initialized() {
             return;
         }
-        self.place_initial_slices(genesis.nodes, genesis.vector.slice_count);
+        self.assign_initial_slices(genesis.nodes, genesis.vector.slice_count);
         self.sites = genesis.sites.into_iter().map(|site| (site, Site::default())).collect();
         self.settings = genesis.settings;
         self.model = Some(Model { layout: genesis.layout, vector: genesis.vector });

@@ -63,7 +63,7 @@ impl ClusterState {
     }
 
     /// Gives each aggregator a contiguous range of slices. With fewer slices than aggregators, the rest are spares.
-    pub(super) fn place_initial_slices(&mut self, specs: Vec<NodeSpec>, slice_count: u32) {
+    pub(super) fn assign_initial_slices(&mut self, specs: Vec<NodeSpec>, slice_count: u32) {
         let aggregators: Vec<&NodeSpec> = specs.iter().filter(|spec| spec.role == NodeRole::Aggregator).collect();
         let get_owner = |slice: usize| aggregators.get(slice * aggregators.len() / slice_count as usize);
         self.shards = (0..slice_count as usize)

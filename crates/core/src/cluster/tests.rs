@@ -88,7 +88,7 @@ impl Fixture {
         Command::Offer { round: self.state.last_round, site: SiteId(site), offer: build_offer(site), base: None }
     }
 
-    pub fn offer(&mut self, sites: impl IntoIterator<Item = u64>) {
+    pub fn offer_updates(&mut self, sites: impl IntoIterator<Item = u64>) {
         sites.into_iter().for_each(|site| self.commit(self.build_offer_command(site)));
     }
 
@@ -128,7 +128,7 @@ impl Fixture {
 
     pub fn run_round(&mut self) {
         self.open_round(build_options(None));
-        self.offer(1..=self.state.sites.len() as u64);
+        self.offer_updates(1..=self.state.sites.len() as u64);
         self.accept_pass(self.build_chain().len() - 1);
     }
 }
@@ -143,7 +143,7 @@ fn open_round_of_four() -> Fixture {
 #[test]
 fn reject_acceptance_after_abort() {
     let mut fixture = open_round_of_four();
-    fixture.offer(1..=4);
+    fixture.offer_updates(1..=4);
     let acceptance = fixture.build_acceptance(3);
     fixture.change_round(RoundChange::Abort);
     fixture.assert_rejected(acceptance);
@@ -152,7 +152,7 @@ fn reject_acceptance_after_abort() {
 #[test]
 fn reject_acceptance_of_prefix_with_dropped_site() {
     let mut fixture = open_round_of_four();
-    fixture.offer(1..=4);
+    fixture.offer_updates(1..=4);
     let acceptance = fixture.build_acceptance(3);
     fixture.drop_site(2);
     fixture.assert_rejected(acceptance);
@@ -161,7 +161,7 @@ fn reject_acceptance_of_prefix_with_dropped_site() {
 #[test]
 fn reject_acceptance_while_lower_site_can_offer() {
     let mut fixture = open_round_of_four();
-    fixture.offer(2..=4);
+    fixture.offer_updates(2..=4);
     fixture.assert_rejected(fixture.build_acceptance(0));
     fixture.commit(Command::Decline { round: RoundId(1), site: SiteId(1) });
     fixture.accept_pass(0);
@@ -172,7 +172,7 @@ fn reject_acceptance_while_lower_site_can_offer() {
 fn reject_acceptance_of_unsynced_or_earlier_pass() {
     let mut fixture = Fixture::new(6, 2, 2);
     fixture.open_round(build_options(Some(1)));
-    fixture.offer(1..=6);
+    fixture.offer_updates(1..=6);
     fixture.assert_rejected(fixture.build_acceptance(0));
     fixture.accept_pass(3);
     fixture.assert_rejected(fixture.build_acceptance(1));
@@ -181,7 +181,7 @@ fn reject_acceptance_of_unsynced_or_earlier_pass() {
 #[test]
 fn reject_acceptance_without_two_distinct_holders_of_each_slice() {
     let mut fixture = open_round_of_four();
-    fixture.offer(1..=4);
+    fixture.offer_updates(1..=4);
     let changes: [fn(&mut Acceptance); 4] = [
         |acceptance| acceptance.slices[1].holders = [0, 0],
         |acceptance| acceptance.slices[1].holders = [0, 2],
@@ -198,7 +198,7 @@ fn reject_acceptance_without_two_distinct_holders_of_each_slice() {
 #[test]
 fn reject_acceptance_with_restarted_or_removed_holder() {
     let mut fixture = open_round_of_four();
-    fixture.offer(1..=4);
+    fixture.offer_updates(1..=4);
     let acceptance = fixture.build_acceptance(3);
     fixture.register(1, 7);
     fixture.assert_rejected(acceptance);
@@ -210,7 +210,7 @@ fn reject_acceptance_with_restarted_or_removed_holder() {
 #[test]
 fn keep_accepted_site_when_dropped_or_revoked() {
     let mut fixture = open_round_of_four();
-    fixture.offer(1..=4);
+    fixture.offer_updates(1..=4);
     fixture.accept_pass(1);
     let chain = fixture.build_chain();
     fixture.drop_site(1);
@@ -222,7 +222,7 @@ fn keep_accepted_site_when_dropped_or_revoked() {
 #[test]
 fn remove_pass_whose_sites_are_all_dropped() {
     let mut fixture = open_round_of_four();
-    fixture.offer(1..=4);
+    fixture.offer_updates(1..=4);
     fixture.drop_site(2);
     fixture.drop_site(4);
     let chain = fixture.build_chain();
@@ -236,13 +236,13 @@ fn remove_pass_whose_sites_are_all_dropped() {
 fn count_repeated_offer_once_and_refuse_other_bytes() {
     let mut fixture = Fixture::new(3, 2, 2);
     fixture.open_round(build_options(None));
-    fixture.offer(1..=2);
+    fixture.offer_updates(1..=2);
     let conflicting = Command::Offer { round: RoundId(1), site: SiteId(1), offer: build_offer(9), base: None };
     let steps: [fn(&mut Fixture); 3] = [|_| {}, |f| f.change_round(RoundChange::Cutoff), |f| f.accept_pass(0)];
     for step in steps {
         step(&mut fixture);
         let before = fixture.get_round().clone();
-        fixture.offer([1]);
+        fixture.offer_updates([1]);
         assert_eq!(fixture.get_error_code(conflicting.clone()), ErrorCode::Conflict);
         assert_eq!(*fixture.get_round(), before);
     }
@@ -252,7 +252,7 @@ fn count_repeated_offer_once_and_refuse_other_bytes() {
 fn refuse_and_list_offer_after_cutoff_time() {
     let mut fixture = Fixture::new(3, 2, 2);
     fixture.open_round(build_options(None));
-    fixture.offer([1]);
+    fixture.offer_updates([1]);
     fixture.now_ms += CUTOFF_MS;
     assert_eq!(fixture.get_error_code(fixture.build_offer_command(2)), ErrorCode::Late);
     fixture.accept_pass(0);
@@ -283,7 +283,7 @@ fn let_site_correct_its_base_and_weight_but_not_a_decline() {
 fn close_when_all_are_decided_and_abort_below_min_sites() {
     let mut fixture = Fixture::new(4, 2, 2);
     fixture.open_round(RoundOptions { min_sites: 2, ..build_options(None) });
-    fixture.offer(1..=2);
+    fixture.offer_updates(1..=2);
     fixture.commit(Command::Decline { round: RoundId(1), site: SiteId(3) });
     assert_eq!(fixture.get_round().state, RoundState::Open);
     fixture.commit(Command::RevokeSite { site: SiteId(4) });
@@ -310,7 +310,7 @@ fn give_barrier_group_to_site_dropped_twice() {
     for group_count in [1, 1, 3] {
         fixture.open_round(build_options(None));
         assert_eq!(fixture.get_round().shape.groups.len(), group_count);
-        fixture.offer(1..=3);
+        fixture.offer_updates(1..=3);
         fixture.drop_site(2);
         fixture.accept_pass(fixture.build_chain().len() - 1);
     }

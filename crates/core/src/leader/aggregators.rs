@@ -189,12 +189,12 @@ impl Aggregators {
     }
 
     /// Returns the aggregators that are not removed.
-    pub fn iterate(&self) -> impl Iterator<Item = (AggregatorIndex, &Aggregator)> + Clone {
+    pub fn iterate_entries(&self) -> impl Iterator<Item = (AggregatorIndex, &Aggregator)> + Clone {
         let entries = self.entries.iter().enumerate();
         entries.filter(|(_, entry)| !entry.is_removed).map(|(index, entry)| (AggregatorIndex(index), entry))
     }
 
-    pub fn iterate_mut(&mut self) -> impl Iterator<Item = (AggregatorIndex, &mut Aggregator)> {
+    pub fn iterate_entries_mut(&mut self) -> impl Iterator<Item = (AggregatorIndex, &mut Aggregator)> {
         let entries = self.entries.iter_mut().enumerate();
         entries.filter(|(_, entry)| !entry.is_removed).map(|(index, entry)| (AggregatorIndex(index), entry))
     }
@@ -204,7 +204,7 @@ impl Aggregators {
     }
 
     pub fn is_any_unknown(&self) -> bool {
-        self.iterate().any(|(_, aggregator)| aggregator.liveness == Liveness::Unknown)
+        self.iterate_entries().any(|(_, aggregator)| aggregator.liveness == Liveness::Unknown)
     }
 
     /// Returns the copies of a sum on aggregators that are up.
@@ -248,13 +248,14 @@ impl Aggregators {
             }
             let holder = node.get_holder();
             if self[index].holder != holder {
-                self.forget_reports(index);
+                self.clear_reports(index);
                 (self[index].holder, self[index].responsive_since) = (holder, now);
             }
         }
-        let removed: Vec<_> = self.iterate().filter(|(_, entry)| !state.nodes.contains_key(&entry.spec.name)).collect();
+        let removed: Vec<_> =
+            self.iterate_entries().filter(|(_, entry)| !state.nodes.contains_key(&entry.spec.name)).collect();
         for index in removed.into_iter().map(|(index, _)| index).collect::<Vec<_>>() {
-            self.forget_reports(index);
+            self.clear_reports(index);
             self.indexes.remove(&self.entries[index.0].spec.name);
             (self[index].is_removed, self[index].liveness) = (true, Liveness::Down);
         }
@@ -280,7 +281,7 @@ impl Aggregators {
         (self.owners, self.moved_at, self.is_inventory_changed) = (owners, now, true);
     }
 
-    fn forget_reports(&mut self, index: AggregatorIndex) {
+    fn clear_reports(&mut self, index: AggregatorIndex) {
         self.apply_sum_changes(index, &SumChanges { is_complete: true, ..SumChanges::default() });
         let entry = &mut self[index];
         (entry.sequence, entry.has_complete_inventory, entry.progress) = (None, false, None);
@@ -350,7 +351,7 @@ impl Aggregators {
     }
 
     pub fn update_liveness(&mut self, now: u64, site_count: usize) {
-        let running = self.iterate().filter(|(_, entry)| entry.is_up());
+        let running = self.iterate_entries().filter(|(_, entry)| entry.is_up());
         let mut gaps: Vec<u64> = running.map(|(_, entry)| entry.peak_report_gap_ms).collect();
         let median_gap_ms = gaps.len().checked_sub(1).map_or(0, |last| *gaps.select_nth_unstable(last / 2).1);
         let reconnection_ms =

@@ -23,7 +23,7 @@ fn count_partial_sums(shape: &RoundShape) -> usize {
 impl Leader {
     /// Returns whether every aggregator that is not down has reported since the last commit or deletion.
     pub(super) fn has_current_reports(&self, state: &ClusterState) -> bool {
-        self.aggregators.iterate().all(|(_, aggregator)| match aggregator.liveness {
+        self.aggregators.iterate_entries().all(|(_, aggregator)| match aggregator.liveness {
             Liveness::Up => aggregator.applied_version >= state.kept_changed_at,
             Liveness::Unknown => false,
             Liveness::Down => true,
@@ -36,7 +36,7 @@ impl Leader {
         let bytes_per_vector = partial_sum_count * 4 * geometry.lane_count
             + RESULT_SHARE_COUNT * geometry.get_output_range(0..geometry.lane_count).end;
         let slice_count = geometry.slice_count as usize;
-        let working = self.aggregators.iterate().filter(|(_, aggregator)| aggregator.can_store());
+        let working = self.aggregators.iterate_entries().filter(|(_, aggregator)| aggregator.can_store());
         let average_slice_count = slice_count.div_ceil(working.clone().count().max(1));
         for (_, aggregator) in working {
             let share = aggregator.slices.len().max(average_slice_count) as f64 / slice_count as f64;

@@ -17,7 +17,7 @@ impl Clock {
     }
 
     /// Returns the length of the stall that ended with this call, or 0.
-    pub fn advance(&mut self, now_ms: UnixMillis) -> u64 {
+    pub fn advance_time(&mut self, now_ms: UnixMillis) -> u64 {
         let elapsed_ms = now_ms.saturating_sub(self.wall_time_ms);
         self.wall_time_ms += elapsed_ms;
         if elapsed_ms > STALL_THRESHOLD_MS {

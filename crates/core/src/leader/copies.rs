@@ -228,7 +228,11 @@ impl Leader {
         let base = state.get_live_round().and_then(|round| round.acceptance.as_ref());
         let mut planner = Planner {
             aggregators,
-            ring: aggregators.iterate().filter(|(_, entry)| entry.can_store()).map(|(index, _)| index).collect(),
+            ring: aggregators
+                .iterate_entries()
+                .filter(|(_, entry)| entry.can_store())
+                .map(|(index, _)| index)
+                .collect(),
             now: self.clock.get_now(),
             previous: &replication.transfers,
             copied_at: &mut replication.copied_at,
@@ -257,7 +261,7 @@ impl Leader {
 
         let Planner { transfers, mut orders, .. } = planner;
         replication.transfers = transfers;
-        for (index, aggregator) in aggregators.iterate_mut() {
+        for (index, aggregator) in aggregators.iterate_entries_mut() {
             aggregator.set_copies(orders.remove(&index).unwrap_or_default());
         }
         for source in unreachable_sources {

@@ -1,6 +1,6 @@
-//! Judging sites: suspects, drops, and the aggregators that sites cannot reach.
+//! Decides which sites are suspects and which are dropped.
 //!
-//! A site is judged only on what this leader observed while the site had been told to connect to a working
+//! A site is evaluated only on what this leader observed while the site had been told to connect to a working
 //! aggregator. Time without a leader, and time behind other sites, never counts against it.
 
 use std::collections::BTreeMap;
@@ -27,7 +27,7 @@ const SUSPECT_DIVISOR: u64 = 4;
 const MIN_SUSPECT_MS: u64 = 500;
 /// Before the deadline, a site is dropped only if it needs this many times the time that it has.
 const SLOW_MARGIN: f64 = 1.5;
-/// After the deadline, this much lag is enough to judge a site's rate.
+/// After the deadline, this much lag is enough to evaluate a site's rate.
 const MIN_OVERDUE_LAG_MS: u64 = 250;
 /// Complaints about an aggregator must last this long while it is up, which outlasts a reconnection.
 const COMPLAINT_CONFIRMATION_MS: u64 = 3000;
@@ -62,7 +62,7 @@ impl Limits {
 }
 
 #[derive(Default)]
-pub(super) struct Verdict {
+pub(super) struct SiteDecisions {
     pub suspects: Vec<SiteId>,
     pub drops: Vec<(SiteId, Error)>,
 }
@@ -169,11 +169,12 @@ impl SiteMonitor {
         stragglers
     }
 
-    pub fn review(&mut self, round: &Round, aggregators: &mut Aggregators, limits: &Limits) -> Verdict {
+    pub fn evaluate_sites(&mut self, round: &Round, aggregators: &mut Aggregators, limits: &Limits) -> SiteDecisions {
         let is_uploading = |site| round.get_site_outcome(site) == SiteOutcome::Uploading;
-        self.review_reachability(round, aggregators, limits.now);
+        self.check_reachability(round, aggregators, limits.now);
         // Without two aggregators no site can be accepted, and an unreachable one cannot be replaced.
-        let is_cluster_down = aggregators.iterate().filter(|(_, aggregator)| aggregator.can_store()).count() < 2;
+        let is_cluster_down =
+            aggregators.iterate_entries().filter(|(_, aggregator)| aggregator.can_store()).count() < 2;
         let is_common_fault = self.is_network_down || self.is_overloaded;
         if is_cluster_down || (is_common_fault && !limits.is_past_deadline) {
             self.restart_timers(limits.now);
@@ -189,26 +190,26 @@ impl SiteMonitor {
         }
 
         let mut drops = BTreeMap::new();
-        let faults = aggregators.iterate().filter_map(|(_, aggregator)| aggregator.get_active_progress());
+        let faults = aggregators.iterate_entries().filter_map(|(_, aggregator)| aggregator.get_active_progress());
         for (site, cause) in faults.flat_map(|progress| &progress.faults).filter(|(site, _)| is_uploading(*site)) {
             drops.entry(*site).or_insert_with(|| (ErrorCode::DroppedBadData, cause.clone()));
         }
-        let mut verdict = Verdict::default();
+        let mut decisions = SiteDecisions::default();
         for (&site, evidence) in &evidence {
             let record = &self.records[&site];
-            let cause = self.judge_silence(record, evidence, aggregators, limits);
-            if let Some(cause) = cause.or_else(|| judge_rate(record, evidence, round, limits)) {
+            let cause = self.check_silence(record, evidence, aggregators, limits);
+            if let Some(cause) = cause.or_else(|| check_rate(record, evidence, round, limits)) {
                 drops.entry(site).or_insert(cause);
             }
             if evidence.silent_ms >= limits.get_suspect_ms() {
-                verdict.suspects.push(site);
+                decisions.suspects.push(site);
             }
         }
         for (site, (code, cause)) in drops {
             let message = format!("site {site} was dropped from round {}: {cause}", round.shape.round);
-            verdict.drops.push((site, Error::new(code, message)));
+            decisions.drops.push((site, Error::new(code, message)));
         }
-        verdict
+        decisions
     }
 
     /// Returns whether a quarter of the sites that should be connected are silent, yet alive and without a complaint.
@@ -228,8 +229,9 @@ impl SiteMonitor {
                     .is_some_and(|index| !record.report.unreachable.contains(&aggregators[index].spec.name))
         };
         let delayed_count = evidence.iter().filter(is_delayed).count();
-        let limits =
-            aggregators.iterate().filter_map(|(_, entry)| Some(entry.resources.as_ref()?.upload_connection_limit));
+        let limits = aggregators
+            .iterate_entries()
+            .filter_map(|(_, entry)| Some(entry.resources.as_ref()?.upload_connection_limit));
         let connection_limit = limits.min().unwrap_or(0) as usize;
         delayed_count >= MIN_OVERLOAD_SITE_COUNT
             && 4 * delayed_count >= round.iterate_uploading_sites().take(connection_limit).count()
@@ -237,7 +239,7 @@ impl SiteMonitor {
 
     fn collect_evidence(&mut self, aggregators: &Aggregators, now: u64) -> BTreeMap<SiteId, Evidence> {
         let mut evidence: BTreeMap<SiteId, Evidence> = BTreeMap::new();
-        for (index, aggregator) in aggregators.iterate() {
+        for (index, aggregator) in aggregators.iterate_entries() {
             let is_recent = now - aggregator.reported_at <= MAX_REPORT_AGE_MS;
             let Some(progress) = aggregator.get_active_progress().filter(|_| is_recent) else { continue };
             for wait in &progress.waits {
@@ -279,7 +281,7 @@ impl SiteMonitor {
         evidence
     }
 
-    fn judge_silence(
+    fn check_silence(
         &self,
         record: &SiteRecord,
         evidence: &Evidence,
@@ -315,8 +317,8 @@ impl SiteMonitor {
     }
 
     /// Marks the aggregators that several sites, or all of their own, cannot reach.
-    fn review_reachability(&mut self, round: &Round, aggregators: &mut Aggregators, now: u64) {
-        let owner_count = aggregators.iterate().filter(|(_, aggregator)| !aggregator.slices.is_empty()).count();
+    fn check_reachability(&mut self, round: &Round, aggregators: &mut Aggregators, now: u64) {
+        let owner_count = aggregators.iterate_entries().filter(|(_, aggregator)| !aggregator.slices.is_empty()).count();
         let mut complaint_counts: BTreeMap<AggregatorIndex, usize> = BTreeMap::new();
         let (mut connecting_count, mut isolated_count) = (0, 0);
         for site in round.iterate_uploading_sites() {
@@ -364,7 +366,8 @@ impl SiteMonitor {
             let since = *self.complaints_since.entry(index).or_insert(now);
             let is_confirmed = now - since.max(aggregators[index].responsive_since) >= confirmation_ms;
             if is_confirmed && !aggregators.mark_unreachable(index) && self.exchange_count < MAX_EXCHANGE_COUNT {
-                let excluded = aggregators.iterate_mut().find(|(_, entry)| entry.is_unreachable && entry.can_store());
+                let excluded =
+                    aggregators.iterate_entries_mut().find(|(_, entry)| entry.is_unreachable && entry.can_store());
                 if let Some((_, excluded)) = excluded {
                     excluded.is_unreachable = false;
                     aggregators[index].is_unreachable = true;
@@ -376,7 +379,7 @@ impl SiteMonitor {
 }
 
 /// Compares the time that the site needs at its own rate with the time from its offer to the deadline.
-fn judge_rate(record: &SiteRecord, evidence: &Evidence, round: &Round, limits: &Limits) -> Option<(ErrorCode, String)> {
+fn check_rate(record: &SiteRecord, evidence: &Evidence, round: &Round, limits: &Limits) -> Option<(ErrorCode, String)> {
     let available_ms = limits.deadline_at_ms.saturating_sub(record.offered_at_ms.unwrap_or(round.opened_at_ms));
     let needed_ms = evidence.weighted_lag / evidence.delivered_bytes.max(1) as f64;
     let is_too_slow = if limits.is_past_deadline {
@@ -396,7 +399,8 @@ impl Aggregators {
     /// At most half of the aggregators are excluded, so that a few badly connected sites cannot stop the cluster.
     /// Returns whether this one is.
     pub(super) fn mark_unreachable(&mut self, index: AggregatorIndex) -> bool {
-        let count_aggregators = |predicate: fn(&_) -> bool| self.iterate().filter(|(_, a)| predicate(a)).count();
+        let count_aggregators =
+            |predicate: fn(&_) -> bool| self.iterate_entries().filter(|(_, a)| predicate(a)).count();
         let is_expendable =
             count_aggregators(|a| a.can_own()) > count_aggregators(|a| a.is_unreachable && a.can_store()) + 1;
         self[index].is_unreachable |= is_expendable;

@@ -81,7 +81,7 @@ impl Leader {
             explanation.findings.push("This leader has no measurements of the round.".into());
             return explanation;
         };
-        for (_, aggregator) in self.aggregators.iterate() {
+        for (_, aggregator) in self.aggregators.iterate_entries() {
             if let Some(progress) = &aggregator.progress {
                 explanation.aggregators.push((aggregator.spec.name.clone(), progress.times));
                 explanation.received_bytes += progress.received_bytes;
@@ -100,11 +100,11 @@ impl Leader {
             format!("Site {} held up the round longest: {}.", straggler.site, format_seconds(straggler.lag_ms))
         }));
         findings.extend(explanation.aggregators.first().map(describe_times));
-        for (_, aggregator) in self.aggregators.iterate().filter(|(_, aggregator)| aggregator.speed < 1.0) {
+        for (_, aggregator) in self.aggregators.iterate_entries().filter(|(_, aggregator)| aggregator.speed < 1.0) {
             let (name, percent) = (&aggregator.spec.name, aggregator.speed * 100.0);
             findings.push(format!("{name} has {percent:.0}% of the median bandwidth, and owns fewer slices."));
         }
-        let donors = self.aggregators.iterate().filter(|(_, aggregator)| aggregator.moved_slice_count > 0);
+        let donors = self.aggregators.iterate_entries().filter(|(_, aggregator)| aggregator.moved_slice_count > 0);
         findings.extend(donors.take(LISTED_COUNT).map(|(_, aggregator)| {
             format!("{} slices moved away from {}.", aggregator.moved_slice_count, aggregator.spec.name)
         }));
@@ -127,11 +127,12 @@ impl Leader {
         } else if !live.sites.awaited_sites.is_empty() {
             findings.push(format!("The round is waiting for bytes from {}.", format_sites(&live.sites.awaited_sites)));
         }
-        let failed = self.aggregators.iterate().filter(|(_, entry)| !entry.can_own() && !entry.slices.is_empty());
+        let failed =
+            self.aggregators.iterate_entries().filter(|(_, entry)| !entry.can_own() && !entry.slices.is_empty());
         findings.extend(failed.take(LISTED_COUNT).map(|(_, aggregator)| {
             format!("{} is not working, and its {} slices are waiting.", aggregator.spec.name, aggregator.slices.len())
         }));
-        if self.aggregators.iterate().filter(|(_, aggregator)| aggregator.can_store()).count() < 2 {
+        if self.aggregators.iterate_entries().filter(|(_, aggregator)| aggregator.can_store()).count() < 2 {
             findings.push("The round is waiting for a second working aggregator to store its copies.".into());
         }
         let mut base = round.acceptance.iter().flat_map(iterate_digests);

@@ -141,7 +141,8 @@ impl LiveState {
     }
 
     fn is_speculation_due(&self, round: &Round, aggregators: &Aggregators, now: u64) -> bool {
-        let owners = aggregators.iterate().map(|(_, aggregator)| aggregator).filter(|owner| !owner.slices.is_empty());
+        let owners =
+            aggregators.iterate_entries().map(|(_, aggregator)| aggregator).filter(|owner| !owner.slices.is_empty());
         let is_spooling = owners.clone().all(|owner| owner.resources.as_ref().is_some_and(|r| r.is_spooling));
         let resent_bytes: u64 = owners.filter_map(|owner| Some(owner.progress.as_ref()?.resent_bytes)).sum();
         let update_bytes = self.geometry.get_input_range(0..self.geometry.lane_count).end;
@@ -184,7 +185,7 @@ impl LiveState {
 
     /// Returns the reason to abort, once no aggregator has a slice of the accepted sum.
     pub fn find_lost_base(&mut self, round: &Round, aggregators: &Aggregators, now: u64) -> Option<String> {
-        let are_all_up = aggregators.iterate().all(|(_, aggregator)| aggregator.is_up());
+        let are_all_up = aggregators.iterate_entries().all(|(_, aggregator)| aggregator.is_up());
         let mut slices = round.acceptance.iter().filter(|_| are_all_up).flat_map(iterate_digests);
         let is_lost = |&(key, digest): &_| aggregators.iterate_valid_copies(key, digest).next().is_none();
         let lost_slice = slices.find(is_lost).map(|(key, _)| key.slice);

@@ -1,7 +1,7 @@
 //! The leader's decisions and replies. It holds reports in memory, and changes the replicated state only by proposals.
 //!
 //! The coordinator creates a `Leader` for each term in which it leads. It passes every request to `handle_request`,
-//! and calls `tick` every `TICK_INTERVAL_MS` and whenever `is_tick_needed`.
+//! and calls `handle_tick` every `TICK_INTERVAL_MS` and whenever `is_tick_needed`.
 
 mod aggregators;
 mod assignment;
@@ -37,7 +37,7 @@ use crate::ids::{NodeName, RoundId, SiteId, UnixMillis, Version};
 use crate::protocol::control::{Response, RoundChange};
 use crate::protocol::view::{Explanation, NodeState, RoundState};
 
-/// The longest time between two calls of `Leader::tick`.
+/// The longest time between two calls of `Leader::handle_tick`.
 pub const TICK_INTERVAL_MS: u64 = 20;
 /// The interval of the decisions that depend on timers and rates: drops, suspects and moves.
 const REVIEW_INTERVAL_MS: u64 = 100;
@@ -65,7 +65,7 @@ pub enum Step {
     Respond(Response),
     /// Log the command, and pass the result of applying it to `Leader::complete_request`.
     Propose(Command),
-    /// Handle the request again when `tick` lists the topic, or with `may_wait` unset once it is `LONG_POLL_MS` old.
+    /// Handle the request again when `handle_tick` lists the topic, or with `may_wait` unset once it is `LONG_POLL_MS` old.
     Wait(Topic),
     /// Sign the certificate request and reply `Certificate`.
     Sign {
@@ -74,7 +74,7 @@ pub enum Step {
     },
 }
 
-/// Identifies a command of `tick` until `Leader::finish_proposal`. One command of each kind is in flight at most.
+/// Identifies a command of `handle_tick` until `Leader::finish_proposal`. One command of each kind is in flight at most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum ProposalId {
     Open,
@@ -149,12 +149,12 @@ impl Leader {
         leader
     }
 
-    /// Returns whether a request or an applied entry gave `tick` urgent work.
+    /// Returns whether a request or an applied entry gave `handle_tick` urgent work.
     pub fn is_tick_needed(&self, state: &ClusterState) -> bool {
         self.has_urgent_work || self.ticked_version != state.version
     }
 
-    pub fn tick(&mut self, state: &ClusterState, now_ms: UnixMillis) -> Actions {
+    pub fn handle_tick(&mut self, state: &ClusterState, now_ms: UnixMillis) -> Actions {
         self.advance_to(state, now_ms);
         let now = self.clock.get_now();
         let is_state_changed = self.ticked_version != state.version;
@@ -182,7 +182,7 @@ impl Leader {
         Actions { proposals: std::mem::take(&mut self.proposals), changed_topics }
     }
 
-    /// Records that a command of `tick` was applied, or that proposing it failed.
+    /// Records that a command of `handle_tick` was applied, or that proposing it failed.
     pub fn finish_proposal(&mut self, proposal: ProposalId) {
         self.proposals_in_flight.remove(&proposal);
         // A checkpoint can become acceptable while the previous one is in flight.
@@ -204,7 +204,7 @@ impl Leader {
     }
 
     fn advance_to(&mut self, state: &ClusterState, now_ms: UnixMillis) {
-        let stalled_ms = self.clock.advance(now_ms);
+        let stalled_ms = self.clock.advance_time(now_ms);
         if let Some(live) = self.live.as_mut().filter(|_| stalled_ms > 0) {
             live.extend_deadline(stalled_ms);
             live.sites.restart_timers(self.clock.get_now());
@@ -258,7 +258,7 @@ impl Leader {
         }
         let live = self.live.as_mut().expect("a live round has a live state");
         if now >= self.next_publish_ms {
-            let interval_count = self.aggregators.iterate().count() as u64 / AGGREGATORS_PER_PUBLISH_INTERVAL;
+            let interval_count = self.aggregators.iterate_entries().count() as u64 / AGGREGATORS_PER_PUBLISH_INTERVAL;
             self.next_publish_ms = now + interval_count * TICK_INTERVAL_MS;
             if live.refresh_plan(round, &self.aggregators, now) {
                 self.aggregators.mark_all_assignments_changed();
@@ -291,9 +291,9 @@ impl Leader {
         let extension = live.review_deadline(round, &self.aggregators, now);
         let abort_reason = live.find_lost_base(round, &self.aggregators, now);
         let limits = drops::Limits::new(state.settings.site_timeout_ms, live.deadline_at_ms, &self.clock);
-        let verdict = live.sites.review(round, &mut self.aggregators, &limits);
-        if live.suspects != verdict.suspects {
-            live.suspects = verdict.suspects;
+        let decisions = live.sites.evaluate_sites(round, &mut self.aggregators, &limits);
+        if live.suspects != decisions.suspects {
+            live.suspects = decisions.suspects;
             self.aggregators.mark_all_assignments_changed();
         }
         if let Some(deadline_at_ms) = extension {
@@ -302,8 +302,8 @@ impl Leader {
         if let Some(reason) = abort_reason {
             self.propose(ProposalId::Abort, Command::Abort { round: id, reason });
         }
-        if !verdict.drops.is_empty() {
-            self.propose(ProposalId::Drop, Command::DropSites { round: id, drops: verdict.drops });
+        if !decisions.drops.is_empty() {
+            self.propose(ProposalId::Drop, Command::DropSites { round: id, drops: decisions.drops });
         }
     }
 

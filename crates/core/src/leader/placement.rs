@@ -40,7 +40,7 @@ impl Load {
 }
 
 fn list_loads(aggregators: &Aggregators) -> Vec<Load> {
-    let owners = aggregators.iterate().filter(|(_, aggregator)| aggregator.can_own());
+    let owners = aggregators.iterate_entries().filter(|(_, aggregator)| aggregator.can_own());
     owners.map(|(index, owner)| Load { index, slices: owner.slices.clone(), speed: owner.speed }).collect()
 }
 
@@ -59,14 +59,14 @@ fn get_capacity(aggregator: &Aggregator) -> f64 {
 }
 
 fn compute_median_capacity(aggregators: &Aggregators) -> Option<f64> {
-    let active = aggregators.iterate().filter(|(_, aggregator)| aggregator.get_active_progress().is_some());
+    let active = aggregators.iterate_entries().filter(|(_, aggregator)| aggregator.get_active_progress().is_some());
     compute_median(active.map(|(_, aggregator)| get_capacity(aggregator))).filter(|&capacity| capacity > 0.0)
 }
 
 /// Measures the slow aggregators again when a round ends, so that one that has recovered gets its slices back.
 pub(super) fn update_speeds(aggregators: &mut Aggregators) {
     let Some(median_capacity) = compute_median_capacity(aggregators) else { return };
-    for (_, aggregator) in aggregators.iterate_mut().filter(|(_, aggregator)| aggregator.speed < 1.0) {
+    for (_, aggregator) in aggregators.iterate_entries_mut().filter(|(_, aggregator)| aggregator.speed < 1.0) {
         let speed = match aggregator.get_active_progress() {
             Some(_) => (get_capacity(aggregator) / median_capacity).max(aggregator.speed),
             None => aggregator.speed * SPEED_RECOVERY_FACTOR,
@@ -101,11 +101,12 @@ impl Leader {
 
 /// Moves the slices whose owner cannot fold them. A silent owner keeps its slices until a round needs them.
 fn plan_evacuation(aggregators: &Aggregators, live: Option<(&LiveState, &Round)>, now: u64) -> Moves {
-    let count_aggregators = |liveness| aggregators.iterate().filter(|(_, entry)| entry.liveness == liveness).count();
+    let count_aggregators =
+        |liveness| aggregators.iterate_entries().filter(|(_, entry)| entry.liveness == liveness).count();
     let is_majority_down = count_aggregators(Liveness::Down) > count_aggregators(Liveness::Up);
     let timeout_ms = aggregators.report_timeout_ms.max(if is_majority_down { MAJORITY_REPORT_TIMEOUT_MS } else { 0 });
     // After an outage of all aggregators, the first one to return must not receive every slice.
-    let candidates = aggregators.iterate().filter(|(_, aggregator)| aggregator.can_own());
+    let candidates = aggregators.iterate_entries().filter(|(_, aggregator)| aggregator.can_own());
     let Some(observed_since) = candidates.map(|(_, aggregator)| aggregator.responsive_since).min() else {
         return Vec::new();
     };
@@ -178,10 +179,10 @@ fn update_slow_timers(aggregators: &mut Aggregators, median_capacity: f64, now: 
             .get_active_progress()
             .map(|progress| progress.remaining_bytes as f64 / progress.share_bytes.max(1) as f64)
     };
-    let counts = aggregators.iterate().filter_map(|(_, aggregator)| get_remaining_site_count(aggregator));
+    let counts = aggregators.iterate_entries().filter_map(|(_, aggregator)| get_remaining_site_count(aggregator));
     let median_count = -compute_median(counts.map(|count| -count)).unwrap_or(0.0);
     let moved_at = aggregators.moved_at;
-    for (_, aggregator) in aggregators.iterate_mut() {
+    for (_, aggregator) in aggregators.iterate_entries_mut() {
         let is_slow =
             aggregator.get_active_progress().zip(aggregator.resources.as_ref()).is_some_and(|(progress, resources)| {
                 // The capacity lags behind the rate of an aggregator that is still raising its concurrency.
@@ -201,7 +202,7 @@ fn plan_relief(aggregators: &mut Aggregators, live: &LiveState, now: u64) -> Mov
     let Some(median_capacity) = compute_median_capacity(aggregators) else { return Vec::new() };
     update_slow_timers(aggregators, median_capacity, now);
     let is_slow = |aggregator: &Aggregator| aggregator.slow_since.is_some_and(|at| now - at >= SLOW_CONFIRMATION_MS);
-    if !aggregators.iterate().any(|(_, aggregator)| is_slow(aggregator)) {
+    if !aggregators.iterate_entries().any(|(_, aggregator)| is_slow(aggregator)) {
         return Vec::new();
     }
     let build_backlog = |(index, aggregator): (AggregatorIndex, &Aggregator)| {
@@ -217,7 +218,8 @@ fn plan_relief(aggregators: &mut Aggregators, live: &LiveState, now: u64) -> Mov
         movable_slices.sort_by(|left, right| left.1.total_cmp(&right.1));
         Backlog { index, bytes, capacity, movable_slices }
     };
-    let mut backlogs: Vec<_> = aggregators.iterate().filter(|(_, entry)| entry.can_own()).map(build_backlog).collect();
+    let mut backlogs: Vec<_> =
+        aggregators.iterate_entries().filter(|(_, entry)| entry.can_own()).map(build_backlog).collect();
     let get_finish_seconds = |backlogs: &[Backlog]| backlogs.iter().map(|b| b.get_seconds(0.0)).fold(0.0, f64::max);
     let initial_seconds = get_finish_seconds(&backlogs);
 
@@ -239,7 +241,7 @@ fn plan_relief(aggregators: &mut Aggregators, live: &LiveState, now: u64) -> Mov
     if initial_seconds - get_finish_seconds(&backlogs) < MIN_GAIN_SECONDS.max(MIN_GAIN_FRACTION * initial_seconds) {
         return Vec::new();
     }
-    for (_, aggregator) in aggregators.iterate_mut().filter(|(_, aggregator)| is_slow(aggregator)) {
+    for (_, aggregator) in aggregators.iterate_entries_mut().filter(|(_, aggregator)| is_slow(aggregator)) {
         aggregator.speed = get_capacity(aggregator) / median_capacity;
     }
     moves

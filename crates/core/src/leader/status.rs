@@ -101,7 +101,7 @@ impl Leader {
                 .flat_map(iterate_digests)
                 .all(|(key, digest)| self.aggregators.is_replicated(key, digest))
             && nodes.iter().all(|node| matches!(node.state, NodeState::Up | NodeState::Drained))
-            && !self.aggregators.iterate().any(|(_, aggregator)| aggregator.is_disk_failing());
+            && !self.aggregators.iterate_entries().any(|(_, aggregator)| aggregator.is_disk_failing());
         let live_round = self.live.as_ref().zip(state.get_live_round());
         ClusterStatus {
             leader: Some(self.name.clone()),
@@ -119,7 +119,7 @@ impl Leader {
         let mut warnings: Vec<String> = down_nodes
             .map(|node| format!("{} is down; start it, or replace it with `node add` and `node remove`", node.name))
             .collect();
-        for (_, aggregator) in self.aggregators.iterate() {
+        for (_, aggregator) in self.aggregators.iterate_entries() {
             let (name, address) = (&aggregator.spec.name, &aggregator.spec.public_address);
             if aggregator.is_disk_failing() {
                 warnings.push(format!("{name} cannot write to its disk; free space or replace the disk"));
@@ -143,7 +143,8 @@ impl Leader {
     }
 
     fn describe_live_round(&self, state: &ClusterState, live: &LiveState, round: &Round) -> LiveRound {
-        let reports: Vec<_> = self.aggregators.iterate().filter_map(|(_, entry)| entry.get_active_progress()).collect();
+        let reports: Vec<_> =
+            self.aggregators.iterate_entries().filter_map(|(_, entry)| entry.get_active_progress()).collect();
         let done_fractions: BTreeMap<_, _> = reports.iter().flat_map(|progress| progress.slices.clone()).collect();
         let slices: Vec<SliceStatus> = (live.geometry.iterate_slices().zip(&state.shards))
             .map(|(slice, shard): (SliceIndex, _)| SliceStatus {

@@ -37,7 +37,7 @@ pub(super) fn update_windows(
             ..uploading_sites.partition_point(|site| site <= window.end())
     };
     let mut changed_ranges = Vec::new();
-    for (_, aggregator) in aggregators.iterate_mut() {
+    for (_, aggregator) in aggregators.iterate_entries_mut() {
         let window = compute_window(aggregator, uploading_sites);
         if window == aggregator.window {
             continue;
@@ -66,7 +66,8 @@ impl Aggregator {
 impl Aggregators {
     /// Returns whether each owner of a slice has reported to this leader or has timed out.
     pub(super) fn has_all_owners_reported(&self) -> bool {
-        let mut owners = self.iterate().map(|(_, aggregator)| aggregator).filter(|owner| !owner.slices.is_empty());
+        let mut owners =
+            self.iterate_entries().map(|(_, aggregator)| aggregator).filter(|owner| !owner.slices.is_empty());
         owners.all(|owner| owner.resources.is_some() || owner.liveness == Liveness::Down)
     }
 }

@@ -88,7 +88,8 @@ impl Leader {
         let outcome = round.get_site_outcome(site);
         let mut targets = Vec::new();
         if outcome == SiteOutcome::Uploading {
-            let aggregators = self.aggregators.iterate().filter(|(_, aggregator)| aggregator.is_target_of(site));
+            let aggregators =
+                self.aggregators.iterate_entries().filter(|(_, aggregator)| aggregator.is_target_of(site));
             targets.extend(aggregators.map(|(_, aggregator)| aggregator.get_endpoint()));
         }
         let serial = BuildHasherDefault::<DefaultHasher>::new().hash_one((&outcome, &targets)) | 1;

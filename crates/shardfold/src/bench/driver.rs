@@ -107,7 +107,7 @@ impl<'a> Driver<'a> {
         report.preparation_seconds = started_at.elapsed().as_secs_f64();
         let previous_round = self.last_round;
         if share.count > 1 {
-            self.last_round = self.show_phase("joining", self.pass_barrier()).await?;
+            self.last_round = self.show_phase("joining", self.wait_at_barrier()).await?;
         }
 
         let download_round = (self.arguments.is_download_concurrent() && round_index > 0).then_some(previous_round);
@@ -170,7 +170,7 @@ impl<'a> Driver<'a> {
 
     /// Waits until every share has prepared its updates, with the cluster as the only channel between them: a round
     /// invites each share's first site, and aborts when the last of them declines.
-    async fn pass_barrier(&self) -> Result<RoundId> {
+    async fn wait_at_barrier(&self) -> Result<RoundId> {
         let round =
             self.open_or_join_round(self.arguments.existing.share.count, UNREACHED_TIME, UNREACHED_TIME).await?;
         self.first_site.decline_round(round).await?;

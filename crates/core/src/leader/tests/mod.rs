@@ -101,7 +101,7 @@ impl Harness {
     }
 
     fn run_tick(&mut self) {
-        for (proposal, command) in self.leader.tick(&self.fixture.state, self.fixture.now_ms).proposals {
+        for (proposal, command) in self.leader.handle_tick(&self.fixture.state, self.fixture.now_ms).proposals {
             self.fixture.commit(command.clone());
             self.proposals.push(command);
             self.leader.finish_proposal(proposal);
@@ -181,7 +181,7 @@ impl Harness {
     fn start_round(&mut self, pass_size: Option<u32>) {
         self.fixture.open_round(build_options(pass_size));
         self.run_tick();
-        self.fixture.offer(1..=self.fixture.state.sites.len() as u64);
+        self.fixture.offer_updates(1..=self.fixture.state.sites.len() as u64);
         self.run_for(REPORT_INTERVAL_MS);
     }
 

@@ -25,11 +25,11 @@ fn commit_after_balanced_copies_to_other_failure_domains() {
 fn ignore_report_from_before_a_name_returned_to_the_chain() {
     let mut harness = Harness::new(2, 2, 2);
     harness.fixture.open_round(build_options(None));
-    harness.fixture.offer([2]);
+    harness.fixture.offer_updates([2]);
     harness.finish_pass(0);
     let version = harness.fixture.state.version;
     harness.scripts.iter_mut().for_each(|script| script.applied_version = Some(version));
-    harness.fixture.offer([1]);
+    harness.fixture.offer_updates([1]);
     harness.fixture.drop_site(1);
     harness.run_for(1000);
     assert_eq!(harness.fixture.get_round().state, RoundState::Closed);
@@ -46,7 +46,7 @@ fn propose_each_command_once_and_tell_sites_only_applied_outcomes() {
     harness.scripts.iter_mut().for_each(|script| _ = script.sums.insert(key));
     let proposal_counts = [(); 3].map(|()| {
         harness.send_reports();
-        harness.leader.tick(&harness.fixture.state, harness.fixture.now_ms).proposals.len()
+        harness.leader.handle_tick(&harness.fixture.state, harness.fixture.now_ms).proposals.len()
     });
     assert_eq!(proposal_counts, [1, 0, 0]);
     assert_eq!(harness.poll_site(1, SiteReport::default()).outcome, crate::protocol::view::SiteOutcome::Uploading);
@@ -72,7 +72,7 @@ fn double_the_pause_after_an_offer_invalidates_speculation() {
     let mut harness = Harness::new(4, 2, 2);
     harness.fixture.open_round(build_options(Some(1)));
     let mut measure_runnable_count = |sites: &[u64], duration_ms| {
-        harness.fixture.offer(sites.iter().copied());
+        harness.fixture.offer_updates(sites.iter().copied());
         harness.run_for(duration_ms);
         harness.get_assignment(0).round.unwrap().runnable_group_count
     };
@@ -86,12 +86,12 @@ fn double_the_pause_after_an_offer_invalidates_speculation() {
 fn send_only_changes_since_the_cursor() {
     let mut harness = Harness::new(3, 2, 2);
     harness.fixture.open_round(build_options(None));
-    harness.fixture.offer([1, 2]);
+    harness.fixture.offer_updates([1, 2]);
     harness.run_for(1000);
     let first = harness.get_assignment(0);
     assert!(first.kept_results.is_some() && first.revocations.is_some());
     assert_eq!(harness.poll_assignment(0, first.cursor), None);
-    harness.fixture.offer([3]);
+    harness.fixture.offer_updates([3]);
     harness.fixture.drop_site(3);
     harness.run_tick();
     let second = harness.poll_assignment(0, first.cursor).unwrap();
@@ -157,7 +157,7 @@ fn open_scheduled_round_after_its_interval_on_the_latest_base() {
     let schedule = Schedule { every_ms: 10_000, options: build_options(None), is_base_latest: true };
     harness.call(&Identity::Operator, Request::SetSchedule(Some(schedule)));
     harness.run_for(REPORT_INTERVAL_MS);
-    harness.fixture.offer([1, 2]);
+    harness.fixture.offer_updates([1, 2]);
     harness.finish_pass(0);
     harness.run_for(9000);
     assert_eq!(harness.fixture.state.last_round, RoundId(1));

@@ -82,7 +82,7 @@ fn drop_only_the_site_whose_own_rate_misses_the_deadline() {
     }
 }
 
-/// One block in flight is a large part of this share, so the verdict comes later than for a large one.
+/// One block in flight is a large part of this share, so the decisions comes later than for a large one.
 #[test]
 fn drop_a_slow_site_with_a_small_share_by_the_deadline() {
     for (bytes_per_second, seconds, expected) in [(2000, 499, vec![]), (1000, 601, vec![(2, ErrorCode::DroppedSlow)])] {
@@ -144,7 +144,7 @@ fn move_window_with_the_first_needed_site_and_wake_only_affected_sites() {
     assert_eq!(count_targets(&mut harness, [1, 64, 65, 67]), [2, 2, 0, 0]);
     harness.scripts[0].progress.first_needed_site = Some(SiteId(3));
     harness.send_reports();
-    let topics = harness.leader.tick(&harness.fixture.state, harness.fixture.now_ms).changed_topics;
+    let topics = harness.leader.handle_tick(&harness.fixture.state, harness.fixture.now_ms).changed_topics;
     assert_eq!(topics[..topics.len() - 1], [1, 2, 65, 66].map(|site| Topic::Site(SiteId(site))));
     harness.scripts[0].progress.first_needed_site = None;
     harness.run_for(1000);
@@ -219,7 +219,7 @@ fn connect_no_high_id_during_the_first_burst_of_offers() {
     let mut harness = Harness::new(200, 2, 2);
     harness.fixture.open_round(build_options(None));
     harness.run_tick();
-    harness.fixture.offer([1, 200]);
+    harness.fixture.offer_updates([1, 200]);
     harness.run_tick();
     let count_targets =
         |harness: &mut Harness| [1, 200].map(|site| harness.poll_site(site, SiteReport::default()).targets.len());

@@ -194,7 +194,7 @@ impl LocalCluster {
         let mut started = Vec::new();
         let result = async {
             for node in &nodes {
-                if node.launch(&self.manifest.launch)? {
+                if node.start_process(&self.manifest.launch)? {
                     started.push(node.clone());
                 }
             }

@@ -77,7 +77,7 @@ impl LocalNode {
     }
 
     /// Starts the node in its own session, unless it is running. Returns whether it started it.
-    pub fn launch(&self, options: &LaunchOptions) -> Result<bool> {
+    pub fn start_process(&self, options: &LaunchOptions) -> Result<bool> {
         let _directory_lock = self.lock_directory()?;
         let Some(mut pid_file) = self.try_lock_pid_file()? else { return Ok(false) };
         self.remove_runtime_state();
