@@ -5,6 +5,7 @@
 
 mod aggregators;
 mod assignment;
+mod authorization;
 mod capacity;
 mod clock;
 mod copies;

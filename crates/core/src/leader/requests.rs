@@ -1,5 +1,6 @@
-//! The role rules, and the mapping of each request to a reply or a command.
+//! Maps each request to a reply or a command.
 
+use super::authorization::{authorize_request, get_participant, is_known};
 use super::views::{build_round_summary, build_round_view, list_sites};
 use super::{Leader, Step, Topic};
 use crate::cluster::{ClusterState, Command, Outcome, Round};
@@ -9,10 +10,9 @@ use crate::geometry::RoundKind;
 use crate::identity::Identity;
 use crate::ids::{RoundId, SiteId, UnixMillis};
 use crate::protocol::control::{Request, Response, RoundSelector};
-use crate::protocol::data::PUBLISHER_SITE;
 use crate::protocol::report::SiteReport;
 use crate::protocol::view::{RoundState, SiteOutcome};
-use crate::settings::{NodeRole, NodeSpec};
+use crate::settings::NodeSpec;
 
 /// Returns whether the coordinator must confirm its leadership and apply its log before it handles `request`.
 ///
@@ -26,64 +26,6 @@ pub fn is_linearizable(request: &Request) -> bool {
             | Request::Report(_)
             | Request::PollAssignment { .. }
     )
-}
-
-fn is_known(state: &ClusterState, identity: &Identity) -> bool {
-    let has_role = |name: &String, role| state.nodes.get(name).is_some_and(|node| node.spec.role == role);
-    match identity {
-        Identity::Operator => true,
-        Identity::Coordinator(name) => has_role(name, NodeRole::Coordinator),
-        Identity::Aggregator(name) => has_role(name, NodeRole::Aggregator),
-        Identity::Site { site, .. } => state.sites.get(site).is_some_and(|site| !site.is_revoked),
-    }
-}
-
-fn authorize(state: &ClusterState, identity: &Identity, request: &Request) -> Result<()> {
-    if state.revocations.is_revoked(identity) || !is_known(state, identity) {
-        return Err(Error::new(
-            ErrorCode::Unauthorized,
-            format!("the certificate of {identity} is revoked or unknown"),
-        ));
-    }
-    let is_aggregator = |node: &String| matches!(identity, Identity::Aggregator(name) if name == node);
-    let is_allowed = match request {
-        Request::GetModel { .. }
-        | Request::GetDirectory
-        | Request::RenewCertificate { .. }
-        | Request::Enroll { .. } => true,
-        Request::Offer { .. }
-        | Request::Decline { .. }
-        | Request::PollSite { .. }
-        | Request::GetRound { .. }
-        | Request::WaitRound { .. }
-        | Request::WaitNextRound { .. }
-        | Request::ListRounds
-        | Request::GetDownload(_)
-        | Request::ReleaseDownload { .. } => matches!(identity, Identity::Operator | Identity::Site { .. }),
-        Request::Register { .. } => matches!(identity, Identity::Aggregator(_)),
-        Request::Report(report) => is_aggregator(&report.holder.node),
-        Request::PollAssignment { holder, .. } => is_aggregator(&holder.node),
-        _ => *identity == Identity::Operator,
-    };
-    if is_allowed {
-        Ok(())
-    } else {
-        Err(Error::new(ErrorCode::Unauthorized, format!("{identity} may not make this request")))
-    }
-}
-
-/// Returns the site ID under which `identity` takes part in `round`.
-fn get_participant(round: &Round, identity: &Identity) -> Result<SiteId> {
-    let id = round.shape.round;
-    match (identity, round.shape.kind) {
-        (Identity::Site { site, .. }, RoundKind::Average) => Ok(*site),
-        (Identity::Operator, RoundKind::Publish) => Ok(PUBLISHER_SITE),
-        (_, RoundKind::Publish) => Err(Error::new(
-            ErrorCode::NotInvited,
-            format!("round {id} publishes an operator's model and invites no site"),
-        )),
-        _ => Err(Error::new(ErrorCode::Unauthorized, format!("taking part in round {id} needs a site's profile"))),
-    }
 }
 
 /// Sites learn only the addresses that they dial.
@@ -162,7 +104,7 @@ impl Leader {
                 handle_enrollment(state, now_ms, *site, secret, request_pem)
             }
             (None, _) => Err(Error::new(ErrorCode::Unauthorized, "this request needs a client certificate")),
-            (Some(identity), _) => authorize(state, identity, request)
+            (Some(identity), _) => authorize_request(state, identity, request)
                 .and_then(|()| self.dispatch_request(state, identity, request, may_wait)),
         };
         result.unwrap_or_else(|error| Step::Respond(Response::Error(error)))

@@ -3,6 +3,8 @@
 //! A site is evaluated only on what this leader observed while the site had been told to connect to a working
 //! aggregator. Time without a leader, and time behind other sites, never counts against it.
 
+mod reachability;
+
 use std::collections::BTreeMap;
 
 use super::aggregators::{AggregatorIndex, Aggregators};
@@ -29,17 +31,9 @@ const MIN_SUSPECT_MS: u64 = 500;
 const SLOW_MARGIN: f64 = 1.5;
 /// After the deadline, this much lag is enough to evaluate a site's rate.
 const MIN_OVERDUE_LAG_MS: u64 = 250;
-/// Complaints about an aggregator must last this long while it is up, which outlasts a reconnection.
-const COMPLAINT_CONFIRMATION_MS: u64 = 3000;
-/// The same while more than `MAX_INDEPENDENT_FAULT_COUNT` aggregators have complaints, which suggests a common cause.
-const COMMON_COMPLAINT_CONFIRMATION_MS: u64 = 10_000;
-const MAX_INDEPENDENT_FAULT_COUNT: usize = 4;
 /// Unlike a broken path, an overload shows in this many sites whose complaints resolve by themselves, or
 /// which send heartbeats but no bytes.
 const MIN_OVERLOAD_SITE_COUNT: usize = 16;
-const OVERLOAD_INTERVAL_MS: u64 = 10_000;
-/// How often in one round an unreachable aggregator may be tried again, in exchange for one that is unreachable now.
-const MAX_EXCHANGE_COUNT: u32 = 4;
 /// Older waits describe an aggregator that may have stopped.
 const MAX_REPORT_AGE_MS: u64 = 1000;
 
@@ -310,72 +304,6 @@ impl SiteMonitor {
             (ErrorCode::DroppedSilent, format!("it sent nothing for site_timeout ({timeout_ms} ms)"))
         })
     }
-
-    fn get_confirmation_ms(&self) -> u64 {
-        let is_common = self.complaints_since.len() > MAX_INDEPENDENT_FAULT_COUNT;
-        if is_common { COMMON_COMPLAINT_CONFIRMATION_MS } else { COMPLAINT_CONFIRMATION_MS }
-    }
-
-    /// Marks the aggregators that several sites, or all of their own, cannot reach.
-    fn check_reachability(&mut self, round: &Round, aggregators: &mut Aggregators, now: u64) {
-        let owner_count = aggregators.iterate_entries().filter(|(_, aggregator)| !aggregator.slices.is_empty()).count();
-        let mut complaint_counts: BTreeMap<AggregatorIndex, usize> = BTreeMap::new();
-        let (mut connecting_count, mut isolated_count) = (0, 0);
-        for site in round.iterate_uploading_sites() {
-            let record = self.records.get(&site).filter(|record| now - record.heartbeat_at < HEARTBEAT_TIMEOUT_MS);
-            let Some(SiteReport { unreachable, reachable_count, .. }) = record.map(|record| &record.report) else {
-                continue;
-            };
-            connecting_count += usize::from(*reachable_count > 0 || !unreachable.is_empty());
-            if *reachable_count == 0 && unreachable.len() >= owner_count.min(2) && owner_count > 1 {
-                isolated_count += 1;
-                continue;
-            }
-            let indexes = unreachable.iter().filter_map(|name| aggregators.find_index(name));
-            for index in indexes.filter(|&index| aggregators[index].is_target_of(site)) {
-                *complaint_counts.entry(index).or_default() += 1;
-            }
-        }
-        self.is_network_down = isolated_count >= 2 && 2 * isolated_count > connecting_count;
-        let recoveries = self.records.values().filter_map(|record| record.recovered_at);
-        let is_recent = |at: &u64| now - at < OVERLOAD_INTERVAL_MS;
-        self.is_overloaded = recoveries.filter(is_recent).count() >= MIN_OVERLOAD_SITE_COUNT
-            || self.mass_silence_at.iter().any(is_recent);
-        if self.is_overloaded {
-            // Moving slices would only add work.
-            complaint_counts.clear();
-        }
-        complaint_counts.retain(|&index, &mut count| {
-            let aggregator = &aggregators[index];
-            let targets = aggregator.window.iter().flat_map(|window| self.records.range(window.clone()));
-            let waits = aggregator.progress.iter().flat_map(|progress| &progress.waits);
-            // A witness shows that the aggregator can be reached.
-            let mut witnesses = targets.filter(|&(&site, record)| {
-                now - record.heartbeat_at < HEARTBEAT_TIMEOUT_MS
-                    && round.get_site_outcome(site) == SiteOutcome::Uploading
-                    && !record.report.unreachable.contains(&aggregator.spec.name)
-                    && !waits.clone().any(|wait| wait.site == site && wait.silent_ms >= COMPLAINT_CONFIRMATION_MS)
-            });
-            // A window that moves brings new targets, which have not had the time to complain.
-            let is_pending = self.complaints_since.contains_key(&index);
-            aggregator.can_own() && (count >= 2 || is_pending || witnesses.next().is_none())
-        });
-        self.complaints_since.retain(|index, _| complaint_counts.contains_key(index));
-        let confirmation_ms = self.get_confirmation_ms();
-        for index in complaint_counts.into_keys() {
-            let since = *self.complaints_since.entry(index).or_insert(now);
-            let is_confirmed = now - since.max(aggregators[index].responsive_since) >= confirmation_ms;
-            if is_confirmed && !aggregators.mark_unreachable(index) && self.exchange_count < MAX_EXCHANGE_COUNT {
-                let excluded =
-                    aggregators.iterate_entries_mut().find(|(_, entry)| entry.is_unreachable && entry.can_store());
-                if let Some((_, excluded)) = excluded {
-                    excluded.is_unreachable = false;
-                    aggregators[index].is_unreachable = true;
-                    self.exchange_count += 1;
-                }
-            }
-        }
-    }
 }
 
 /// Compares the time that the site needs at its own rate with the time from its offer to the deadline.
@@ -393,17 +321,4 @@ fn check_rate(record: &SiteRecord, evidence: &Evidence, round: &Round, limits: &
         let cause = format!("at its own rate it needs more than the {available_ms} ms from its offer to the deadline");
         (ErrorCode::DroppedSlow, cause)
     })
-}
-
-impl Aggregators {
-    /// At most half of the aggregators are excluded, so that a few badly connected sites cannot stop the cluster.
-    /// Returns whether this one is.
-    pub(super) fn mark_unreachable(&mut self, index: AggregatorIndex) -> bool {
-        let count_aggregators =
-            |predicate: fn(&_) -> bool| self.iterate_entries().filter(|(_, a)| predicate(a)).count();
-        let is_expendable =
-            count_aggregators(|a| a.can_own()) > count_aggregators(|a| a.is_unreachable && a.can_store()) + 1;
-        self[index].is_unreachable |= is_expendable;
-        self[index].is_unreachable
-    }
 }

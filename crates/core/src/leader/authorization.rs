@@ -1,0 +1,68 @@
+//! Which identity may make which request.
+
+use crate::cluster::{ClusterState, Round};
+use crate::error::{Error, ErrorCode, Result};
+use crate::geometry::RoundKind;
+use crate::identity::Identity;
+use crate::ids::SiteId;
+use crate::protocol::control::Request;
+use crate::protocol::data::PUBLISHER_SITE;
+use crate::settings::NodeRole;
+
+pub(super) fn is_known(state: &ClusterState, identity: &Identity) -> bool {
+    let has_role = |name: &String, role| state.nodes.get(name).is_some_and(|node| node.spec.role == role);
+    match identity {
+        Identity::Operator => true,
+        Identity::Coordinator(name) => has_role(name, NodeRole::Coordinator),
+        Identity::Aggregator(name) => has_role(name, NodeRole::Aggregator),
+        Identity::Site { site, .. } => state.sites.get(site).is_some_and(|site| !site.is_revoked),
+    }
+}
+
+pub(super) fn authorize_request(state: &ClusterState, identity: &Identity, request: &Request) -> Result<()> {
+    if state.revocations.is_revoked(identity) || !is_known(state, identity) {
+        return Err(Error::new(
+            ErrorCode::Unauthorized,
+            format!("the certificate of {identity} is revoked or unknown"),
+        ));
+    }
+    let is_aggregator = |node: &String| matches!(identity, Identity::Aggregator(name) if name == node);
+    let is_allowed = match request {
+        Request::GetModel { .. }
+        | Request::GetDirectory
+        | Request::RenewCertificate { .. }
+        | Request::Enroll { .. } => true,
+        Request::Offer { .. }
+        | Request::Decline { .. }
+        | Request::PollSite { .. }
+        | Request::GetRound { .. }
+        | Request::WaitRound { .. }
+        | Request::WaitNextRound { .. }
+        | Request::ListRounds
+        | Request::GetDownload(_)
+        | Request::ReleaseDownload { .. } => matches!(identity, Identity::Operator | Identity::Site { .. }),
+        Request::Register { .. } => matches!(identity, Identity::Aggregator(_)),
+        Request::Report(report) => is_aggregator(&report.holder.node),
+        Request::PollAssignment { holder, .. } => is_aggregator(&holder.node),
+        _ => *identity == Identity::Operator,
+    };
+    if is_allowed {
+        Ok(())
+    } else {
+        Err(Error::new(ErrorCode::Unauthorized, format!("{identity} may not make this request")))
+    }
+}
+
+/// Returns the site ID under which `identity` takes part in `round`.
+pub(super) fn get_participant(round: &Round, identity: &Identity) -> Result<SiteId> {
+    let id = round.shape.round;
+    match (identity, round.shape.kind) {
+        (Identity::Site { site, .. }, RoundKind::Average) => Ok(*site),
+        (Identity::Operator, RoundKind::Publish) => Ok(PUBLISHER_SITE),
+        (_, RoundKind::Publish) => Err(Error::new(
+            ErrorCode::NotInvited,
+            format!("round {id} publishes an operator's model and invites no site"),
+        )),
+        _ => Err(Error::new(ErrorCode::Unauthorized, format!("taking part in round {id} needs a site's profile"))),
+    }
+}
