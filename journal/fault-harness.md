@@ -3,7 +3,7 @@
 ## Problem
 
 The simulator checks the state machines, but not the sockets, files and timers around them. The promises also need a check
-that uses only what a user sees, and that was written from the contract without reading the implementation.
+that uses only what a user sees, and that was written from the promises without reading the implementation.
 
 ## Options
 

@@ -1,4 +1,4 @@
-"""The round commands, with the contract's exit codes and JSON."""
+"""The round commands, with their documented exit codes and JSON."""
 
 import json
 import os

@@ -1,4 +1,4 @@
-"""A small model with every kind of tensor, and the contract's arithmetic in PyTorch."""
+"""A small model with every kind of tensor, and the specified arithmetic in PyTorch."""
 
 from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor

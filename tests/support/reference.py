@@ -1,4 +1,4 @@
-"""The contract's arithmetic in NumPy, and test data whose sum depends on the order of addition."""
+"""The specified arithmetic in NumPy, and test data whose sum depends on the order of addition."""
 
 from collections.abc import Iterable, Mapping
 

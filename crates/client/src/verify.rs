@@ -1,6 +1,6 @@
 //! Replays the sequential reference from the sites' updates and compares it with a round's manifest.
 //!
-//! The arithmetic here is written from the contract, and deliberately shares no code with `core::arithmetic`.
+//! The arithmetic here is written from docs/files.md, and deliberately shares no code with `core::arithmetic`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-//! The contract's arithmetic on one range of lanes.
+//! The specified arithmetic (docs/files.md) on one range of lanes.
 //!
 //! `total = total + weight * value` rounds twice, never fused; the mean is one division; BF16 and F16 results are
 //! rounded once to nearest even. Lanes are independent, so vector instructions do not change any bit.

@@ -52,7 +52,7 @@ pub enum ErrorCode {
 }
 
 impl ErrorCode {
-    /// Returns the process exit code of the contract.
+    /// Returns the process exit code that docs/commands.md lists.
     pub fn get_exit_code(self) -> u8 {
         match self {
             Self::VerificationFailed => 1,

@@ -1,4 +1,4 @@
-//! Random updates, and the contract's arithmetic in a form that shares no code with the fold.
+//! Random updates, and the specified arithmetic in a form that shares no code with the fold.
 
 use half::{bf16, f16};
 use rand::Rng;
