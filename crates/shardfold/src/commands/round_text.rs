@@ -55,14 +55,14 @@ pub fn format_round_list(rounds: &[RoundSummary]) -> String {
 }
 
 pub fn format_explanation(explanation: &Explanation) -> String {
-    let mut lines = vec![format!(
-        "Round {}: {} after {}; received {}, of which {} were resent",
-        explanation.round,
-        format_variant(&explanation.state),
-        format_millis(explanation.elapsed_ms),
-        format_size(explanation.received_bytes),
-        format_size(explanation.resent_bytes),
-    )];
+    let (state, elapsed) = (format_variant(&explanation.state), format_millis(explanation.elapsed_ms));
+    let mut summary = format!("Round {}: {state} after {elapsed}", explanation.round);
+    // The counts are 0 also when this leader did not measure the round.
+    if explanation.received_bytes > 0 {
+        let [received, resent] = [explanation.received_bytes, explanation.resent_bytes].map(format_size);
+        summary += &format!("; received {received}, of which {resent} were resent");
+    }
+    let mut lines = vec![summary];
     lines.extend(explanation.findings.iter().map(|finding| format!("- {}", sanitize_text(finding))));
     lines.extend(format_stragglers(&explanation.stragglers));
     if !explanation.aggregators.is_empty() {
