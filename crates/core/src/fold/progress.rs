@@ -65,9 +65,9 @@ impl<B: Clone> Engine<B> {
         (block_count as f64 * self.share.input_bytes as f64 / share_row_count.max(1) as f64) as u64
     }
 
-    /// Returns how long a site may take to answer before it counts as lagging.
+    /// Returns how long credit and its block spend on the path. The time beyond that is the site's own.
     fn get_overdue_seconds(&self, state: &SiteState) -> f64 {
-        2.0 * state.round_trip.unwrap_or_default().as_secs_f64() + 0.1
+        1.25 * state.round_trip.unwrap_or_default().as_secs_f64() + 0.001
     }
 
     fn is_awaited(&self, site: SiteId, state: &SiteState) -> bool {
@@ -88,7 +88,8 @@ impl<B: Clone> Engine<B> {
             self.limits.max_ingress.map_or(MIN_ASSUMED_CAPACITY, |limit| MIN_ASSUMED_CAPACITY.min(limit as f64));
         let is_busy = self.controller.rate >= BUSY_FRACTION * self.controller.capacity.max(assumed_capacity);
 
-        let awaited = self.sites.iter().filter(|(site, state)| self.is_awaited(**site, state));
+        let awaited =
+            self.sites.range(..=*self.find_horizon().end()).filter(|(site, state)| self.is_awaited(**site, state));
         let awaited: Vec<SiteId> = awaited.map(|(site, _)| *site).collect();
         for site in std::mem::take(&mut self.statistics.awaited_sites) {
             if let Some(state) = self.sites.get_mut(&site).filter(|_| awaited.binary_search(&site).is_err()) {
