@@ -138,7 +138,7 @@ impl State {
         self.violation = self.violation.or((!condition).then_some(violation));
     }
 
-    fn register(&mut self, index: usize) -> Aggregator {
+    fn register_aggregator(&mut self, index: usize) -> Aggregator {
         let (node, disk) = (format!("aggregator-{index}"), DiskId(0));
         let command = Command::Register { node: node.clone(), disk, boot_id: self.cluster.get_version().0 };
         let Ok(Outcome::Registered(incarnation)) = self.apply_entry(command) else { panic!("not registered") };
@@ -294,7 +294,7 @@ impl Model for RoundModel {
         let mut state =
             State { cluster, aggregators: Vec::new(), proposal: None, has_restarted: false, violation: None };
         state.apply_entry(Command::Genesis(self.config.build_genesis())).unwrap();
-        state.aggregators = (0..2).map(|index| state.register(index)).collect();
+        state.aggregators = (0..2).map(|index| state.register_aggregator(index)).collect();
         state.apply_entry(Command::OpenRound { request_id: 0, options: self.config.round_options.clone() }).unwrap();
         self.initial_offers.iter().for_each(|&site| state.offer_update(site).unwrap());
         vec![state]
@@ -345,7 +345,7 @@ impl Model for RoundModel {
             }
             Event::RestartWithEmptyDisk(_) if state.has_restarted || !state.get_round().is_live() => return None,
             Event::RestartWithEmptyDisk(index) => {
-                (next.aggregators[index], next.has_restarted) = (next.register(index), true)
+                (next.aggregators[index], next.has_restarted) = (next.register_aggregator(index), true)
             }
             Event::Propose => next.proposal = Some(state.find_proposal()?),
             Event::ApplyProposal => next.apply_proposal()?,

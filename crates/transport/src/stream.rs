@@ -45,16 +45,16 @@ pub(crate) async fn complete_handshake(socket: &mut TcpStream, session: &mut rus
         let mut header = [0; HEADER_BYTES];
         socket.read_exact(&mut header).await?;
         // rustls names the fault in a header that is not TLS, and needs no body for that.
-        result = feed_session(session, &header);
+        result = process_tls_bytes(session, &header);
         if result.is_ok() {
             record.resize(parse_record_length(&header).map_err(convert_tls_error)? - HEADER_BYTES, 0);
             socket.read_exact(&mut record).await?;
-            result = feed_session(session, &record);
+            result = process_tls_bytes(session, &record);
         }
     }
 }
 
-fn feed_session(session: &mut rustls::Connection, mut bytes: &[u8]) -> io::Result<()> {
+fn process_tls_bytes(session: &mut rustls::Connection, mut bytes: &[u8]) -> io::Result<()> {
     while !bytes.is_empty() {
         if session.read_tls(&mut bytes)? == 0 {
             return Err(build_closed_error());

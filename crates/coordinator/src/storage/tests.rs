@@ -122,7 +122,7 @@ async fn reports_a_missing_or_truncated_file_as_corrupt() {
 }
 
 #[tokio::test]
-async fn never_serves_a_log_with_a_flipped_bit() {
+async fn refuse_a_log_with_a_flipped_bit() {
     let directory = create_used_directory().await;
     let path = directory.path().join(RAFT_DIRECTORY).join(LOG_FILE);
     let original = fs::read(&path).unwrap();

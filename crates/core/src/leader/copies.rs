@@ -93,7 +93,7 @@ impl Planner<'_> {
     }
 
     /// Orders one more copy of a sum that has too few. A destination gets at most `order_limit` orders in all.
-    fn replicate(&mut self, key: SumKey, digest: Digest, preferred: Option<AggregatorIndex>, order_limit: usize) {
+    fn replicate_sum(&mut self, key: SumKey, digest: Digest, preferred: Option<AggregatorIndex>, order_limit: usize) {
         let aggregators = self.aggregators;
         let copies = aggregators.iterate_valid_copies(key, digest);
         let Some(source) = copies.clone().min_by_key(|copy| !aggregators[copy.holder].can_store()) else { return };
@@ -192,7 +192,7 @@ impl Planner<'_> {
             let copies = self.aggregators.iterate_valid_copies(key, digest);
             match owner.filter(|&owner| copies.clone().all(|copy| copy.holder != owner)) {
                 Some(owner) => self.add_order(owner, key, digest),
-                None => self.replicate(key, digest, None, usize::MAX),
+                None => self.replicate_sum(key, digest, None, usize::MAX),
             }
         }
     }
@@ -200,7 +200,7 @@ impl Planner<'_> {
     fn plan_checkpoint(&mut self, key: SumKey) {
         let owner = self.get_owner(key.slice);
         if let Some(copy) = self.aggregators.iterate_copies(key).min_by_key(|copy| Some(copy.holder) != owner) {
-            self.replicate(key, copy.digest, owner, usize::MAX);
+            self.replicate_sum(key, copy.digest, owner, usize::MAX);
         }
     }
 }
@@ -256,7 +256,7 @@ impl Leader {
         let has_source = |key: &&SumKey| may_start_repairs && aggregators.iterate_copies(**key).next().is_some();
         for &key in running.chain(waiting.filter(has_source).take(order_limit * planner.ring.len())) {
             let digest = find_kept_digest(state, key).expect("repair_keys has only kept slices");
-            planner.replicate(key, digest, None, order_limit);
+            planner.replicate_sum(key, digest, None, order_limit);
         }
 
         let Planner { transfers, mut orders, .. } = planner;

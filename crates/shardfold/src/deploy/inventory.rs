@@ -64,10 +64,10 @@ impl Inventory {
     /// An aggregator's own values override `flags`, which override the file's `aggregator_defaults`.
     pub fn load(path: &Path, flags: &AggregatorOptions) -> Result<Self> {
         let file: InventoryFile = parse_toml(path, &read_text(path)?)?;
-        Self::build(file, flags).map_err(build_file_error("use", path))
+        Self::build_inventory(file, flags).map_err(build_file_error("use", path))
     }
 
-    fn build(file: InventoryFile, flags: &AggregatorOptions) -> std::result::Result<Self, String> {
+    fn build_inventory(file: InventoryFile, flags: &AggregatorOptions) -> std::result::Result<Self, String> {
         file.service.validate_values()?;
         let defaults = flags.merge_defaults(&file.aggregator_defaults.resources);
         let coordinators = file.coordinator.iter().map(|entry| (NodeRole::Coordinator, entry));
