@@ -12,7 +12,7 @@ use shardfold_core::fold::{Action, Engine, FoldOutcome, TICK_INTERVAL};
 use shardfold_core::geometry::{Geometry, RoundKind, get_length};
 use shardfold_core::ids::{RoundId, SiteId, SliceIndex};
 use shardfold_core::protocol::data::UploadCommand;
-use shardfold_core::protocol::report::TimeBreakdown;
+use shardfold_core::protocol::report::{RoundProgress, TimeBreakdown};
 
 use crate::leader::ModelLeader;
 use crate::network::{Delivery, Link, advance_links};
@@ -41,6 +41,8 @@ struct Model<'a> {
     tree: DigestTree,
     /// One for each site, and last the one that receives copies.
     links: Vec<Link>,
+    /// When each site's current connection was opened.
+    connected_at: Vec<Option<f64>>,
     now: f64,
     disk_queue: VecDeque<(f64, Option<Action<()>>)>,
     disk_busy_seconds: f64,
@@ -74,6 +76,7 @@ pub fn predict_round(scenario: &Scenario) -> Prediction {
         geometry,
         tree,
         links: links.chain([Link::new(hardware.ingress_rate)]).collect(),
+        connected_at: vec![None; site_count],
         now: 0.0,
         disk_queue: VecDeque::new(),
         disk_busy_seconds: 0.0,
@@ -117,7 +120,12 @@ impl Model<'_> {
     }
 
     fn apply_decisions(&mut self, leader: &mut ModelLeader, is_loss_due: bool) {
-        let waits = self.engine.build_progress().waits;
+        let RoundProgress { mut waits, first_needed_site, .. } = self.engine.build_progress();
+        // A site is judged only on the time since it was told to connect.
+        for wait in &mut waits {
+            let connected_seconds = self.connected_at[wait.site.0 as usize].map_or(0.0, |seconds| self.now - seconds);
+            wait.silent_ms = wait.silent_ms.min((connected_seconds * 1e3) as u64);
+        }
         let is_changed = leader.update_assignment(self.now, &waits, self.engine.is_spooling(), &self.replicated);
         let owned_count = leader.assignment.slices.len() as u32;
         if is_loss_due {
@@ -134,12 +142,14 @@ impl Model<'_> {
             self.engine.handle_assignment(&leader.assignment);
             let live_names = self.engine.get_live_names();
             self.copies.retain(|(key, _)| live_names.contains(&key.name));
-            for (site, _) in leader.assignment.changed_members.iter().filter(|(_, member)| !member.is_dropped) {
-                self.engine.handle_connected(*site).expect("the site has offered");
-                self.engine.handle_round_trip(
-                    *site,
-                    Duration::from_secs_f64(self.scenario.sites[site.0 as usize].round_trip_seconds),
-                );
+        }
+        for site in leader.iterate_targets(first_needed_site.unwrap_or_default()) {
+            let index = site.0 as usize;
+            // An accepted site is refused.
+            if self.connected_at[index].is_none() && self.engine.handle_connected(site).is_ok() {
+                self.connected_at[index] = Some(self.now);
+                let round_trip = Duration::from_secs_f64(self.scenario.sites[index].round_trip_seconds);
+                self.engine.handle_round_trip(site, round_trip);
             }
         }
     }
@@ -194,7 +204,10 @@ impl Model<'_> {
                 }
             }
             UploadCommand::Prove { slice } => self.engine.handle_proof(site, slice, &self.tree.build_proof(slice.0)),
-            UploadCommand::Close(_) => link.clear_transfers(),
+            UploadCommand::Close(_) => {
+                link.clear_transfers();
+                self.connected_at[site.0 as usize] = None;
+            }
             UploadCommand::Ping => {}
         }
     }

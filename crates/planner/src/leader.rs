@@ -46,6 +46,12 @@ impl<'a> ModelLeader<'a> {
         self.chain.iter().rfind(|pass| pass.group_index < self.assignment.accepted_group_count)
     }
 
+    /// Returns the sites that are told to connect to an aggregator whose first needed site is `first_site`.
+    pub fn iterate_targets(&self, first_site: SiteId) -> impl Iterator<Item = SiteId> {
+        let members = self.members.range(first_site..).filter(|(_, member)| !member.is_dropped);
+        members.map(|(site, _)| *site).take(self.scenario.hardware.limits.upload_connection_limit)
+    }
+
     /// `replicated` has the sums with two copies. Returns whether the assignment changed.
     pub fn update_assignment(
         &mut self,

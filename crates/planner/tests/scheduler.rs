@@ -111,3 +111,12 @@ fn stop_spooling_on_a_slow_disk() {
     assert!(predict_ratio(SpoolPolicy::Adaptive, 10e6, |_, _| ()) < 1.10);
     assert!(predict_ratio(SpoolPolicy::All, 10e6, |_, _| ()) > 2.0);
 }
+
+#[test]
+fn receive_every_update_of_more_sites_than_connections() {
+    let mut scenario = build_scenario(SpoolPolicy::None, FAST_DISK_RATE, |_, _| {});
+    scenario.hardware.limits.upload_connection_limit = 160;
+    let prediction = predict_round(&scenario);
+    assert_eq!(prediction.sent_bytes_per_accepted_byte, 1.0);
+    assert!(prediction.round_seconds.expect("the round commits") >= INGRESS_SECONDS);
+}
