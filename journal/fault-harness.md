@@ -23,6 +23,7 @@ that uses only what a user sees, and that was written from the promises without 
   stretched an 8 s round to 70 s.
 - With the cutoff equal to the deadline, a site that offered 6 s before it and needed 9 s was accepted, with a third of its
   bytes sent after the deadline. The only earlier test used a site five times too slow, and the harness has no near deadline.
+  Since a site's lag counts from one round trip on, an overrun of 1 s is refused within 0.2 s of the deadline.
 - The planted torn read at first changed nothing, because only node commands read `FAILPOINTS`.
 
 ## Wrong guesses
