@@ -39,6 +39,20 @@ tenth to a quarter of the timeout. Its parts were not timed separately.
 - **Extrapolating a site's rate from zero bytes.** An overloaded aggregator accepted 13 connections late, and the leader
   dropped those sites as too slow for a 24 h deadline. Lag now counts only once a site has connected.
 
+- **A 100 ms allowance before a site counts as lagging.** It hid up to 40% of a slow site's own time, so a site that missed the
+  deadline by 3 s was accepted. The independent promise check found it. Lag now starts after 1.25 round trips.
+- **Undoing an increase of the sender limit that gains nothing.** On separate machines the limit ran far above the senders
+  needed, and a replica of production sent 2.11 bytes for each accepted one. With 20% noise on the modelled ingress the old
+  rule sent 1.78 and 1.67 (two seeds; 1.46 without noise), and the new one 1.85 and 1.56. No clear gain, and stalls went from 1.07 to
+  1.11, so it was not kept. The problem is open.
+- **Tasks for every pass of a round.** With 10,000 sites and 128 slices on an aggregator, each report walked 40,000 tasks. Tasks
+  now exist only within two connection limits of the first needed site. That alone did not make 10,000 x 1,024 finish on one machine.
+
+## The three policies, measured
+
+The default was within 4% of the better fixed policy on all workloads with a fast disk (the largest gap: 1.06 against 1.02 with spread
+round trips), and better than both on stalls (1.11 / 1.06 / 1.09) and with a disk at 60% of the ingress (late offers: 1.50 / 1.31 / 2.75).
+
 ## Policies on slow disks
 
 Model, ingress 25 MB/s, 2 seeds; stream only / default / spool everything. docs/scheduling.md has the measured comparison.
