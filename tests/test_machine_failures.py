@@ -1,5 +1,6 @@
 """The failure table's rows about aggregators and coordinators."""
 
+import fcntl
 import json
 import random
 import signal
@@ -129,6 +130,20 @@ def test_start_directly_after_a_kill_leaves_the_node_running(create_cluster, wor
         cluster.signal_node(node, signal.SIGKILL)
         cluster.start_nodes(node)
         assert cluster.get_pid(node) not in (None, killed_pid)
+
+
+@pytest.mark.parametrize("node", ["aggregator-0", "coordinator-0"])
+def test_start_outlasts_a_process_that_is_slow_to_exit(create_cluster, workload, node):
+    """The test holds the lock on the `pid` file, as a killed process does during an uninterruptible write."""
+    cluster = create_cluster()
+    cluster.kill_nodes(node)
+    with (cluster.directory / "nodes" / node / "pid").open() as pid_file:
+        fcntl.flock(pid_file, fcntl.LOCK_EX)
+        (start,) = cluster.spawn_nodes([node])
+        time.sleep(2)
+    start.wait_for_exit().expect_success()
+    assert cluster.get_pid(node) is not None
+    workload.run_round(cluster)
 
 
 def test_committed_round_survives_the_loss_of_any_aggregator(create_cluster, workload):

@@ -191,16 +191,14 @@ impl LocalCluster {
     pub async fn start(&self, name: Option<&str>) -> Result<StartOutcome> {
         let nodes = name.map_or_else(|| self.load_nodes(), |name| Ok(vec![self.find_node(name)?]))?;
         let operator = Profile::load(&self.get_operator_profile_path())?;
-        let mut started = Vec::new();
-        let result = async {
-            for node in &nodes {
-                if node.start_process(&self.manifest.launch)? {
-                    started.push(node.clone());
-                }
+        let mut started: Vec<LocalNode> = Vec::new();
+        let start_once = |node: &LocalNode| {
+            if started.iter().all(|other| other.name != node.name) && node.start_process(&self.manifest.launch)? {
+                started.push(node.clone());
             }
-            readiness::wait_until_ready(&operator, &nodes, name.is_none()).await
+            Ok(())
         };
-        let status = match result.await {
+        let status = match readiness::start_until_ready(&operator, &nodes, name.is_none(), start_once).await {
             Ok(status) => status,
             Err(error) if name.is_some() || !self.is_new => return Err(error),
             Err(error) => return stop_nodes(&started).and(Err(error)),

@@ -6,7 +6,9 @@ use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
+use procfs::process::{Process, StatFlags};
 use rustix::process::{Pid, Signal};
 use serde::{Deserialize, Serialize};
 use shardfold_config::{AggregatorConfig, read_text};
@@ -21,6 +23,8 @@ use crate::deploy::directory::CONFIG_FILE_NAME;
 use crate::output::format_variant;
 
 const LOG_TAIL_BYTES: u64 = 1000;
+/// How long an exiting process gets to close the rest of its files.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How nodes are started.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -121,7 +125,17 @@ impl LocalNode {
         Ok(())
     }
 
+    /// An exiting process may release the lock on its `pid` file before its port and its data directory.
+    fn wait_for_exit(&self) {
+        let recorded_pid = fs::read_to_string(self.path.join("pid")).ok().and_then(|text| text.trim().parse().ok());
+        let started_at = Instant::now();
+        while recorded_pid.is_some_and(is_exiting) && started_at.elapsed() < EXIT_TIMEOUT {
+            std::thread::sleep(Duration::from_millis(2));
+        }
+    }
+
     fn remove_runtime_state(&self) {
+        self.wait_for_exit();
         let _ = fs::write(self.path.join("pid"), "");
         if let Some(cgroup) = self.find_cgroup() {
             cgroup.remove();
@@ -159,6 +173,13 @@ impl LocalNode {
             format!("{} exited; {} ends with: {last_line}", self.name, log_path.display()),
         )
     }
+}
+
+/// Returns whether a process has begun to exit and still has a thread that may hold files.
+fn is_exiting(pid: i32) -> bool {
+    Process::new(pid)
+        .and_then(|process| process.stat())
+        .is_ok_and(|stat| stat.flags & StatFlags::PF_EXITING.bits() != 0 && (stat.state != 'Z' || stat.num_threads > 1))
 }
 
 /// Runs between `fork` and `exec`.

@@ -42,18 +42,23 @@ impl LocalNode {
     }
 }
 
-/// Waits until each of `nodes` that is still a member serves and is up, and returns the leader's status.
+/// Starts `nodes`, waits until each that is still a member serves and is up, and returns the leader's status.
+///
+/// `start_once` starts a node unless it is running or was started by an earlier call. It is called until the node is
+/// ready, because a killed process counts as running until the kernel has closed its files.
 ///
 /// Without `needs_leader` other nodes may be down. A coordinator is then ready once it serves, and an aggregator,
 /// which serves only after it has heard from a leader, is also ready if no leader appears.
-pub async fn wait_until_ready(
+pub async fn start_until_ready(
     operator: &Profile,
     nodes: &[LocalNode],
     needs_leader: bool,
+    mut start_once: impl FnMut(&LocalNode) -> Result<()>,
 ) -> Result<Option<ClusterStatus>> {
     let tls = TlsContext::new(&operator.credentials)?;
     let control = ControlClient::new(tls.clone(), operator.coordinators.clone());
     let needs_status = needs_leader || nodes.iter().any(|node| node.role == NodeRole::Aggregator);
+    nodes.iter().try_for_each(&mut start_once)?;
     let started_at = Instant::now();
     let mut pending_nodes: Vec<_> = nodes.iter().collect();
     loop {
@@ -61,7 +66,7 @@ pub async fn wait_until_ready(
         let is_election_overdue = started_at.elapsed() > ELECTION_TIMEOUT;
         for node in std::mem::take(&mut pending_nodes) {
             let member = status.as_ref().map(|status| status.nodes.iter().find(|member| member.name == node.name));
-            let is_running = node.get_pid()?.is_some();
+            let is_running = node.get_pid()?.is_some() || start_once(node).and_then(|()| node.get_pid())?.is_some();
             let is_ready = match member {
                 // The node was removed, which is also why it may exit before a leader answers.
                 Some(None) => true,
