@@ -138,6 +138,21 @@ def test_full_disk_refuses_a_new_round_and_deletes_nothing(start_cluster, tmp_pa
     workload.check_commit(cluster, round_number, workload.start_submits(cluster, round_number))
 
 
+@pytest.mark.parametrize("element_count", [10_003, 100_003])
+def test_round_opened_directly_after_a_commit_respects_the_disk_limit(start_cluster, tmp_path, element_count):
+    """The limit has room for two rounds. With the smaller update, most of that is headers and padding."""
+    workload = Workload(tmp_path, [1, 2], element_count)
+    round_bytes = workload.update_bytes + SLICE_COUNT * FILE_OVERHEAD_BYTES
+    disk_limit = int(2.5 * round_bytes)
+    cluster = start_cluster(
+        workload.model_path, [1, 2], aggregators=2, slices=SLICE_COUNT, disk_limit=disk_limit, keep_rounds=100
+    )
+    for _ in range(2):
+        cluster.run_round(workload.paths, workload.weights)
+    assert cluster.run_command("round", "open").last_line.get("error") == "disk_full"
+    assert get_disk_bytes(cluster, "aggregator") <= 2 * disk_limit
+
+
 @pytest.mark.parametrize("round_count", [100, pytest.param(600, marks=pytest.mark.large)])
 def test_resources_level_off_over_many_rounds(start_cluster, workload, round_count):
     """Every second round is abandoned mid-upload, by a site whose connections stay open. Idle connections

@@ -17,7 +17,7 @@ use shardfold_transport::ControlClient;
 
 use crate::dispatch::update_state;
 use crate::node::{LiveRound, Node, State};
-use crate::resources::{describe_resources, measure_usage};
+use crate::resources::{count_available_disk_bytes, describe_resources, measure_usage};
 
 const RETRY_DURATION: Duration = Duration::from_secs(10);
 const REPORT_INTERVAL: Duration = Duration::from_millis(REPORT_INTERVAL_MS);
@@ -80,8 +80,9 @@ async fn send_reports(node: &Arc<Node>, holder: &Holder) -> Result<Infallible> {
         }
         sequence += 1;
         let report = update_state(node, |state| {
+            let disk_bytes = count_available_disk_bytes(state);
             if let Some(round) = &mut state.round {
-                round.engine.handle_disk_space(state.usage.disk_available_bytes);
+                round.engine.handle_disk_space(disk_bytes);
             }
             AggregatorReport {
                 holder: holder.clone(),

@@ -4,14 +4,16 @@ use std::io;
 use std::sync::atomic::Ordering;
 
 use procfs::process::Process;
-use shardfold_core::protocol::report::Resources;
+use shardfold_core::chain::SumName;
+use shardfold_core::protocol::report::{Resources, SUM_FILE_OVERHEAD_BYTES};
 
 use crate::node::{Node, State};
 
 /// The last measurements, which take system calls and so are made outside the lock.
 #[derive(Clone, Copy, Default)]
 pub struct Usage {
-    pub disk_available_bytes: u64,
+    /// The free space and all that is stored, within `disk_limit`.
+    disk_capacity_bytes: u64,
     memory_bytes: u64,
     peak_memory_bytes: u64,
     cpu_seconds: f64,
@@ -23,19 +25,14 @@ pub fn measure_usage(node: &Node) -> io::Result<()> {
     let free_bytes = node.directory.measure_free_bytes()?;
     let mut state = node.state.lock();
 
-    let (mut kept_bytes, mut reclaimable_bytes) = (0, node.directory.get_work_bytes());
-    for stored in state.index.iterate_sums().filter(|stored| stored.is_durable()) {
-        let is_kept = state.retention.is_kept_result(&stored.sum.key.name);
-        *(if is_kept { &mut kept_bytes } else { &mut reclaimable_bytes }) += stored.sum.byte_count;
-    }
-    let allowed_bytes = node.config.disk_limit.unwrap_or(u64::MAX).saturating_sub(kept_bytes);
+    let stored_bytes = node.directory.get_work_bytes() + count_durable_bytes(&state, |_| true);
 
     // Sockets hold at most the outstanding credit, and a send buffer for each download.
     let credit_count = state.round.as_ref().map_or(0, |round| round.engine.count_requested_blocks());
     let socket_bytes = (credit_count * node.get_block_bytes()) as u64 + node.readers.get_send_bytes();
     let memory_bytes = status.vmrss.unwrap_or(0) * 1024 + socket_bytes;
     state.usage = Usage {
-        disk_available_bytes: allowed_bytes.min(free_bytes + reclaimable_bytes),
+        disk_capacity_bytes: node.config.disk_limit.unwrap_or(u64::MAX).min(free_bytes + stored_bytes),
         memory_bytes,
         peak_memory_bytes: state.usage.peak_memory_bytes.max(memory_bytes).max(status.vmhwm.unwrap_or(0) * 1024),
         cpu_seconds: cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9,
@@ -43,12 +40,23 @@ pub fn measure_usage(node: &Node) -> io::Result<()> {
     Ok(())
 }
 
+fn count_durable_bytes(state: &State, is_counted: impl Fn(&SumName) -> bool) -> u64 {
+    let sums = state.index.iterate_sums().filter(|stored| stored.is_durable() && is_counted(&stored.sum.key.name));
+    sums.map(|stored| stored.sum.byte_count + SUM_FILE_OVERHEAD_BYTES).sum()
+}
+
+/// The kept results are counted at each call, because the leader admits a round by the first report after a commit.
+pub fn count_available_disk_bytes(state: &State) -> u64 {
+    let kept_bytes = count_durable_bytes(state, |name| state.retention.is_kept_result(name));
+    state.usage.disk_capacity_bytes.saturating_sub(kept_bytes)
+}
+
 pub fn describe_resources(node: &Node, state: &State) -> Resources {
     let engine = state.round.as_ref().map(|round| &round.engine);
     let (ingress_rate, ingress_capacity) = engine.map(|engine| engine.get_ingress_rates()).unwrap_or_default();
     Resources {
         upload_connection_limit: node.budget.upload_connection_limit as u32,
-        disk_available_bytes: state.usage.disk_available_bytes,
+        disk_available_bytes: count_available_disk_bytes(state),
         spool_bytes: engine.map_or(0, |engine| engine.get_spool_bytes()),
         is_spooling: engine.is_some_and(|engine| engine.is_spooling()),
         is_disk_failing: state.is_disk_failing(),

@@ -6,6 +6,7 @@ use crate::chain::RoundShape;
 use crate::cluster::ClusterState;
 use crate::error::{Error, ErrorCode, Result};
 use crate::geometry::Geometry;
+use crate::protocol::report::SUM_FILE_OVERHEAD_BYTES;
 
 /// Besides the passes up to its next checkpoint, an aggregator holds its base and a replica of the base and of that
 /// checkpoint.
@@ -33,8 +34,9 @@ impl Leader {
     pub(super) fn check_capacity(&self, state: &ClusterState, shape: &RoundShape) -> Result<()> {
         let geometry = Geometry::new(&state.get_model().vector, shape.kind);
         let partial_sum_count = count_partial_sums(shape) as u64;
-        let bytes_per_vector = partial_sum_count * 4 * geometry.lane_count
-            + RESULT_SHARE_COUNT * geometry.get_output_range(0..geometry.lane_count).end;
+        let overhead_bytes = u64::from(geometry.slice_count) * SUM_FILE_OVERHEAD_BYTES;
+        let bytes_per_vector = partial_sum_count * (4 * geometry.lane_count + overhead_bytes)
+            + RESULT_SHARE_COUNT * (geometry.get_output_range(0..geometry.lane_count).end + overhead_bytes);
         let slice_count = geometry.slice_count as usize;
         let working = self.aggregators.iterate_entries().filter(|(_, aggregator)| aggregator.can_store());
         let average_slice_count = slice_count.div_ceil(working.clone().count().max(1));

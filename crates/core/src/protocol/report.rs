@@ -8,6 +8,8 @@ use crate::ids::{Holder, NodeName, RoundId, SiteId, SliceIndex, Version};
 
 /// An aggregator reports at least this often, and at once when its sums or its applied version change.
 pub const REPORT_INTERVAL_MS: u64 = 200;
+/// The disk space that is charged for a sum's file besides its content: a header page, and padding to a whole page.
+pub const SUM_FILE_OVERHEAD_BYTES: u64 = 8192;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AggregatorReport {
@@ -34,7 +36,8 @@ pub struct SumChanges {
 pub struct Resources {
     /// How many sites may be connected for upload at once.
     pub upload_connection_limit: u32,
-    /// The bytes that a round may use: the free space, and all that is stored other than kept results.
+    /// The bytes that a round may use: the free space, and all that is stored other than the results that are
+    /// kept at the report's `applied_version`.
     pub disk_available_bytes: u64,
     pub spool_bytes: u64,
     /// Whether inputs are kept on disk in this round, which makes speculation free of resends.

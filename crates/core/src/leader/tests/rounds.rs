@@ -4,6 +4,7 @@ use super::*;
 use crate::cluster::tests::LANE_COUNT;
 use crate::ids::RoundId;
 use crate::protocol::control::{READER_PIN_MS, RoundChange, RoundSelector, Schedule};
+use crate::protocol::report::SUM_FILE_OVERHEAD_BYTES;
 use crate::protocol::view::RoundState;
 
 #[test]
@@ -134,7 +135,7 @@ fn keep_old_round_while_a_reader_pins_it() {
 #[test]
 fn refuse_round_that_a_disk_cannot_hold() {
     let mut harness = Harness::new(8, 4, 8);
-    let share_bytes = LANE_COUNT;
+    let share_bytes = LANE_COUNT + 2 * SUM_FILE_OVERHEAD_BYTES;
     let mut open_round = |available_bytes, pass_size| {
         harness.scripts[3].resources.disk_available_bytes = available_bytes;
         harness.run_for(REPORT_INTERVAL_MS);
