@@ -2,9 +2,6 @@
 
 import shutil
 import signal
-import tomllib
-import urllib.error
-import urllib.request
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -13,6 +10,7 @@ from playwright.sync_api import Page, expect, sync_playwright
 
 from tests.support.cluster import Cluster
 from tests.support.command import DEFAULT_TIMEOUT_SECONDS, wait_until
+from tests.support.monitor import fetch_metrics, fetch_url, get_monitor_url
 from tests.support.workload import Workload
 
 MARKUP = '<img src=x onerror="window.isInjected=true">'
@@ -32,21 +30,6 @@ def page() -> Iterator[Page]:
         page.on("pageerror", lambda error: errors.append(error))
         yield page
         assert errors == []
-
-
-def get_monitor_url(cluster: Cluster, node: str) -> str:
-    config = tomllib.loads((cluster.directory / "nodes" / node / "config.toml").read_text())
-    return f"http://{config['monitor_listen']}"
-
-
-def fetch_url(url: str, method: str = "GET") -> tuple[int, str]:
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    try:
-        response = opener.open(urllib.request.Request(url, method=method), timeout=DEFAULT_TIMEOUT_SECONDS)
-    except urllib.error.HTTPError as error:
-        response = error
-    with response:
-        return response.status, response.read().decode()
 
 
 def list_followers(cluster: Cluster) -> list[str]:
@@ -136,14 +119,10 @@ def test_metrics_follow_the_cluster_and_the_endpoint_is_read_only(
     cluster: Cluster, workload: Workload
 ) -> None:
     round_number = workload.run_round(cluster)
-
-    def fetch_metrics() -> dict[str, float]:
-        text = fetch_url(f"{get_monitor_url(cluster, cluster.get_leader())}/metrics")[1]
-        samples = (line.rsplit(" ", 1) for line in text.splitlines() if not line.startswith("#"))
-        return {name: float(value) for name, value in samples}
-
     metrics = wait_until(
-        fetch_metrics, "committed round", lambda m: m.get("shardfold_cluster_committed_round") == round_number
+        lambda: fetch_metrics(cluster, cluster.get_leader()),
+        "committed round",
+        lambda m: m.get("shardfold_cluster_committed_round") == round_number,
     )
     assert metrics["shardfold_coordinator_is_leader"] == 1
     assert metrics["shardfold_coordinator_log_commit_seconds_count"] > 0

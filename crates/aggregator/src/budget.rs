@@ -70,6 +70,8 @@ pub struct Budget {
     pub download_bytes: u64,
     /// Copies in progress, in each direction.
     pub copy_count: usize,
+    /// Sums forwarded during their fold, in each direction. Those that arrive share the copies' chunks.
+    pub forward_count: usize,
     /// The largest send buffer of a download or a copy. `None` leaves it to the kernel.
     pub send_buffer_bytes: Option<u64>,
     /// Concurrent disk operations on sums, and on the spool.
@@ -109,6 +111,7 @@ impl Budget {
         let handshake_count = upload_connection_limit / 4;
         let disk_operation_count = (memory_limit / 32_000_000).clamp(2, 12);
         let copy_count = (memory_limit / 64_000_000).clamp(1, 8);
+        let forward_count = copy_count - 1;
         let download_bytes = memory_limit * 4 / 25;
         let reader_connection_count = (memory_limit / 300_000).min(4096);
         let send_buffer_bytes = (download_bytes / 80).clamp(400 * KIB, AUTOTUNED_SEND_BYTES);
@@ -123,6 +126,7 @@ impl Budget {
             + download_bytes
             + 2 * slab_bytes as u64 // Blocks and disk chunks may each have a slab that is mostly unused.
             + copy_count * (COPY_USER_BYTES + send_buffer_bytes + 2 * DISK_CHUNK_BYTES as u64 + COPY_RECEIVE_BYTES)
+            + forward_count * (UNSENT_BYTES + send_buffer_bytes + COPY_RECEIVE_BYTES)
             + disk_operation_count * DISK_CHUNK_BYTES as u64;
         // A requested block has a buffer, and may also sit in the socket with a quarter of packet overhead.
         let bytes_per_block = (block_bytes + block_bytes * 5 / 4) as u64;
@@ -142,6 +146,7 @@ impl Budget {
             reader_connection_count: reader_connection_count as usize,
             download_bytes,
             copy_count: copy_count as usize,
+            forward_count: forward_count as usize,
             send_buffer_bytes: (send_buffer_bytes < AUTOTUNED_SEND_BYTES).then_some(send_buffer_bytes),
             disk_operation_count: disk_operation_count as usize,
         })

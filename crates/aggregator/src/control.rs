@@ -147,6 +147,7 @@ fn apply_assignment(node: &Node, state: &mut State, assignment: Assignment) {
     state.index.delete_garbage(|name| state.retention.is_garbage(name));
     state.cursor = assignment.cursor;
     state.copy_orders = assignment.copies;
+    state.replicas = assignment.replicas;
     if let Some(revocations) = assignment.revocations {
         state.revocations = revocations;
         close_revoked_uploads(state);

@@ -5,7 +5,6 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use shardfold_core::chain::{SumKey, SumKind};
 use shardfold_core::digest::SliceChecksum;
 use shardfold_core::fold::{Action, BlockAddress, BlockBuffer, Engine, FoldJob, TICK_INTERVAL, TaskId, UpstreamSource};
 use shardfold_core::geometry::{Geometry, get_length};
@@ -14,6 +13,7 @@ use shardfold_core::protocol::data::UploadCommand;
 use tokio::time::MissedTickBehavior;
 
 use crate::buffer::Block;
+use crate::copy::TaskWriter;
 use crate::node::{LiveRound, Node, State, run_blocking};
 use crate::planted_bugs;
 use crate::scrub::scrub_sum;
@@ -96,7 +96,7 @@ fn start_action(
         }
         Action::Write { task, blocks } => start_write(node.clone(), round, task, blocks),
         Action::Seal { task, is_durable } => {
-            tokio::spawn(seal_task(node.clone(), round.writers[&task].clone(), task, is_durable));
+            tokio::spawn(seal_task(node.clone(), round.writers[&task].file.clone(), task, is_durable));
         }
         Action::DiscardTask(task) => drop(round.writers.remove(&task)),
         Action::DiscardSum(key) => {
@@ -115,24 +115,13 @@ fn start_action(
     }
 }
 
-fn get_sum_bytes(geometry: &Geometry, key: SumKey) -> u64 {
-    let lanes = geometry.get_slice_lanes(key.slice);
-    match key.name.kind {
-        SumKind::Partial => get_length(&lanes) as u64 * 4,
-        SumKind::Final => get_length(&geometry.get_output_range(lanes)) as u64,
-    }
-}
-
 fn start_write(node: Arc<Node>, round: &mut LiveRound, task: TaskId, blocks: Vec<Block>) {
-    let create_writer = || {
-        let byte_count = get_sum_bytes(round.engine.get_geometry(), task.key);
-        Arc::new(SumWriter::new(&node.directory, task.key, byte_count, node.get_block_bytes()))
-    };
+    let create_writer =
+        || Arc::new(TaskWriter::new(&node, task.key, round.engine.get_geometry().count_sum_bytes(task.key)));
     let writer = round.writers.entry(task).or_insert_with(create_writer).clone();
     tokio::spawn(async move {
         let block_count = blocks.len();
-        let result =
-            node.run_disk_operation(move |staging| writer.append(blocks.iter().map(Block::get_bytes), staging)).await;
+        let result = writer.append_blocks(&node, blocks).await;
         let is_written = result.inspect_err(|error| node.record_disk_failure(error)).is_ok();
         update_engine(&node, task.key.name.round, |engine| engine.handle_written(task, block_count, is_written));
     });
@@ -159,7 +148,7 @@ fn start_upstream_read(
     source: UpstreamSource,
 ) {
     let (writer, stored) = match source {
-        UpstreamSource::Task(upstream) => (round.writers.get(&upstream).cloned(), None),
+        UpstreamSource::Task(upstream) => (round.writers.get(&upstream).map(|writer| writer.file.clone()), None),
         UpstreamSource::Sealed(key) => (None, index.get_sum(&key).cloned()),
     };
     let length = get_length(&round.engine.get_geometry().get_block_lanes(task.key.slice, block)) * 4;

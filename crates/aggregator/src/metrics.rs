@@ -40,6 +40,11 @@ impl Collector for NodeCollector {
                 "Bytes of sums sent to readers and aggregators",
                 self.0.sent_bytes.load(Ordering::Relaxed) as f64,
             ),
+            (
+                "staged_bytes",
+                "Bytes of copies that arrived while their source was still folding",
+                self.0.copies.staged_bytes.load(Ordering::Relaxed) as f64,
+            ),
             ("cpu_seconds", "CPU time of the process", resources.cpu_seconds),
         ];
         let gauges = [

@@ -14,15 +14,16 @@ use shardfold_core::fold::{Engine, TaskId};
 use shardfold_core::geometry::VectorSpec;
 use shardfold_core::identity::Revocations;
 use shardfold_core::ids::SiteId;
-use shardfold_core::protocol::assignment::{AssignmentCursor, CopyOrder};
+use shardfold_core::protocol::assignment::{AssignmentCursor, CopyOrder, Replica};
 use shardfold_transport::{ControlClient, RateLimiter, TlsContext};
 use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::budget::{Budget, COPY_CHUNK_BYTES, DISK_CHUNK_BYTES, READER_CHUNK_BYTES, choose_thread_count};
 use crate::buffer::{Block, Buffer, BufferPool};
+use crate::copy::{Copies, TaskWriter};
 use crate::readers::Readers;
 use crate::resources::Usage;
-use crate::store::{DataDirectory, StoredSum, SumIndex, SumWriter, WorkFile};
+use crate::store::{DataDirectory, StoredSum, SumIndex, WorkFile};
 use crate::upload::UploadHandle;
 
 /// How long a failed write or sync marks the disk as failing.
@@ -47,6 +48,7 @@ pub struct Node {
     pub egress: RateLimiter,
     pub spool_permits: Semaphore,
     pub readers: Readers,
+    pub copies: Copies,
     pub copy_source_permits: Semaphore,
     pub received_bytes: AtomicU64,
     pub sent_bytes: AtomicU64,
@@ -69,6 +71,7 @@ pub struct State {
     pub retention: Retention,
     pub revocations: Revocations,
     pub copy_orders: Vec<CopyOrder>,
+    pub replicas: Vec<Replica>,
     pub index: SumIndex,
     pub round: Option<LiveRound>,
     pub usage: Usage,
@@ -80,7 +83,7 @@ pub struct State {
 pub struct LiveRound {
     pub engine: Engine<Block>,
     pub uploads: HashMap<SiteId, UploadHandle>,
-    pub writers: HashMap<TaskId, Arc<SumWriter>>,
+    pub writers: HashMap<TaskId, Arc<TaskWriter>>,
     pub spool_files: HashMap<SiteId, Arc<WorkFile>>,
 }
 
@@ -104,6 +107,7 @@ impl Node {
             egress: RateLimiter::new(config.max_egress),
             spool_permits: Semaphore::new(budget.disk_operation_count),
             readers: Readers::new(&budget),
+            copies: Copies::new(&budget),
             copy_source_permits: Semaphore::new(budget.copy_count),
             disk_permits: Semaphore::new(budget.disk_operation_count),
             received_bytes: AtomicU64::new(0),

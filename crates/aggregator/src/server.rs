@@ -18,7 +18,7 @@ use tokio::time::timeout;
 use crate::budget::UNSENT_BYTES;
 use crate::node::Node;
 use crate::readers::set_send_buffer;
-use crate::{download, scrub, upload};
+use crate::{copy, download, scrub, upload};
 
 pub const MAX_MESSAGE_BYTES: usize = 2048;
 /// How long a peer may take to send its first byte or its next request.
@@ -105,6 +105,9 @@ impl Server {
             // Boxed, so that the tasks of readers do not reserve the memory of this future.
             return Box::pin(upload::serve_upload(&self.node, identity, round, reader, writer, waiting_permit)).await;
         }
+        if let DataRequest::Stage { key } = request {
+            return Box::pin(copy::serve_stage(&self.node, identity, key, reader, writer)).await;
+        }
         drop(waiting_permit);
         let is_peer = matches!(identity, Identity::Aggregator(_));
         let peer_permit = is_peer.then(|| self.peer_permits.try_acquire().ok()).flatten();
@@ -117,9 +120,9 @@ impl Server {
                 return send_reply(&mut writer, Err(error)).await;
             }
             match request {
-                DataRequest::Upload { .. } => {
+                DataRequest::Upload { .. } | DataRequest::Stage { .. } => {
                     let error =
-                        Error::new(ErrorCode::InvalidArgument, "an upload must be a connection's first request");
+                        Error::new(ErrorCode::InvalidArgument, "Upload and Stage must be a connection's first request");
                     return send_reply(&mut writer, Err(error)).await;
                 }
                 DataRequest::Read { key, offset } => {

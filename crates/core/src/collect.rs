@@ -49,8 +49,15 @@ mod tests {
         assert!(!retention.is_garbage(&deleted));
         for kept_results in [Some(vec![kept]), None] {
             let (cursor, last_round) = (Default::default(), RoundId(3));
-            let assignment =
-                Assignment { cursor, last_round, kept_results, revocations: None, round: None, copies: vec![] };
+            let assignment = Assignment {
+                cursor,
+                last_round,
+                kept_results,
+                revocations: None,
+                round: None,
+                copies: vec![],
+                replicas: vec![],
+            };
             retention.apply_assignment(&assignment, [live].into());
             assert_eq!(
                 [deleted, kept, live, future].map(|name| retention.is_garbage(&name)),

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::chain::{SumKey, SumKind};
 use crate::digest::Digest;
 use crate::ids::SliceIndex;
 use crate::layout::{LaneType, Layout, Segment};
@@ -127,6 +128,14 @@ impl Geometry {
     /// Returns the byte range of `lanes` in a result.
     pub fn get_output_range(&self, lanes: Range<u64>) -> Range<u64> {
         self.get_offsets(lanes.start).1..self.get_offsets(lanes.end).1
+    }
+
+    pub fn count_sum_bytes(&self, key: SumKey) -> u64 {
+        let lanes = self.get_slice_lanes(key.slice);
+        match key.name.kind {
+            SumKind::Partial => get_length(&lanes) as u64 * 4,
+            SumKind::Final => get_length(&self.get_output_range(lanes)) as u64,
+        }
     }
 
     /// Returns the runs that cover `lanes`, with offsets relative to `lanes.start`.

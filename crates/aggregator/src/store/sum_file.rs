@@ -5,6 +5,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, IoSlice};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
@@ -119,6 +120,12 @@ impl SumWriter {
         cursor.offset += whole_count as u64;
         cursor.tail = staging[whole_count..filled_count].to_vec();
         Ok(())
+    }
+
+    /// Returns the part of the content that is not yet appended.
+    pub fn get_missing_range(&self) -> Range<u64> {
+        let cursor = self.cursor.lock();
+        cursor.offset + cursor.tail.len() as u64..self.byte_count
     }
 
     /// Fills `buffer` from the page-aligned `offset` of the written content.

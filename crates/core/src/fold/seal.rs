@@ -4,13 +4,18 @@ use std::time::Duration;
 
 use super::pass::Phase;
 use super::{Action, Engine, TaskId};
-use crate::chain::SumKey;
+use crate::chain::{SumKey, SumName};
 use crate::digest::Digest;
 use crate::ids::SliceIndex;
 
 const DISK_ERROR_BACKOFF: Duration = Duration::from_millis(500);
 
 impl<B: Clone> Engine<B> {
+    /// Returns whether the leader will order a copy of `name` once it is sealed.
+    pub fn is_checkpoint(&self, name: &SumName) -> bool {
+        self.chain.iter().any(|pass| pass.name == *name && pass.group.is_checkpoint)
+    }
+
     pub(super) fn seal_if_ready(&mut self, index: usize, slice: SliceIndex) {
         let Some(pass) = self.passes.get(index) else { return };
         let Some(task) = pass.tasks.get(&slice) else { return };

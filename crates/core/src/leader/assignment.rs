@@ -21,6 +21,7 @@ impl Leader {
             revocations: is_unknown(state.revocations_changed_at).then(|| state.revocations.clone()),
             round: state.get_live_round().map(|round| self.build_round_assignment(round, aggregator, known.version)),
             copies: aggregator.copies.clone(),
+            replicas: self.live.iter().flat_map(|_| self.aggregators.predict_replicas(aggregator)).collect(),
         }
     }
 

@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Leader;
-use super::aggregators::{AggregatorIndex, Aggregators, SumCopy};
+use super::aggregators::{Aggregator, AggregatorIndex, Aggregators, SumCopy};
 use crate::chain::SumKey;
 use crate::cluster::{Acceptance, ClusterState, get_required_copy_count};
 use crate::digest::Digest;
 use crate::ids::{RoundId, SliceIndex};
-use crate::protocol::assignment::{CopyOrder, HeldSum};
+use crate::protocol::assignment::{CopyOrder, HeldSum, Replica};
 
 /// An aggregator's replicas spread over this many others.
 const REPLICA_FANOUT: usize = 8;
@@ -61,6 +61,52 @@ impl Aggregators {
     pub(super) fn is_replicated(&self, key: SumKey, digest: Digest) -> bool {
         let stored = self.iterate_valid_copies(key, digest).filter(|copy| self[copy.holder].can_store());
         stored.count() >= get_required_copy_count()
+    }
+
+    /// Returns the aggregators that can store, in index order.
+    fn build_ring(&self) -> Vec<AggregatorIndex> {
+        self.iterate_entries().filter(|(_, entry)| entry.can_store()).map(|(index, _)| index).collect()
+    }
+
+    /// Chooses among the aggregators that follow `source`, so that every aggregator receives about as many replicas
+    /// as it sends.
+    fn choose_destination(
+        &self,
+        ring: &[AggregatorIndex],
+        source: AggregatorIndex,
+        slice: SliceIndex,
+        preferred: Option<AggregatorIndex>,
+        attempt: usize,
+        is_candidate: impl Fn(AggregatorIndex) -> bool,
+    ) -> Option<AggregatorIndex> {
+        let holder = &self[source];
+        let is_other_domain = |index: &AggregatorIndex| self[*index].spec.failure_domain != holder.spec.failure_domain;
+        // A copy that is about to be given up does not constrain the failure domain.
+        let is_domain_required = holder.can_store() && attempt < 2 && ring.iter().any(is_other_domain);
+        let is_suitable =
+            |index: &AggregatorIndex| is_candidate(*index) && (!is_domain_required || is_other_domain(index));
+        let (before, after) = ring.split_at(ring.partition_point(|&index| index < source));
+        // Neighbors in one failure domain have the same successors, and start at different ones.
+        let offset = before.iter().rev().take_while(|index| !is_other_domain(index)).count();
+        let offset = if is_domain_required { offset } else { 0 };
+        preferred.filter(is_suitable).or_else(|| {
+            let successors = after.iter().chain(before).copied().filter(is_suitable);
+            let candidates: Vec<_> = successors.take(offset + REPLICA_FANOUT).collect();
+            let rank = holder.slices.binary_search(&slice).unwrap_or(slice.0 as usize);
+            let index = (offset + (rank + attempt) % REPLICA_FANOUT).checked_rem(candidates.len())?;
+            Some(candidates[index])
+        })
+    }
+
+    /// Returns the first destination that `replicate_sum` would choose now for each slice of `owner`.
+    pub(super) fn predict_replicas(&self, owner: &Aggregator) -> Vec<Replica> {
+        let ring = self.build_ring();
+        let predict_replica = |&slice: &SliceIndex| {
+            let source = self.owners[slice.0 as usize]?;
+            let spec = &self[self.choose_destination(&ring, source, slice, None, 0, |index| index != source)?].spec;
+            Some(Replica { slice, node: spec.name.clone(), address: spec.private_address.clone() })
+        };
+        owner.slices.iter().filter_map(predict_replica).collect()
     }
 }
 
@@ -127,8 +173,14 @@ impl Planner<'_> {
                     && self.can_receive(index, key)
                     && !transfer.destinations.contains(&index)
             };
-            let chosen =
-                self.choose_destination(source.holder, key.slice, preferred, transfer.timeout_count, is_candidate);
+            let chosen = aggregators.choose_destination(
+                &self.ring,
+                source.holder,
+                key.slice,
+                preferred,
+                transfer.timeout_count,
+                is_candidate,
+            );
             if let Some(destination) = chosen {
                 // The first destination stays, because its transfer may only be slow.
                 transfer.destinations.truncate(1);
@@ -150,36 +202,6 @@ impl Planner<'_> {
         let share_bytes =
             source.byte_count as f64 * self.aggregators.owners.len().div_ceil(self.ring.len().max(1)) as f64;
         MIN_COPY_TIMEOUT_MS + (COPY_TIMEOUT_FACTOR * 1000.0 * share_bytes / rate) as u64
-    }
-
-    /// Chooses among the aggregators that follow `source`, so that every aggregator receives about as many replicas
-    /// as it sends.
-    fn choose_destination(
-        &self,
-        source: AggregatorIndex,
-        slice: SliceIndex,
-        preferred: Option<AggregatorIndex>,
-        attempt: usize,
-        is_candidate: impl Fn(AggregatorIndex) -> bool,
-    ) -> Option<AggregatorIndex> {
-        let holder = &self.aggregators[source];
-        let is_other_domain =
-            |index: &AggregatorIndex| self.aggregators[*index].spec.failure_domain != holder.spec.failure_domain;
-        // A copy that is about to be given up does not constrain the failure domain.
-        let is_domain_required = holder.can_store() && attempt < 2 && self.ring.iter().any(is_other_domain);
-        let is_suitable =
-            |index: &AggregatorIndex| is_candidate(*index) && (!is_domain_required || is_other_domain(index));
-        let (before, after) = self.ring.split_at(self.ring.partition_point(|&index| index < source));
-        // Neighbors in one failure domain have the same successors, and start at different ones.
-        let offset = before.iter().rev().take_while(|index| !is_other_domain(index)).count();
-        let offset = if is_domain_required { offset } else { 0 };
-        preferred.filter(is_suitable).or_else(|| {
-            let successors = after.iter().chain(before).copied().filter(is_suitable);
-            let candidates: Vec<_> = successors.take(offset + REPLICA_FANOUT).collect();
-            let rank = holder.slices.binary_search(&slice).unwrap_or(slice.0 as usize);
-            let index = (offset + (rank + attempt) % REPLICA_FANOUT).checked_rem(candidates.len())?;
-            Some(candidates[index])
-        })
     }
 
     fn get_owner(&self, slice: SliceIndex) -> Option<AggregatorIndex> {
@@ -228,11 +250,7 @@ impl Leader {
         let base = state.get_live_round().and_then(|round| round.acceptance.as_ref());
         let mut planner = Planner {
             aggregators,
-            ring: aggregators
-                .iterate_entries()
-                .filter(|(_, entry)| entry.can_store())
-                .map(|(index, _)| index)
-                .collect(),
+            ring: aggregators.build_ring(),
             now: self.clock.get_now(),
             previous: &replication.transfers,
             copied_at: &mut replication.copied_at,

@@ -28,6 +28,16 @@ pub struct Assignment {
     pub round: Option<RoundAssignment>,
     /// The sums to copy from other aggregators, most urgent first.
     pub copies: Vec<CopyOrder>,
+    /// Where the live round's sums of each owned slice will be ordered to, unless an aggregator fails meanwhile.
+    pub replicas: Vec<Replica>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replica {
+    pub slice: SliceIndex,
+    pub node: NodeName,
+    /// The node's private address.
+    pub address: String,
 }
 
 /// The live round.

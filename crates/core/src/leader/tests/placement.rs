@@ -152,3 +152,18 @@ fn wait_longer_for_an_aggregator_while_many_sites_dial_a_new_leader() {
     harness.run_for(2000);
     assert_eq!(harness.count_slices(), [0, 4, 4, 4]);
 }
+
+#[test]
+fn order_each_copy_to_the_predicted_replica() {
+    let mut harness = Harness::new(2, 5, 17);
+    assert!(harness.get_assignment(0).replicas.is_empty());
+    harness.start_round(None);
+    let replicas = (0..5).flat_map(|index| harness.get_assignment(index).replicas);
+    let predicted: BTreeSet<_> = replicas.map(|replica| (replica.slice, replica.node)).collect();
+    harness.seal_sum(harness.fixture.build_chain()[0].name);
+    let list_orders = |index| {
+        harness.get_assignment(index).copies.into_iter().map(move |order| (order.sum.key.slice, get_name(index)))
+    };
+    assert_eq!(predicted.len(), 17);
+    assert_eq!((0..5).flat_map(list_orders).collect::<BTreeSet<_>>(), predicted);
+}

@@ -1,20 +1,30 @@
 //! Carries out the leader's copy orders: replication, repair, and the base of a slice that has moved here.
 
+mod forward;
+mod receive;
+mod staging;
+
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+pub use forward::TaskWriter;
 use shardfold_core::error::Result;
 use shardfold_core::protocol::assignment::{CopyOrder, HeldSum};
 use shardfold_core::protocol::data::DataRequest;
-use shardfold_transport::{ExpectedPeer, FrameReader};
+use shardfold_transport::{ExpectedPeer, FrameReader, FrameWriter};
 use socket2::SockRef;
+pub use staging::serve_stage;
+use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::timeout;
 
-use crate::budget::{COPY_RECEIVE_BYTES, DISK_CHUNK_BYTES};
-use crate::buffer::Buffer;
+use self::receive::receive_content;
+use self::staging::StagedSums;
+use crate::budget::{Budget, COPY_RECEIVE_BYTES};
 use crate::dispatch::update_state;
 use crate::node::Node;
 use crate::server::MAX_MESSAGE_BYTES;
@@ -23,6 +33,30 @@ use crate::store::SumWriter;
 /// How long a source may send nothing.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// How long a forwarded sum waits, at either end, for the stream of an earlier one to finish.
+const PERMIT_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// What the copies and the forwarded sums of one aggregator share.
+pub struct Copies {
+    /// The bytes of sealed copies that had arrived before their order.
+    pub staged_bytes: AtomicU64,
+    staged: StagedSums,
+    chunk_permits: Semaphore,
+    forward_permits: Arc<Semaphore>,
+    staging_permits: Arc<Semaphore>,
+}
+
+impl Copies {
+    pub fn new(budget: &Budget) -> Self {
+        Self {
+            staged_bytes: AtomicU64::new(0),
+            staged: StagedSums::default(),
+            chunk_permits: Semaphore::new(2 * budget.copy_count),
+            forward_permits: Arc::new(Semaphore::new(budget.forward_count)),
+            staging_permits: Arc::new(Semaphore::new(budget.forward_count)),
+        }
+    }
+}
 
 /// Keeps the most urgent missing sums in progress, and cancels those that are no longer ordered.
 pub async fn run_copies(node: Arc<Node>) {
@@ -31,6 +65,7 @@ pub async fn run_copies(node: Arc<Node>) {
     let mut running: HashMap<HeldSum, (AbortHandle, CopyOrder)> = HashMap::new();
     let mut failure_counts: HashMap<HeldSum, usize> = HashMap::new();
     loop {
+        node.copies.staged.discard_unneeded(&node.state.lock());
         let mut orders = list_missing_sums(&node);
         failure_counts.retain(|sum, _| orders.iter().any(|order| order.sum == *sum));
         running.retain(|sum, (task, started)| {
@@ -42,8 +77,10 @@ pub async fn run_copies(node: Arc<Node>) {
             }
             is_ordered
         });
-        // An order that keeps failing does not hold up the others.
-        orders.sort_by_key(|order| failure_counts.get(&order.sum).copied());
+        // An order that keeps failing does not hold up the others, and a staged sum usually needs only its seal.
+        orders.sort_by_cached_key(|order| {
+            (failure_counts.get(&order.sum).copied(), !node.copies.staged.has_sum(&order.sum.key))
+        });
         for mut order in orders {
             if running.len() < node.budget.copy_count && !running.contains_key(&order.sum) {
                 let source_index = failure_counts.get(&order.sum).map_or(0, |count| count % order.sources.len());
@@ -75,60 +112,53 @@ fn list_missing_sums(node: &Node) -> Vec<CopyOrder> {
 
 /// Copies from the order's first source, and returns whether that worked.
 async fn attempt_copy(node: Arc<Node>, order: CopyOrder) -> (HeldSum, bool) {
-    let (source, address) = &order.sources[0];
-    let result = copy_sum(&node, order.sum, source, address).await;
+    let result = copy_sum(&node, &order).await;
     if let Err(error) = &result {
-        tracing::info!(key = ?order.sum.key, source, %error, "cannot copy a sum");
+        tracing::info!(key = ?order.sum.key, source = order.sources[0].0, %error, "cannot copy a sum");
         tokio::time::sleep(RETRY_DELAY).await;
     }
     (order.sum, result.is_ok())
 }
 
-async fn copy_sum(node: &Arc<Node>, sum: HeldSum, source: &str, address: &str) -> io::Result<()> {
-    let connection = node.tls.connect(address, ExpectedPeer::Aggregator(source.into())).await?;
-    SockRef::from(connection.get_socket()).set_recv_buffer_size(COPY_RECEIVE_BYTES as usize / 2)?;
-    let (mut reader, mut writer) = connection.split();
-    writer.send_message(&DataRequest::Read { key: sum.key, offset: 0 }).await?;
-    let reply: Result<u64> = timeout(STALL_TIMEOUT, reader.read_message(MAX_MESSAGE_BYTES)).await??;
-    let byte_count = reply.map_err(io::Error::other)?;
-    if byte_count != sum.byte_count {
-        return Err(io::Error::other(format!("the source has {byte_count} bytes, expected {}", sum.byte_count)));
+fn set_receive_buffer(socket: &TcpStream) -> io::Result<()> {
+    SockRef::from(socket).set_recv_buffer_size(COPY_RECEIVE_BYTES as usize / 2)
+}
+
+/// Continues the sum's staged prefix, if there is one. An attempt that fails discards it.
+async fn copy_sum(node: &Arc<Node>, order: &CopyOrder) -> io::Result<()> {
+    let HeldSum { key, byte_count, .. } = order.sum;
+    let create_file = || Arc::new(SumWriter::new(&node.directory, key, byte_count, node.get_block_bytes()));
+    let file = node.copies.staged.take_prefix(order).await.unwrap_or_else(create_file);
+    let staged_bytes = file.get_missing_range().start;
+    if staged_bytes < byte_count {
+        let (mut reader, mut writer) = request_content(node, order, staged_bytes).await?;
+        receive_content(node, &mut reader, &file, STALL_TIMEOUT).await?;
+        // A staged prefix may be from a discarded attempt, which says nothing about the source's file.
+        if staged_bytes == 0 && file.describe_sum() != order.sum {
+            writer.send_message(&DataRequest::Scrub { key }).await?;
+            let _: Result<u64> = timeout(STALL_TIMEOUT, reader.read_message(MAX_MESSAGE_BYTES)).await??;
+        }
     }
-    let file = Arc::new(SumWriter::new(&node.directory, sum.key, byte_count, node.get_block_bytes()));
-    // Each chunk is written while the next one arrives.
-    let mut previous = None;
-    for offset in (0..byte_count).step_by(DISK_CHUNK_BYTES) {
-        let mut chunk = node.disk_chunk_pool.take_buffer((byte_count - offset).min(DISK_CHUNK_BYTES as u64) as usize);
-        tokio::try_join!(
-            write_chunk(node, file.clone(), previous.take()),
-            receive_chunk(node, &mut reader, chunk.get_bytes_mut())
-        )?;
-        previous = Some(chunk);
-    }
-    write_chunk(node, file.clone(), previous).await?;
-    if file.describe_sum() != sum {
-        writer.send_message(&DataRequest::Scrub { key: sum.key }).await?;
-        let _: Result<u64> = timeout(STALL_TIMEOUT, reader.read_message(MAX_MESSAGE_BYTES)).await??;
+    if file.describe_sum() != order.sum {
         return Err(io::Error::other("the received bytes do not match the digest"));
     }
+    node.copies.staged_bytes.fetch_add(staged_bytes, Ordering::Relaxed);
     // A task of its own, because a cancelled copy must not leave a renamed file outside the index.
     tokio::spawn(seal_copy(node.clone(), file)).await?
 }
 
-async fn write_chunk(node: &Node, file: Arc<SumWriter>, chunk: Option<Buffer>) -> io::Result<()> {
-    let Some(chunk) = chunk else { return Ok(()) };
-    let write = node.run_disk_operation(move |staging| file.append([chunk.get_bytes()], staging));
-    write.await.inspect_err(|error| node.record_disk_failure(error))
-}
-
-async fn receive_chunk(node: &Node, reader: &mut FrameReader, chunk: &mut [u8]) -> io::Result<()> {
-    let mut filled_count = 0;
-    while filled_count < chunk.len() {
-        let byte_count = timeout(STALL_TIMEOUT, reader.read_partial_payload(&mut chunk[filled_count..])).await??;
-        node.record_ingress(byte_count).await;
-        filled_count += byte_count;
+async fn request_content(node: &Node, order: &CopyOrder, offset: u64) -> io::Result<(FrameReader, FrameWriter)> {
+    let (source, address) = &order.sources[0];
+    let connection = node.tls.connect(address, ExpectedPeer::Aggregator(source.into())).await?;
+    set_receive_buffer(connection.get_socket())?;
+    let (mut reader, mut writer) = connection.split();
+    writer.send_message(&DataRequest::Read { key: order.sum.key, offset }).await?;
+    let reply: Result<u64> = timeout(STALL_TIMEOUT, reader.read_message(MAX_MESSAGE_BYTES)).await??;
+    let (byte_count, expected_count) = (reply.map_err(io::Error::other)?, order.sum.byte_count - offset);
+    if byte_count != expected_count {
+        return Err(io::Error::other(format!("the source has {byte_count} bytes, expected {expected_count}")));
     }
-    Ok(())
+    Ok((reader, writer))
 }
 
 async fn seal_copy(node: Arc<Node>, file: Arc<SumWriter>) -> io::Result<()> {

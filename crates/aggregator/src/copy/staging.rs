@@ -1,0 +1,118 @@
+//! Stages the sums that their owners forward during the fold.
+//!
+//! A staged sum is a file in `work/` that is never reported, served or folded. It becomes a copy only through the
+//! leader's order, after its digest matches the order's.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shardfold_core::chain::SumKey;
+use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::identity::Identity;
+use shardfold_core::ids::NodeName;
+use shardfold_core::protocol::assignment::CopyOrder;
+use shardfold_transport::{FrameReader, FrameWriter};
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::receive::{ReceiveError, receive_content};
+use super::{PERMIT_TIMEOUT, STALL_TIMEOUT, set_receive_buffer};
+use crate::node::{Node, State};
+use crate::resources::count_available_disk_bytes;
+use crate::server::{build_overload_error, send_reply};
+use crate::store::SumWriter;
+
+/// A fold pauses while it waits for a site. A stream that is silent for longer gives up its permit.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+struct StagedSum {
+    source: NodeName,
+    /// Ends with the stream, and returns the file unless a write failed.
+    task: AbortOnDropHandle<Option<Arc<SumWriter>>>,
+}
+
+/// Dropping an entry closes its connection and deletes its file.
+#[derive(Default)]
+pub(super) struct StagedSums(Mutex<HashMap<SumKey, StagedSum>>);
+
+impl StagedSums {
+    pub fn has_sum(&self, key: &SumKey) -> bool {
+        self.0.lock().contains_key(key)
+    }
+
+    pub fn discard_unneeded(&self, state: &State) {
+        self.0.lock().retain(|key, _| find_needed_bytes(state, *key).is_ok());
+    }
+
+    /// Removes the order's sum, and returns the prefix that has arrived once its stream has ended.
+    pub async fn take_prefix(&self, order: &CopyOrder) -> Option<Arc<SumWriter>> {
+        let staged = self.0.lock().remove(&order.sum.key)?;
+        // A source has ended its stream before it reports the sum. Any other aggregator's stream may hang.
+        order.sources.iter().find(|(name, _)| *name == staged.source)?;
+        let file = timeout(STALL_TIMEOUT, staged.task).await.ok()?.ok()??;
+        (file.get_missing_range().end == order.sum.byte_count).then_some(file)
+    }
+}
+
+/// Returns the size of a sum of the live round that the leader may still order.
+fn find_needed_bytes(state: &State, key: SumKey) -> Result<u64> {
+    let round = state.round.as_ref().filter(|round| round.engine.get_round() == key.name.round);
+    let geometry = round.map(|round| round.engine.get_geometry()).filter(|geometry| key.slice.0 < geometry.slice_count);
+    let is_needed = !state.retention.is_garbage(&key.name) && state.index.get_sum(&key).is_none();
+    geometry.filter(|_| is_needed).map(|geometry| geometry.count_sum_bytes(key)).ok_or_else(|| {
+        Error::new(ErrorCode::NotFound, format!("slice {} of round {} needs no copy here", key.slice, key.name.round))
+    })
+}
+
+async fn admit_stream(node: &Node, identity: Identity, key: SumKey) -> Result<(NodeName, u64, OwnedSemaphorePermit)> {
+    let Identity::Aggregator(source) = identity else {
+        return Err(Error::new(ErrorCode::Unauthorized, format!("{identity} may not stage a sum")));
+    };
+    let byte_count = node.retry_on_assignment(|| find_needed_bytes(&node.state.lock(), key)).await?;
+    // A staged sum may never be ordered, so it does not take the last of the space.
+    let free_bytes = node.directory.measure_free_bytes().unwrap_or(0);
+    let available_bytes = count_available_disk_bytes(&node.state.lock());
+    if free_bytes.min(available_bytes) < 4 * byte_count {
+        return Err(build_overload_error("disk space for staged sums"));
+    }
+    // A restarted task replaces its earlier stream.
+    node.copies.staged.0.lock().remove(&key);
+    match timeout(PERMIT_TIMEOUT, node.copies.staging_permits.clone().acquire_owned()).await {
+        Ok(Ok(permit)) => Ok((source, byte_count, permit)),
+        _ => Err(build_overload_error("staged sums")),
+    }
+}
+
+/// Answers `DataRequest::Stage`, and receives the sum in the background.
+pub async fn serve_stage(
+    node: &Arc<Node>,
+    identity: Identity,
+    key: SumKey,
+    mut reader: FrameReader,
+    mut writer: FrameWriter,
+) -> io::Result<()> {
+    let (source, byte_count, permit) = match admit_stream(node, identity, key).await {
+        Ok(admission) => admission,
+        Err(error) => return send_reply(&mut writer, Err(error)).await,
+    };
+    set_receive_buffer(writer.get_socket())?;
+    let file = Arc::new(SumWriter::new(&node.directory, key, byte_count, node.get_block_bytes()));
+    let task_node = node.clone();
+    let receive = async move {
+        let _permit = permit;
+        send_reply(&mut writer, Ok(byte_count)).await.ok()?;
+        let result = receive_content(&task_node, &mut reader, &file, IDLE_TIMEOUT).await;
+        (!matches!(result, Err(ReceiveError::Disk(_)))).then_some(file)
+    };
+    // The state's lock keeps an assignment from discarding unneeded sums between the check and the insertion.
+    let state = node.state.lock();
+    if find_needed_bytes(&state, key).is_ok() {
+        let mut sums = node.copies.staged.0.lock();
+        sums.insert(key, StagedSum { source, task: AbortOnDropHandle::new(tokio::spawn(receive)) });
+    }
+    Ok(())
+}
