@@ -136,7 +136,7 @@ def measure_disk(directory: Path, byte_count: int, cores: str) -> dict[str, floa
 def measure_round(
     binary: Path, cluster: Path, number: int, update: Path, options: argparse.Namespace
 ) -> dict[str, float]:
-    """Returns each step's GB/s, and each command's GB per CPU-second."""
+    """Returns each step's GB/s, each command's GB per CPU-second, and the start-up time."""
 
     def run_client(profile: str, *arguments: object) -> Run:
         return run_command(options.client_cores, binary, *arguments, "--profile", cluster / profile)
@@ -160,11 +160,17 @@ def measure_round(
     seconds = {"offer": first_byte_at, "upload": max(last_byte_at - first_byte_at, 1e-3)}
     seconds |= {name: run.seconds for name, run in runs.items()}
     seconds |= {f"{name} per CPU-second": run.cpu_seconds for name, run in {"submit": submit, **runs}.items()}
-    return {name: gigabytes / value for name, value in seconds.items()}
+    figures = {name: gigabytes / value for name, value in seconds.items()}
+    if not options.mock_aggregators:
+        # A process start, a handshake and one call to the leader.
+        figures["status, ms"] = 1000 * run_client("operator.toml", "status").seconds
+    return figures
 
 
 @contextlib.contextmanager
-def start_cluster(cluster: Path, model: Path, options: argparse.Namespace) -> Iterator[None]:
+def start_cluster(cluster: Path, model: Path, options: argparse.Namespace) -> Iterator[float]:
+    """Yields the seconds until the cluster was ready."""
+    started_at = time.monotonic()
     if options.mock_aggregators:
         (cluster / "sites").mkdir(parents=True)
         mock = [RELEASE_DIRECTORY / "examples/mock_cluster", model, cluster / "sites/1.toml"]
@@ -173,14 +179,14 @@ def start_cluster(cluster: Path, model: Path, options: argparse.Namespace) -> It
             try:
                 assert process.stdout
                 process.stdout.readline()
-                yield
+                yield time.monotonic() - started_at
             finally:
                 process.kill()
     else:
         local = [options.cluster_cores, options.binary[0], "local"]
         run_command(*local, "start", cluster, "--like", model, "--sites", 1, "--keep-rounds", 1)
         try:
-            yield
+            yield time.monotonic() - started_at
         finally:
             run_command(*local, "stop", cluster)
 
@@ -194,7 +200,8 @@ def measure_case(case: Case, options: argparse.Namespace) -> dict[tuple[str, str
         byte_count, cluster = int(options.gigabytes * 1e9), Path(cluster_parent, "cluster")
         update = write_update(Path(directory), case, byte_count)
         round_numbers = itertools.count(1)
-        with start_cluster(cluster, update, options):
+        with start_cluster(cluster, update, options) as start_seconds:
+            samples["cluster", "start, ms"].append(1000 * start_seconds)
             for _ in range(options.repeats):
                 for binary in options.binary:
                     if case.is_cold:
@@ -220,7 +227,7 @@ def main() -> None:
     parser.add_argument("--directory", type=Path, default=Path(), help="holds the site's files")
     parser.add_argument("--cluster-directory", type=Path, default=Path("/dev/shm"))
     options = parser.parse_args()
-    print("GB/s as median (lowest-highest)")
+    print("GB/s, unless a row names its unit, as median (lowest-highest)")
     for case_name in options.cases:
         for (program, name), values in measure_case(CASES[case_name], options).items():
             summary = f"{statistics.median(values):6.2f} ({min(values):.2f}-{max(values):.2f})"
