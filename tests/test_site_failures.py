@@ -2,9 +2,10 @@
 
 import signal
 
+import numpy as np
 import pytest
 
-from tests.support.command import EXIT_REFUSED, EXIT_USAGE
+from tests.support.command import EXIT_REFUSED, EXIT_USAGE, FAILPOINTS_BINARY
 from tests.support.disks import flip_bit
 from tests.support.workload import Workload
 
@@ -90,6 +91,43 @@ def test_site_whose_file_changes_after_its_offer_is_dropped(start_cluster, workl
     cluster.wait_for_commit(round_number)
     flip_bit(workload.paths[3], last_element_offset)
     check_drop(cluster, workload, round_number, submits, 3)
+
+
+def enable_digest_cache(cluster, cache_directory):
+    """Makes `submit` cache the digests of an update under 1 GiB too."""
+    cluster.environment.update(
+        FAILPOINTS="client-cache-any-update=return", XDG_CACHE_HOME=str(cache_directory)
+    )
+
+
+def test_restarted_site_resumes_from_cached_digests(start_cluster, workload, tmp_path):
+    cluster = start_cluster(workload.model_path, workload.sites, binary=FAILPOINTS_BINARY)
+    enable_digest_cache(cluster, tmp_path / "cache")
+    round_number = cluster.open_round([1, 2])
+    submits = workload.start_submits(cluster, round_number, [1])
+    first_attempt = workload.start_submit(cluster, 2, round_number, max_rate=workload.get_rate(20))
+    first_attempt.wait_for_bytes_sent(1)
+    first_attempt.kill()
+    assert list((tmp_path / "cache/shardfold").iterdir())
+    submits[2] = workload.start_submit(cluster, 2, round_number)
+    workload.check_commit(cluster, round_number, submits)
+    receipt = submits[2].wait_for_exit().last_line
+    assert receipt["state"] == "committed"
+    assert receipt["bytes_sent"] > workload.update_bytes / 2
+
+
+def test_repeated_submit_notices_a_write_through_a_mapping(start_cluster, workload, tmp_path):
+    """A write to a page that is already dirty leaves the file's times unchanged."""
+    cluster = start_cluster(workload.model_path, workload.sites, binary=FAILPOINTS_BINARY)
+    enable_digest_cache(cluster, tmp_path / "cache")
+    mapping = np.load(workload.paths[1], mmap_mode="r+")
+    mapping[0] = original_value = workload.vectors[1][0]
+    round_number = workload.run_round(cluster)
+    mapping[0] = 12345.0
+    error = workload.start_submit(cluster, 1, round_number).wait_for_exit().expect_error(EXIT_REFUSED)
+    assert error["error"] == "conflict"
+    mapping[0] = original_value
+    workload.start_submit(cluster, 1, round_number).wait_for_exit().expect_success()
 
 
 def test_accepted_site_may_go_offline(start_cluster, workload):

@@ -1,7 +1,8 @@
 //! Keeps the slice digests of a site's latest large update, so that a restarted submit resumes at once.
 //!
-//! Reading 120 GB again takes longer than `site_timeout`. An entry is used only if the site has already offered, so a
-//! wrong one cannot enter a round: the coordinators compare its root with the offer, and aggregators check every byte.
+//! Reading 120 GB again takes longer than `site_timeout`. The key comes from the files' metadata, which a write
+//! through a memory mapping can leave unchanged. An entry therefore only resumes an earlier offer, whose bytes the
+//! aggregators check, and `Client::submit` reads the update before it reports that offer as its own.
 
 use std::io;
 use std::path::PathBuf;

@@ -5,6 +5,7 @@ mod digest_cache;
 mod prepare;
 mod session;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use shardfold_core::chain::Offer;
@@ -20,7 +21,7 @@ pub use self::prepare::PreparedUpdate;
 use self::prepare::{check_weight, count_update_bytes};
 use crate::client::Client;
 use crate::progress::Progress;
-use crate::source::Update;
+use crate::source::{RangeSource, Update};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Until {
@@ -87,16 +88,31 @@ impl Client {
         check_weight(options.weight)?;
         let source = self.open_update(update).await?;
         let has_offered = self.check_admission(round, options).await?;
-        let prepared =
-            self.prepare_source(source, RoundKind::Average, options.weight, has_offered, &options.progress).await?;
-        self.submit_prepared(round, &prepared, options).await
+        let resumed_bytes = if has_offered { self.resume_from_cache(round, source.clone(), options).await? } else { 0 };
+        let prepared = self.prepare_source(source, RoundKind::Average, options.weight, &options.progress).await?;
+        let receipt = self.submit_prepared(round, &prepared, options).await?;
+        Ok(Receipt { bytes_sent: resumed_bytes + receipt.bytes_sent, ..receipt })
+    }
+
+    /// Serves the site's earlier offer until it is accepted, if its digests are cached, and returns the bytes sent.
+    /// Only reading `source` shows whether that offer is this update.
+    async fn resume_from_cache(
+        &self,
+        round: RoundId,
+        source: Arc<dyn RangeSource>,
+        options: &SubmitOptions,
+    ) -> Result<u64> {
+        let Some(cached) = self.load_cached_update(source, options.weight).await? else { return Ok(0) };
+        match self.submit_prepared(round, &cached, &SubmitOptions { until: Until::Accepted, ..options.clone() }).await {
+            Err(error) if error.code == ErrorCode::Conflict => Ok(0),
+            result => result.map(|receipt| receipt.bytes_sent),
+        }
     }
 
     /// The first step of `submit`, which does not need an open round.
     pub async fn prepare_update(&self, update: Update, weight: u64) -> Result<PreparedUpdate> {
         check_weight(weight)?;
-        self.prepare_source(self.open_update(update).await?, RoundKind::Average, weight, false, &Progress::default())
-            .await
+        self.prepare_source(self.open_update(update).await?, RoundKind::Average, weight, &Progress::default()).await
     }
 
     /// The second step of `submit`. It uses the prepared weight, not `options.weight`.
@@ -113,7 +129,7 @@ impl Client {
     /// Commits `update`, bit for bit, as the next round.
     pub async fn publish(&self, update: Update, options: &SubmitOptions) -> Result<Receipt> {
         let source = self.open_update(update).await?;
-        let prepared = self.prepare_source(source, RoundKind::Publish, 1, false, &options.progress).await?;
+        let prepared = self.prepare_source(source, RoundKind::Publish, 1, &options.progress).await?;
         let round = self.call_for_round(Request::OpenPublish { request_id: rand::random() }).await?.round;
         let result = self.submit_prepared(round, &prepared, options).await;
         if result.as_ref().is_err_and(|error| error.code == ErrorCode::InvalidFile)

@@ -43,49 +43,63 @@ pub(super) fn count_update_bytes(geometry: &Geometry) -> u64 {
     geometry.get_input_range(0..geometry.lane_count).end
 }
 
+fn find_cache(profile_id: Digest, source: &dyn RangeSource, geometry: &Geometry, weight: u64) -> Option<DigestCache> {
+    let is_large = count_update_bytes(geometry) >= MIN_CACHED_UPDATE_BYTES;
+    #[cfg(feature = "failpoints")]
+    let is_large = is_large || fail::eval("client-cache-any-update", |_| ()).is_some();
+    let fingerprint = is_large.then(|| source.compute_fingerprint())??;
+    DigestCache::new(profile_id, Digest::hash_parts(&[&fingerprint.0, &weight.to_le_bytes()]))
+}
+
+impl PreparedUpdate {
+    fn new(
+        source: Arc<dyn RangeSource>,
+        geometry: Arc<Geometry>,
+        layout_id: Digest,
+        digests: Vec<Digest>,
+        weight: u64,
+    ) -> Self {
+        let tree = Arc::new(DigestTree::new(digests));
+        let offer = Offer { weight, digest: tree.get_root() };
+        Self { source, geometry, tree, layout_id, offer }
+    }
+}
+
 impl Client {
-    /// With `has_offered`, the digests of an earlier process are used if the update's files are unchanged.
+    /// Returns the update with the digests of an earlier process, if its files seem unchanged. It reads no tensor.
+    pub(super) async fn load_cached_update(
+        &self,
+        source: Arc<dyn RangeSource>,
+        weight: u64,
+    ) -> Result<Option<PreparedUpdate>> {
+        let vector = self.get_vector().await?;
+        let geometry = Arc::new(Geometry::new(&vector, RoundKind::Average));
+        let digests = find_cache(self.profile_id, &*source, &geometry, weight).and_then(|cache| cache.load_digests());
+        Ok(digests.map(|digests| PreparedUpdate::new(source, geometry, vector.layout_id, digests, weight)))
+    }
+
     pub(super) async fn prepare_source(
         &self,
         source: Arc<dyn RangeSource>,
         kind: RoundKind,
         weight: u64,
-        has_offered: bool,
         progress: &Progress,
     ) -> Result<PreparedUpdate> {
         let vector = self.get_vector().await?;
         let geometry = Arc::new(Geometry::new(&vector, kind));
         progress.set_total_bytes(count_update_bytes(&geometry));
         progress.set_phase(Phase::Checking);
-        let fingerprint =
-            (count_update_bytes(&geometry) >= MIN_CACHED_UPDATE_BYTES).then(|| source.compute_fingerprint());
-        let cache = fingerprint.flatten().and_then(|fingerprint| {
-            DigestCache::new(self.profile_id, Digest::hash_parts(&[&fingerprint.0, &weight.to_le_bytes()]))
-        });
-        let digests = match cache.as_ref().filter(|_| has_offered).and_then(DigestCache::load_digests) {
-            Some(digests) => digests,
-            None => {
-                let scan = scan_update(source.clone(), geometry.clone(), weight).await?;
-                source.check_unchanged()?;
-                let digests = match scan {
-                    Ok(digests) => digests,
-                    Err(lane) => {
-                        return Err(describe_invalid_lane(
-                            &*self.get_layout().await?,
-                            &geometry,
-                            &*source,
-                            lane,
-                            weight,
-                        )?);
-                    }
-                };
-                cache.inspect(|cache| cache.store_digests(digests.clone()));
-                digests
+        let cache = find_cache(self.profile_id, &*source, &geometry, weight);
+        let scan = scan_update(source.clone(), geometry.clone(), weight).await?;
+        source.check_unchanged()?;
+        let digests = match scan {
+            Ok(digests) => digests,
+            Err(lane) => {
+                return Err(describe_invalid_lane(&*self.get_layout().await?, &geometry, &*source, lane, weight)?);
             }
         };
-        let tree = Arc::new(DigestTree::new(digests));
-        let offer = Offer { weight, digest: tree.get_root() };
-        Ok(PreparedUpdate { source, geometry, tree, layout_id: vector.layout_id, offer })
+        cache.inspect(|cache| cache.store_digests(digests.clone()));
+        Ok(PreparedUpdate::new(source, geometry, vector.layout_id, digests, weight))
     }
 }
 
