@@ -120,6 +120,29 @@ def test_drain_under_load_leaves_two_copies_elsewhere(create_cluster, workload, 
     workload.check_commit(cluster, round_number, submits)
 
 
+@pytest.mark.parametrize("is_operator_blocked", [False, True], ids=["sites", "sites and operator"])
+def test_leader_whose_public_address_is_blocked_hands_over(create_cluster, workload, is_operator_blocked):
+    cluster = create_cluster(isolated=True)
+    leader = cluster.get_leader()
+    for name in [f"site-{site}" for site in workload.sites] + ["operator"] * is_operator_blocked:
+        cluster.network.cut_link(name, cluster.get_listen_ports(leader))
+    round_number = cluster.open_round()
+    submits = workload.start_submits(cluster, round_number)
+    wait_until(cluster.get_leader, "another leader", lambda name: name != leader)
+    workload.check_commit(cluster, round_number, submits)
+
+
+def test_one_blocked_site_does_not_depose_a_leader_that_serves_another(create_cluster, workload):
+    cluster = create_cluster(isolated=True)
+    round_number = cluster.open_round([1, 2])
+    workload.start_submit(cluster, 1, round_number)
+    cluster.wait_for_offers(round_number, [1])
+    leader = cluster.get_leader()
+    cluster.network.cut_link("site-2", cluster.get_listen_ports(leader))
+    workload.start_submit(cluster, 2, round_number, leader_timeout="15s").wait_for_exit()
+    assert "hands over" not in (cluster.directory / "nodes" / leader / "log").read_text()
+
+
 @pytest.mark.parametrize("node", ["aggregator-0", "coordinator-0"])
 def test_start_directly_after_a_kill_leaves_the_node_running(create_cluster, workload, node):
     """The killed process may still hold its lock and its port."""

@@ -74,6 +74,7 @@ async fn run_replica(service: &Service, replica: &Replica, trust_disk: bool) -> 
         result = replica.control_elections(raft) => result,
         result = service.lead_when_elected(raft) => result,
         () = replica.ping_voters(raft) => Ok(()),
+        () = replica.request_handovers() => Ok(()),
     };
     consensus::get_metrics(raft).running_state?;
     result

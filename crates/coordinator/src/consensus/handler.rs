@@ -48,6 +48,11 @@ impl PeerSession {
                 Ok(PeerResponse::Report { report, members })
             }
             PeerRequest::Ping => Ok(PeerResponse::Pong),
+            PeerRequest::Handover { raft_id, kind, redirected_for } => {
+                self.check_revocation(replica)?;
+                replica.handle_handover(&self.peer, raft_id, kind, redirected_for).await?;
+                Ok(PeerResponse::Pong)
+            }
             PeerRequest::Join { raft_id, is_new } => {
                 Ok(PeerResponse::Joined(replica.handle_join(&self.peer, raft_id, is_new).await))
             }

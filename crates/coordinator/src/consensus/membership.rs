@@ -144,7 +144,7 @@ impl Replica {
     }
 
     /// Returns whether the member `raft_id` answers this leader and has its membership and nearly all of its log.
-    fn is_current(&self, metrics: &RaftMetrics<Types>, raft_id: RaftId) -> bool {
+    pub(super) fn is_current(&self, metrics: &RaftMetrics<Types>, raft_id: RaftId) -> bool {
         let matched = metrics.replication.as_ref().and_then(|replication| *replication.get(&raft_id)?);
         let acknowledged_at = metrics.heartbeat.as_ref().and_then(|heartbeat| *heartbeat.get(&raft_id)?);
         raft_id == metrics.id

@@ -2,6 +2,7 @@
 
 mod elections;
 mod handler;
+mod handover;
 mod membership;
 mod network;
 mod peer;
@@ -12,6 +13,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 pub use handler::PeerSession;
+pub use handover::ClientKind;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, RaftMetrics, ServerState};
 use parking_lot::Mutex;
@@ -34,6 +36,7 @@ pub struct Replica {
     pub name: NodeName,
     pub storage: Storage,
     pub peers: Arc<Peers>,
+    pub client_traffic: handover::ClientTraffic,
     /// Set when the restart gate opens.
     running: OnceLock<(Raft, Floor)>,
     /// Held while the stored vote is raised and while Raft starts, so that Raft cannot miss a fence.
@@ -51,6 +54,7 @@ impl Replica {
             name,
             storage,
             peers,
+            client_traffic: Default::default(),
             running: OnceLock::new(),
             vote_lock: Default::default(),
             membership_lock: Default::default(),

@@ -18,6 +18,7 @@ use shardfold_core::ids::NodeName;
 use shardfold_core::protocol::view::NodeState;
 use shardfold_transport::{ExpectedPeer, FrameReader, FrameWriter, MAX_CONTROL_MESSAGE_BYTES, TlsContext};
 
+use super::ClientKind;
 use crate::storage::{decode_record, encode_record};
 use crate::types::{Member, RaftId, SnapshotMeta, Types, Vote};
 
@@ -44,6 +45,13 @@ pub enum PeerRequest {
         is_new: bool,
     },
     Ping,
+    /// Asks for the leadership, because the caller has been redirecting clients of `kind` for `redirected_for`.
+    /// The reply is `Pong`, whatever the decision.
+    Handover {
+        raft_id: RaftId,
+        kind: ClientKind,
+        redirected_for: Duration,
+    },
 }
 
 #[derive(Serialize, Deserialize)]

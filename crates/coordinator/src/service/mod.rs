@@ -16,7 +16,7 @@ use shardfold_core::protocol::view::{ClusterStatus, NodeState};
 use shardfold_core::settings::NodeRole;
 use shardfold_transport::pki::CertificateAuthority;
 
-use crate::consensus::Replica;
+use crate::consensus::{ClientKind, Replica};
 use crate::monitor::Metrics;
 use crate::types::Raft;
 
@@ -50,6 +50,7 @@ impl Service {
     pub async fn lead_when_elected(&self, raft: &Raft) -> anyhow::Result<()> {
         loop {
             let leadership = Arc::new(Leadership::acquire(&self.get_replica(), raft, &self.metrics).await?);
+            self.get_replica().client_traffic.record_election();
             *self.leadership.write() = Some(leadership.clone());
             self.metrics.leaderships.inc();
             leadership.run_until_lost().await;
@@ -83,6 +84,19 @@ impl Service {
             },
             Some(Step::Propose(_) | Step::Wait(_)) => unreachable!("the leadership runs these steps"),
         }
+    }
+
+    /// Like `handle_request`, for a request from the network.
+    async fn handle_remote_request(&self, identity: Option<&Identity>, request: &Request) -> Response {
+        let kind = identity.and_then(ClientKind::from_identity);
+        kind.inspect(|&kind| self.replica.read().client_traffic.record_request(kind));
+        let response = self.handle_request(identity, request).await;
+        if let (Some(kind), Response::NotLeader(Some(_))) = (kind, &response)
+            && identity.is_some_and(|identity| !self.is_revoked(identity))
+        {
+            self.replica.read().client_traffic.record_redirect(kind);
+        }
+        response
     }
 
     fn is_revoked(&self, identity: &Identity) -> bool {

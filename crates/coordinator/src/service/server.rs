@@ -95,7 +95,7 @@ async fn serve_requests(
     loop {
         let request: Request = timeout(request_timeout, reader.read_message(max_bytes)).await??;
         service.metrics.requests.inc();
-        writer.queue_message(&service.handle_request(identity.as_ref(), &request).await)?;
+        writer.queue_message(&service.handle_remote_request(identity.as_ref(), &request).await)?;
         timeout(RESPONSE_TIMEOUT, writer.flush()).await??;
         if identity.as_ref().is_none_or(|identity| service.is_revoked(identity)) {
             return Ok(());

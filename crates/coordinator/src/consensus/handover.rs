@@ -1,0 +1,135 @@
+//! Moves the leadership away from a coordinator whose public address is blocked.
+//!
+//! Coordinators dial only private addresses, so they cannot probe for this. A follower sees it instead: clients keep
+//! coming back after its redirects. It then asks for the leadership, and the leader hands it over if no site has
+//! reached it in that time. One site therefore cannot depose a leader that serves others.
+
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use shardfold_core::identity::Identity;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use super::peer::{PeerClient, PeerRequest};
+use super::{Replica, get_metrics};
+use crate::types::RaftId;
+
+/// A follower asks after two redirects that are at least this far apart, and at most `MAX_REDIRECT_GAP` more.
+const MIN_REDIRECT_GAP: Duration = Duration::from_secs(2);
+/// Longer than a client waits for a silent address in its first attempts.
+const MAX_REDIRECT_GAP: Duration = Duration::from_secs(15);
+/// The time that the second redirected client gets to reach the leader.
+const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The identities that dial public addresses.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum ClientKind {
+    Site,
+    Operator,
+}
+
+impl ClientKind {
+    pub fn from_identity(identity: &Identity) -> Option<Self> {
+        match identity {
+            Identity::Site { .. } => Some(Self::Site),
+            Identity::Operator => Some(Self::Operator),
+            Identity::Coordinator(_) | Identity::Aggregator(_) => None,
+        }
+    }
+}
+
+/// When this coordinator last had a request from each kind of client, or became the leader if that is later.
+struct Contacts {
+    site_at: Instant,
+    operator_at: Instant,
+}
+
+impl Contacts {
+    fn new(now: Instant) -> Self {
+        Self { site_at: now, operator_at: now }
+    }
+
+    /// An operator's request does not show that sites get through, because it may come from inside the firewall.
+    fn get_last_contact(&self, kind: ClientKind) -> Instant {
+        match kind {
+            ClientKind::Site => self.site_at,
+            ClientKind::Operator => self.site_at.max(self.operator_at),
+        }
+    }
+}
+
+/// What this coordinator has seen of the clients.
+pub struct ClientTraffic {
+    contacts: Mutex<Contacts>,
+    /// Changes with each redirect to a known leader.
+    redirects: watch::Sender<ClientKind>,
+}
+
+impl Default for ClientTraffic {
+    fn default() -> Self {
+        Self { contacts: Mutex::new(Contacts::new(Instant::now())), redirects: watch::Sender::new(ClientKind::Site) }
+    }
+}
+
+impl ClientTraffic {
+    pub fn record_election(&self) {
+        *self.contacts.lock() = Contacts::new(Instant::now());
+    }
+
+    pub fn record_request(&self, kind: ClientKind) {
+        match kind {
+            ClientKind::Site => self.contacts.lock().site_at = Instant::now(),
+            ClientKind::Operator => self.contacts.lock().operator_at = Instant::now(),
+        }
+    }
+
+    pub fn record_redirect(&self, kind: ClientKind) {
+        self.redirects.send_replace(kind);
+    }
+}
+
+impl Replica {
+    /// Runs until the future is dropped.
+    pub async fn request_handovers(&self) {
+        let mut redirects = self.client_traffic.redirects.subscribe();
+        while redirects.changed().await.is_ok() {
+            let started_at = Instant::now();
+            sleep(MIN_REDIRECT_GAP).await;
+            redirects.mark_unchanged();
+            if timeout(MAX_REDIRECT_GAP, redirects.changed()).await.is_err() {
+                continue;
+            }
+            let kind = *redirects.borrow();
+            sleep(ARRIVAL_TIMEOUT).await;
+            let Some(leader) = self.find_remote_leader().filter(|_| self.has_reached_floor()) else { continue };
+            let raft_id = self.storage.log.get_raft_id();
+            let request = PeerRequest::Handover { raft_id, kind, redirected_for: started_at.elapsed() };
+            if let Err(error) = PeerClient::new(self.peers.clone(), leader.address).call_peer(&request).await {
+                tracing::debug!("handover request failed: {error:#}");
+            }
+        }
+    }
+
+    pub(super) async fn handle_handover(
+        &self,
+        name: &str,
+        raft_id: RaftId,
+        kind: ClientKind,
+        redirected_for: Duration,
+    ) -> anyhow::Result<()> {
+        let Some(raft) = self.get_raft().filter(|raft| raft.is_leader()) else { return Ok(()) };
+        let is_blocked = self.client_traffic.contacts.lock().get_last_contact(kind).elapsed() > redirected_for;
+        if is_blocked && raft.voter_ids().any(|voter| voter == raft_id) && self.is_current(&get_metrics(raft), raft_id)
+        {
+            tracing::warn!(
+                "clients reach {name} but not the public address of {}, which hands over the leadership. Check its \
+                 firewall.",
+                self.name
+            );
+            raft.trigger().transfer_leader(raft_id).await?;
+        }
+        Ok(())
+    }
+}
