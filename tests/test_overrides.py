@@ -1,6 +1,6 @@
 """The operator's steps after more machines are lost than the cluster tolerates."""
 
-from tests.support.command import EXIT_ABORTED, wait_until
+from tests.support.command import EXIT_ABORTED, EXIT_REFUSED, EXIT_UNAVAILABLE, wait_until
 
 
 def test_trust_disk_restores_a_majority_without_the_lost_coordinator(cluster, workload):
@@ -29,3 +29,27 @@ def test_forced_removal_of_both_holders_aborts_the_round_and_publish_recovers(st
     published_round = cluster.run_command("model", "publish", site_copy).expect_success()["round"]
     workload.check_output(cluster.fetch_round(published_round))
     workload.run_round(cluster)
+
+
+def test_fetch_reports_a_lost_round_only_when_no_aggregator_can_have_it(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, aggregators=6)
+    round_number = workload.run_round(cluster)
+    *lost_nodes, stopped_node = cluster.list_nodes("aggregator")[:4]
+    cluster.kill_nodes(*lost_nodes, stopped_node)
+    for node in lost_nodes:
+        cluster.run_command("node", "remove", node, "--force").expect_success()
+    wait_until(
+        lambda: {node["name"]: node["state"] for node in cluster.get_status()["nodes"]},
+        f"timeout of {stopped_node}",
+        lambda states: states[stopped_node] == "down",
+    )
+    result = cluster.run_command("fetch", cluster.get_output_path(), site=1, leader_timeout="5s")
+    result.expect_error(EXIT_UNAVAILABLE, stopped_node)
+
+    cluster.start_nodes(stopped_node)
+    output_path = cluster.get_output_path()
+    error = cluster.run_command("fetch", output_path, site=1).expect_error(
+        EXIT_REFUSED, f"round {round_number} is lost"
+    )
+    assert (error["error"], error["retryable"]) == ("data_lost", False)
+    assert list(output_path.parent.iterdir()) == []

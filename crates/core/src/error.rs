@@ -49,6 +49,8 @@ pub enum ErrorCode {
     Overloaded,
     /// `verify` found a difference.
     VerificationFailed,
+    /// Every aggregator that held a slice of the round was removed.
+    DataLost,
 }
 
 impl ErrorCode {

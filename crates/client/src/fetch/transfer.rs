@@ -48,6 +48,8 @@ const OVERLOAD_BACKOFF_STEP: Duration = Duration::from_millis(500);
 const MAX_OVERLOAD_BACKOFF: Duration = Duration::from_secs(3);
 /// Enough for a corrupt copy, a read that mixed it with a good one, and a repair that is still under way.
 const MAX_MISMATCH_COUNT: u32 = 5;
+/// A copy can be on its way between two reports, so a slice without a holder counts as lost only after this long.
+const LOSS_CONFIRMATION: Duration = Duration::from_secs(2);
 
 pub(super) struct Transfer {
     holders: Arc<Holders>,
@@ -198,44 +200,61 @@ impl Transfer {
         Err(Error::new(ErrorCode::Unavailable, message))
     }
 
+    /// Acquires a holder of the slice, or fails if the leader keeps listing none.
+    async fn wait_for_holder(&self, key: SumKey, stream: &mut Stream) -> Result<Endpoint> {
+        let started_at = Instant::now();
+        loop {
+            if let Some(endpoint) = self.holders.acquire_holder(key.slice, stream.get_holder()) {
+                return Ok(endpoint);
+            }
+            if started_at.elapsed() >= LOSS_CONFIRMATION {
+                let message = format!(
+                    "slice {} of round {} is lost, because every aggregator that held it was removed; fetch another \
+                     round, or have the operator `model publish` a site's copy",
+                    key.slice, key.name.round
+                );
+                return Err(Error::new(ErrorCode::DataLost, message));
+            }
+            sleep_with_jitter(MAX_BACKOFF).await;
+        }
+    }
+
     /// Completes `read`. After a failure the next holder continues at the same offset.
     async fn read_with_failover(&self, read: &mut SliceRead, stream: &mut Stream) -> Result<()> {
         let (mut failure_count, mut overload_count, mut first_failure_at) = (0, 0, None);
         loop {
-            let mut cause = "no aggregator holds it".to_owned();
-            if let Some(endpoint) = self.holders.acquire_holder(read.key.slice, stream.get_holder()) {
-                let start_count = read.hasher.count();
-                let stall_timeout = (STALL_TIMEOUT * (1 + failure_count / 2)).min(MAX_STALL_TIMEOUT);
-                let requested_at = Instant::now();
-                let outcome = self.read_from_holder(&endpoint, read, stream, stall_timeout).await;
-                self.holders.release_holder(&endpoint);
-                if read.hasher.count() > start_count {
-                    read.sources.push(endpoint.clone());
-                    (failure_count, first_failure_at) = (0, None);
-                }
-                let error = match outcome {
-                    Ok(()) => return Ok(()),
-                    Err(ReadError::Sink(error)) => return Err(error),
-                    Err(ReadError::Slow) => {
-                        self.holders.demote_holder(&endpoint);
-                        continue;
-                    }
-                    // Waiting behind other readers is no failure, however long it takes.
-                    Err(ReadError::Refused(error)) if error.code == ErrorCode::Overloaded => {
-                        self.holders.record_rate(&endpoint, 0.0);
-                        (overload_count, first_failure_at) = (overload_count + 1, None);
-                        if requested_at.elapsed() < MIN_QUEUE_DURATION {
-                            stream.idle_channel = None;
-                            sleep_with_jitter((OVERLOAD_BACKOFF_STEP * overload_count).min(MAX_OVERLOAD_BACKOFF)).await;
-                        }
-                        continue;
-                    }
-                    Err(ReadError::Refused(error)) => error.to_string(),
-                    Err(ReadError::Holder(error)) => error.to_string(),
-                };
-                cause = format!("{} at {}: {error}", endpoint.node, endpoint.address);
-                self.holders.record_failure(&endpoint);
+            let endpoint = self.wait_for_holder(read.key, stream).await?;
+            let start_count = read.hasher.count();
+            let stall_timeout = (STALL_TIMEOUT * (1 + failure_count / 2)).min(MAX_STALL_TIMEOUT);
+            let requested_at = Instant::now();
+            let outcome = self.read_from_holder(&endpoint, read, stream, stall_timeout).await;
+            self.holders.release_holder(&endpoint);
+            if read.hasher.count() > start_count {
+                read.sources.push(endpoint.clone());
+                (failure_count, first_failure_at) = (0, None);
             }
+            let error = match outcome {
+                Ok(()) => return Ok(()),
+                Err(ReadError::Sink(error)) => return Err(error),
+                Err(ReadError::Slow) => {
+                    self.holders.demote_holder(&endpoint);
+                    continue;
+                }
+                // Waiting behind other readers is no failure, however long it takes.
+                Err(ReadError::Refused(error)) if error.code == ErrorCode::Overloaded => {
+                    self.holders.record_rate(&endpoint, 0.0);
+                    (overload_count, first_failure_at) = (overload_count + 1, None);
+                    if requested_at.elapsed() < MIN_QUEUE_DURATION {
+                        stream.idle_channel = None;
+                        sleep_with_jitter((OVERLOAD_BACKOFF_STEP * overload_count).min(MAX_OVERLOAD_BACKOFF)).await;
+                    }
+                    continue;
+                }
+                Err(ReadError::Refused(error)) => error.to_string(),
+                Err(ReadError::Holder(error)) => error.to_string(),
+            };
+            let cause = format!("{} at {}: {error}", endpoint.node, endpoint.address);
+            self.holders.record_failure(&endpoint);
             let message = format!("cannot read slice {} of round {}: {cause}", read.key.slice, read.key.name.round);
             tracing::debug!("{message}");
             // Whatever the timeout, both holders get an attempt.

@@ -112,6 +112,11 @@ impl Leader {
                 let names = recorded.holders.iter().map(|&index| &manifest.holders[index as usize].node);
                 holders.extend(names.filter_map(|name| self.aggregators.find_index(name)));
             }
+            // No holder tells the reader that the slice is lost, but an aggregator without a report may have a copy.
+            if holders.is_empty() {
+                let unreported = self.aggregators.iterate_entries().find(|(_, aggregator)| !aggregator.is_up());
+                holders.extend(unreported.map(|(index, _)| index));
+            }
             let get_endpoint_index = |holder| {
                 *endpoint_indexes.entry(holder).or_insert_with(|| {
                     endpoints.push(self.aggregators[holder].get_endpoint());
