@@ -15,7 +15,7 @@ use shardfold_core::protocol::data::UploadCommand;
 use shardfold_core::protocol::report::{RoundProgress, TimeBreakdown};
 
 use crate::leader::ModelLeader;
-use crate::network::{Delivery, Link, advance_links};
+use crate::network::{Delivery, Link, advance_links, sample_noise};
 use crate::scenario::Scenario;
 
 /// How long the leader takes to notice a lost aggregator.
@@ -217,8 +217,10 @@ impl Model<'_> {
         if let Some((_, byte_count)) = self.copies.front().filter(|_| copy_link.is_idle()) {
             copy_link.push_transfer(None, byte_count.ceil() as usize, self.now);
         }
+        let hardware = &self.scenario.hardware;
+        let ingress_rate = hardware.ingress_rate * (1.0 + hardware.ingress_jitter * sample_noise(self.now));
         let Delivery { arrivals, total_bytes, last_link_bytes: copied_bytes } =
-            advance_links(&mut self.links, self.scenario.hardware.ingress_rate, self.now, step_seconds);
+            advance_links(&mut self.links, ingress_rate, self.now, step_seconds);
         self.now += step_seconds;
         self.ingress_bytes += total_bytes;
         for address in arrivals {
@@ -233,6 +235,9 @@ impl Model<'_> {
     }
 
     fn advance_disk(&mut self, step_seconds: f64) {
+        if self.scenario.hardware.disk_pause.contains(&self.now) {
+            return;
+        }
         let step_bytes = self.scenario.hardware.disk_rate * step_seconds;
         let mut budget = step_bytes;
         while let Some((remaining_bytes, _)) = self.disk_queue.front_mut() {

@@ -2,9 +2,13 @@
 
 use std::collections::VecDeque;
 
+use shardfold_core::digest::Digest;
 use shardfold_core::fold::BlockAddress;
 
 use crate::scenario::SiteBehavior;
+
+/// About one epoch of the concurrency controller, which therefore cannot average the noise out.
+const NOISE_PERIOD_SECONDS: f64 = 0.5;
 
 struct Transfer {
     /// `None` for a copy of a sum.
@@ -98,4 +102,10 @@ pub fn advance_links(links: &mut [Link], ingress_rate: f64, now: f64, step_secon
         }
     }
     Delivery { arrivals, total_bytes: ingress_rate * step_seconds - budget, last_link_bytes }
+}
+
+/// Returns a value that is uniform from -1 to 1, and changes every `NOISE_PERIOD_SECONDS`.
+pub fn sample_noise(now: f64) -> f64 {
+    let digest = Digest::hash_parts(&[&((now / NOISE_PERIOD_SECONDS) as u64).to_le_bytes()]);
+    f64::from(digest.0[0]) / 127.5 - 1.0
 }

@@ -1,5 +1,7 @@
 //! The model's inputs. Rates are payload bytes per second, and times are seconds from the round's opening.
 
+use std::ops::Range;
+
 use shardfold_core::fold::Limits;
 use shardfold_core::geometry::VectorSpec;
 
@@ -22,8 +24,12 @@ pub struct Scenario {
 pub struct Hardware {
     pub aggregator_count: u32,
     pub ingress_rate: f64,
+    /// The ingress rate varies at random by up to this fraction in either direction.
+    pub ingress_jitter: f64,
     /// Shared by reads and writes.
     pub disk_rate: f64,
+    /// The disk completes nothing in this period.
+    pub disk_pause: Range<f64>,
     pub disk_bytes: u64,
     pub limits: Limits,
 }

@@ -34,7 +34,15 @@ fn build_scenario(spool_policy: SpoolPolicy, disk_rate: f64, change: fn(usize, &
             block_lane_count: 8192,
             is_output_f32: false,
         },
-        hardware: Hardware { aggregator_count: 4, ingress_rate: 25e6, disk_rate, disk_bytes: u64::MAX, limits },
+        hardware: Hardware {
+            aggregator_count: 4,
+            ingress_rate: 25e6,
+            ingress_jitter: 0.0,
+            disk_rate,
+            disk_pause: 0.0..0.0,
+            disk_bytes: u64::MAX,
+            limits,
+        },
         sites: (0..256).map(build_site).collect(),
         site_timeout_seconds: 3.0,
         cutoff_seconds: 35.0,
@@ -119,4 +127,37 @@ fn receive_every_update_of_more_sites_than_connections() {
     let prediction = predict_round(&scenario);
     assert_eq!(prediction.sent_bytes_per_accepted_byte, 1.0);
     assert!(prediction.round_seconds.expect("the round commits") >= INGRESS_SECONDS);
+}
+
+#[test]
+fn resume_spooling_after_a_disk_pause() {
+    let mut scenario = build_scenario(SpoolPolicy::Adaptive, FAST_DISK_RATE, |index, site| {
+        site.pause = (index % 32 == 5).then_some((0.8, f64::INFINITY));
+    });
+    scenario.hardware.disk_pause = 2.0..4.0;
+    let sent_ratio = predict_round(&scenario).sent_bytes_per_accepted_byte;
+    assert!(sent_ratio < 1.35, "sent_ratio={sent_ratio}");
+}
+
+/// The replica of docs/scale.md with fast sites, in which 216 s stand for 18 minutes.
+#[test]
+fn limit_resends_at_production_ratios_on_a_noisy_ingress() {
+    let mut scenario = build_scenario(SpoolPolicy::Adaptive, 12.5e6, |_, _| {});
+    let build_site = |index: usize| SiteBehavior {
+        uplink_rate: 7.8125e6,
+        round_trip_seconds: 0.01,
+        ready_seconds: Some(0.0),
+        pause: (index % 100 == 50).then_some((0.05 + 0.9 * scatter_index(index / 100), f64::INFINITY)),
+    };
+    scenario.sites = (0..1800).map(build_site).collect();
+    (scenario.site_timeout_seconds, scenario.aggregator_loss_seconds) = (6.0, Some(60.0));
+    (scenario.vector.segments[0].lane_count, scenario.vector.slice_count) = (37_500_000, 256);
+    let hardware = &mut scenario.hardware;
+    (hardware.aggregator_count, hardware.ingress_rate, hardware.ingress_jitter) = (32, 72.5e6, 0.25);
+    hardware.disk_bytes = 1_200_000_000;
+    (hardware.limits.memory_block_count, hardware.limits.upload_connection_limit) = (8500, 2000);
+
+    let prediction = predict_round(&scenario);
+    assert!(prediction.round_seconds.is_some_and(|seconds| seconds < 216.0), "{prediction:?}");
+    assert!(prediction.sent_bytes_per_accepted_byte < 1.5, "{prediction:?}");
 }

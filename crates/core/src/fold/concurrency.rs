@@ -1,36 +1,131 @@
 //! Finds how many sites must send at once to fill the aggregator's ingress.
 //!
-//! Fewer senders mean less work lost to a dropout, and earlier checkpoints. The ingress capacity is not configured, so
-//! the controller raises its limit while throughput grows or falls short, and lowers it while throughput holds.
+//! A dropout discards the progress of all later sites, so the loss grows with the number of senders. Neither the ingress
+//! capacity nor the uplinks are configured. A *search* measures both: it lowers the limit until throughput falls, which
+//! shows one sender's rate, and raises it until throughput stops growing. The limit is then held at their quotient.
+//!
+//! Noise mostly lowers throughput. Both estimates are therefore maxima, and a shortfall only starts a search.
 
 use std::time::Duration;
 
 const INITIAL_SITE_LIMIT: f64 = 64.0;
 const MIN_EPOCH_SECONDS: f64 = 0.2;
 const MAX_EPOCH_SECONDS: f64 = 1.5;
-/// The fraction of the capacity from which the ingress counts as full.
-const SATURATED_FRACTION: f64 = 0.93;
-const GROWTH_FACTOR: f64 = 2.0;
-const INCREASE_FACTOR: f64 = 1.4;
-const DECREASE_FACTOR: f64 = 0.85;
-/// After a shortfall the limit is not lowered for this many epochs, since each probe of a lower one costs throughput.
-const HOLD_EPOCH_COUNT: u32 = 20;
+/// TCP's congestion window and the pass's window need about this many round trips before a new sender is at its rate.
+const RAMP_ROUND_TRIP_COUNT: f64 = 4.0;
+
+const DECREASE_FACTOR: f64 = 0.8;
+const FIRST_INCREASE_FACTOR: f64 = 1.5;
+const INCREASE_FACTOR: f64 = 2.0;
+/// A search lowers the limit further below the first elasticity, and raises it further from the second.
+const SATURATED_ELASTICITY: f64 = 0.3;
+const UNSATURATED_ELASTICITY: f64 = 0.75;
+/// Two sender counts within this factor of each other count as equal.
+const MIN_SENDER_RATIO: f64 = 1.1;
+/// One pass sends alone if it fills this fraction of the ingress, which takes the least CPU time for each byte.
+const SINGLE_PASS_FRACTION: f64 = 0.94;
+
+/// A search costs throughput, so the hold doubles between these bounds while searches confirm the limit.
+const MIN_HOLD_EPOCH_COUNT: u32 = 24;
+const MAX_HOLD_EPOCH_COUNT: u32 = 96;
+/// A hold ends once two epochs are below this fraction of the rate that the search found.
+const SHORTFALL_FRACTION: f64 = 0.85;
 const CAPACITY_DECAY: f64 = 0.998;
+
+/// How closely the limit follows the sender count that fills the ingress.
+struct Policy {
+    /// The limit over that count. The surplus fills in for stalls.
+    headroom: f64,
+    /// How many searches the highest rate per sender is remembered for.
+    search_count: usize,
+    /// How many times faster a hold ends.
+    hold_step: u32,
+}
+
+/// While surplus senders cost nothing.
+const RELAXED_POLICY: Policy = Policy { headroom: 1.5, search_count: 1, hold_step: 1 };
+const EXPOSED_POLICY: Policy = Policy { headroom: 1.15, search_count: 6, hold_step: 3 };
+
+/// What the scheduler last did with the limit.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Load {
+    pub sender_count: usize,
+    /// Whether the limit keeps other sites waiting.
+    pub is_limited: bool,
+}
+
+pub(super) struct Conditions {
+    /// From a request to its block.
+    pub latency_seconds: f64,
+    pub round_trip_seconds: f64,
+    /// The sender count changes in steps of one pass.
+    pub pass_site_count: usize,
+    /// The sites that hold credit, some of it from before a decrease.
+    pub credited_site_count: usize,
+    /// The round has lost a site, and the next loss would cost resends.
+    pub is_exposed: bool,
+}
+
+impl Conditions {
+    fn get_policy(&self) -> Policy {
+        if self.is_exposed { EXPOSED_POLICY } else { RELAXED_POLICY }
+    }
+}
+
+/// The means of one epoch.
+#[derive(Clone, Copy, Default)]
+struct Sample {
+    sender_count: f64,
+    rate: f64,
+    is_limited: bool,
+}
+
+/// Returns the fraction of the growth in senders from `low` to `high` that shows in the rate: 1 below saturation and
+/// 0 above it. `None` if `high` does not have more senders.
+fn compute_elasticity(low: Sample, high: Sample) -> Option<f64> {
+    let sender_ratio = high.sender_count / low.sender_count;
+    (low.rate > 0.0 && sender_ratio.is_finite() && sender_ratio >= MIN_SENDER_RATIO)
+        .then(|| (high.rate / low.rate - 1.0) / (sender_ratio - 1.0))
+}
+
+#[derive(Clone, Copy)]
+enum Phase {
+    /// `saturated_rate` is `None` if the last search ran out of senders before the ingress was full.
+    Holding {
+        remaining_count: u32,
+        saturated_rate: Option<f64>,
+    },
+    Decreasing,
+    Increasing,
+}
+
+#[derive(Default)]
+struct Epoch {
+    started_at: Duration,
+    byte_count: u64,
+    tick_count: u32,
+    limited_tick_count: u32,
+    /// The sum of each tick's sender count.
+    sender_tick_count: usize,
+    /// The senders are still adjusting to a new limit.
+    is_settling: bool,
+}
 
 pub(super) struct ConcurrencyController {
     /// How many sites may hold credit. A pass that starts below the limit is admitted whole.
     pub site_limit: f64,
+    /// The limit that the last search found. At least 1.
+    pub held_limit: f64,
     /// In bytes per second, over the last epoch.
     pub rate: f64,
-    /// In bytes per second.
+    /// The highest sustained rate, in bytes per second.
     pub capacity: f64,
-    epoch_started_at: Duration,
-    epoch_bytes: u64,
-    peak_site_count: usize,
-    /// In how many of the epoch's ticks more sites could have sent.
-    limited_tick_count: u32,
-    tick_count: u32,
-    is_limited: bool,
+    pub load: Load,
+    phase: Phase,
+    epoch: Epoch,
+    previous: Sample,
+    /// The highest rate per sender in each of the last searches, newest first.
+    sender_rates: [f64; EXPOSED_POLICY.search_count],
     hold_epoch_count: u32,
 }
 
@@ -38,50 +133,107 @@ impl ConcurrencyController {
     pub fn new(now: Duration) -> Self {
         Self {
             site_limit: INITIAL_SITE_LIMIT,
+            held_limit: 1.0,
             rate: 0.0,
             capacity: 0.0,
-            epoch_started_at: now,
-            epoch_bytes: 0,
-            peak_site_count: 0,
-            limited_tick_count: 0,
-            tick_count: 0,
-            is_limited: false,
-            hold_epoch_count: 0,
+            load: Load::default(),
+            phase: Phase::Increasing,
+            epoch: Epoch { started_at: now, ..Epoch::default() },
+            previous: Sample::default(),
+            sender_rates: Default::default(),
+            hold_epoch_count: MIN_HOLD_EPOCH_COUNT,
         }
     }
 
-    /// `is_limited`: more sites could send.
-    pub fn record_senders(&mut self, site_count: usize, is_limited: bool) {
-        self.peak_site_count = self.peak_site_count.max(site_count);
-        self.is_limited = is_limited;
-    }
-
-    /// `byte_count` arrived since the last tick. A change of the limit shows only after `latency_seconds`.
-    pub fn handle_tick(&mut self, now: Duration, byte_count: u64, latency_seconds: f64) {
-        self.epoch_bytes += byte_count;
-        self.tick_count += 1;
-        self.limited_tick_count += u32::from(self.is_limited);
-        let elapsed_seconds = (now - self.epoch_started_at).as_secs_f64();
-        if elapsed_seconds < (1.5 * latency_seconds).clamp(MIN_EPOCH_SECONDS, MAX_EPOCH_SECONDS) {
+    /// `byte_count` arrived since the last tick.
+    pub fn handle_tick(&mut self, now: Duration, byte_count: u64, conditions: &Conditions) {
+        let epoch = &mut self.epoch;
+        epoch.byte_count += byte_count;
+        epoch.tick_count += 1;
+        epoch.limited_tick_count += u32::from(self.load.is_limited);
+        epoch.sender_tick_count += self.load.sender_count.max(conditions.credited_site_count);
+        let is_increasing = matches!(self.phase, Phase::Increasing);
+        let epoch_seconds = match (epoch.is_settling, is_increasing) {
+            (true, true) => conditions.latency_seconds + RAMP_ROUND_TRIP_COUNT * conditions.round_trip_seconds,
+            (true, false) => conditions.latency_seconds,
+            (false, _) => 2.0 * conditions.latency_seconds,
+        };
+        let elapsed_seconds = (now - epoch.started_at).as_secs_f64();
+        if elapsed_seconds < epoch_seconds.clamp(MIN_EPOCH_SECONDS, MAX_EPOCH_SECONDS) {
             return;
         }
-        let previous_rate = std::mem::replace(&mut self.rate, self.epoch_bytes as f64 / elapsed_seconds);
-        let was_limited = self.limited_tick_count * 2 >= self.tick_count;
+
+        let epoch = std::mem::replace(epoch, Epoch { started_at: now, ..Epoch::default() });
+        let sample = Sample {
+            sender_count: epoch.sender_tick_count as f64 / f64::from(epoch.tick_count),
+            rate: epoch.byte_count as f64 / elapsed_seconds,
+            is_limited: epoch.limited_tick_count * 2 >= epoch.tick_count,
+        };
         // The lower of two epochs ignores a burst.
-        self.capacity = self.rate.min(previous_rate).max(self.capacity * CAPACITY_DECAY);
-        self.hold_epoch_count = self.hold_epoch_count.saturating_sub(1);
-        if self.rate * SATURATED_FRACTION > self.capacity {
-            self.site_limit *= if was_limited { GROWTH_FACTOR } else { 1.0 };
-        } else if self.rate > self.capacity * SATURATED_FRACTION {
-            if self.hold_epoch_count == 0 {
-                self.site_limit = (self.site_limit.min(self.peak_site_count as f64) * DECREASE_FACTOR).max(1.0);
-            }
-        } else if was_limited {
-            self.site_limit = (self.site_limit * INCREASE_FACTOR).max(self.peak_site_count as f64 + 1.0);
-            self.hold_epoch_count = HOLD_EPOCH_COUNT;
+        self.capacity = sample.rate.min(self.rate).max(self.capacity * CAPACITY_DECAY);
+        self.rate = sample.rate;
+        let has_followed = is_increasing
+            && compute_elasticity(self.previous, sample).is_some_and(|value| value >= UNSATURATED_ELASTICITY);
+        if !epoch.is_settling || has_followed {
+            let previous_limit = self.site_limit;
+            self.handle_sample(sample, conditions);
+            (self.previous, self.epoch.is_settling) = (sample, self.site_limit != previous_limit);
         }
-        self.site_limit = self.site_limit.min(GROWTH_FACTOR * self.peak_site_count as f64 + INITIAL_SITE_LIMIT);
-        (self.epoch_started_at, self.epoch_bytes, self.peak_site_count) = (now, 0, 0);
-        (self.tick_count, self.limited_tick_count) = (0, 0);
+    }
+
+    fn handle_sample(&mut self, sample: Sample, conditions: &Conditions) {
+        let Sample { sender_count, rate, is_limited } = sample;
+        let lower_limit = (sender_count * DECREASE_FACTOR).min(sender_count - conditions.pass_site_count as f64);
+        let can_decrease = lower_limit >= 1.0;
+        if let Phase::Holding { remaining_count, saturated_rate } = &mut self.phase {
+            *remaining_count = remaining_count.saturating_sub(conditions.get_policy().hold_step);
+            let is_short = rate.max(self.previous.rate) < SHORTFALL_FRACTION * saturated_rate.unwrap_or(self.capacity);
+            // A shortfall without waiting sites is a lack of work, which says nothing about the ingress.
+            let is_too_low = is_limited && (is_short || saturated_rate.is_none());
+            let is_expired = *remaining_count == 0 && !is_short && (can_decrease || is_limited);
+            if !is_too_low && !is_expired {
+                return;
+            }
+            self.sender_rates.rotate_right(1);
+            self.sender_rates[0] = 0.0;
+        }
+        if is_limited {
+            self.sender_rates[0] = self.sender_rates[0].max(rate / sender_count.max(1.0));
+        }
+
+        let was_decrease_free =
+            compute_elasticity(sample, self.previous).is_some_and(|value| value < SATURATED_ELASTICITY);
+        let is_saturated =
+            compute_elasticity(self.previous, sample).is_some_and(|value| value < UNSATURATED_ELASTICITY);
+        let raise_limit = |factor: f64| (self.site_limit.max(sender_count * factor), Phase::Increasing);
+        (self.site_limit, self.phase) = match self.phase {
+            Phase::Holding { saturated_rate: None, .. } if is_limited => raise_limit(INCREASE_FACTOR),
+            Phase::Holding { .. } if can_decrease => (lower_limit, Phase::Decreasing),
+            Phase::Decreasing if can_decrease && was_decrease_free => (lower_limit, Phase::Decreasing),
+            Phase::Holding { .. } | Phase::Decreasing => raise_limit(FIRST_INCREASE_FACTOR),
+            Phase::Increasing if is_limited && !is_saturated => raise_limit(INCREASE_FACTOR),
+            Phase::Increasing => return self.finish_search(is_saturated, conditions),
+        };
+    }
+
+    fn finish_search(&mut self, is_saturated: bool, conditions: &Conditions) {
+        let policy = conditions.get_policy();
+        let sender_rate = self.sender_rates[..policy.search_count].iter().copied().fold(0.0, f64::max);
+        let ingress_rate = self.capacity.max(self.rate);
+        // Without that rate the limit never kept a site waiting, and stays.
+        if sender_rate > 0.0 {
+            let is_one_pass_enough =
+                conditions.pass_site_count as f64 * sender_rate >= SINGLE_PASS_FRACTION * ingress_rate;
+            self.site_limit =
+                if is_one_pass_enough { 1.0 } else { (policy.headroom * ingress_rate / sender_rate).max(1.0) };
+        }
+        let previous_limit = std::mem::replace(&mut self.held_limit, self.site_limit);
+        let is_confirmed = self.site_limit.max(previous_limit) < MIN_SENDER_RATIO * self.site_limit.min(previous_limit);
+        self.hold_epoch_count =
+            if is_confirmed { (2 * self.hold_epoch_count).min(MAX_HOLD_EPOCH_COUNT) } else { MIN_HOLD_EPOCH_COUNT };
+        self.phase = Phase::Holding {
+            remaining_count: self.hold_epoch_count,
+            saturated_rate: is_saturated.then_some(ingress_rate),
+        };
     }
 }

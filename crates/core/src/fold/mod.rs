@@ -88,6 +88,7 @@ pub struct Engine<B> {
     now: Duration,
 
     members: Members,
+    has_dropped_site: bool,
     slices: Vec<SliceIndex>,
     share: Share,
     /// The last accepted pass's sum.
@@ -147,6 +148,7 @@ impl<B: Clone> Engine<B> {
             limits,
             now,
             members: Members::new(),
+            has_dropped_site: false,
             slices: Vec::new(),
             share: Share::default(),
             base: None,
@@ -207,7 +209,7 @@ impl<B: Clone> Engine<B> {
     /// `ingress_bytes` have arrived since the last tick, unfinished blocks and copies of sums included.
     pub fn handle_tick(&mut self, now: Duration, ingress_bytes: u64) {
         self.now = self.now.max(now);
-        self.controller.handle_tick(self.now, ingress_bytes, self.statistics.latency_seconds);
+        self.controller.handle_tick(self.now, ingress_bytes, &self.measure_conditions());
         self.is_credit_due = true;
         if self.count_near_groups() > self.near_group_count {
             self.reconcile_passes();

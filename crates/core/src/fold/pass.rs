@@ -90,31 +90,25 @@ pub(super) struct Pace {
     pub window: f64,
     /// The smoothed time from a row's admission to its last input.
     pub latency_seconds: f64,
-    /// The smoothed time per row while the pass has credit. 0 until measured.
-    row_seconds: f64,
-    /// The lowest recent `row_seconds`: the pace of the pass's slowest site when the ingress has room.
-    pub best_row_seconds: f64,
 }
 
 impl Default for Pace {
     fn default() -> Self {
-        Self { window: MIN_WINDOW, latency_seconds: 0.0, row_seconds: 0.0, best_row_seconds: 0.0 }
+        Self { window: MIN_WINDOW, latency_seconds: 0.0 }
     }
 }
 
 impl Pace {
-    /// The window doubles each round trip until rows queue for about one more round trip, or for `MIN_QUEUE_SECONDS`.
+    /// The window doubles each round trip until a row waits, beyond its own transfer, for about 1.5 round trips.
     pub fn record_row(&mut self, latency_seconds: f64, queue_depth: usize, round_trip_seconds: f64) {
         const MIN_QUEUE_SECONDS: f64 = 0.005;
-        if latency_seconds > 1.5 * round_trip_seconds + MIN_QUEUE_SECONDS {
+        let row_seconds = latency_seconds / queue_depth as f64;
+        if latency_seconds > 1.5 * round_trip_seconds + MIN_QUEUE_SECONDS + row_seconds {
             self.window = (self.window - 0.25).max(MIN_WINDOW);
         } else if queue_depth as f64 * 2.0 >= self.window {
             self.window += 1.0;
         }
         smooth_sample(&mut self.latency_seconds, latency_seconds);
-        smooth_sample(&mut self.row_seconds, latency_seconds / queue_depth as f64);
-        let aged_seconds = if self.best_row_seconds == 0.0 { f64::INFINITY } else { self.best_row_seconds * 1.01 };
-        self.best_row_seconds = self.row_seconds.min(aged_seconds);
     }
 }
 

@@ -57,12 +57,16 @@ impl<B: Clone> Engine<B> {
         (self.controller.rate, self.controller.capacity)
     }
 
-    pub(super) fn get_remaining_bytes(&self) -> u64 {
+    pub(super) fn count_remaining_blocks(&self) -> usize {
         let share_row_count = self.share.row_count;
         let count_rows =
             |name| self.pass_indexes.get(name).map_or(share_row_count, |&i| self.passes[i].get_remaining_row_count());
-        let block_count: usize = self.chain.iter().map(|pass| pass.sites.len() * count_rows(&pass.name)).sum();
-        (block_count as f64 * self.share.input_bytes as f64 / share_row_count.max(1) as f64) as u64
+        self.chain.iter().map(|pass| pass.sites.len() * count_rows(&pass.name)).sum()
+    }
+
+    pub(super) fn get_remaining_bytes(&self) -> u64 {
+        let block_bytes = self.share.input_bytes as f64 / self.share.row_count.max(1) as f64;
+        (self.count_remaining_blocks() as f64 * block_bytes) as u64
     }
 
     /// Returns how long credit and its block spend on the path. The time beyond that is the site's own.

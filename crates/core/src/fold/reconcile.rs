@@ -13,6 +13,7 @@ use crate::protocol::assignment::RoundAssignment;
 impl<B: Clone> Engine<B> {
     pub fn handle_assignment(&mut self, assignment: &RoundAssignment) {
         self.members.extend(assignment.changed_members.iter().copied());
+        self.has_dropped_site |= assignment.changed_members.iter().any(|(_, member)| member.is_dropped);
         self.slices.clone_from(&assignment.slices);
         self.share = Share::measure(&self.geometry, &self.slices);
         self.runnable_group_count = assignment.runnable_group_count;

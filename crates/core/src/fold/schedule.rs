@@ -8,7 +8,9 @@ use std::cmp::Reverse;
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
-use super::pass::{MIN_WINDOW, Phase, ROW_OVERHEAD_BLOCKS, Stage};
+use super::concurrency::{Conditions, Load};
+use super::pass::{MIN_WINDOW, PassState, Phase, ROW_OVERHEAD_BLOCKS, Stage};
+use super::site::SiteState;
 use super::{BlockAddress, Engine};
 use crate::chain::SumKey;
 use crate::ids::{SiteId, SliceIndex};
@@ -25,25 +27,28 @@ impl<B: Clone> Engine<B> {
         }
         let mut free_count = self.limits.memory_block_count.saturating_sub(self.get_reserved_block_count());
         let barrier_group = self.find_barrier_group();
-        let (mut sender_count, mut is_limited, mut is_idle) = (0, false, true);
+        let mut sender_count: usize = self.priority_order.iter().map(|&index| self.count_senders(index)).sum();
+        let (mut preceding_count, mut is_limited) = (0, false);
         (self.is_memory_limited, self.is_short_of_resources) = (false, false);
         for order_index in 0..self.priority_order.len() {
             let index = self.priority_order[order_index];
-            if barrier_group.is_none_or(|group_index| self.passes[index].plan.group_index <= group_index) {
-                if (sender_count as f64) < self.controller.site_limit {
-                    self.fill_window(index, &mut free_count);
-                } else if self.find_admissible_rows(index, 1).is_some() {
-                    is_limited = true;
-                    break;
-                }
+            if barrier_group.is_some_and(|group_index| self.passes[index].plan.group_index > group_index) {
+                continue;
+            }
+            // A pass that starts also waits until the credit of later ones is used up, or the total would exceed the limit.
+            let previous_count = self.count_senders(index);
+            let competing_count = if previous_count > 0 { preceding_count } else { sender_count };
+            if (competing_count as f64) < self.controller.site_limit {
+                self.fill_window(index, &mut free_count);
+                let current_count = self.count_senders(index);
+                sender_count = sender_count - previous_count + current_count;
+                preceding_count += current_count;
+            } else if self.find_admissible_rows(index, 1).is_some() {
+                is_limited = true;
+                break;
             }
             if self.is_memory_limited {
                 break;
-            }
-            let pass = &self.passes[index];
-            if pass.open_row_count > 0 && !pass.is_stalled(self.now, self.statistics.latency_seconds) {
-                sender_count += pass.sender_count;
-                is_idle = false;
             }
         }
         self.spool.sender_allowance = if is_limited || self.is_memory_limited {
@@ -51,9 +56,31 @@ impl<B: Clone> Engine<B> {
         } else {
             (self.controller.site_limit - sender_count as f64).max(0.0) as usize
         };
-        self.spool.is_fold_idle = is_idle;
-        let is_prefetch_limited = self.prefetch_blocks(free_count);
-        self.controller.record_senders(sender_count + self.spool.senders.len(), is_limited || is_prefetch_limited);
+        self.spool.is_fold_idle = !self.priority_order.iter().any(|&index| self.is_advancing(index));
+        is_limited |= self.prefetch_blocks(free_count);
+        self.controller.load = Load { sender_count: sender_count + self.spool.senders.len(), is_limited };
+    }
+
+    pub(super) fn is_advancing(&self, index: usize) -> bool {
+        let pass = &self.passes[index];
+        pass.open_row_count > 0 && !pass.is_stalled(self.now, self.statistics.latency_seconds)
+    }
+
+    fn count_senders(&self, index: usize) -> usize {
+        if self.is_advancing(index) { self.passes[index].sender_count } else { 0 }
+    }
+
+    pub(super) fn measure_conditions(&self) -> Conditions {
+        let advancing = || self.priority_order.iter().copied().filter(|&index| self.is_advancing(index));
+        let round_trip = advancing().next().map_or(Duration::ZERO, |index| self.get_pass_round_trip(index));
+        let is_sending = |state: &&SiteState| state.is_connected && !state.requests.is_empty();
+        Conditions {
+            latency_seconds: self.statistics.latency_seconds,
+            round_trip_seconds: round_trip.as_secs_f64(),
+            pass_site_count: advancing().map(|index| self.passes[index].sender_count).max().unwrap_or(0),
+            credited_site_count: self.sites.values().filter(is_sending).count(),
+            is_exposed: self.has_dropped_site && !(self.spool.is_insuring && self.is_spooling()),
+        }
     }
 
     fn fill_window(&mut self, index: usize, free_count: &mut usize) {
@@ -154,26 +181,24 @@ impl<B: Clone> Engine<B> {
         for pass in &mut self.passes {
             pass.is_in_horizon = pass.plan.sites.iter().all(|(site, _)| horizon.contains(site));
         }
-        let unfinished =
-            || self.passes.iter().filter(|pass| !pass.is_speculative && pass.get_remaining_row_count() > 0);
-        // No pass overtakes its upstream, and one that has not started is assumed to be as slow as the slowest so far.
-        let row_seconds = unfinished().map(|pass| pass.pace.best_row_seconds).fold(0.0, f64::max);
-        let ingress_seconds = self.get_remaining_bytes() as f64 / self.controller.capacity.max(1.0);
+        // The ingress receives `held_limit` blocks in the time that a pass needs for one row.
+        let urgent_row_count = URGENT_TIME_FRACTION * self.count_remaining_blocks() as f64 / self.controller.held_limit;
         let share_row_count = self.share.row_count;
+        let is_urgent = |pass: &PassState<B>| {
+            // A pass that reads the spool does not compete for the ingress.
+            let is_streaming = pass.sender_count > 0 || pass.unadmitted_row_count == share_row_count;
+            is_streaming && !pass.is_speculative && pass.unadmitted_row_count as f64 >= urgent_row_count
+        };
         let first_doubtful_group =
             self.passes.iter().find(|pass| pass.is_speculative).map_or(u32::MAX, |pass| pass.plan.group_index);
         let mut order: Vec<usize> =
             (0..self.passes.len()).filter(|&index| !self.passes[index].tasks.is_empty()).collect();
         order.sort_by_key(|&index| {
             let pass = &self.passes[index];
-            let row_count = pass.unadmitted_row_count;
-            // A pass that reads the spool does not compete for the ingress.
-            let is_streaming = pass.sender_count > 0 || row_count == share_row_count;
-            let is_urgent = is_streaming && row_count as f64 * row_seconds >= ingress_seconds * URGENT_TIME_FRACTION;
             // What follows a suspect is likely to be discarded, so without a spool the speculative passes go before it.
             let is_doubtful =
                 !pass.is_speculative && pass.plan.group_index >= first_doubtful_group && !self.spool.is_insuring;
-            (is_doubtful, pass.is_speculative, Reverse(if is_urgent && !pass.is_speculative { row_count } else { 0 }))
+            (is_doubtful, pass.is_speculative, Reverse(if is_urgent(pass) { pass.unadmitted_row_count } else { 0 }))
         });
         self.priority_order = order;
     }

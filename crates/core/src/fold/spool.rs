@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use fixedbitset::FixedBitSet;
 
 use super::pass::MIN_WINDOW;
-use super::{Action, BlockAddress, Engine};
+use super::site::SiteState;
+use super::{Action, BlockAddress, Engine, TICK_INTERVAL};
 use crate::digest::SliceChecksum;
 use crate::ids::{SiteId, SliceIndex};
 use crate::settings::SpoolPolicy;
@@ -20,6 +21,21 @@ const SLOW_DISK_TICK_COUNT: u32 = 10;
 /// The fold counts as blocked after this many ticks without a moving pass.
 const BLOCKED_TICK_COUNT: u32 = 4;
 const MAX_READING_COUNT: usize = 256;
+/// The write queue holds this much of the ingress, which outlasts a fast disk's pauses.
+const QUEUE_SECONDS: f64 = 0.5;
+/// The same for each queue of a slow disk, where a longer one would delay the rows and the sums.
+const SLOW_DISK_QUEUE_SECONDS: f64 = 0.01;
+const MIN_QUEUE_BLOCK_COUNT: usize = 32;
+/// A slow disk keeps at least this leading fraction of a share: the earlier a block is sent, the more dropouts follow it.
+const MIN_KEPT_FRACTION: f64 = 0.25;
+/// How much that fraction rises in a tick without an overflow. It falls 4 times as fast.
+const KEPT_FRACTION_STEP: f64 = 0.01;
+/// A backlogged disk that moves less than this fraction of the ingress is slow.
+const SLOW_DISK_FRACTION: f64 = 0.7;
+/// A slow disk that writes this fraction of the ingress is fast again.
+const RECOVERED_DISK_FRACTION: f64 = 0.85;
+/// How many ticks the write rate is averaged over.
+const WRITE_RATE_TICK_COUNT: f64 = 20.0;
 /// Sites take turns at prefetching in this many steps of their share.
 const PREFETCH_STEP_COUNT: u64 = 16;
 
@@ -33,6 +49,13 @@ pub(super) struct Spool<B> {
     slow_tick_count: u32,
     is_disk_slow: bool,
     has_overflowed: bool,
+    /// A slow disk takes what it can of this leading fraction of each share, once the round has lost a site.
+    kept_fraction: f64,
+    /// Since the last tick.
+    read_count: usize,
+    written_count: usize,
+    /// The smoothed `written_count`.
+    write_rate: f64,
     idle_tick_count: u32,
     pub is_fold_idle: bool,
     /// The sites that are being prefetched, chosen at each tick.
@@ -53,6 +76,10 @@ impl<B> Default for Spool<B> {
             slow_tick_count: 0,
             is_disk_slow: false,
             has_overflowed: false,
+            kept_fraction: MIN_KEPT_FRACTION,
+            read_count: 0,
+            written_count: 0,
+            write_rate: 0.0,
             idle_tick_count: 0,
             is_fold_idle: true,
             senders: Vec::new(),
@@ -93,10 +120,42 @@ impl<B: Clone> Engine<B> {
         (self.limits.memory_block_count / 4).max(1)
     }
 
+    /// Returns how many blocks the ingress receives in `seconds`.
+    fn count_ingress_blocks(&self, seconds: f64) -> usize {
+        let block_count = self.controller.capacity * seconds / self.geometry.get_max_block_bytes() as f64;
+        (block_count as usize).max(MIN_QUEUE_BLOCK_COUNT)
+    }
+
+    /// Returns whether a block that a row has requested finds no room in the write queue.
+    fn is_write_queue_full(&self) -> bool {
+        let seconds = if self.spool.is_disk_slow { SLOW_DISK_QUEUE_SECONDS } else { QUEUE_SECONDS };
+        self.spool.writing.len() >= self.get_spool_queue_limit().min(self.count_ingress_blocks(seconds))
+    }
+
     /// Few reads queue at once. Writes then get most of a busy disk, so a recomputation does not slow the ingress, and
     /// the earliest pass gets the rest.
+    fn get_read_queue_limit(&self) -> usize {
+        let limit = (self.get_spool_queue_limit() / 2).clamp(1, MAX_READING_COUNT);
+        if self.is_keeping_leading_blocks() {
+            limit.min(self.count_ingress_blocks(SLOW_DISK_QUEUE_SECONDS))
+        } else {
+            limit
+        }
+    }
+
     fn is_read_queue_full(&self) -> bool {
-        self.spool.reading_count >= (self.get_spool_queue_limit() / 2).clamp(1, MAX_READING_COUNT)
+        self.spool.reading_count >= self.get_read_queue_limit()
+    }
+
+    /// Returns whether a slow disk keeps leading blocks. Until a site is lost, that is not worth its CPU time.
+    fn is_keeping_leading_blocks(&self) -> bool {
+        self.spool.is_disk_slow && self.has_dropped_site
+    }
+
+    fn is_leading_block(&self, address: BlockAddress) -> bool {
+        let block_fraction = f64::from(address.block) / f64::from(self.geometry.get_block_count(address.slice));
+        let slice_position = self.slices.partition_point(|&slice| slice < address.slice);
+        slice_position as f64 + block_fraction < self.spool.kept_fraction * self.slices.len() as f64
     }
 
     /// Returns whether a pass must wait for the disk before it admits the row of `block`. It does not wait for writes
@@ -135,6 +194,7 @@ impl<B: Clone> Engine<B> {
     /// `block` is `None` if the read failed.
     pub fn handle_spool_read(&mut self, address: BlockAddress, block: Option<(B, SliceChecksum)>) {
         self.spool.reading_count -= 1;
+        self.spool.read_count += 1;
         self.is_credit_due |= self.is_short_of_resources;
         self.extra_block_count -= 1;
         match block {
@@ -147,15 +207,16 @@ impl<B: Clone> Engine<B> {
     }
 
     pub(super) fn spool_block(&mut self, address: BlockAddress, buffer: &B, is_prefetched: bool) {
-        let is_kept = self.spool.is_insuring || is_prefetched;
-        if !is_kept || !self.sites[&address.site].spool.is_reserved || self.is_spooled(address) {
+        if !self.sites[&address.site].spool.is_reserved || self.is_spooled(address) {
             return;
         }
-        if self.spool.writing.len() >= self.get_spool_queue_limit() {
-            self.spool.has_overflowed = true;
-            if !is_prefetched && self.limits.spool_policy != SpoolPolicy::All {
-                return;
-            }
+        let is_selected =
+            self.spool.is_insuring || (self.is_keeping_leading_blocks() && self.is_leading_block(address));
+        let is_overflow = (is_selected || is_prefetched) && self.is_write_queue_full();
+        self.spool.has_overflowed |= is_overflow;
+        let is_required = is_prefetched || self.limits.spool_policy == SpoolPolicy::All;
+        if !is_required && (is_overflow || !is_selected) {
+            return;
         }
         let block_count = self.geometry.get_block_count(address.slice) as usize;
         let stored = &mut self.sites.get_mut(&address.site).expect("the site is pending").spool.stored;
@@ -171,6 +232,7 @@ impl<B: Clone> Engine<B> {
     pub fn handle_spool_written(&mut self, address: BlockAddress, is_written: bool) {
         self.extra_block_count -= 1;
         self.spool.writing.remove(&address);
+        self.spool.written_count += 1;
         self.is_credit_due |= self.is_short_of_resources;
         if !is_written {
             self.disable_spool(address.site);
@@ -208,16 +270,79 @@ impl<B: Clone> Engine<B> {
         let ingress_seconds = self.get_remaining_bytes() as f64 / self.controller.capacity;
         let is_long = self.controller.capacity > 0.0 && ingress_seconds > MIN_INSURED_SECONDS;
         let is_adaptive = self.limits.spool_policy == SpoolPolicy::Adaptive;
+        if is_adaptive {
+            self.update_disk_speed();
+        }
         let spool = &mut self.spool;
-        let has_overflowed = std::mem::take(&mut spool.has_overflowed);
-        spool.slow_tick_count =
-            if has_overflowed { spool.slow_tick_count + 1 } else { spool.slow_tick_count.saturating_sub(1) };
-        spool.is_disk_slow |= is_adaptive && spool.slow_tick_count >= SLOW_DISK_TICK_COUNT;
         spool.is_insuring = !is_adaptive || (!spool.is_disk_slow && (spool.is_insuring || is_long));
         spool.idle_tick_count = if spool.is_fold_idle { spool.idle_tick_count + 1 } else { 0 };
         let barriers = self.chain.iter().filter(|pass| pass.group.is_barrier);
         spool.barrier_sites = barriers.flat_map(|pass| &pass.sites).map(|(site, _)| *site).collect();
         self.choose_spooled_sites();
+        if self.is_keeping_leading_blocks() {
+            self.reserve_leading_sites();
+        }
+    }
+
+    fn update_disk_speed(&mut self) {
+        let ingress_count =
+            self.controller.capacity * TICK_INTERVAL.as_secs_f64() / self.geometry.get_max_block_bytes() as f64;
+        let is_backlogged = self.spool.reading_count + self.spool.writing.len() >= self.get_read_queue_limit();
+        let spool = &mut self.spool;
+        let has_overflowed = std::mem::take(&mut spool.has_overflowed);
+        let [read_count, written_count] =
+            [&mut spool.read_count, &mut spool.written_count].map(|count| std::mem::take(count) as f64);
+        spool.write_rate += (written_count - spool.write_rate) / WRITE_RATE_TICK_COUNT;
+        if spool.is_disk_slow {
+            let step = if has_overflowed { -4.0 * KEPT_FRACTION_STEP } else { KEPT_FRACTION_STEP };
+            spool.kept_fraction = (spool.kept_fraction + step).clamp(MIN_KEPT_FRACTION, 1.0);
+            // Prefetch alone proves nothing: it slows the ingress to the disk's rate.
+            let is_recovered = self.has_dropped_site && spool.write_rate >= RECOVERED_DISK_FRACTION * ingress_count;
+            spool.is_disk_slow = has_overflowed || !is_recovered;
+        } else if has_overflowed || (is_backlogged && read_count + written_count < SLOW_DISK_FRACTION * ingress_count) {
+            spool.slow_tick_count += 1;
+            if spool.slow_tick_count >= SLOW_DISK_TICK_COUNT {
+                (spool.is_disk_slow, spool.slow_tick_count, spool.write_rate) = (true, 0, 0.0);
+            }
+        } else {
+            spool.slow_tick_count = spool.slow_tick_count.saturating_sub(1);
+        }
+    }
+
+    /// Reserves space for the sites that send leading blocks now, if need be that of the sites furthest ahead.
+    fn reserve_leading_sites(&mut self) {
+        let trailing_row_count = ((1.0 - self.spool.kept_fraction) * self.share.row_count as f64) as usize;
+        let is_leading = |index: usize| self.passes[index].unadmitted_row_count > trailing_row_count;
+        let leading_passes = self.priority_order.iter().filter(|&&index| is_leading(index) && self.is_advancing(index));
+        let sites: Vec<SiteId> =
+            leading_passes.flat_map(|&index| &self.passes[index].plan.sites).map(|(site, _)| *site).collect();
+        // A site that has passed the fraction of a full spool is about to be accepted.
+        let is_ahead =
+            |index: usize| self.passes[index].unadmitted_row_count < self.share.row_count / 2 && !is_leading(index);
+        let is_evictable = |site: &SiteId, state: &SiteState| {
+            state.spool.is_reserved
+                && !self.spool.barrier_sites.contains(site)
+                && state.positions.iter().all(|&(index, _)| is_ahead(index))
+        };
+        let mut evictable: Vec<SiteId> =
+            self.sites.iter().rev().filter(|(site, state)| is_evictable(site, state)).map(|(site, _)| *site).collect();
+        let spoolable_count = self.count_spoolable_sites();
+        for site in sites {
+            let spool = &self.sites[&site].spool;
+            if !spool.is_reserved && !spool.is_disabled && self.spool.reserved_site_count >= spoolable_count {
+                let Some(evicted) = evictable.pop() else { return };
+                self.discard_spool(evicted);
+            }
+            self.reserve_spool(site, spoolable_count);
+        }
+    }
+
+    fn reserve_spool(&mut self, site: SiteId, spoolable_count: u64) {
+        let spool = &mut self.sites.get_mut(&site).expect("the site is pending").spool;
+        if !spool.is_reserved && !spool.is_disabled && self.spool.reserved_site_count < spoolable_count {
+            spool.is_reserved = true;
+            self.spool.reserved_site_count += 1;
+        }
     }
 
     /// Reserves space and picks the sites to prefetch: barrier sites first.
@@ -230,21 +355,16 @@ impl<B: Clone> Engine<B> {
             candidates.extend(others.filter(|site| !self.spool.barrier_sites.contains(site)));
         }
         let spoolable_count = self.count_spoolable_sites();
-        for site in &candidates {
-            let spool = &mut self.sites.get_mut(site).expect("a candidate is pending").spool;
-            if !spool.is_reserved && !spool.is_disabled && self.spool.reserved_site_count < spoolable_count {
-                spool.is_reserved = true;
-                self.spool.reserved_site_count += 1;
-            }
+        for &site in &candidates {
+            self.reserve_spool(site, spoolable_count);
         }
         // A site that a moving pass pulls from comes last: it is busy already, unless its pass waits for a slower one.
         // The others advance evenly, so that the last ones are not left alone with their uplinks.
         let step_bytes = (self.share.input_bytes / PREFETCH_STEP_COUNT).max(1);
         candidates[self.spool.barrier_sites.len()..].sort_by_cached_key(|site| {
             let state = &self.sites[site];
-            let is_busy = state.positions.iter().map(|&(index, _)| &self.passes[index]).any(|pass| {
-                let is_moving = pass.open_row_count > 0 && !pass.is_stalled(self.now, self.statistics.latency_seconds);
-                is_moving && pass.sender_count * 2 > pass.plan.sites.len()
+            let is_busy = state.positions.iter().any(|&(index, _)| {
+                self.is_advancing(index) && self.passes[index].sender_count * 2 > self.passes[index].plan.sites.len()
             });
             (is_busy, state.delivered_bytes / step_bytes)
         });

@@ -155,7 +155,9 @@ impl PlanArguments {
             hardware: Hardware {
                 aggregator_count: self.aggregator_count,
                 ingress_rate: ingress_rate as f64,
+                ingress_jitter: 0.0,
                 disk_rate: self.disk_rate as f64,
+                disk_pause: 0.0..0.0,
                 disk_bytes: self.aggregator.disk_limit.unwrap_or(u64::MAX),
                 limits,
             },
