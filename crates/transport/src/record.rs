@@ -42,6 +42,13 @@ pub struct RecordCipher {
     record_limit: u64,
 }
 
+fn get_record_limit(suite: &rustls::Tls13CipherSuite) -> u64 {
+    fail::fail_point!("tls-record-limit", |limit: Option<String>| limit
+        .and_then(|text| text.parse().ok())
+        .unwrap_or(0));
+    suite.common.confidentiality_limit
+}
+
 /// Returns the ciphers for receiving and for sending. The session has finished its handshake and buffers nothing.
 pub fn extract_ciphers(session: rustls::Connection) -> Result<(RecordCipher, RecordCipher), Error> {
     let suite = session.negotiated_cipher_suite().and_then(|suite| suite.tls13()).ok_or(Error::HandshakeNotComplete)?;
@@ -52,7 +59,7 @@ pub fn extract_ciphers(session: rustls::Connection) -> Result<(RecordCipher, Rec
             _ => unreachable!("the provider offers only AES-GCM"),
         };
         let key = LessSafeKey::new(UnboundKey::new(algorithm, key.as_ref()).expect("the key fits its algorithm"));
-        RecordCipher { key, iv, sequence_number, record_limit: suite.common.confidentiality_limit }
+        RecordCipher { key, iv, sequence_number, record_limit: get_record_limit(suite) }
     };
     let secrets = session.dangerous_extract_secrets()?;
     Ok((build_cipher(secrets.rx), build_cipher(secrets.tx)))

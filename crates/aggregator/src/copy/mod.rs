@@ -22,7 +22,7 @@ use tokio::sync::Semaphore;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::timeout;
 
-use self::receive::receive_content;
+use self::receive::{ReceiveError, receive_content};
 use self::staging::StagedSums;
 use crate::budget::{Budget, COPY_RECEIVE_BYTES};
 use crate::dispatch::update_state;
@@ -131,8 +131,7 @@ async fn copy_sum(node: &Arc<Node>, order: &CopyOrder) -> io::Result<()> {
     let file = node.copies.staged.take_prefix(order).await.unwrap_or_else(create_file);
     let staged_bytes = file.get_missing_range().start;
     if staged_bytes < byte_count {
-        let (mut reader, mut writer) = request_content(node, order, staged_bytes).await?;
-        receive_content(node, &mut reader, &file, STALL_TIMEOUT).await?;
+        let (mut reader, mut writer) = fetch_content(node, order, &file).await?;
         // A staged prefix may be from a discarded attempt, which says nothing about the source's file.
         if staged_bytes == 0 && file.describe_sum() != order.sum {
             writer.send_message(&DataRequest::Scrub { key }).await?;
@@ -145,6 +144,25 @@ async fn copy_sum(node: &Arc<Node>, order: &CopyOrder) -> io::Result<()> {
     node.copies.staged_bytes.fetch_add(staged_bytes, Ordering::Relaxed);
     // A task of its own, because a cancelled copy must not leave a renamed file outside the index.
     tokio::spawn(seal_copy(node.clone(), file)).await?
+}
+
+/// Completes `file`, and returns the last connection. One that is closed after some progress, as at its TLS key's
+/// record limit, is dialed again.
+async fn fetch_content(
+    node: &Node,
+    order: &CopyOrder,
+    file: &Arc<SumWriter>,
+) -> io::Result<(FrameReader, FrameWriter)> {
+    loop {
+        let offset = file.get_missing_range().start;
+        let (mut reader, writer) = request_content(node, order, offset).await?;
+        match receive_content(node, &mut reader, file, STALL_TIMEOUT).await {
+            Ok(()) => return Ok((reader, writer)),
+            Err(ReceiveError::Connection(error))
+                if error.kind() != io::ErrorKind::TimedOut && file.get_missing_range().start > offset => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
 }
 
 async fn request_content(node: &Node, order: &CopyOrder, offset: u64) -> io::Result<(FrameReader, FrameWriter)> {
