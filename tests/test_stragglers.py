@@ -57,9 +57,12 @@ def test_site_that_keeps_failing_stops_costing_resends(start_cluster, workload, 
     for _ in range(3):
         round_number = cluster.open_round(cutoff="30s", deadline="30s")
         rate = workload.get_rate(4 if fault == "freezes" else 200)
+        # An offer that follows a higher ID's after a pause invalidates speculative work, which also resends.
+        submits = workload.start_submits(cluster, round_number, [1])
+        cluster.wait_for_offers(round_number, [1])
         failing = workload.start_submit(cluster, 2, round_number, max_rate=rate)
         cluster.wait_for_offers(round_number, [2])
-        submits = workload.start_submits(cluster, round_number, [1, 3, 4, 5])
+        submits |= workload.start_submits(cluster, round_number, [3, 4, 5])
         if fault == "freezes":
             failing.wait_for_bytes_sent(0.3 * workload.update_bytes)
             failing.send_signal(signal.SIGSTOP)
