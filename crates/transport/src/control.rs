@@ -22,6 +22,10 @@ pub const MAX_CONTROL_MESSAGE_BYTES: usize = 256 << 20;
 /// The longest silence in a first attempt. It doubles with each timeout at one address during one call.
 const BASE_SILENCE_TIMEOUT: Duration = Duration::from_millis(LONG_POLL_MS + 1000);
 const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
+/// An attempt may also take twice as long as the slowest recent response from its address, up to this. Otherwise the
+/// clients of a busy leader would time out and reconnect, and their handshakes would keep it busy.
+const MAX_ADAPTIVE_TIMEOUT: Duration = Duration::from_secs(8);
+const RESPONSE_TIME_DECAY: f64 = 0.8;
 /// After a timeout at an address, the other coordinators get this long to elect a leader before it is dialed again.
 const TIMEOUT_QUARANTINE: Duration = Duration::from_secs(1);
 const MIN_BACKOFF: Duration = Duration::from_millis(20);
@@ -49,12 +53,19 @@ struct State {
 struct Endpoint {
     address: String,
     timed_out_at: Option<Instant>,
+    peak_response_time: Duration,
+}
+
+impl Endpoint {
+    fn new(address: String) -> Self {
+        Self { address, timed_out_at: None, peak_response_time: Duration::ZERO }
+    }
 }
 
 impl State {
     fn find_or_add_endpoint(&mut self, address: &str) -> usize {
         self.endpoints.iter().position(|endpoint| endpoint.address == address).unwrap_or_else(|| {
-            self.endpoints.push(Endpoint { address: address.to_owned(), timed_out_at: None });
+            self.endpoints.push(Endpoint::new(address.to_owned()));
             self.endpoints.len() - 1
         })
     }
@@ -90,7 +101,7 @@ impl ControlClient {
     }
 
     fn with_dialer(dialer: Dialer, uses_private_addresses: bool, addresses: Vec<String>) -> Self {
-        let endpoints = addresses.into_iter().map(|address| Endpoint { address, timed_out_at: None }).collect();
+        let endpoints = addresses.into_iter().map(Endpoint::new).collect();
         let state = State { endpoints, current_index: 0, idle_channels: Vec::new() };
         Self { dialer, uses_private_addresses, state: Arc::new(Mutex::new(state)) }
     }
@@ -114,16 +125,18 @@ impl ControlClient {
         let mut failures = HashMap::<usize, Failure>::new();
         let mut leaderless_statuses = Vec::new();
         loop {
-            let (index, address, channel) = {
+            let (index, address, adaptive_timeout, channel) = {
                 let mut state = self.state.lock();
                 let index = state.current_index;
-                (index, state.endpoints[index].address.clone(), state.idle_channels.pop())
+                let Endpoint { address, peak_response_time, .. } = &state.endpoints[index];
+                (index, address.clone(), MAX_ADAPTIVE_TIMEOUT.min(2 * *peak_response_time), state.idle_channels.pop())
             };
             let failure = failures.entry(index).or_default();
             let timeout = BASE_SILENCE_TIMEOUT * (1 << failure.timeout_count.min(MAX_TIMEOUT_DOUBLINGS));
             let mut leader_index = None;
             failure.is_certificate_error = false;
-            match self.attempt_call(&address, channel, request, timeout).await {
+            let attempted_at = Instant::now();
+            match self.attempt_call(&address, channel, request, timeout.max(adaptive_timeout)).await {
                 Ok((Response::NotLeader(leader), _)) => {
                     failure.description = format!("{address} is not the leader");
                     leader_index = leader.map(|node| self.state.lock().find_or_add_endpoint(self.get_address(&node)));
@@ -138,7 +151,7 @@ impl ControlClient {
                     failure.description = format!("{address} knows no leader");
                     leaderless_statuses.push(*status);
                 }
-                Ok((response, channel)) => return self.finish_call(index, channel, response),
+                Ok((response, channel)) => return self.finish_call(index, channel, response, attempted_at.elapsed()),
                 Err(error) => {
                     if error.kind() == io::ErrorKind::TimedOut {
                         failure.timeout_count += 1;
@@ -204,8 +217,10 @@ impl ControlClient {
         exchange_messages(connection.split(), request, timeout).await
     }
 
-    fn finish_call(&self, index: usize, channel: Channel, response: Response) -> Result<Response> {
+    fn finish_call(&self, index: usize, channel: Channel, response: Response, elapsed: Duration) -> Result<Response> {
         let mut state = self.state.lock();
+        let peak_time = &mut state.endpoints[index].peak_response_time;
+        *peak_time = elapsed.max(peak_time.mul_f64(RESPONSE_TIME_DECAY));
         if state.current_index == index && state.idle_channels.len() < MAX_IDLE_CONNECTION_COUNT {
             state.idle_channels.push(channel);
         }

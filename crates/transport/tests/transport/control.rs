@@ -96,3 +96,24 @@ async fn report_refusals_timeouts_and_foreign_clusters() {
     let foreign = start_coordinator(&CertificateAuthority::generate().unwrap(), Response::Done);
     assert_eq!(call(foreign, RETRY_TIMEOUT).await.code, ErrorCode::Unauthorized);
 }
+
+#[tokio::test]
+async fn keep_the_connection_to_a_leader_that_responds_ever_more_slowly() {
+    let authority = CertificateAuthority::generate().unwrap();
+    let tls = build_context(&authority, Identity::Coordinator("c".into()));
+    let (listener, address) = bind_loopback();
+    let delays = [1400, 2200].map(Duration::from_millis);
+    tokio::spawn(async move {
+        let (mut reader, mut writer) = tls.accept(listener.accept().await?.0).await?.split();
+        for delay in delays {
+            reader.read_message::<Request>(1000).await?;
+            tokio::time::sleep(delay).await;
+            writer.send_message(&Response::Done).await?;
+        }
+        io::Result::Ok(())
+    });
+    let client = ControlClient::new(build_context(&authority, SITE), vec![address]);
+    for _ in delays {
+        assert_eq!(client.call(&Request::GetDirectory, Duration::ZERO).await, Ok(Response::Done));
+    }
+}
