@@ -21,6 +21,7 @@ from tests.faults.history import (
     Settings,
     SiteFault,
     Submit,
+    Verification,
     compute_digest,
 )
 from tests.support.command import EXIT_ABORTED, EXIT_REFUSED, EXIT_USAGE
@@ -174,8 +175,11 @@ class _Checker:
             return
         fetches = self.select_records(Fetch, round=outcome.round, exit_code=0)
         digests = {fetch.digest for fetch in fetches}
-        expected_digests = set(self.compute_expected_digests(outcome))
-        if not fetches and not self.select_records(Incident):
+        verifications = self.select_records(Verification, round=outcome.round)
+        for problem in (problem for verification in verifications for problem in verification.problems):
+            yield Violation("P2", f"round {outcome.round}: {problem}")
+        expected_digests = set() if verifications else set(self.compute_expected_digests(outcome))
+        if not fetches and not verifications and not self.select_records(Incident):
             yield Violation("availability", f"round {outcome.round} was never downloaded")
         if len(digests) > 1:
             yield Violation("P1", f"readers of round {outcome.round} got {len(digests)} different outputs")

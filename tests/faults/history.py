@@ -97,6 +97,14 @@ class Fetch:
 
 
 @dataclass(frozen=True)
+class Verification:
+    """`bench` compared the committed digests with its reference, in a round of its own synthetic updates."""
+
+    round: int
+    problems: list[str]
+
+
+@dataclass(frozen=True)
 class MachineFault:
     """Lasts from the injection until the cluster reports itself healthy again.
 
@@ -152,6 +160,7 @@ Record = (
     | Observation
     | Submit
     | Fetch
+    | Verification
     | MachineFault
     | Repair
     | SiteFault

@@ -1,10 +1,13 @@
 """Histories that separate processes record are checked as one."""
 
+import dataclasses
 import sys
 
 import numpy as np
 
-from tests.support.command import REPOSITORY_DIRECTORY, Process
+from tests.faults.checker import check_history
+from tests.faults.history import SiteFault, Submit, read_history
+from tests.support.command import BINARY, FAILPOINTS_BINARY, REPOSITORY_DIRECTORY, Process
 
 
 def test_separately_recorded_histories_are_checked_together(start_cluster, tmp_path):
@@ -31,3 +34,26 @@ def test_separately_recorded_histories_are_checked_together(start_cluster, tmp_p
     assert (whole.exit_code, "3 rounds committed" in whole.stdout) == (0, True), whole
     incomplete = start_harness("check", tmp_path / "first.jsonl").wait_for_exit()
     assert (incomplete.exit_code, "P3" in incomplete.stdout) == (1, True), incomplete
+
+
+def test_history_of_bench_is_checked(tmp_path):
+    path = tmp_path / "history.jsonl"
+    options = ["--json", "--sites", 4, "--update-size", "4MB", "--directory", tmp_path, "--history", path]
+    faults = ["--dropout-fraction", 0.25, "--site-timeout", "2s"]
+    Process([BINARY, "bench", *options, *faults]).wait_for_exit().expect_success()
+    records = read_history([path])
+
+    def list_broken_promises(records):
+        return {violation.promise for violation in check_history(records)}
+
+    assert list_broken_promises(records) == set()
+    without_faults = [record for record in records if not isinstance(record, SiteFault)]
+    assert list_broken_promises(without_faults) == {"availability"}
+    all_confirmed = [
+        dataclasses.replace(record, exit_code=0) if isinstance(record, Submit) else record
+        for record in records
+    ]
+    assert list_broken_promises(all_confirmed) == {"P3"}
+
+    Process([FAILPOINTS_BINARY, "bench", *options], {"FAILPOINTS": "bug-double-count=return"}).wait_for_exit()
+    assert list_broken_promises(read_history([path])) == {"P2"}

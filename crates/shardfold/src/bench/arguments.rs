@@ -62,6 +62,9 @@ pub struct RoundArguments {
     /// Kill the leader once this fraction of the round's bytes is sent; it returns after the round
     #[arg(long, value_name = "FRACTION", value_parser = parse_fraction, conflicts_with = "site_profiles")]
     pub kill_leader_at: Option<f64>,
+    /// Write what this share's sites and operator were told, for the fault harness's checker
+    #[arg(long, value_name = "FILE")]
+    pub history: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
 use shardfold_client::Client;
-use shardfold_core::error::Result;
+use shardfold_core::error::{Error, Result};
 use shardfold_core::geometry::{Geometry, RoundKind};
 use shardfold_core::ids::{NodeName, RoundId, SiteId};
 use shardfold_core::protocol::control::RoundOptions;
@@ -14,6 +14,7 @@ use shardfold_core::settings::NodeRole;
 
 use super::arguments::{BenchArguments, DownloadMode, UNREACHED_TIME};
 use super::check::{check_memory, check_outcomes, check_result};
+use super::history::{HistoryFile, RoundHistory};
 use super::local::TemporaryCluster;
 use super::plan::{Capacity, SitePlan};
 use super::pool::{WorkerPool, compute_process_count};
@@ -42,6 +43,7 @@ pub struct Driver<'a> {
     aggregators: Vec<NodeName>,
     capacity: Capacity,
     display: ProgressDisplay,
+    history_file: Option<HistoryFile>,
     /// The last round that this share took part in.
     last_round: RoundId,
 }
@@ -87,6 +89,7 @@ impl<'a> Driver<'a> {
                 event_interval: PROGRESS_EVENT_INTERVAL,
                 event_key: "bytes_sent",
             },
+            history_file: arguments.rounds.history.as_deref().map(HistoryFile::create).transpose()?,
             last_round: RoundId(0),
         })
     }
@@ -111,7 +114,12 @@ impl<'a> Driver<'a> {
         }
 
         let download_round = (self.arguments.is_download_concurrent() && round_index > 0).then_some(previous_round);
-        let (view, accepted_own_count) = self.time_round(&plans, &own_plans, download_round, &mut report).await?;
+        let started_at = SystemTime::now();
+        let (view, outcomes) = self.time_round(&plans, &own_plans, download_round, &mut report).await?;
+        let accepted_own_count = outcomes.iter().filter(|(_, error)| error.is_none()).count() as u64;
+        let history = RoundHistory { view, data_seed, outcomes, started_at, ended_at: SystemTime::now() };
+        self.history_file.iter().try_for_each(|file| file.record_sites(&history, &plans))?;
+        let view = &history.view;
         self.last_round = view.round;
         if self.arguments.rounds.download == Some(DownloadMode::After) {
             report.download = Some(self.show_phase("downloading", self.time_download(view.round, &plans)).await?);
@@ -131,9 +139,13 @@ impl<'a> Driver<'a> {
         if let Some(operator) = &self.operator {
             report.explanation = operator.explain_round(view.round).await.ok();
             let started_at = Instant::now();
-            let check = check_result(operator, &view, &plans, |site| self.generator.build_update(data_seed, site));
-            report.problems.extend(self.show_phase("verifying", check).await?);
+            let check = check_result(operator, view, &plans, |site| self.generator.build_update(data_seed, site));
+            let problems = self.show_phase("verifying", check).await?;
             report.verification_seconds = Some(started_at.elapsed().as_secs_f64());
+            if let Some(file) = self.history_file.as_ref().filter(|_| share.index == 0) {
+                file.record_operator(operator, &history, &problems).await?;
+            }
+            report.problems.extend(problems);
         }
         report.problems.extend(check_memory(&report.usage));
         if let Some(cluster) = self.cluster {
@@ -177,14 +189,14 @@ impl<'a> Driver<'a> {
         self.first_site.wait_round(round).await.map(|view| view.round)
     }
 
-    /// Fills in the measured fields of `report`. Returns the committed round and this share's accepted site count.
+    /// Fills in the measured fields of `report`. Returns the committed round and what this share's sites were told.
     async fn time_round(
         &self,
         plans: &[SitePlan],
         own_plans: &[SitePlan],
         download_round: Option<RoundId>,
         report: &mut RoundReport,
-    ) -> Result<(RoundView, u64)> {
+    ) -> Result<(RoundView, Vec<(SiteId, Option<Error>)>)> {
         let arguments = self.arguments;
         let mut counters = Counters::default();
         if let Some(operator) = &self.operator {
@@ -224,7 +236,7 @@ impl<'a> Driver<'a> {
         report.usage = counters.compute_usage_since(&start_counters);
         report.download = download;
         report.problems = check_outcomes(plans, &upload.outcomes);
-        Ok((end.view, upload.outcomes.iter().filter(|(_, error)| error.is_none()).count() as u64))
+        Ok((end.view, upload.outcomes))
     }
 
     async fn wait_for_commit(&self, round: RoundId, opened_at: Instant) -> Result<RoundEnd> {

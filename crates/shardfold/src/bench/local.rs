@@ -15,7 +15,7 @@ use shardfold_core::ids::{NodeName, SiteId};
 use shardfold_core::layout::{LaneType, Layout, TensorSpec};
 use tempfile::TempDir;
 
-use super::plan::{Capacity, parse_fraction};
+use super::plan::{Capacity, parse_factor, parse_fraction};
 use crate::deploy::{AggregatorOptions, LocalCluster, LocalClusterOptions};
 use crate::output::{Output, format_variant};
 
@@ -43,6 +43,9 @@ pub struct LocalArguments {
     /// Give aggregator-0 this fraction of --max-ingress and --max-egress
     #[arg(long, value_name = "FRACTION", value_parser = parse_fraction, requires = "max_ingress")]
     slow_aggregator: Option<f64>,
+    /// The aggregators' rates are log-uniform from --max-ingress and --max-egress to this multiple of them
+    #[arg(long, value_name = "FACTOR", value_parser = parse_factor, requires = "max_ingress")]
+    aggregator_spread: Option<f64>,
     /// Run the aggregators on these cores, such as 8-15
     #[arg(long, value_name = "LIST", value_parser = parse_core_list, conflicts_with = "site_profiles")]
     aggregator_cores: Option<CoreList>,
@@ -95,14 +98,19 @@ impl LocalArguments {
         options.stops_with_parent = true;
         options.cluster.keep_rounds.get_or_insert(DEFAULT_KEEP_ROUNDS);
         options.aggregator_cores = self.aggregator_cores.clone().unwrap_or_default();
-        let (max_ingress, max_egress) = self.get_rates(0);
-        options.aggregator_overrides.insert(0, AggregatorOptions { max_ingress, max_egress, ..Default::default() });
+        for index in 0..options.aggregator_count {
+            let (max_ingress, max_egress) = self.get_rates(index);
+            let overrides = AggregatorOptions { max_ingress, max_egress, ..Default::default() };
+            options.aggregator_overrides.insert(index, overrides);
+        }
         options
     }
 
     /// Returns an aggregator's ingress and egress limits.
     fn get_rates(&self, aggregator_index: u32) -> (Option<u64>, Option<u64>) {
-        let factor = self.slow_aggregator.filter(|_| aggregator_index == 0).unwrap_or(1.0);
+        let quantile = f64::from(aggregator_index) / f64::from(self.options.aggregator_count.max(2) - 1);
+        let factor = self.slow_aggregator.filter(|_| aggregator_index == 0).unwrap_or(1.0)
+            * self.aggregator_spread.unwrap_or(1.0).powf(quantile);
         let scale = |rate: u64| ((rate as f64 * factor) as u64).max(1);
         (self.options.aggregator.max_ingress.map(scale), self.options.aggregator.max_egress.map(scale))
     }

@@ -3,6 +3,7 @@
 mod arguments;
 mod check;
 mod driver;
+mod history;
 mod local;
 mod plan;
 mod pool;
