@@ -37,6 +37,12 @@ fn measure_round_seconds(simulation: &mut Simulation) -> f64 {
     (round.ended_at_ms.unwrap() - round.opened_at_ms) as f64 / 1000.0
 }
 
+/// Returns log-uniform ingress rates between two multiples of `INGRESS_RATE`.
+fn spread_rates(low: f64, high: f64) -> Vec<u64> {
+    let get_factor = |index: usize| low * (high / low).powf(index as f64 / (AGGREGATOR_COUNT - 1) as f64);
+    (0..AGGREGATOR_COUNT).map(|index| (INGRESS_RATE as f64 * get_factor(index)) as u64).collect()
+}
+
 fn compute_lower_bound_seconds(ingress_rates: &[u64]) -> f64 {
     (SITE_COUNT * LANE_COUNT * 4) as f64 / ingress_rates.iter().sum::<u64>() as f64
 }
@@ -57,25 +63,31 @@ fn move_slices_away_from_a_slow_aggregator_and_remember_it() {
     let mut rates = vec![INGRESS_RATE; AGGREGATOR_COUNT];
     rates[5] = INGRESS_RATE * 2 / 5;
     let mut simulation = start_cluster(build_config(0, rates.clone(), 10 * INGRESS_RATE));
-    let mut move_counts = Vec::new();
-    for _ in 0..2 {
+    // Five slices leave it in the first round. In each round, each of the five may move once more between the others.
+    for max_move_count in [10, 15] {
         let ratio = measure_round_seconds(&mut simulation) / compute_lower_bound_seconds(&rates);
-        println!("ratio {ratio:.3} after {} moves", simulation.statistics.slice_move_count);
-        move_counts.push(simulation.statistics.slice_move_count);
-        assert!(ratio <= 1.2, "ratio {ratio}");
+        let move_count = simulation.statistics.slice_move_count;
+        assert!(ratio <= 1.1 && move_count <= max_move_count, "ratio {ratio} after {move_count} moves");
     }
-    assert_eq!(move_counts, [5, 5]);
 }
 
 #[test]
 fn keep_slices_when_rates_differ_by_noise_or_sites_are_the_limit() {
-    let noisy_rates: Vec<u64> =
-        (0..AGGREGATOR_COUNT as u64).map(|index| INGRESS_RATE * (85 + 2 * index) / 100).collect();
     let equal_rates = vec![INGRESS_RATE; AGGREGATOR_COUNT];
-    for (rates, uplink_rate) in [(noisy_rates, 10 * INGRESS_RATE), (equal_rates, INGRESS_RATE / 16)] {
+    for (rates, uplink_rate) in [(spread_rates(0.95, 1.05), 10 * INGRESS_RATE), (equal_rates, INGRESS_RATE / 16)] {
         let mut simulation = start_cluster(build_config(1, rates, uplink_rate));
         measure_round_seconds(&mut simulation);
         assert_eq!(simulation.statistics.slice_move_count, 0);
+    }
+}
+
+/// Equal shares would take 1.6 and 1.17 times the lower bound.
+#[test]
+fn balance_unequal_aggregators_within_the_first_round() {
+    for rates in [spread_rates(0.7, 1.7), spread_rates(0.85, 1.15)] {
+        let mut simulation = start_cluster(build_config(0, rates.clone(), INGRESS_RATE / 3));
+        let ratio = measure_round_seconds(&mut simulation) / compute_lower_bound_seconds(&rates);
+        assert!(ratio <= 1.13, "ratio {ratio}");
     }
 }
 

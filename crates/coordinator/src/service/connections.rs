@@ -47,6 +47,10 @@ impl ConnectionTable {
         Self { pools: Arc::default(), descriptor_limit }
     }
 
+    pub fn is_connected(&self, identity: Identity) -> bool {
+        self.pools.lock().members.contains_key(&Pool::Identity(identity))
+    }
+
     /// Adds a connection to `pool`. `closed` is cancelled when newer connections displace it.
     pub fn admit_connection(&self, pool: Pool, closed: &CancellationToken) -> Admission {
         let limit = match &pool {

@@ -14,10 +14,11 @@ use shardfold_core::identity::Identity;
 use shardfold_core::ids::UnixMillis;
 use shardfold_core::leader::{self, Leader, Step, TICK_INTERVAL_MS, Topic};
 use shardfold_core::protocol::control::{LONG_POLL_MS, Request};
-use tokio::sync::{Mutex, Notify, oneshot, watch};
+use tokio::sync::{Mutex, Notify, Semaphore, oneshot, watch};
 use tokio::time::{sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
+use super::connections::ConnectionTable;
 use crate::consensus::{LEADER_TIMEOUT, Replica};
 use crate::monitor::Metrics;
 use crate::types::{Proposal, Raft, Vote};
@@ -28,6 +29,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(10);
 const MEMBERSHIP_INTERVAL: Duration = Duration::from_millis(50);
 /// After a tick that took longer than this, requests get as much time before the next one.
 const LONG_TICK: Duration = Duration::from_millis(1);
+/// How many requests of sites may wait for the leader's lock at once.
+const SITE_PERMIT_COUNT: usize = 16;
 
 struct Decisions {
     leader: Leader,
@@ -42,6 +45,8 @@ pub struct Leadership {
     metrics: Metrics,
     /// An asynchronous lock, so that thousands of waiting requests leave the threads to Raft's heartbeats.
     decisions: Mutex<Decisions>,
+    /// Sites wait here before they wait for `decisions`, so that reports and ticks do not queue behind them all.
+    site_permits: Semaphore,
     started_at: (Instant, UnixMillis),
     tick_needed: Notify,
     /// The reads that wait for the next confirmation.
@@ -76,6 +81,7 @@ impl Leadership {
             vote,
             metrics: metrics.clone(),
             decisions: Mutex::new(Decisions { leader, topics: HashMap::new() }),
+            site_permits: Semaphore::new(SITE_PERMIT_COUNT),
             started_at: (Instant::now(), now_ms),
             tick_needed: Notify::new(),
             reads: Default::default(),
@@ -85,7 +91,7 @@ impl Leadership {
     }
 
     /// Returns when the leadership ends.
-    pub async fn run_until_lost(self: Arc<Self>) {
+    pub async fn run_until_lost(self: Arc<Self>, connections: &ConnectionTable) {
         let _end = self.ended.clone().drop_guard();
         // Ticks have a task of their own, because a long one must not delay reads.
         let leadership = self.clone();
@@ -93,7 +99,7 @@ impl Leadership {
         tokio::select! {
             result = ticks => drop(result.inspect_err(|error| tracing::error!("the leader failed: {error}"))),
             () = self.confirm_reads() => {}
-            () = self.maintain_membership() => {}
+            () = self.maintain_membership(connections) => {}
         }
         tracing::info!(term = self.vote.leader_id.term, "no longer leading");
     }
@@ -122,7 +128,7 @@ impl Leadership {
                 };
                 (step, subscription)
             };
-            match self.update_decisions(handle).await {
+            match self.update_decisions_for(identity, handle).await {
                 (_, Some(mut subscription)) => drop(timeout_at(poll_deadline, subscription.changed()).await),
                 (Step::Propose(command), _) => {
                     let result = self.propose_command(command).await?;
@@ -130,11 +136,22 @@ impl Leadership {
                     let complete = |decisions: &mut Decisions, state: &ClusterState, _| {
                         decisions.leader.complete_request(state, request, result)
                     };
-                    return Some(self.update_decisions(complete).await);
+                    return Some(self.update_decisions_for(identity, complete).await);
                 }
                 (step, _) => return Some(step),
             }
         }
+    }
+
+    /// Runs `update_decisions` for a request of `identity`, with a lower priority if that is a site.
+    async fn update_decisions_for<T>(
+        &self,
+        identity: Option<&Identity>,
+        update: impl FnOnce(&mut Decisions, &ClusterState, UnixMillis) -> T,
+    ) -> T {
+        let is_site = matches!(identity, Some(Identity::Site { .. }));
+        let _permit = if is_site { self.site_permits.acquire().await.ok() } else { None };
+        self.update_decisions(update).await
     }
 
     /// Calls `update` with the applied state and the time, and schedules a tick if that left urgent work.
@@ -181,9 +198,10 @@ impl Leadership {
                 finished.drain(..).for_each(|proposal| decisions.leader.finish_proposal(proposal));
                 let actions = decisions.leader.handle_tick(state, now_ms);
                 actions.changed_topics.iter().for_each(|topic| drop(decisions.topics.remove(topic)));
-                (actions.proposals, started_at.elapsed())
+                (actions.proposals, actions.log_messages, started_at.elapsed())
             };
-            let (commands, duration) = self.update_decisions(tick).await;
+            let (commands, log_messages, duration) = self.update_decisions(tick).await;
+            log_messages.iter().for_each(|message| tracing::info!("{message}"));
             self.metrics.tick_seconds.observe(duration.as_secs_f64());
             proposals.extend(commands.into_iter().map(|(proposal, command)| async move {
                 if let Some(Err(error)) = self.propose_command(command).await {
@@ -241,7 +259,7 @@ impl Leadership {
         }
     }
 
-    async fn maintain_membership(&self) {
+    async fn maintain_membership(&self, connections: &ConnectionTable) {
         let reconcile = async {
             loop {
                 self.replica.reconcile_membership(&self.raft).await;
@@ -252,7 +270,12 @@ impl Leadership {
             loop {
                 sleep(MEMBERSHIP_INTERVAL).await;
                 let states = self.replica.get_coordinator_states(&self.raft);
-                self.update_decisions(|decisions, _, _| decisions.leader.set_coordinator_states(states)).await;
+                let update = |Decisions { leader, .. }: &mut Decisions, _: &ClusterState, _| {
+                    leader.set_coordinator_states(states);
+                    leader
+                        .set_connected_aggregators(|name| connections.is_connected(Identity::Aggregator(name.clone())));
+                };
+                self.update_decisions(update).await;
             }
         };
         tokio::join!(reconcile, report);

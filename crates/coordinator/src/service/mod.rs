@@ -6,8 +6,10 @@ mod server;
 
 use std::sync::Arc;
 
+use connections::ConnectionTable;
 use leadership::Leadership;
 use parking_lot::RwLock;
+use rustix::process::{Resource, getrlimit};
 pub use server::serve_connections;
 use shardfold_core::identity::Identity;
 use shardfold_core::leader::{Step, build_leaderless_status};
@@ -24,13 +26,16 @@ pub struct Service {
     /// Replaced when the Raft ID is retired.
     replica: RwLock<Arc<Replica>>,
     leadership: RwLock<Option<Arc<Leadership>>>,
+    connections: ConnectionTable,
     pub authority: CertificateAuthority,
     pub metrics: Metrics,
 }
 
 impl Service {
     pub fn new(replica: Arc<Replica>, authority: CertificateAuthority, metrics: Metrics) -> Self {
-        Self { replica: RwLock::new(replica), leadership: RwLock::default(), authority, metrics }
+        let descriptor_limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+        let connections = ConnectionTable::new(descriptor_limit);
+        Self { replica: RwLock::new(replica), leadership: RwLock::default(), connections, authority, metrics }
     }
 
     pub fn get_replica(&self) -> Arc<Replica> {
@@ -53,7 +58,7 @@ impl Service {
             self.get_replica().client_traffic.record_election();
             *self.leadership.write() = Some(leadership.clone());
             self.metrics.leaderships.inc();
-            leadership.run_until_lost().await;
+            leadership.run_until_lost(&self.connections).await;
             *self.leadership.write() = None;
         }
     }

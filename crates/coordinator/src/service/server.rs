@@ -4,7 +4,6 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustix::process::{Resource, getrlimit};
 use serde_bytes::ByteBuf;
 use shardfold_core::identity::Identity;
 use shardfold_core::protocol::control::Request;
@@ -15,7 +14,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use super::Service;
-use super::connections::{ConnectionTable, Pool};
+use super::connections::Pool;
 use crate::consensus::PeerSession;
 
 const MAX_ENROLLMENT_BYTES: usize = 16 << 10;
@@ -30,7 +29,6 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Serves until the future is dropped, which closes every connection.
 pub async fn serve_connections(listener: TcpListener, tls: TlsContext, service: Arc<Service>) {
-    let table = ConnectionTable::new(getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize));
     let mut tasks = JoinSet::new();
     loop {
         let accepted = tokio::select! {
@@ -48,11 +46,11 @@ pub async fn serve_connections(listener: TcpListener, tls: TlsContext, service: 
                 continue;
             }
         };
-        let (tls, service, table) = (tls.clone(), service.clone(), table.clone());
+        let (tls, service) = (tls.clone(), service.clone());
         service.metrics.connection_count.inc();
         tasks.spawn(async move {
             let closed = CancellationToken::new();
-            match closed.run_until_cancelled(serve_socket(socket, &tls, &service, &table, &closed)).await {
+            match closed.run_until_cancelled(serve_socket(socket, &tls, &service, &closed)).await {
                 None => _ = service.metrics.evicted_connections.inc(),
                 Some(result) => tracing::trace!(%address, ?result, "connection closed"),
             }
@@ -66,9 +64,9 @@ async fn serve_socket(
     socket: TcpStream,
     tls: &TlsContext,
     service: &Service,
-    table: &ConnectionTable,
     closed: &CancellationToken,
 ) -> io::Result<()> {
+    let table = &service.connections;
     let unauthenticated = table.admit_connection(Pool::Unauthenticated, closed);
     let connection = tls.accept_allowing_anonymous(socket).await?;
     let Some(identity) = connection.get_peer_identity().cloned() else {

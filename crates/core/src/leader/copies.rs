@@ -283,7 +283,7 @@ impl Leader {
             aggregator.set_copies(orders.remove(&index).unwrap_or_default());
         }
         for source in unreachable_sources {
-            aggregators.mark_unreachable(source);
+            aggregators.mark_unreachable(source, "copies from it keep timing out");
         }
     }
 }

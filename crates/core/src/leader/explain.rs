@@ -100,10 +100,12 @@ impl Leader {
             format!("Site {} held up the round longest: {}.", straggler.site, format_seconds(straggler.lag_ms))
         }));
         findings.extend(explanation.aggregators.first().map(describe_times));
-        for (_, aggregator) in self.aggregators.iterate_entries().filter(|(_, aggregator)| aggregator.speed < 1.0) {
-            let (name, percent) = (&aggregator.spec.name, aggregator.speed * 100.0);
-            findings.push(format!("{name} has {percent:.0}% of the median bandwidth, and owns fewer slices."));
-        }
+        let mut slow: Vec<_> = self.aggregators.iterate_entries().filter(|(_, entry)| entry.speed < 1.0).collect();
+        slow.sort_by(|(_, left), (_, right)| left.speed.total_cmp(&right.speed));
+        findings.extend(slow.iter().take(LISTED_COUNT).map(|(_, aggregator)| {
+            let (name, percent, count) = (&aggregator.spec.name, aggregator.speed * 100.0, aggregator.slices.len());
+            format!("{name} has {percent:.0}% of the median bandwidth, and owns {count} slices.")
+        }));
         let donors = self.aggregators.iterate_entries().filter(|(_, aggregator)| aggregator.moved_slice_count > 0);
         findings.extend(donors.take(LISTED_COUNT).map(|(_, aggregator)| {
             format!("{} slices moved away from {}.", aggregator.moved_slice_count, aggregator.spec.name)

@@ -27,6 +27,7 @@ use aggregators::Aggregators;
 use clock::Clock;
 use copies::Replication;
 use live::LiveState;
+use placement::PlacementTimers;
 pub use requests::is_linearizable;
 use retention::ReaderPins;
 pub use status::build_leaderless_status;
@@ -93,6 +94,8 @@ pub struct Actions {
     pub proposals: Vec<(ProposalId, Command)>,
     /// The long polls to handle again.
     pub changed_topics: Vec<Topic>,
+    /// Why aggregators were excluded and slices moved.
+    pub log_messages: Vec<String>,
 }
 
 pub struct Leader {
@@ -106,6 +109,7 @@ pub struct Leader {
     has_urgent_work: bool,
     aggregators: Aggregators,
     live: Option<LiveState>,
+    placement_timers: PlacementTimers,
     replication: Replication,
     reader_pins: ReaderPins,
     explanations: BTreeMap<RoundId, Explanation>,
@@ -131,6 +135,7 @@ impl Leader {
             has_urgent_work: true,
             aggregators: Aggregators::new(seed),
             live: None,
+            placement_timers: PlacementTimers::default(),
             replication: Replication::default(),
             reader_pins: ReaderPins::new(state),
             explanations: BTreeMap::new(),
@@ -180,7 +185,8 @@ impl Leader {
         }
         self.changed_topics.extend(self.aggregators.publish_assignments());
         let changed_topics = std::mem::take(&mut self.changed_topics).into_iter().collect();
-        Actions { proposals: std::mem::take(&mut self.proposals), changed_topics }
+        let log_messages = std::mem::take(&mut self.aggregators.log_messages);
+        Actions { proposals: std::mem::take(&mut self.proposals), changed_topics, log_messages }
     }
 
     /// Records that a command of `handle_tick` was applied, or that proposing it failed.
@@ -196,6 +202,13 @@ impl Leader {
     /// Sets what `status` shows for the coordinators. One that is not listed is down.
     pub fn set_coordinator_states(&mut self, states: BTreeMap<NodeName, NodeState>) {
         self.coordinator_states = states;
+    }
+
+    /// Sets which aggregators have an open connection. One that has closed them all is dead rather than late.
+    pub fn set_connected_aggregators(&mut self, is_connected: impl Fn(&NodeName) -> bool) {
+        for (_, aggregator) in self.aggregators.iterate_entries_mut() {
+            aggregator.is_disconnected = aggregator.resources.is_some() && !is_connected(&aggregator.spec.name);
+        }
     }
 
     fn propose(&mut self, proposal: ProposalId, command: Command) {
@@ -247,8 +260,8 @@ impl Leader {
                 self.explanations.pop_first();
             }
             self.changed_topics.extend(round.invited.iter().copied().map(Topic::Site));
-            placement::update_speeds(&mut self.aggregators);
         }
+        self.placement_timers = PlacementTimers::default();
         self.aggregators.clear_round();
     }
 

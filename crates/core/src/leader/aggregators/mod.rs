@@ -1,11 +1,13 @@
 //! What the leader knows about each aggregator, and which sums they hold.
 
 mod reports;
+mod speed;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut, RangeInclusive};
 
 use self::reports::MIN_REPORT_TIMEOUT_MS;
+use self::speed::RateMeter;
 use super::Topic;
 use crate::chain::{SumKey, SumName};
 use crate::cluster::ClusterState;
@@ -46,8 +48,12 @@ pub(super) struct Aggregator {
     pub sums: BTreeSet<SumKey>,
     pub applied_version: Version,
     pub resources: Option<Resources>,
-    /// Its bandwidth relative to the others: 1.0 unless it was found slow.
+    /// It had a connection to this leader, and has closed them all.
+    pub is_disconnected: bool,
+    /// Its ingress rate relative to the median aggregator's: exactly 1.0 unless it differs by more than noise.
     pub speed: f64,
+    /// Its speed when the last round ended.
+    previous_speed: f64,
 
     // These concern the live round.
     pub progress: Option<RoundProgress>,
@@ -56,7 +62,7 @@ pub(super) struct Aggregator {
     pub first_needed_site: SiteId,
     /// Sites or other aggregators cannot reach it, so it owns no slice for the rest of the round.
     pub is_unreachable: bool,
-    pub slow_since: Option<u64>,
+    pub rate_meter: RateMeter,
     /// How many slices were taken from it.
     pub moved_slice_count: usize,
 
@@ -82,12 +88,14 @@ impl Aggregator {
             sums: BTreeSet::new(),
             applied_version: Version::default(),
             resources: None,
+            is_disconnected: false,
             speed: 1.0,
+            previous_speed: 1.0,
             progress: None,
             window: None,
             first_needed_site: SiteId::default(),
             is_unreachable: false,
-            slow_since: None,
+            rate_meter: RateMeter::default(),
             moved_slice_count: 0,
             copies: Vec::new(),
             serial,
@@ -146,6 +154,8 @@ pub(super) struct Aggregators {
     /// When a slice last changed its owner.
     pub moved_at: u64,
     pub report_timeout_ms: u64,
+    /// The decisions about aggregators since the last tick, with their causes.
+    pub log_messages: Vec<String>,
     seed: u64,
 }
 
@@ -174,6 +184,7 @@ impl Aggregators {
             is_inventory_changed: true,
             moved_at: 0,
             report_timeout_ms: MIN_REPORT_TIMEOUT_MS,
+            log_messages: Vec::new(),
             seed,
         }
     }
@@ -306,8 +317,9 @@ impl Aggregators {
     }
 
     pub fn clear_round(&mut self) {
+        self.carry_over_speeds();
         for entry in &mut self.entries {
-            (entry.progress, entry.window, entry.slow_since) = (None, None, None);
+            (entry.progress, entry.window) = (None, None);
             (entry.first_needed_site, entry.is_unreachable) = (SiteId::default(), false);
             entry.moved_slice_count = 0;
         }

@@ -39,6 +39,7 @@ impl Aggregators {
         let previous = (entry.liveness, entry.can_store());
         if entry.liveness == Liveness::Down {
             entry.responsive_since = now;
+            self.log_messages.push(format!("{} reports again after {} ms", entry.spec.name, now - entry.reported_at));
         }
         if entry.sequence.is_some() {
             let gap_ms = (now - entry.reported_at).min(MAX_REPORT_TIMEOUT_MS / REPORT_GAP_FACTOR);
@@ -47,11 +48,15 @@ impl Aggregators {
         }
         entry.has_complete_inventory = report.sums.is_complete || is_consecutive;
         entry.liveness = if entry.has_complete_inventory { Liveness::Up } else { Liveness::Unknown };
+        let elapsed_ms = now - entry.reported_at;
         (entry.sequence, entry.reported_at) = (Some(report.sequence), now);
         entry.resources = Some(report.resources.clone());
         if let Some(progress) = report.progress.as_ref().filter(|progress| Some(progress.round) == live_round) {
             entry.first_needed_site = progress.first_needed_site.unwrap_or(entry.first_needed_site);
             entry.progress = Some(progress.clone());
+            if progress.remaining_bytes > 0 {
+                entry.rate_meter.record_report(&report.resources, elapsed_ms, now);
+            }
         }
         self.is_inventory_changed |= entry.applied_version != report.applied_version;
         entry.applied_version = report.applied_version;
@@ -98,6 +103,8 @@ impl Aggregators {
         for index in (0..self.entries.len()).map(AggregatorIndex) {
             if self[index].liveness != Liveness::Down && now >= self[index].reported_at + self.report_timeout_ms {
                 self[index].liveness = Liveness::Down;
+                let (name, timeout_ms) = (&self[index].spec.name, self.report_timeout_ms);
+                self.log_messages.push(format!("{name} is down: it has not reported for {timeout_ms} ms"));
                 self.mark_degraded(index);
             }
         }

@@ -70,15 +70,17 @@ impl SiteMonitor {
         });
         self.complaints_since.retain(|index, _| complaint_counts.contains_key(index));
         let confirmation_ms = self.get_confirmation_ms();
-        for index in complaint_counts.into_keys() {
+        for (index, site_count) in complaint_counts {
             let since = *self.complaints_since.entry(index).or_insert(now);
             let is_confirmed = now - since.max(aggregators[index].responsive_since) >= confirmation_ms;
-            if is_confirmed && !aggregators.mark_unreachable(index) && self.exchange_count < MAX_EXCHANGE_COUNT {
+            let cause = format!("{site_count} sites have not reached it for {confirmation_ms} ms");
+            if is_confirmed && !aggregators.mark_unreachable(index, &cause) && self.exchange_count < MAX_EXCHANGE_COUNT
+            {
                 let excluded =
                     aggregators.iterate_entries_mut().find(|(_, entry)| entry.is_unreachable && entry.can_store());
                 if let Some((_, excluded)) = excluded {
                     excluded.is_unreachable = false;
-                    aggregators[index].is_unreachable = true;
+                    aggregators.exclude_aggregator(index, &cause);
                     self.exchange_count += 1;
                 }
             }
@@ -89,12 +91,19 @@ impl SiteMonitor {
 impl Aggregators {
     /// At most half of the aggregators are excluded, so that a few badly connected sites cannot stop the cluster.
     /// Returns whether this one is.
-    pub(in crate::leader) fn mark_unreachable(&mut self, index: AggregatorIndex) -> bool {
+    pub(in crate::leader) fn mark_unreachable(&mut self, index: AggregatorIndex, cause: &str) -> bool {
         let count_aggregators =
             |predicate: fn(&_) -> bool| self.iterate_entries().filter(|(_, a)| predicate(a)).count();
         let is_expendable =
             count_aggregators(|a| a.can_own()) > count_aggregators(|a| a.is_unreachable && a.can_store()) + 1;
-        self[index].is_unreachable |= is_expendable;
+        if is_expendable && !self[index].is_unreachable {
+            self.exclude_aggregator(index, cause);
+        }
         self[index].is_unreachable
+    }
+
+    fn exclude_aggregator(&mut self, index: AggregatorIndex, cause: &str) {
+        self[index].is_unreachable = true;
+        self.log_messages.push(format!("{} is unreachable for the rest of the round: {cause}", self[index].spec.name));
     }
 }

@@ -37,6 +37,7 @@ struct Harness {
     scripts: Vec<Script>,
     sequence: u64,
     proposals: Vec<Command>,
+    log_messages: Vec<String>,
 }
 
 fn get_site_identity(site: u64) -> Identity {
@@ -50,7 +51,8 @@ impl Harness {
         let resources =
             Resources { upload_connection_limit: 64, disk_available_bytes: u64::MAX, ..Resources::default() };
         let scripts = vec![Script { resources, ..Script::default() }; aggregator_count];
-        let mut harness = Self { fixture, leader, scripts, sequence: 0, proposals: Vec::new() };
+        let mut harness =
+            Self { fixture, leader, scripts, sequence: 0, proposals: Vec::new(), log_messages: Vec::new() };
         harness.run_for(REPORT_INTERVAL_MS);
         harness
     }
@@ -101,11 +103,17 @@ impl Harness {
     }
 
     fn run_tick(&mut self) {
-        for (proposal, command) in self.leader.handle_tick(&self.fixture.state, self.fixture.now_ms).proposals {
+        let actions = self.leader.handle_tick(&self.fixture.state, self.fixture.now_ms);
+        self.log_messages.extend(actions.log_messages);
+        for (proposal, command) in actions.proposals {
             self.fixture.commit(command.clone());
             self.proposals.push(command);
             self.leader.finish_proposal(proposal);
         }
+    }
+
+    fn has_logged(&self, prefix: &str) -> bool {
+        self.log_messages.iter().any(|message| message.starts_with(prefix))
     }
 
     fn run_for(&mut self, duration_ms: u64) {

@@ -1,6 +1,8 @@
 //! Moves, repair, and draining and removing aggregators.
 
 use super::*;
+use crate::cluster::ClusterState;
+use crate::geometry::{Geometry, RoundKind};
 use crate::protocol::view::NodeState;
 
 #[test]
@@ -107,6 +109,7 @@ fn move_the_slices_of_a_source_whose_copies_never_complete() {
     assert_eq!(harness.count_slices()[0], 1);
     harness.run_for(22_000);
     assert_eq!(harness.count_slices()[0], 0);
+    assert!(harness.has_logged(&format!("{} is unreachable for the rest of the round: copies", get_name(0))));
 }
 
 #[test]
@@ -166,4 +169,86 @@ fn order_each_copy_to_the_predicted_replica() {
     };
     assert_eq!(predicted.len(), 17);
     assert_eq!((0..5).flat_map(list_orders).collect::<BTreeSet<_>>(), predicted);
+}
+
+/// Four aggregators with 8 slices each, in a round that needs 100 s at speed 1.0.
+fn start_timed_round(speeds: [f64; 4]) -> Harness {
+    let mut harness = Harness::new(2, 4, 32);
+    harness.start_round(None);
+    for (script, speed) in harness.scripts.iter_mut().zip(speeds) {
+        let rate = speed * get_share_bytes(&harness.fixture.state) / 100.0;
+        (script.resources.ingress_rate, script.resources.ingress_capacity) = (rate, rate);
+    }
+    advance_timed_round(&mut harness, 0);
+    harness
+}
+
+/// Returns the input bytes of both sites for a quarter of the vector.
+fn get_share_bytes(state: &ClusterState) -> f64 {
+    let geometry = Geometry::new(&state.get_model().vector, RoundKind::Average);
+    2.0 * geometry.get_input_range(0..geometry.lane_count).end as f64 / 4.0
+}
+
+/// Lets each aggregator fold its slices in order at its scripted rate, from the round's opening on.
+fn advance_timed_round(harness: &mut Harness, seconds: u64) {
+    for _ in 0..=seconds {
+        let state = &harness.fixture.state;
+        let slice_bytes = get_share_bytes(state) / 8.0;
+        let elapsed_seconds = (harness.fixture.now_ms - harness.fixture.get_round().opened_at_ms) as f64 / 1000.0;
+        for (index, Script { resources, progress, .. }) in harness.scripts.iter_mut().enumerate() {
+            let done_count = resources.ingress_rate * elapsed_seconds / slice_bytes;
+            let owned = (0..32).filter(|&slice| state.shards[slice as usize].owner == get_name(index));
+            let get_progress = |(rank, slice)| (SliceIndex(slice), (done_count - rank as f64).clamp(0.0, 1.0) as f32);
+            progress.slices = owned.enumerate().map(get_progress).collect();
+            progress.received_bytes = (done_count * slice_bytes) as u64;
+            progress.remaining_bytes = ((progress.slices.len() as f64 - done_count) * slice_bytes) as u64;
+        }
+        harness.run_for(1000);
+    }
+}
+
+#[test]
+fn give_shares_in_proportion_to_speed_and_keep_them_for_the_next_round() {
+    let mut harness = start_timed_round([0.75, 1.0, 0.75, 1.5]);
+    advance_timed_round(&mut harness, 40);
+    assert_eq!(harness.count_slices(), [6, 8, 6, 12]);
+    assert!(harness.has_logged(&format!("moving slices from {} because its relative speed is 0.75", get_name(0))));
+    harness.finish_pass(0);
+    harness.start_round(None);
+    assert_eq!(harness.count_slices(), [6, 8, 6, 12]);
+}
+
+#[test]
+fn keep_shares_whose_mean_rates_differ_while_their_peaks_do_not() {
+    let mut harness = start_timed_round([0.75, 1.0, 0.75, 1.0]);
+    let capacity = harness.scripts[1].resources.ingress_capacity;
+    harness.scripts.iter_mut().for_each(|script| script.resources.ingress_capacity = capacity);
+    advance_timed_round(&mut harness, 60);
+    assert_eq!(harness.count_slices(), [8; 4]);
+}
+
+#[test]
+fn give_no_larger_share_to_an_aggregator_without_the_disk_space() {
+    let mut harness = start_timed_round([1.0, 1.0, 1.0, 2.0]);
+    harness.scripts[3].resources.disk_available_bytes = get_share_bytes(&harness.fixture.state) as u64;
+    advance_timed_round(&mut harness, 40);
+    harness.finish_pass(0);
+    assert_eq!(harness.count_slices(), [8; 4]);
+}
+
+#[test]
+fn wait_a_tenth_of_the_round_for_a_late_aggregator_but_not_for_a_disconnected_one() {
+    let mut harness = start_timed_round([1.0; 4]);
+    harness.scripts[0].is_silent = true;
+    advance_timed_round(&mut harness, 7);
+    assert_eq!(harness.count_slices(), [8; 4]);
+    advance_timed_round(&mut harness, 3);
+    assert_eq!(harness.count_slices()[0], 0);
+    assert!(harness.has_logged(&format!("moving slices from {} because it has not reported for", get_name(0))));
+
+    harness.scripts[1].is_silent = true;
+    harness.leader.set_connected_aggregators(|name| *name != get_name(1));
+    advance_timed_round(&mut harness, 2);
+    assert_eq!(harness.count_slices(), [0, 0, 16, 16]);
+    assert!(harness.has_logged(&format!("moving slices from {} because it is disconnected", get_name(1))));
 }
