@@ -22,29 +22,35 @@ const SATURATED_ELASTICITY: f64 = 0.3;
 const UNSATURATED_ELASTICITY: f64 = 0.75;
 /// Two sender counts within this factor of each other count as equal.
 const MIN_SENDER_RATIO: f64 = 1.1;
-/// One pass sends alone if it fills this fraction of the ingress, which takes the least CPU time for each byte.
-const SINGLE_PASS_FRACTION: f64 = 0.94;
+/// Two rates within this fraction of each other count as equal.
+const RATE_TOLERANCE: f64 = 0.06;
 
 /// A search costs throughput, so the hold doubles between these bounds while searches confirm the limit.
 const MIN_HOLD_EPOCH_COUNT: u32 = 24;
 const MAX_HOLD_EPOCH_COUNT: u32 = 96;
 /// A hold ends once two epochs are below this fraction of the rate that the search found.
 const SHORTFALL_FRACTION: f64 = 0.85;
+/// A rate within this many mean deviations of the holds' mean rate may be noise.
+const NOISE_DEVIATION_COUNT: f64 = 2.0;
+const SMOOTHING_EPOCH_COUNT: f64 = 12.0;
+/// For each epoch.
 const CAPACITY_DECAY: f64 = 0.998;
+/// For each search.
+const SENDER_RATE_DECAY: f64 = 0.96;
 
 /// How closely the limit follows the sender count that fills the ingress.
 struct Policy {
     /// The limit over that count. The surplus fills in for stalls.
     headroom: f64,
-    /// How many searches the highest rate per sender is remembered for.
-    search_count: usize,
+    /// The rate per sender that earlier searches found counts up to this multiple of the last search's.
+    max_history_ratio: f64,
     /// How many times faster a hold ends.
     hold_step: u32,
 }
 
 /// While surplus senders cost nothing.
-const RELAXED_POLICY: Policy = Policy { headroom: 1.5, search_count: 1, hold_step: 1 };
-const EXPOSED_POLICY: Policy = Policy { headroom: 1.15, search_count: 6, hold_step: 3 };
+const RELAXED_POLICY: Policy = Policy { headroom: 1.5, max_history_ratio: 1.0, hold_step: 1 };
+const EXPOSED_POLICY: Policy = Policy { headroom: 1.15, max_history_ratio: 1.4, hold_step: 3 };
 
 /// What the scheduler last did with the limit.
 #[derive(Clone, Copy, Default)]
@@ -88,13 +94,29 @@ fn compute_elasticity(low: Sample, high: Sample) -> Option<f64> {
         .then(|| (high.rate / low.rate - 1.0) / (sender_ratio - 1.0))
 }
 
+/// The smoothed rate while the limit is held and keeps sites waiting.
+#[derive(Default)]
+struct RateStatistics {
+    mean: f64,
+    deviation: f64,
+}
+
+impl RateStatistics {
+    fn record_rate(&mut self, rate: f64) {
+        let difference = if self.mean == 0.0 { 0.0 } else { rate - self.mean };
+        self.mean = if self.mean == 0.0 { rate } else { self.mean + difference / SMOOTHING_EPOCH_COUNT };
+        self.deviation += (difference.abs() - self.deviation) / SMOOTHING_EPOCH_COUNT;
+    }
+
+    /// Returns whether `rate` is no further below the mean than noise explains.
+    fn is_typical(&self, rate: f64) -> bool {
+        self.mean > 0.0 && rate >= self.mean - NOISE_DEVIATION_COUNT * self.deviation
+    }
+}
+
 #[derive(Clone, Copy)]
 enum Phase {
-    /// `saturated_rate` is `None` if the last search ran out of senders before the ingress was full.
-    Holding {
-        remaining_count: u32,
-        saturated_rate: Option<f64>,
-    },
+    Holding { remaining_count: u32 },
     Decreasing,
     Increasing,
 }
@@ -124,8 +146,13 @@ pub(super) struct ConcurrencyController {
     phase: Phase,
     epoch: Epoch,
     previous: Sample,
-    /// The highest rate per sender in each of the last searches, newest first.
-    sender_rates: [f64; EXPOSED_POLICY.search_count],
+    held_rate: RateStatistics,
+    /// The highest rate per sender in the current or last search.
+    search_sender_rate: f64,
+    /// The same over the finished searches.
+    sender_rate: f64,
+    /// The ingress rate at the end of the last search. `None` if it ran out of senders before the ingress was full.
+    saturated_rate: Option<f64>,
     hold_epoch_count: u32,
 }
 
@@ -140,7 +167,10 @@ impl ConcurrencyController {
             phase: Phase::Increasing,
             epoch: Epoch { started_at: now, ..Epoch::default() },
             previous: Sample::default(),
-            sender_rates: Default::default(),
+            held_rate: RateStatistics::default(),
+            search_sender_rate: 0.0,
+            sender_rate: 0.0,
+            saturated_rate: None,
             hold_epoch_count: MIN_HOLD_EPOCH_COUNT,
         }
     }
@@ -185,29 +215,34 @@ impl ConcurrencyController {
         let Sample { sender_count, rate, is_limited } = sample;
         let lower_limit = (sender_count * DECREASE_FACTOR).min(sender_count - conditions.pass_site_count as f64);
         let can_decrease = lower_limit >= 1.0;
-        if let Phase::Holding { remaining_count, saturated_rate } = &mut self.phase {
+        if let Phase::Holding { remaining_count } = &mut self.phase {
             *remaining_count = remaining_count.saturating_sub(conditions.get_policy().hold_step);
-            let is_short = rate.max(self.previous.rate) < SHORTFALL_FRACTION * saturated_rate.unwrap_or(self.capacity);
+            let recent_rate = rate.max(self.previous.rate);
+            let is_short = recent_rate < SHORTFALL_FRACTION * self.saturated_rate.unwrap_or(self.capacity)
+                && !self.held_rate.is_typical(recent_rate);
+            if is_limited {
+                self.held_rate.record_rate(rate);
+            }
             // A shortfall without waiting sites is a lack of work, which says nothing about the ingress.
-            let is_too_low = is_limited && (is_short || saturated_rate.is_none());
+            let is_too_low = is_limited && (is_short || self.saturated_rate.is_none());
             let is_expired = *remaining_count == 0 && !is_short && (can_decrease || is_limited);
             if !is_too_low && !is_expired {
                 return;
             }
-            self.sender_rates.rotate_right(1);
-            self.sender_rates[0] = 0.0;
+            self.search_sender_rate = 0.0;
         }
         if is_limited {
-            self.sender_rates[0] = self.sender_rates[0].max(rate / sender_count.max(1.0));
+            self.search_sender_rate = self.search_sender_rate.max(rate / sender_count.max(1.0));
         }
 
-        let was_decrease_free =
-            compute_elasticity(sample, self.previous).is_some_and(|value| value < SATURATED_ELASTICITY);
-        let is_saturated =
-            compute_elasticity(self.previous, sample).is_some_and(|value| value < UNSATURATED_ELASTICITY);
+        let was_decrease_free = compute_elasticity(sample, self.previous)
+            .is_some_and(|value| value < SATURATED_ELASTICITY || self.held_rate.is_typical(rate));
+        let is_at_known_capacity = self.saturated_rate.is_some_and(|known| (rate / known - 1.0).abs() < RATE_TOLERANCE);
+        let is_saturated = is_at_known_capacity
+            || compute_elasticity(self.previous, sample).is_some_and(|value| value < UNSATURATED_ELASTICITY);
         let raise_limit = |factor: f64| (self.site_limit.max(sender_count * factor), Phase::Increasing);
         (self.site_limit, self.phase) = match self.phase {
-            Phase::Holding { saturated_rate: None, .. } if is_limited => raise_limit(INCREASE_FACTOR),
+            Phase::Holding { .. } if is_limited && self.saturated_rate.is_none() => raise_limit(INCREASE_FACTOR),
             Phase::Holding { .. } if can_decrease => (lower_limit, Phase::Decreasing),
             Phase::Decreasing if can_decrease && was_decrease_free => (lower_limit, Phase::Decreasing),
             Phase::Holding { .. } | Phase::Decreasing => raise_limit(FIRST_INCREASE_FACTOR),
@@ -218,22 +253,21 @@ impl ConcurrencyController {
 
     fn finish_search(&mut self, is_saturated: bool, conditions: &Conditions) {
         let policy = conditions.get_policy();
-        let sender_rate = self.sender_rates[..policy.search_count].iter().copied().fold(0.0, f64::max);
         let ingress_rate = self.capacity.max(self.rate);
-        // Without that rate the limit never kept a site waiting, and stays.
-        if sender_rate > 0.0 {
-            let is_one_pass_enough =
-                conditions.pass_site_count as f64 * sender_rate >= SINGLE_PASS_FRACTION * ingress_rate;
-            self.site_limit =
-                if is_one_pass_enough { 1.0 } else { (policy.headroom * ingress_rate / sender_rate).max(1.0) };
+        // Without a rate per sender the limit never kept a site waiting, and stays.
+        if self.search_sender_rate > 0.0 {
+            let max_rate = policy.max_history_ratio * self.search_sender_rate;
+            self.sender_rate = (self.sender_rate * SENDER_RATE_DECAY).clamp(self.search_sender_rate, max_rate);
+            let saturation_count = ingress_rate / self.sender_rate;
+            // One pass alone takes the least CPU time for each byte.
+            let is_one_pass_enough = saturation_count <= (1.0 + RATE_TOLERANCE) * conditions.pass_site_count as f64;
+            self.site_limit = if is_one_pass_enough { 1.0 } else { (policy.headroom * saturation_count).max(1.0) };
         }
         let previous_limit = std::mem::replace(&mut self.held_limit, self.site_limit);
         let is_confirmed = self.site_limit.max(previous_limit) < MIN_SENDER_RATIO * self.site_limit.min(previous_limit);
         self.hold_epoch_count =
             if is_confirmed { (2 * self.hold_epoch_count).min(MAX_HOLD_EPOCH_COUNT) } else { MIN_HOLD_EPOCH_COUNT };
-        self.phase = Phase::Holding {
-            remaining_count: self.hold_epoch_count,
-            saturated_rate: is_saturated.then_some(ingress_rate),
-        };
+        self.phase = Phase::Holding { remaining_count: self.hold_epoch_count };
+        self.saturated_rate = is_saturated.then_some(ingress_rate);
     }
 }

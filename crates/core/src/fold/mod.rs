@@ -14,6 +14,7 @@
 mod action;
 mod concurrency;
 mod content;
+mod disk_meter;
 mod job;
 mod pass;
 mod progress;

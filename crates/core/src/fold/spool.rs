@@ -7,35 +7,19 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use fixedbitset::FixedBitSet;
 
+use super::disk_meter::DiskMeter;
 use super::pass::MIN_WINDOW;
 use super::site::SiteState;
-use super::{Action, BlockAddress, Engine, TICK_INTERVAL};
+use super::{Action, BlockAddress, Engine};
 use crate::digest::SliceChecksum;
 use crate::ids::{SiteId, SliceIndex};
 use crate::settings::SpoolPolicy;
 
 /// Work that the ingress can repeat within this time is not worth writing to disk.
 const MIN_INSURED_SECONDS: f64 = 10.0;
-/// The disk counts as slower than the ingress once this many ticks saw a full write queue, net of those that did not.
-const SLOW_DISK_TICK_COUNT: u32 = 10;
 /// The fold counts as blocked after this many ticks without a moving pass.
 const BLOCKED_TICK_COUNT: u32 = 4;
 const MAX_READING_COUNT: usize = 256;
-/// The write queue holds this much of the ingress, which outlasts a fast disk's pauses.
-const QUEUE_SECONDS: f64 = 0.5;
-/// The same for each queue of a slow disk, where a longer one would delay the rows and the sums.
-const SLOW_DISK_QUEUE_SECONDS: f64 = 0.01;
-const MIN_QUEUE_BLOCK_COUNT: usize = 32;
-/// A slow disk keeps at least this leading fraction of a share: the earlier a block is sent, the more dropouts follow it.
-const MIN_KEPT_FRACTION: f64 = 0.25;
-/// How much that fraction rises in a tick without an overflow. It falls 4 times as fast.
-const KEPT_FRACTION_STEP: f64 = 0.01;
-/// A backlogged disk that moves less than this fraction of the ingress is slow.
-const SLOW_DISK_FRACTION: f64 = 0.7;
-/// A slow disk that writes this fraction of the ingress is fast again.
-const RECOVERED_DISK_FRACTION: f64 = 0.85;
-/// How many ticks the write rate is averaged over.
-const WRITE_RATE_TICK_COUNT: f64 = 20.0;
 /// Sites take turns at prefetching in this many steps of their share.
 const PREFETCH_STEP_COUNT: u64 = 16;
 
@@ -46,16 +30,7 @@ pub(super) struct Spool<B> {
     reserved_site_count: u64,
     /// Whether every site's blocks are kept, or only those of barrier sites and those prefetched by a blocked fold.
     pub is_insuring: bool,
-    slow_tick_count: u32,
-    is_disk_slow: bool,
-    has_overflowed: bool,
-    /// A slow disk takes what it can of this leading fraction of each share, once the round has lost a site.
-    kept_fraction: f64,
-    /// Since the last tick.
-    read_count: usize,
-    written_count: usize,
-    /// The smoothed `written_count`.
-    write_rate: f64,
+    disk: DiskMeter,
     idle_tick_count: u32,
     pub is_fold_idle: bool,
     /// The sites that are being prefetched, chosen at each tick.
@@ -73,13 +48,7 @@ impl<B> Default for Spool<B> {
             reading_count: 0,
             reserved_site_count: 0,
             is_insuring: false,
-            slow_tick_count: 0,
-            is_disk_slow: false,
-            has_overflowed: false,
-            kept_fraction: MIN_KEPT_FRACTION,
-            read_count: 0,
-            written_count: 0,
-            write_rate: 0.0,
+            disk: DiskMeter::default(),
             idle_tick_count: 0,
             is_fold_idle: true,
             senders: Vec::new(),
@@ -107,7 +76,7 @@ impl<B: Clone> Engine<B> {
 
     /// Returns whether a recomputation would read the disk instead of asking sites again.
     pub fn is_spooling(&self) -> bool {
-        let is_enabled = self.limits.spool_policy != SpoolPolicy::None && !self.spool.is_disk_slow;
+        let is_enabled = self.limits.spool_policy != SpoolPolicy::None && !self.spool.disk.is_slow;
         is_enabled && self.count_spoolable_sites() >= self.sites.len().max(1) as u64
     }
 
@@ -120,27 +89,17 @@ impl<B: Clone> Engine<B> {
         (self.limits.memory_block_count / 4).max(1)
     }
 
-    /// Returns how many blocks the ingress receives in `seconds`.
-    fn count_ingress_blocks(&self, seconds: f64) -> usize {
-        let block_count = self.controller.capacity * seconds / self.geometry.get_max_block_bytes() as f64;
-        (block_count as usize).max(MIN_QUEUE_BLOCK_COUNT)
-    }
-
     /// Returns whether a block that a row has requested finds no room in the write queue.
     fn is_write_queue_full(&self) -> bool {
-        let seconds = if self.spool.is_disk_slow { SLOW_DISK_QUEUE_SECONDS } else { QUEUE_SECONDS };
-        self.spool.writing.len() >= self.get_spool_queue_limit().min(self.count_ingress_blocks(seconds))
+        let limit = if self.spool.disk.is_slow { self.spool.disk.get_short_queue_limit() } else { usize::MAX };
+        self.spool.writing.len() >= self.get_spool_queue_limit().min(limit)
     }
 
     /// Few reads queue at once. Writes then get most of a busy disk, so a recomputation does not slow the ingress, and
     /// the earliest pass gets the rest.
     fn get_read_queue_limit(&self) -> usize {
         let limit = (self.get_spool_queue_limit() / 2).clamp(1, MAX_READING_COUNT);
-        if self.is_keeping_leading_blocks() {
-            limit.min(self.count_ingress_blocks(SLOW_DISK_QUEUE_SECONDS))
-        } else {
-            limit
-        }
+        if self.is_keeping_leading_blocks() { limit.min(self.spool.disk.get_short_queue_limit()) } else { limit }
     }
 
     fn is_read_queue_full(&self) -> bool {
@@ -149,13 +108,13 @@ impl<B: Clone> Engine<B> {
 
     /// Returns whether a slow disk keeps leading blocks. Until a site is lost, that is not worth its CPU time.
     fn is_keeping_leading_blocks(&self) -> bool {
-        self.spool.is_disk_slow && self.has_dropped_site
+        self.spool.disk.is_slow && self.has_dropped_site
     }
 
     fn is_leading_block(&self, address: BlockAddress) -> bool {
         let block_fraction = f64::from(address.block) / f64::from(self.geometry.get_block_count(address.slice));
         let slice_position = self.slices.partition_point(|&slice| slice < address.slice);
-        slice_position as f64 + block_fraction < self.spool.kept_fraction * self.slices.len() as f64
+        slice_position as f64 + block_fraction < self.spool.disk.kept_fraction * self.slices.len() as f64
     }
 
     /// Returns whether a pass must wait for the disk before it admits the row of `block`. It does not wait for writes
@@ -166,7 +125,7 @@ impl<B: Clone> Engine<B> {
         let needs_read = || {
             self.passes[index].plan.sites.iter().any(|&(site, _)| self.is_spooled(BlockAddress { site, slice, block }))
         };
-        is_write_blocked || (!self.spool.is_disk_slow && self.is_read_queue_full() && needs_read())
+        is_write_blocked || (!self.spool.disk.is_slow && self.is_read_queue_full() && needs_read())
     }
 
     pub(super) fn is_spooled(&self, address: BlockAddress) -> bool {
@@ -180,7 +139,7 @@ impl<B: Clone> Engine<B> {
 
     /// Starts to load a block that the spool has. Returns false if the site must send it.
     pub(super) fn read_from_spool(&mut self, address: BlockAddress) -> bool {
-        let is_queue_full = self.spool.is_disk_slow && self.is_read_queue_full();
+        let is_queue_full = self.spool.disk.is_slow && self.is_read_queue_full();
         if !self.is_spooled(address) || (is_queue_full && self.sites[&address.site].is_connected) {
             return false;
         }
@@ -194,7 +153,7 @@ impl<B: Clone> Engine<B> {
     /// `block` is `None` if the read failed.
     pub fn handle_spool_read(&mut self, address: BlockAddress, block: Option<(B, SliceChecksum)>) {
         self.spool.reading_count -= 1;
-        self.spool.read_count += 1;
+        self.spool.disk.read_count += 1;
         self.is_credit_due |= self.is_short_of_resources;
         self.extra_block_count -= 1;
         match block {
@@ -213,7 +172,7 @@ impl<B: Clone> Engine<B> {
         let is_selected =
             self.spool.is_insuring || (self.is_keeping_leading_blocks() && self.is_leading_block(address));
         let is_overflow = (is_selected || is_prefetched) && self.is_write_queue_full();
-        self.spool.has_overflowed |= is_overflow;
+        self.spool.disk.has_overflowed |= is_overflow;
         let is_required = is_prefetched || self.limits.spool_policy == SpoolPolicy::All;
         if !is_required && (is_overflow || !is_selected) {
             return;
@@ -232,7 +191,7 @@ impl<B: Clone> Engine<B> {
     pub fn handle_spool_written(&mut self, address: BlockAddress, is_written: bool) {
         self.extra_block_count -= 1;
         self.spool.writing.remove(&address);
-        self.spool.written_count += 1;
+        self.spool.disk.written_count += 1;
         self.is_credit_due |= self.is_short_of_resources;
         if !is_written {
             self.disable_spool(address.site);
@@ -271,10 +230,14 @@ impl<B: Clone> Engine<B> {
         let is_long = self.controller.capacity > 0.0 && ingress_seconds > MIN_INSURED_SECONDS;
         let is_adaptive = self.limits.spool_policy == SpoolPolicy::Adaptive;
         if is_adaptive {
-            self.update_disk_speed();
+            let block_bytes = self.geometry.get_max_block_bytes() as f64;
+            let is_backlogged = self.spool.reading_count + self.spool.writing.len() >= self.get_read_queue_limit();
+            // Until then only prefetch writes to a slow disk, and that slows the ingress to the disk's rate.
+            let can_recover = self.has_dropped_site;
+            self.spool.disk.handle_tick(self.controller.capacity / block_bytes, is_backlogged, can_recover);
         }
         let spool = &mut self.spool;
-        spool.is_insuring = !is_adaptive || (!spool.is_disk_slow && (spool.is_insuring || is_long));
+        spool.is_insuring = !is_adaptive || (!spool.disk.is_slow && (spool.is_insuring || is_long));
         spool.idle_tick_count = if spool.is_fold_idle { spool.idle_tick_count + 1 } else { 0 };
         let barriers = self.chain.iter().filter(|pass| pass.group.is_barrier);
         spool.barrier_sites = barriers.flat_map(|pass| &pass.sites).map(|(site, _)| *site).collect();
@@ -284,39 +247,14 @@ impl<B: Clone> Engine<B> {
         }
     }
 
-    fn update_disk_speed(&mut self) {
-        let ingress_count =
-            self.controller.capacity * TICK_INTERVAL.as_secs_f64() / self.geometry.get_max_block_bytes() as f64;
-        let is_backlogged = self.spool.reading_count + self.spool.writing.len() >= self.get_read_queue_limit();
-        let spool = &mut self.spool;
-        let has_overflowed = std::mem::take(&mut spool.has_overflowed);
-        let [read_count, written_count] =
-            [&mut spool.read_count, &mut spool.written_count].map(|count| std::mem::take(count) as f64);
-        spool.write_rate += (written_count - spool.write_rate) / WRITE_RATE_TICK_COUNT;
-        if spool.is_disk_slow {
-            let step = if has_overflowed { -4.0 * KEPT_FRACTION_STEP } else { KEPT_FRACTION_STEP };
-            spool.kept_fraction = (spool.kept_fraction + step).clamp(MIN_KEPT_FRACTION, 1.0);
-            // Prefetch alone proves nothing: it slows the ingress to the disk's rate.
-            let is_recovered = self.has_dropped_site && spool.write_rate >= RECOVERED_DISK_FRACTION * ingress_count;
-            spool.is_disk_slow = has_overflowed || !is_recovered;
-        } else if has_overflowed || (is_backlogged && read_count + written_count < SLOW_DISK_FRACTION * ingress_count) {
-            spool.slow_tick_count += 1;
-            if spool.slow_tick_count >= SLOW_DISK_TICK_COUNT {
-                (spool.is_disk_slow, spool.slow_tick_count, spool.write_rate) = (true, 0, 0.0);
-            }
-        } else {
-            spool.slow_tick_count = spool.slow_tick_count.saturating_sub(1);
-        }
-    }
-
     /// Reserves space for the sites that send leading blocks now, if need be that of the sites furthest ahead.
     fn reserve_leading_sites(&mut self) {
-        let trailing_row_count = ((1.0 - self.spool.kept_fraction) * self.share.row_count as f64) as usize;
+        let trailing_row_count = ((1.0 - self.spool.disk.kept_fraction) * self.share.row_count as f64) as usize;
         let is_leading = |index: usize| self.passes[index].unadmitted_row_count > trailing_row_count;
         let leading_passes = self.priority_order.iter().filter(|&&index| is_leading(index) && self.is_advancing(index));
         let sites: Vec<SiteId> =
             leading_passes.flat_map(|&index| &self.passes[index].plan.sites).map(|(site, _)| *site).collect();
-        // A site that has passed the fraction of a full spool is about to be accepted.
+        // Few dropouts are left that can restart a pass in its second half.
         let is_ahead =
             |index: usize| self.passes[index].unadmitted_row_count < self.share.row_count / 2 && !is_leading(index);
         let is_evictable = |site: &SiteId, state: &SiteState| {
