@@ -30,8 +30,8 @@ WORKLOADS = {
     "aggregator-loss": f"{WIDE} --kill-aggregator-at 0.5",
     "leader-loss": f"{WIDE} --kill-leader-at 0.5",
 }
-# The model has identical aggregators and no coordinators.
-UNMODELLED_WORKLOADS = {"slow-aggregator", "aggregator-loss", "leader-loss"}
+# `plan` has no coordinators, and spells the loss of an aggregator differently.
+UNMODELLED_WORKLOADS = {"aggregator-loss", "leader-loss"}
 POLICIES = ["none", "adaptive", "all"]
 
 

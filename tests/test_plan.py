@@ -26,6 +26,14 @@ def test_names_a_remedy_when_the_round_does_not_close():
     assert plan["remedies"][0]["round_seconds"] < 60
 
 
+def test_gives_faster_aggregators_more_slices():
+    exit_code, plan = run_plan(f"{HARDWARE} --uplink 2MB/s --slow-aggregator 0.2")
+    assert exit_code == 0
+    # With equal shares the slow aggregator would need 128 s.
+    assert plan["lower_bound_seconds"] == 32
+    assert 32 < plan["round_seconds"] < 32 * 1.15
+
+
 def test_refuses_a_missing_uplink():
     exit_code, error = run_plan(HARDWARE)
     assert (exit_code, error["error"]) == (2, "invalid_argument")

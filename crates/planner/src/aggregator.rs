@@ -35,6 +35,9 @@ pub struct Prediction {
 
 struct Model<'a> {
     scenario: &'a Scenario,
+    ingress_rate: f64,
+    /// The aggregator's part of each update, and of each uplink.
+    share_fraction: f64,
     geometry: Arc<Geometry>,
     /// Blocks have no content, so the buffer type is empty and every checksum is that of nothing.
     engine: Engine<()>,
@@ -60,22 +63,25 @@ fn get_empty_digest() -> Digest {
 pub fn predict_round(scenario: &Scenario) -> Prediction {
     let (hardware, site_count) = (&scenario.hardware, scenario.sites.len());
     let geometry = Arc::new(Geometry::new(&scenario.vector, RoundKind::Average));
-    let owned_count = geometry.slice_count.div_ceil(hardware.aggregator_count);
+    let (owned_count, ingress_rate) = hardware.find_critical_share(geometry.slice_count);
+    let share_fraction = f64::from(owned_count) / f64::from(geometry.slice_count);
     let update_bytes = get_length(&geometry.get_input_range(0..geometry.lane_count)) as f64;
-    let share_bytes = update_bytes * f64::from(owned_count) / f64::from(geometry.slice_count);
+    let share_bytes = update_bytes * share_fraction;
     let site_ids: Vec<SiteId> = (0..site_count as u64).map(SiteId).collect();
     let shape =
         RoundShape { round: RoundId(1), kind: RoundKind::Average, groups: build_groups(&site_ids, None, |_| false) };
     let tree = DigestTree::new(vec![get_empty_digest(); geometry.slice_count as usize]);
     let mut leader =
         ModelLeader::new(scenario, shape.clone(), (0..owned_count).map(SliceIndex).collect(), tree.get_root());
-    let links = scenario.sites.iter().map(|site| Link::from_site(site, hardware.aggregator_count, share_bytes));
+    let links = scenario.sites.iter().map(|site| Link::from_site(site, share_fraction, share_bytes));
     let mut model = Model {
         scenario,
+        ingress_rate,
+        share_fraction,
         engine: Engine::new(geometry.clone(), shape, hardware.limits, [], Duration::ZERO),
         geometry,
         tree,
-        links: links.chain([Link::new(hardware.ingress_rate)]).collect(),
+        links: links.chain([Link::new(ingress_rate)]).collect(),
         connected_at: vec![None; site_count],
         now: 0.0,
         disk_queue: VecDeque::new(),
@@ -100,9 +106,8 @@ pub fn predict_round(scenario: &Scenario) -> Prediction {
 
 impl Model<'_> {
     fn run_round(&mut self, leader: &mut ModelLeader) {
-        let hardware = &self.scenario.hardware;
         let fastest_uplink = self.scenario.sites.iter().map(|site| site.uplink_rate).fold(0.0, f64::max);
-        let site_rate = (fastest_uplink / f64::from(hardware.aggregator_count)).min(hardware.ingress_rate / 16.0);
+        let site_rate = (fastest_uplink * self.share_fraction).min(self.ingress_rate / 16.0);
         let block_seconds = self.geometry.get_max_block_bytes() as f64 / site_rate;
         let step_count = (TICK_INTERVAL.as_secs_f64() / (block_seconds * BLOCKS_PER_STEP)).ceil().clamp(2.0, 25.0);
         let step_seconds = TICK_INTERVAL.as_secs_f64() / step_count;
@@ -130,7 +135,7 @@ impl Model<'_> {
         let owned_count = leader.assignment.slices.len() as u32;
         if is_loss_due {
             // The lost aggregator's slices spread over the others, and this one gets the largest part.
-            let added_count = owned_count.div_ceil((self.scenario.hardware.aggregator_count - 1).max(1));
+            let added_count = owned_count.div_ceil((self.scenario.hardware.ingress_rates.len() as u32 - 1).max(1));
             for slice in (owned_count..self.geometry.slice_count.min(owned_count + added_count)).map(SliceIndex) {
                 leader.assignment.slices.push(slice);
                 if let Some(base) = leader.find_base() {
@@ -217,8 +222,7 @@ impl Model<'_> {
         if let Some((_, byte_count)) = self.copies.front().filter(|_| copy_link.is_idle()) {
             copy_link.push_transfer(None, byte_count.ceil() as usize, self.now);
         }
-        let hardware = &self.scenario.hardware;
-        let ingress_rate = hardware.ingress_rate * (1.0 + hardware.ingress_jitter * sample_noise(self.now));
+        let ingress_rate = self.ingress_rate * (1.0 + self.scenario.hardware.ingress_jitter * sample_noise(self.now));
         let Delivery { arrivals, total_bytes, last_link_bytes: copied_bytes } =
             advance_links(&mut self.links, ingress_rate, self.now, step_seconds);
         self.now += step_seconds;

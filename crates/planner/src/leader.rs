@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use shardfold_core::chain::{Member, Members, Offer, Pass, RoundShape, SumKey, build_chain};
 use shardfold_core::digest::Digest;
 use shardfold_core::ids::{SiteId, SliceIndex, Version};
+use shardfold_core::leader::{compute_absence_timeout_ms, compute_suspect_ms};
 use shardfold_core::protocol::assignment::RoundAssignment;
 use shardfold_core::protocol::report::SiteWait;
 
@@ -12,8 +13,6 @@ use crate::scenario::Scenario;
 
 /// The pause in offers after which passes run past absent sites.
 const SPECULATION_PAUSE_SECONDS: f64 = 0.5;
-/// The fraction of the site timeout after which a silent site is a suspect.
-const SUSPECT_FRACTION: f64 = 0.25;
 
 pub struct ModelLeader<'a> {
     scenario: &'a Scenario,
@@ -74,14 +73,12 @@ impl<'a> ModelLeader<'a> {
                 first_undecided = first_undecided.or(Some(site));
             }
         }
-        let list_silent_sites = |seconds: f64| {
-            waits.iter().filter(move |wait| wait.silent_ms as f64 >= seconds * 1e3).map(|wait| wait.site)
-        };
-        let timeout_seconds = self.scenario.site_timeout_seconds;
-        changes.extend(
-            list_silent_sites(timeout_seconds).map(|site| (site, Member { is_dropped: true, ..self.members[&site] })),
-        );
-        self.assignment.suspects = list_silent_sites(timeout_seconds * SUSPECT_FRACTION).collect();
+        let list_silent_sites =
+            |min_ms: u64| waits.iter().filter(move |wait| wait.silent_ms >= min_ms).map(|wait| wait.site);
+        let timeout_ms = (self.scenario.site_timeout_seconds * 1e3) as u64;
+        let dropped_sites = list_silent_sites(compute_absence_timeout_ms(timeout_ms));
+        changes.extend(dropped_sites.map(|site| (site, Member { is_dropped: true, ..self.members[&site] })));
+        self.assignment.suspects = list_silent_sites(compute_suspect_ms(timeout_ms)).collect();
         if !changes.is_empty() {
             self.members.extend(changes.iter().copied());
             self.chain = build_chain(&self.assignment.shape, &self.members, &[]);

@@ -1,6 +1,6 @@
 //! Predicts round times by running the production fold engine on a model of the hardware.
 //!
-//! Aggregators are alike, so the model follows one of them, to which each site gives an equal part of its uplink.
+//! The model follows the aggregator that finishes last, to which each site gives a fixed part of its uplink.
 //! It moves no bytes: links and the disk are rates, advanced in small time steps.
 
 mod aggregator;

@@ -32,9 +32,9 @@ impl Link {
         Self { rate, transfers: VecDeque::new(), bytes_until_pause: f64::INFINITY, pause_seconds: 0.0, resumes_at: 0.0 }
     }
 
-    pub fn from_site(site: &SiteBehavior, aggregator_count: u32, share_bytes: f64) -> Self {
+    pub fn from_site(site: &SiteBehavior, share_fraction: f64, share_bytes: f64) -> Self {
         let (fraction, pause_seconds) = site.pause.unwrap_or((f64::INFINITY, 0.0));
-        let link = Self::new(site.uplink_rate / f64::from(aggregator_count));
+        let link = Self::new(site.uplink_rate * share_fraction);
         Self { bytes_until_pause: fraction * share_bytes, pause_seconds, ..link }
     }
 

@@ -22,9 +22,9 @@ pub struct Scenario {
 
 #[derive(Clone, Debug)]
 pub struct Hardware {
-    pub aggregator_count: u32,
-    pub ingress_rate: f64,
-    /// The ingress rate varies at random by up to this fraction in either direction.
+    /// One for each aggregator.
+    pub ingress_rates: Vec<f64>,
+    /// An ingress rate varies at random by up to this fraction in either direction.
     pub ingress_jitter: f64,
     /// Shared by reads and writes.
     pub disk_rate: f64,
@@ -32,6 +32,23 @@ pub struct Hardware {
     pub disk_pause: Range<f64>,
     pub disk_bytes: u64,
     pub limits: Limits,
+}
+
+impl Hardware {
+    /// Gives each slice to the aggregator that would finish first with it. Returns the slice count and the ingress
+    /// rate of the aggregator that finishes last.
+    pub(crate) fn find_critical_share(&self, slice_count: u32) -> (u32, f64) {
+        let mut shares: Vec<(u32, f64)> = self.ingress_rates.iter().map(|&rate| (0, rate)).collect();
+        let get_duration = |(owned_count, rate): (u32, f64)| f64::from(owned_count + 1) / rate;
+        let mut last = shares[0];
+        for _ in 0..slice_count {
+            let share = shares.iter_mut().min_by(|left, right| get_duration(**left).total_cmp(&get_duration(**right)));
+            let share = share.expect("there is an aggregator");
+            share.0 += 1;
+            last = *share;
+        }
+        last
+    }
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -35,8 +35,7 @@ fn build_scenario(spool_policy: SpoolPolicy, disk_rate: f64, change: fn(usize, &
             is_output_f32: false,
         },
         hardware: Hardware {
-            aggregator_count: 4,
-            ingress_rate: 25e6,
+            ingress_rates: vec![25e6; 4],
             ingress_jitter: 0.0,
             disk_rate,
             disk_pause: 0.0..0.0,
@@ -153,7 +152,7 @@ fn limit_resends_at_production_ratios_on_a_noisy_ingress() {
     (scenario.site_timeout_seconds, scenario.aggregator_loss_seconds) = (6.0, Some(60.0));
     (scenario.vector.segments[0].lane_count, scenario.vector.slice_count) = (37_500_000, 256);
     let hardware = &mut scenario.hardware;
-    (hardware.aggregator_count, hardware.ingress_rate, hardware.ingress_jitter) = (32, 72.5e6, 0.25);
+    (hardware.ingress_rates, hardware.ingress_jitter) = (vec![72.5e6; 32], 0.25);
     hardware.disk_bytes = 1_200_000_000;
     (hardware.limits.memory_block_count, hardware.limits.upload_connection_limit) = (8500, 2000);
 

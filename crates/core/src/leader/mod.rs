@@ -26,6 +26,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use aggregators::Aggregators;
 use clock::Clock;
 use copies::Replication;
+pub use drops::{compute_absence_timeout_ms, compute_suspect_ms};
 use live::LiveState;
 use placement::PlacementTimers;
 pub use requests::is_linearizable;

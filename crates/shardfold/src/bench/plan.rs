@@ -173,6 +173,26 @@ impl Workload {
     }
 }
 
+/// How the aggregators' rates differ from `--max-ingress` and `--max-egress`.
+#[derive(Args)]
+pub struct AggregatorSpeeds {
+    /// Give aggregator-0 this fraction of --max-ingress and --max-egress
+    #[arg(long, value_name = "FRACTION", value_parser = parse_fraction, requires = "max_ingress")]
+    slow_aggregator: Option<f64>,
+    /// The aggregators' rates are log-uniform from --max-ingress and --max-egress to this multiple of them
+    #[arg(long, value_name = "FACTOR", value_parser = parse_factor, requires = "max_ingress")]
+    aggregator_spread: Option<f64>,
+}
+
+impl AggregatorSpeeds {
+    pub fn scale_rate(&self, rate: u64, aggregator_index: u32, aggregator_count: u32) -> u64 {
+        let quantile = f64::from(aggregator_index) / f64::from(aggregator_count.max(2) - 1);
+        let factor = self.slow_aggregator.filter(|_| aggregator_index == 0).unwrap_or(1.0)
+            * self.aggregator_spread.unwrap_or(1.0).powf(quantile);
+        ((rate as f64 * factor) as u64).max(1)
+    }
+}
+
 /// The rates of all aggregators together, in bytes per second. An unknown rate does not enter a bound.
 #[derive(Args, Clone, Copy, Default)]
 #[command(next_help_heading = "Lower bound")]

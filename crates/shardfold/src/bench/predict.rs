@@ -14,7 +14,7 @@ use shardfold_planner::{Hardware, Prediction, Scenario, SiteBehavior, predict_ro
 
 use super::arguments::ABSENCE_CUTOFF_MARGIN;
 use super::local::{Dtype, build_flat_layout};
-use super::plan::{Capacity, Fault, SitePlan, Workload};
+use super::plan::{AggregatorSpeeds, Capacity, Fault, SitePlan, Workload};
 use crate::context::Context;
 use crate::deploy::{AggregatorOptions, build_argument_error, choose_slice_count};
 use crate::output::CommandResult;
@@ -42,6 +42,8 @@ pub struct PlanArguments {
     aggregator_count: u32,
     #[command(flatten)]
     aggregator: AggregatorOptions,
+    #[command(flatten)]
+    speeds: AggregatorSpeeds,
     /// Each aggregator's disk rate, reads and writes together
     #[arg(long, value_name = "RATE", default_value = "2GB/s", value_parser = parse_rate)]
     disk_rate: u64,
@@ -79,7 +81,9 @@ struct Remedy {
 type Upgrade = (&'static str, fn(&mut Scenario));
 
 const UPGRADES: [Upgrade; 6] = [
-    ("twice the ingress and cores on each aggregator", |scenario| scenario.hardware.ingress_rate *= 2.0),
+    ("twice the ingress and cores on each aggregator", |scenario| {
+        scenario.hardware.ingress_rates.iter_mut().for_each(|rate| *rate *= 2.0)
+    }),
     ("a spool disk for every input, at twice the ingress rate", add_spool_disk),
     ("twice the site uplinks", |scenario| scenario.sites.iter_mut().for_each(|site| site.uplink_rate *= 2.0)),
     ("four times the aggregator memory", |scenario| {
@@ -89,13 +93,13 @@ const UPGRADES: [Upgrade; 6] = [
     ("half the site timeout", |scenario| scenario.site_timeout_seconds /= 2.0),
     ("twice the aggregators, each with such a spool disk", |scenario| {
         add_spool_disk(scenario);
-        scenario.hardware.aggregator_count *= 2;
+        scenario.hardware.ingress_rates.extend_from_within(..);
     }),
 ];
 
 fn add_spool_disk(scenario: &mut Scenario) {
     let hardware = &mut scenario.hardware;
-    hardware.disk_rate = hardware.disk_rate.max(2.0 * hardware.ingress_rate);
+    hardware.disk_rate = hardware.ingress_rates.iter().map(|rate| 2.0 * rate).fold(hardware.disk_rate, f64::max);
     (hardware.disk_bytes, hardware.limits.spool_limit_bytes) = (u64::MAX, u64::MAX);
     hardware.limits.spool_policy = Default::default();
 }
@@ -123,12 +127,18 @@ impl PlanArguments {
         self.aggregator.thread_count.unwrap_or(4)
     }
 
-    /// Returns one aggregator's rate through a link of `link_rate`.
-    fn limit_to_cpu(&self, link_rate: u64) -> u64 {
-        link_rate.min(self.thread_rate.saturating_mul(self.get_thread_count() as u64))
+    fn get_cpu_rate(&self) -> u64 {
+        self.thread_rate.saturating_mul(self.get_thread_count() as u64)
     }
 
-    fn build_scenario(&self, plans: &[SitePlan], ingress_rate: u64, bound_seconds: f64) -> Result<Scenario> {
+    /// Returns each aggregator's rate through links of `link_rate`.
+    fn list_rates(&self, link_rate: u64) -> Vec<u64> {
+        let rates =
+            (0..self.aggregator_count).map(|index| self.speeds.scale_rate(link_rate, index, self.aggregator_count));
+        rates.map(|rate| rate.min(self.get_cpu_rate())).collect()
+    }
+
+    fn build_scenario(&self, plans: &[SitePlan], ingress_rates: &[u64], bound_seconds: f64) -> Result<Scenario> {
         let memory_limit = self.aggregator.get_memory_limit();
         let layout = build_flat_layout(self.dtype, self.update_size)?;
         let vector = VectorSpec::new(&layout, choose_slice_count(&layout, self.aggregator_count), memory_limit, false);
@@ -144,7 +154,7 @@ impl PlanArguments {
         let limits = Limits {
             spool_limit_bytes: self.aggregator.spool_limit.unwrap_or(u64::MAX),
             spool_policy: self.aggregator.spool_policy.unwrap_or_default(),
-            max_ingress: Some(ingress_rate),
+            max_ingress: ingress_rates.iter().copied().min(),
             ..Budget::new(memory_limit, self.get_thread_count(), block_bytes)
                 .map_err(|error| build_argument_error(error.to_string()))?
                 .build_limits()
@@ -153,8 +163,7 @@ impl PlanArguments {
         Ok(Scenario {
             vector,
             hardware: Hardware {
-                aggregator_count: self.aggregator_count,
-                ingress_rate: ingress_rate as f64,
+                ingress_rates: ingress_rates.iter().map(|&rate| rate as f64).collect(),
                 ingress_jitter: 0.0,
                 disk_rate: self.disk_rate as f64,
                 disk_pause: 0.0..0.0,
@@ -174,17 +183,16 @@ impl PlanArguments {
         let link_rate = self.aggregator.max_ingress;
         let link_rate =
             link_rate.ok_or_else(|| build_argument_error("plan needs --max-ingress, each aggregator's link rate"))?;
-        let ingress_rate = self.limit_to_cpu(link_rate);
-        let egress_rate = self.limit_to_cpu(self.aggregator.max_egress.unwrap_or(link_rate));
-        let get_total = |rate: u64| Some(rate.saturating_mul(self.aggregator_count.into()));
+        let ingress_rates = self.list_rates(link_rate);
+        let get_total = |rates: &[u64]| rates.iter().copied().reduce(u64::saturating_add);
         let capacity = Capacity {
-            total_ingress: get_total(ingress_rate),
-            total_egress: get_total(egress_rate),
-            total_disk_rate: get_total(self.disk_rate),
+            total_ingress: get_total(&ingress_rates),
+            total_egress: get_total(&self.list_rates(self.aggregator.max_egress.unwrap_or(link_rate))),
+            total_disk_rate: Some(self.disk_rate.saturating_mul(self.aggregator_count.into())),
         };
         let (plans, size) = (self.workload.build_plans(0, self.update_size), self.update_size);
         let lower_bound_seconds = capacity.compute_round_bound(&plans, size, size).expect("the rates are known");
-        let scenario = self.build_scenario(&plans, ingress_rate, lower_bound_seconds)?;
+        let scenario = self.build_scenario(&plans, &ingress_rates, lower_bound_seconds)?;
         let upload = predict_round(&scenario);
 
         let round_seconds = upload.round_seconds.unwrap_or(f64::INFINITY);
@@ -204,7 +212,7 @@ impl PlanArguments {
             () if Capacity::default().compute_round_bound(&plans, size, size) >= Some(lower_bound_seconds) => {
                 "site uplinks"
             }
-            () if ingress_rate < link_rate => "aggregator CPU",
+            () if self.get_cpu_rate() < link_rate => "aggregator CPU",
             () => "aggregator ingress",
         };
         let closes_in_time = round_seconds <= self.round_time.as_secs_f64();

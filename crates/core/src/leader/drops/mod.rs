@@ -37,6 +37,16 @@ const MIN_OVERLOAD_SITE_COUNT: usize = 16;
 /// Older waits describe an aggregator that may have stopped.
 const MAX_REPORT_AGE_MS: u64 = 1000;
 
+/// Returns the silence after which a site is a suspect.
+pub fn compute_suspect_ms(site_timeout_ms: u64) -> u64 {
+    (site_timeout_ms / SUSPECT_DIVISOR).max(MIN_SUSPECT_MS)
+}
+
+/// Returns the time without a heartbeat after which a suspect is dropped.
+pub fn compute_absence_timeout_ms(site_timeout_ms: u64) -> u64 {
+    site_timeout_ms.max(MIN_ABSENT_SITE_TIMEOUT_MS)
+}
+
 pub(super) struct Limits {
     now: u64,
     site_timeout_ms: u64,
@@ -51,7 +61,7 @@ impl Limits {
     }
 
     fn get_suspect_ms(&self) -> u64 {
-        (self.site_timeout_ms / SUSPECT_DIVISOR).max(MIN_SUSPECT_MS)
+        compute_suspect_ms(self.site_timeout_ms)
     }
 }
 
@@ -285,9 +295,10 @@ impl SiteMonitor {
         let timeout_ms = limits.site_timeout_ms;
         let absent_ms = limits.now - record.heartbeat_at.max(self.timers_started_at);
         let is_heard = record.heartbeat_at > self.timers_started_at;
-        let min_timeout_ms = if is_heard { MIN_ABSENT_SITE_TIMEOUT_MS } else { MIN_PRESENT_SITE_TIMEOUT_MS };
-        let is_gone = absent_ms >= timeout_ms.max(min_timeout_ms) && evidence.silent_ms >= limits.get_suspect_ms();
-        if !is_gone && evidence.silent_ms < timeout_ms.max(MIN_PRESENT_SITE_TIMEOUT_MS) {
+        let present_timeout_ms = timeout_ms.max(MIN_PRESENT_SITE_TIMEOUT_MS);
+        let absence_timeout_ms = if is_heard { compute_absence_timeout_ms(timeout_ms) } else { present_timeout_ms };
+        let is_gone = absent_ms >= absence_timeout_ms && evidence.silent_ms >= limits.get_suspect_ms();
+        if !is_gone && evidence.silent_ms < present_timeout_ms {
             return None;
         }
         let waiter = evidence.waiter?;
