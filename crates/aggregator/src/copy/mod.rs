@@ -1,4 +1,6 @@
 //! Carries out the leader's copy orders: replication, repair, and the base of a slice that has moved here.
+//!
+//! A replica's bytes usually arrive before the order: `forward` sends them during the fold, and `staging` keeps them.
 
 mod forward;
 mod receive;

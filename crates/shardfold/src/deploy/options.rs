@@ -23,7 +23,7 @@ use super::build_argument_error;
 use crate::output::sanitize_text;
 
 const SLICES_PER_AGGREGATOR: u32 = 8;
-/// A slice is copied once it is sealed, so its size bounds the time from the last byte to the commit.
+/// What was not forwarded is copied after the seal, so this size bounds the time from the last byte to the commit.
 const MAX_DEFAULT_SLICE_BYTES: u64 = 128 << 20;
 const MAX_SLICE_COUNT: i64 = 65_536;
 const MIN_SITE_TIMEOUT: Duration = Duration::from_millis(100);
