@@ -23,6 +23,7 @@ use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 use self::receive::{ReceiveError, receive_content};
 use self::staging::StagedSums;
@@ -158,7 +159,7 @@ async fn fetch_content(
     loop {
         let offset = file.get_missing_range().start;
         let (mut reader, writer) = request_content(node, order, offset).await?;
-        match receive_content(node, &mut reader, file, STALL_TIMEOUT).await {
+        match receive_content(node, &mut reader, file, STALL_TIMEOUT, &CancellationToken::new()).await {
             Ok(()) => return Ok((reader, writer)),
             Err(ReceiveError::Connection(error))
                 if error.kind() != io::ErrorKind::TimedOut && file.get_missing_range().start > offset => {}

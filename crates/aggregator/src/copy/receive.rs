@@ -7,6 +7,7 @@ use std::time::Duration;
 use shardfold_transport::FrameReader;
 use tokio::sync::SemaphorePermit;
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 use crate::budget::DISK_CHUNK_BYTES;
 use crate::buffer::Buffer;
@@ -28,7 +29,8 @@ impl From<ReceiveError> for io::Error {
     }
 }
 
-/// Appends what `file` lacks. Each chunk is written while the next one arrives.
+/// Appends what `file` lacks. Each chunk is written while the next one arrives. `cancellation` ends the
+/// connection, and lets the running write finish.
 ///
 /// A connection that waits for bytes holds one chunk, and there are more chunks than connections.
 pub(super) async fn receive_content(
@@ -36,13 +38,15 @@ pub(super) async fn receive_content(
     reader: &mut FrameReader,
     file: &Arc<SumWriter>,
     stall_timeout: Duration,
+    cancellation: &CancellationToken,
 ) -> Result<(), ReceiveError> {
     let (missing, mut previous) = (file.get_missing_range(), None);
     for offset in missing.clone().step_by(DISK_CHUNK_BYTES) {
         let length = (missing.end - offset).min(DISK_CHUNK_BYTES as u64) as usize;
-        let (written, received) =
-            tokio::join!(write_chunk(node, file, previous.take()), receive_chunk(node, reader, length, stall_timeout));
+        let receive = cancellation.run_until_cancelled(receive_chunk(node, reader, length, stall_timeout));
+        let (written, received) = tokio::join!(write_chunk(node, file, previous.take()), receive);
         written?;
+        let received = received.unwrap_or_else(|| Err(io::ErrorKind::Interrupted.into()));
         previous = Some(received.map_err(ReceiveError::Connection)?);
     }
     write_chunk(node, file, previous).await

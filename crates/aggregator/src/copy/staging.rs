@@ -12,15 +12,15 @@ use parking_lot::Mutex;
 use shardfold_core::chain::SumKey;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
-use shardfold_core::ids::NodeName;
 use shardfold_core::protocol::assignment::CopyOrder;
 use shardfold_transport::{FrameReader, FrameWriter};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::receive::{ReceiveError, receive_content};
-use super::{PERMIT_TIMEOUT, STALL_TIMEOUT, set_receive_buffer};
+use super::{PERMIT_TIMEOUT, set_receive_buffer};
 use crate::node::{Node, State};
 use crate::resources::count_available_disk_bytes;
 use crate::server::{build_overload_error, send_reply};
@@ -29,8 +29,11 @@ use crate::store::SumWriter;
 /// A fold pauses while it waits for a site. A stream that is silent for longer gives up its permit.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// How long an order waits for the bytes that are still in flight. A source that has hung never ends its stream.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+
 struct StagedSum {
-    source: NodeName,
+    cancellation: CancellationToken,
     /// Ends with the stream, and returns the file unless a write failed.
     task: AbortOnDropHandle<Option<Arc<SumWriter>>>,
 }
@@ -50,10 +53,15 @@ impl StagedSums {
 
     /// Removes the order's sum, and returns the prefix that has arrived once its stream has ended.
     pub async fn take_prefix(&self, order: &CopyOrder) -> Option<Arc<SumWriter>> {
-        let staged = self.0.lock().remove(&order.sum.key)?;
-        // A source has ended its stream before it reports the sum. Any other aggregator's stream may hang.
-        order.sources.iter().find(|(name, _)| *name == staged.source)?;
-        let file = timeout(STALL_TIMEOUT, staged.task).await.ok()?.ok()??;
+        let StagedSum { cancellation, mut task } = self.0.lock().remove(&order.sum.key)?;
+        let joined = match timeout(DRAIN_TIMEOUT, &mut task).await {
+            Ok(joined) => joined,
+            Err(_) => {
+                cancellation.cancel();
+                task.await
+            }
+        };
+        let file = joined.ok()??;
         (file.get_missing_range().end == order.sum.byte_count).then_some(file)
     }
 }
@@ -68,10 +76,10 @@ fn find_needed_bytes(state: &State, key: SumKey) -> Result<u64> {
     })
 }
 
-async fn admit_stream(node: &Node, identity: Identity, key: SumKey) -> Result<(NodeName, u64, OwnedSemaphorePermit)> {
-    let Identity::Aggregator(source) = identity else {
+async fn admit_stream(node: &Node, identity: Identity, key: SumKey) -> Result<(u64, OwnedSemaphorePermit)> {
+    if !matches!(identity, Identity::Aggregator(_)) {
         return Err(Error::new(ErrorCode::Unauthorized, format!("{identity} may not stage a sum")));
-    };
+    }
     let byte_count = node.retry_on_assignment(|| find_needed_bytes(&node.state.lock(), key)).await?;
     // A staged sum may never be ordered, so it does not take the last of the space.
     let free_bytes = node.directory.measure_free_bytes().unwrap_or(0);
@@ -82,7 +90,7 @@ async fn admit_stream(node: &Node, identity: Identity, key: SumKey) -> Result<(N
     // A restarted task replaces its earlier stream.
     node.copies.staged.0.lock().remove(&key);
     match timeout(PERMIT_TIMEOUT, node.copies.staging_permits.clone().acquire_owned()).await {
-        Ok(Ok(permit)) => Ok((source, byte_count, permit)),
+        Ok(Ok(permit)) => Ok((byte_count, permit)),
         _ => Err(build_overload_error("staged sums")),
     }
 }
@@ -95,24 +103,25 @@ pub async fn serve_stage(
     mut reader: FrameReader,
     mut writer: FrameWriter,
 ) -> io::Result<()> {
-    let (source, byte_count, permit) = match admit_stream(node, identity, key).await {
+    let (byte_count, permit) = match admit_stream(node, identity, key).await {
         Ok(admission) => admission,
         Err(error) => return send_reply(&mut writer, Err(error)).await,
     };
     set_receive_buffer(writer.get_socket())?;
     let file = Arc::new(SumWriter::new(&node.directory, key, byte_count, node.get_block_bytes()));
-    let task_node = node.clone();
+    let cancellation = CancellationToken::new();
+    let (task_node, task_cancellation) = (node.clone(), cancellation.clone());
     let receive = async move {
         let _permit = permit;
         send_reply(&mut writer, Ok(byte_count)).await.ok()?;
-        let result = receive_content(&task_node, &mut reader, &file, IDLE_TIMEOUT).await;
+        let result = receive_content(&task_node, &mut reader, &file, IDLE_TIMEOUT, &task_cancellation).await;
         (!matches!(result, Err(ReceiveError::Disk(_)))).then_some(file)
     };
     // The state's lock keeps an assignment from discarding unneeded sums between the check and the insertion.
     let state = node.state.lock();
     if find_needed_bytes(&state, key).is_ok() {
         let mut sums = node.copies.staged.0.lock();
-        sums.insert(key, StagedSum { source, task: AbortOnDropHandle::new(tokio::spawn(receive)) });
+        sums.insert(key, StagedSum { cancellation, task: AbortOnDropHandle::new(tokio::spawn(receive)) });
     }
     Ok(())
 }
