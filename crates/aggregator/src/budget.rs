@@ -18,7 +18,7 @@ pub const MIN_MEMORY_LIMIT: u64 = 64_000_000;
 /// One disk operation moves at most this much. It is a multiple of every block size.
 pub const DISK_CHUNK_BYTES: usize = 1 << 20;
 /// The source of a copy reads this much at a time from its disk.
-pub const COPY_CHUNK_BYTES: usize = 256 << 10;
+pub const COPY_CHUNK_BYTES: usize = 512 << 10;
 /// A download reads this much at a time from the page cache, which makes one socket write.
 pub const READER_CHUNK_BYTES: usize = 64 << 10;
 /// A download's chunk, the ciphertext that waits for the socket, and its file.
@@ -38,8 +38,8 @@ const THREAD_BYTES: u64 = MIB;
 const CONNECTION_BYTES: u64 = 48 * KIB;
 /// The task, ciphers and socket of a reader, which sends only requests.
 const READER_CONNECTION_BYTES: u64 = 8 * KIB;
-/// A copy source's chunk and the ciphertext that waits for the socket.
-const COPY_USER_BYTES: u64 = COPY_CHUNK_BYTES as u64 + 80 * KIB;
+/// A copy source's two chunks and the ciphertext that waits for the socket.
+const COPY_USER_BYTES: u64 = 2 * COPY_CHUNK_BYTES as u64 + 80 * KIB;
 /// Linux's default ceiling for a send buffer that it tunes itself.
 pub const AUTOTUNED_SEND_BYTES: u64 = 4 * MIB;
 /// A lower limit cannot spare partly used huge pages.

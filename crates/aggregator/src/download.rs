@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use shardfold_core::chain::SumKey;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
@@ -92,11 +93,19 @@ pub async fn serve_read(
         None => (&node.copy_chunk_pool, COPY_CHUNK_BYTES),
     };
     send_reply(writer, Ok(byte_count - offset)).await?;
+    let read_from = |offset: u64| {
+        read_chunk(&file, pool.take_buffer((byte_count - offset).min(chunk_bytes as u64) as usize), offset)
+    };
+    let mut read_ahead = None;
     for offset in (offset..byte_count).step_by(chunk_bytes) {
         check_revocation(node, identity).map_err(io::Error::other)?;
         let length = (byte_count - offset).min(chunk_bytes as u64);
         node.egress.acquire(length).await;
-        let chunk = match read_chunk(&file, pool.take_buffer(length as usize), offset).await {
+        let read = match read_ahead.take() {
+            Some(read) => read,
+            None => read_from(offset).await,
+        };
+        let chunk = match read {
             Ok(chunk) => chunk,
             Err(error) => {
                 Box::pin(scrub_sum(node, &stored)).await;
@@ -106,7 +115,14 @@ pub async fn serve_read(
         if let Some(reader) = &mut reader {
             reader.resize_send_buffer(writer.get_socket())?;
         }
-        timeout(WRITE_TIMEOUT, writer.write_payload(chunk.get_bytes())).await??;
+        // A copy bypasses the page cache, and so the kernel's readahead.
+        let next_read = (reader.is_none() && offset + length < byte_count).then(|| read_from(offset + length));
+        let written;
+        (read_ahead, written) = tokio::join!(
+            OptionFuture::from(next_read),
+            timeout(WRITE_TIMEOUT, writer.write_payload(chunk.get_bytes()))
+        );
+        written??;
         node.sent_bytes.fetch_add(length, Ordering::Relaxed);
     }
     Ok(())

@@ -79,11 +79,12 @@ impl WaitBudget {
 
 impl TaskWriter {
     pub fn new(node: &Node, key: SumKey, byte_count: u64) -> Self {
+        let is_forwarded = byte_count >= MIN_FORWARDED_BYTES && node.budget.forward_count > 0;
         let wait_budget = WaitBudget::new(Instant::now());
         let forwarder = Forwarder { key, unsent_bytes: byte_count, connection: None, wait_budget };
         Self {
             file: Arc::new(SumWriter::new(&node.directory, key, byte_count, node.get_block_bytes())),
-            forwarder: Mutex::new((byte_count >= MIN_FORWARDED_BYTES).then_some(forwarder)),
+            forwarder: Mutex::new(is_forwarded.then_some(forwarder)),
         }
     }
 
