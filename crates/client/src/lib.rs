@@ -6,6 +6,7 @@ mod calls;
 mod client;
 mod fetch;
 pub mod files;
+mod page_buffer;
 mod parallel;
 mod progress;
 mod source;

@@ -22,6 +22,7 @@ use super::FetchOptions;
 use super::holders::{Channel, Holders};
 use crate::client::{choose_chunk_bytes, sleep_with_jitter};
 use crate::files::StagedOutput;
+use crate::page_buffer::PageBuffer;
 use crate::parallel::unwrap_join;
 use crate::progress::Progress;
 use crate::source::RangeSink;
@@ -32,7 +33,7 @@ const MAX_STREAM_COUNT: u64 = 6;
 const RATE_PER_STREAM: u64 = 25_000_000;
 /// A multiple of the 16 KiB that BLAKE3 hashes in parallel, and small enough to stay in a core's cache.
 const CHUNK_BYTES: u64 = 256 << 10;
-/// A write to a device is larger, because it costs a thread switch and a read of its first page.
+/// A write to a device is larger, because it costs a thread switch.
 const BLOCKING_CHUNK_BYTES: u64 = 2 << 20;
 /// How long a holder may send nothing. It grows with each failure of a slice, in case all holders are only busy.
 const STALL_TIMEOUT: Duration = Duration::from_secs(4);
@@ -128,8 +129,12 @@ impl Transfer {
             let shared = shared.clone();
             streams.spawn(async move {
                 let (transfer, slices) = &*shared;
-                let mut stream =
-                    Stream { sink: transfer.sink.clone(), idle_channel: None, buffer: Vec::new(), pending_write: None };
+                let mut stream = Stream {
+                    sink: transfer.sink.clone(),
+                    idle_channel: None,
+                    buffer: PageBuffer::default(),
+                    pending_write: None,
+                };
                 let take_slice =
                     |stream: &Stream| transfer.holders.take_next_slice(&mut slices.lock(), stream.get_holder());
                 while let Some(slice) = take_slice(&stream) {
@@ -295,14 +300,18 @@ impl Transfer {
         let chunk_bytes = choose_chunk_bytes(&self.limiter, max_chunk_bytes);
         // The request's time keeps a slice that fits in the socket buffers from measuring as a memory copy.
         let mut meter = RateMeter { byte_count: 0, waited: requested_at.elapsed().min(RATE_WINDOW / 2) };
-        for offset in remaining.clone().step_by(chunk_bytes as usize) {
-            let length = get_length(&(offset..remaining.end.min(offset + chunk_bytes)));
+        let mut offset = remaining.start;
+        while offset < remaining.end {
+            let length = match get_length(&(offset..remaining.end)) {
+                length if length as u64 <= chunk_bytes => length,
+                _ => self.sink.align_length(offset, chunk_bytes as usize),
+            };
             self.limiter.acquire(length as u64).await;
-            stream.buffer.resize(length, 0);
+            let buffer = stream.buffer.get_bytes_mut(length);
             let mut filled_count = 0;
             let outcome = async {
                 while filled_count < length {
-                    let (started_at, unfilled) = (Instant::now(), &mut stream.buffer[filled_count..]);
+                    let (started_at, unfilled) = (Instant::now(), &mut buffer[filled_count..]);
                     let byte_count = timeout(stall_timeout, channel.reader.read_partial_payload(unfilled)).await;
                     let byte_count = byte_count.map_err(io::Error::from)??;
                     filled_count += byte_count;
@@ -321,13 +330,13 @@ impl Transfer {
             };
             let outcome = outcome.await;
             // An unfinished chunk is kept, so that every attempt advances however slow it is.
-            read.hasher.update(&stream.buffer[..filled_count]);
+            read.hasher.update(&buffer[..filled_count]);
             self.progress.add_transferred_bytes(filled_count as u64);
             if filled_count > 0 {
-                stream.buffer.truncate(filled_count);
-                stream.write_buffer(offset).await.map_err(ReadError::Sink)?;
+                stream.write_buffer(offset, filled_count).await.map_err(ReadError::Sink)?;
             }
             outcome?;
+            offset += length as u64;
         }
         if meter.byte_count > 0 {
             self.holders.record_rate(endpoint, meter.take_rate());
@@ -358,8 +367,8 @@ impl Transfer {
 struct Stream {
     sink: Arc<dyn RangeSink>,
     idle_channel: Option<Channel>,
-    buffer: Vec<u8>,
-    pending_write: Option<JoinHandle<Result<Vec<u8>>>>,
+    buffer: PageBuffer,
+    pending_write: Option<JoinHandle<Result<PageBuffer>>>,
 }
 
 impl Stream {
@@ -367,21 +376,22 @@ impl Stream {
         self.idle_channel.as_ref().map(|channel| &channel.endpoint)
     }
 
-    async fn write_buffer(&mut self, offset: u64) -> Result<()> {
+    async fn write_buffer(&mut self, offset: u64, length: usize) -> Result<()> {
         if !self.sink.is_blocking() {
-            return self.sink.write_range(offset, &self.buffer);
+            return self.sink.write_range(offset, self.buffer.get_bytes_mut(length));
         }
         let spare_buffer = self.wait_for_write().await?;
-        let (sink, buffer) = (self.sink.clone(), std::mem::replace(&mut self.buffer, spare_buffer));
-        self.pending_write = Some(spawn_blocking(move || sink.write_range(offset, &buffer).map(|()| buffer)));
+        let (sink, mut buffer) = (self.sink.clone(), std::mem::replace(&mut self.buffer, spare_buffer));
+        self.pending_write =
+            Some(spawn_blocking(move || sink.write_range(offset, buffer.get_bytes_mut(length)).map(|()| buffer)));
         Ok(())
     }
 
     /// Returns the buffer of the pending write, for reuse.
-    async fn wait_for_write(&mut self) -> Result<Vec<u8>> {
+    async fn wait_for_write(&mut self) -> Result<PageBuffer> {
         match self.pending_write.take() {
             Some(write) => unwrap_join(write.await),
-            None => Ok(Vec::new()),
+            None => Ok(PageBuffer::default()),
         }
     }
 }

@@ -13,12 +13,12 @@ use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, OFlags};
 use rustix::io::Errno;
 
-/// The alignment of file offsets, lengths and memory that every common device accepts.
-const PAGE_BYTES: usize = 4096;
+use crate::page_buffer::{PAGE_BYTES, PageBuffer};
+
 const PAGE_LOCK_COUNT: usize = 1021;
 
 thread_local! {
-    static BOUNCE_BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+    static BOUNCE_BUFFER: RefCell<PageBuffer> = RefCell::default();
 }
 
 pub(super) struct DirectFile {
@@ -47,7 +47,13 @@ impl DirectFile {
     }
 
     /// Writes the concatenation of `parts` at `offset`. Concurrent calls must have disjoint ranges.
+    /// One part of whole pages, in the file and in memory, needs neither a copy nor a read.
     pub fn write_parts(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
+        if let [part] = parts
+            && (part.as_ptr().addr() | part.len() | offset as usize).is_multiple_of(PAGE_BYTES)
+        {
+            return self.file.write_all_at(part, offset);
+        }
         let byte_count = parts.iter().map(|part| part.len()).sum();
         with_pages(offset, byte_count, |page_offset, pages, mut index| {
             let edges = [(0, index > 0), (pages.len() - PAGE_BYTES, index + byte_count < pages.len())];
@@ -98,13 +104,7 @@ fn with_pages(
     }
     let index = (offset % PAGE_BYTES as u64) as usize;
     let length = (index + byte_count).next_multiple_of(PAGE_BYTES);
-    BOUNCE_BUFFER.with_borrow_mut(|buffer| {
-        if buffer.len() < length + PAGE_BYTES {
-            *buffer = vec![0; length + 2 * PAGE_BYTES];
-        }
-        let start = buffer.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
-        transfer(offset - index as u64, &mut buffer[start..start + length], index)
-    })
+    BOUNCE_BUFFER.with_borrow_mut(|buffer| transfer(offset - index as u64, buffer.get_bytes_mut(length), index))
 }
 
 #[cfg(test)]
@@ -113,6 +113,22 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
+
+    #[test]
+    fn write_whole_pages_beside_partial_ones() {
+        let mut buffer = PageBuffer::default();
+        let expected = buffer.get_bytes_mut(5 * PAGE_BYTES + 9);
+        rand::rngs::StdRng::seed_from_u64(1).fill(expected);
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("output");
+        let file = DirectFile::open(&path, expected.len() as u64).unwrap();
+        let bounds = [0, 7, PAGE_BYTES, 3 * PAGE_BYTES, 4 * PAGE_BYTES + 1, expected.len()];
+        for range in bounds.windows(2).rev() {
+            file.write_parts(range[0] as u64, &[&expected[range[0]..range[1]]]).unwrap();
+        }
+        file.finish().unwrap();
+        assert!(std::fs::read(path).unwrap() == expected);
+    }
 
     #[test]
     fn keep_bytes_of_concurrent_writes_that_share_pages() {
