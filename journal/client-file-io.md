@@ -3,7 +3,7 @@
 ## Problem
 
 One site should upload from a file, and download to one, at 25 Gbit/s (3.1 GB/s) on 4 cores or at the disk's limit. That
-is 0.78 GB per CPU-second for reading, checking, TLS and writing together. Every figure below is from a 32-core virtual
+is 0.78 GB per CPU-second for reading, checking, TLS and writing together. Every figure but the last section's is from a 32-core virtual
 machine under a load average of 30 or far more, so CPU time says more than wall time.
 
 ## Writing the output
@@ -31,7 +31,7 @@ must be synced anyway. Slices and tensors start at any byte, so writes share the
 
 `fetch` then runs at 80 to 103% of `dd`'s direct write in the same run. Its CPU time is BLAKE3 (18%), copies (17% in user
 space, 7% in the kernel) and AES-GCM (9%). At 0.7 to 1.1 GB per CPU-second it would reach 3.1 GB/s on 4 cores only just.
-Receiving into an aligned buffer would save the bounce copy; it is not done, because no disk here is fast enough to show it.
+The last section removes the bounce copy.
 
 ## Reading the update
 
@@ -67,3 +67,16 @@ then get the site dropped instead of being refused as a conflict.
 
 Comparing the modification time at each read was rejected: `touch`, or a change to bytes that are already sent, would fail
 a correct upload and make the round wait `site_timeout`. The aggregators' digests decide, and the site only adds the cause.
+
+## Writing from the receive buffer
+
+Re-measured on an otherwise idle Zen 3, `fetch` of 2 GB was the worst gap. Its profile had 12% in the copy to the aligned
+buffer and 8% in pinning that buffer's pages. Each figure is a median of three runs, alternating with the line's other version.
+
+| Change | GB/s on 4 cores, before | After | GB per CPU-second, before | After |
+|---|---|---|---|---|
+| Huge pages for the aligned buffer | 1.29, 1.38, 1.14 | 1.60, 1.64, 1.54 | 0.60, 0.64, 0.62 | 0.64, 0.67, 0.61 |
+| Huge pages, and chunks that end at the file's page boundaries and are written without a copy (kept) | 1.44, 1.32, 1.46 | 1.80, 1.63, 1.68 | 0.65, 0.62, 0.64 | 0.73, 0.70, 0.72 |
+
+On one core the second line goes from 0.94, 0.90, 0.87 to 1.01, 1.15, 1.11 GB/s. A chunk that spans several ranges in the
+output, as with interleaved dtypes, still takes the copy.
