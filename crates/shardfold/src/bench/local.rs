@@ -15,7 +15,7 @@ use shardfold_core::ids::{NodeName, SiteId};
 use shardfold_core::layout::{LaneType, Layout, TensorSpec};
 use tempfile::TempDir;
 
-use super::plan::{Capacity, parse_factor, parse_fraction};
+use super::plan::{AggregatorSpeeds, Capacity};
 use crate::deploy::{AggregatorOptions, LocalCluster, LocalClusterOptions};
 use crate::output::{Output, format_variant};
 
@@ -40,12 +40,8 @@ pub struct LocalArguments {
     dtype: Dtype,
     #[command(flatten)]
     pub options: LocalClusterOptions,
-    /// Give aggregator-0 this fraction of --max-ingress and --max-egress
-    #[arg(long, value_name = "FRACTION", value_parser = parse_fraction, requires = "max_ingress")]
-    slow_aggregator: Option<f64>,
-    /// The aggregators' rates are log-uniform from --max-ingress and --max-egress to this multiple of them
-    #[arg(long, value_name = "FACTOR", value_parser = parse_factor, requires = "max_ingress")]
-    aggregator_spread: Option<f64>,
+    #[command(flatten)]
+    speeds: AggregatorSpeeds,
     /// Run the aggregators on these cores, such as 8-15
     #[arg(long, value_name = "LIST", value_parser = parse_core_list, conflicts_with = "site_profiles")]
     aggregator_cores: Option<CoreList>,
@@ -108,10 +104,7 @@ impl LocalArguments {
 
     /// Returns an aggregator's ingress and egress limits.
     fn get_rates(&self, aggregator_index: u32) -> (Option<u64>, Option<u64>) {
-        let quantile = f64::from(aggregator_index) / f64::from(self.options.aggregator_count.max(2) - 1);
-        let factor = self.slow_aggregator.filter(|_| aggregator_index == 0).unwrap_or(1.0)
-            * self.aggregator_spread.unwrap_or(1.0).powf(quantile);
-        let scale = |rate: u64| ((rate as f64 * factor) as u64).max(1);
+        let scale = |rate: u64| self.speeds.scale_rate(rate, aggregator_index, self.options.aggregator_count);
         (self.options.aggregator.max_ingress.map(scale), self.options.aggregator.max_egress.map(scale))
     }
 

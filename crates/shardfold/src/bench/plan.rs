@@ -68,7 +68,7 @@ pub fn parse_fraction(text: &str) -> std::result::Result<f64, &'static str> {
     text.parse().ok().filter(|value| (0.0..=1.0).contains(value)).ok_or("expected a number from 0 to 1")
 }
 
-pub fn parse_factor(text: &str) -> std::result::Result<f64, &'static str> {
+fn parse_factor(text: &str) -> std::result::Result<f64, &'static str> {
     text.parse().ok().filter(|value| (1.0..=1e6).contains(value)).ok_or("expected a number from 1 to 1000000")
 }
 
