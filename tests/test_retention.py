@@ -24,14 +24,14 @@ def get_disk_bytes(cluster, role):
 def start_slow_fetch(cluster, workload, round_number, download_seconds=10):
     """Returns a `fetch` that has received part of the round, and its output path."""
     output_path = cluster.get_output_path()
-    fetch = cluster.start_command(
-        "fetch", output_path, site=1, round=round_number, max_rate=workload.get_rate(download_seconds)
+    options = {"max_rate": workload.get_rate(download_seconds), "progress_interval": "50ms"}
+    fetch = cluster.start_command("fetch", output_path, site=1, round=round_number, **options)
+    wait_until(
+        lambda: max((line.get("bytes_received", 0) for line in fetch.get_lines()), default=0),
+        "partial download",
+        lambda byte_count: byte_count > workload.update_bytes / 4,
     )
-
-    def count_written_bytes():
-        return sum(len(path.read_bytes().replace(b"\0", b"")) for path in list_files(output_path.parent))
-
-    wait_until(count_written_bytes, "partial download", lambda count: count > workload.update_bytes / 4)
+    assert list_files(output_path.parent)
     return fetch, output_path
 
 
