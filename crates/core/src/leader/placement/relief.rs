@@ -9,7 +9,7 @@ use crate::leader::live::LiveState;
 /// Moves must shorten the rest of the round by both this many seconds and this fraction, plus the time that all
 /// aggregators together need for the discarded work, which is lost if the sites or a shared link are the limit.
 const MIN_GAIN_SECONDS: f64 = 2.0;
-const MIN_GAIN_FRACTION: f64 = 0.05;
+const MIN_GAIN_FRACTION: f64 = 0.1;
 /// An aggregator that has not been saturated for this long waits for something that a move does not change.
 const SATURATION_TIMEOUT_MS: u64 = 2000;
 
