@@ -12,6 +12,8 @@ const RECOVERED_FRACTION: f64 = 0.85;
 const SMOOTHING_TICK_COUNT: f64 = 40.0;
 /// A longer queue at a slow disk would delay the rows and the sums.
 const SHORT_QUEUE_SECONDS: f64 = 0.1;
+/// The queue grows to this as the disk nears the ingress's rate, so that bursts do not prevent a recovery.
+const LONG_QUEUE_SECONDS: f64 = 0.5;
 const MIN_QUEUE_LIMIT: usize = 32;
 /// A slow disk is offered at least this leading fraction of a share. The earlier a block is sent, the more dropouts follow it.
 const MIN_KEPT_FRACTION: f64 = 0.25;
@@ -28,6 +30,8 @@ pub(super) struct DiskMeter {
     pub is_slow: bool,
     /// The leading fraction of each share that a slow disk is offered.
     pub kept_fraction: f64,
+    /// How many reads, or writes, may queue at a slow disk.
+    pub queue_limit: usize,
     overflow_tick_count: u32,
     /// The disk's rate over the ingress's. A tick without a backlog counts as 1.
     relative_speed: f64,
@@ -43,6 +47,7 @@ impl Default for DiskMeter {
             has_overflowed: false,
             is_slow: false,
             kept_fraction: MIN_KEPT_FRACTION,
+            queue_limit: MIN_QUEUE_LIMIT,
             overflow_tick_count: 0,
             relative_speed: 1.0,
             write_rate: 0.0,
@@ -51,17 +56,15 @@ impl Default for DiskMeter {
 }
 
 impl DiskMeter {
-    /// Returns how many reads, or writes, may queue at a slow disk.
-    pub fn get_short_queue_limit(&self) -> usize {
-        ((self.write_rate * SHORT_QUEUE_SECONDS) as usize).max(MIN_QUEUE_LIMIT)
-    }
-
     /// `ingress_rate` is in blocks per second.
     pub fn handle_tick(&mut self, ingress_rate: f64, is_backlogged: bool, can_recover: bool) {
         let has_overflowed = std::mem::take(&mut self.has_overflowed);
         let [read_rate, write_rate] = [&mut self.read_count, &mut self.written_count]
             .map(|count| std::mem::take(count) as f64 / TICK_INTERVAL.as_secs_f64());
         self.write_rate += (write_rate - self.write_rate) / SMOOTHING_TICK_COUNT;
+        let queue_seconds = (LONG_QUEUE_SECONDS * self.write_rate / ingress_rate.max(1.0))
+            .clamp(SHORT_QUEUE_SECONDS, LONG_QUEUE_SECONDS);
+        self.queue_limit = ((self.write_rate * queue_seconds) as usize).max(MIN_QUEUE_LIMIT);
         if self.is_slow {
             let change = if has_overflowed { -KEPT_FRACTION_DECREASE } else { KEPT_FRACTION_INCREASE };
             self.kept_fraction = (self.kept_fraction + change).clamp(MIN_KEPT_FRACTION, 1.0);
@@ -98,6 +101,16 @@ mod tests {
         let mut meter = DiskMeter::default();
         run_ticks(&mut meter, &[0, 0, 0, 0, 750], 50, true);
         assert_eq!((meter.is_slow, meter.kept_fraction), (false, MIN_KEPT_FRACTION));
+    }
+
+    #[test]
+    fn lengthen_the_queue_as_the_disk_nears_the_ingress_rate() {
+        for (written_count, expected_seconds) in [(18, SHORT_QUEUE_SECONDS), (60, 0.3), (150, LONG_QUEUE_SECONDS)] {
+            let mut meter = DiskMeter::default();
+            run_ticks(&mut meter, &[written_count], 400, false);
+            let queue_seconds = meter.queue_limit as f64 / written_count as f64 * TICK_INTERVAL.as_secs_f64();
+            assert!((queue_seconds - expected_seconds).abs() < 0.01, "queue_seconds={queue_seconds}");
+        }
     }
 
     #[test]

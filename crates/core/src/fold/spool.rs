@@ -91,7 +91,7 @@ impl<B: Clone> Engine<B> {
 
     /// Returns whether a block that a row has requested finds no room in the write queue.
     fn is_write_queue_full(&self) -> bool {
-        let limit = if self.spool.disk.is_slow { self.spool.disk.get_short_queue_limit() } else { usize::MAX };
+        let limit = if self.spool.disk.is_slow { self.spool.disk.queue_limit } else { usize::MAX };
         self.spool.writing.len() >= self.get_spool_queue_limit().min(limit)
     }
 
@@ -99,7 +99,7 @@ impl<B: Clone> Engine<B> {
     /// the earliest pass gets the rest.
     fn get_read_queue_limit(&self) -> usize {
         let limit = (self.get_spool_queue_limit() / 2).clamp(1, MAX_READING_COUNT);
-        if self.is_keeping_leading_blocks() { limit.min(self.spool.disk.get_short_queue_limit()) } else { limit }
+        if self.is_keeping_leading_blocks() { limit.min(self.spool.disk.queue_limit) } else { limit }
     }
 
     fn is_read_queue_full(&self) -> bool {
