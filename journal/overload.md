@@ -35,4 +35,5 @@ walk under the lock that reports also need. Creating tasks only for passes near 
 
 Remove the cause where it is ours (bounded handshakes, no connections that the next offer displaces, less CPU for each
 event), and let the leader suspend its judgment while many sites are delayed at once. The deadline bounds the suspension.
-The price: if a quarter of the connected sites hang while their heartbeats continue, they are dropped only after the deadline.
+The price: if a quarter of the connected sites hang while their heartbeats continue, they are dropped late
+([scheduler.md](scheduler.md#many-hung-sites) bounds that at about 5 timeouts).

@@ -34,6 +34,8 @@ const MIN_OVERDUE_LAG_MS: u64 = 250;
 /// Unlike a broken path, an overload shows in this many sites whose complaints resolve by themselves, or
 /// which send heartbeats but no bytes.
 const MIN_OVERLOAD_SITE_COUNT: usize = 16;
+/// An overload delays a site that is connected and holds credit for less than this many timeouts.
+const MAX_OVERLOAD_TIMEOUT_COUNT: u64 = 4;
 /// Older waits describe an aggregator that may have stopped.
 const MAX_REPORT_AGE_MS: u64 = 1000;
 
@@ -62,6 +64,10 @@ impl Limits {
 
     fn get_suspect_ms(&self) -> u64 {
         compute_suspect_ms(self.site_timeout_ms)
+    }
+
+    fn get_present_timeout_ms(&self) -> u64 {
+        self.site_timeout_ms.max(MIN_PRESENT_SITE_TIMEOUT_MS)
     }
 }
 
@@ -99,6 +105,8 @@ struct Evidence {
     silent_ms: u64,
     /// The aggregator that has waited for `silent_ms`.
     waiter: Option<AggregatorIndex>,
+    /// How long it has held credit on an open connection and sent nothing to anyone. An overload does not restart this.
+    hung_ms: u64,
     /// The highest lag, without the current silence.
     active_lag_ms: u64,
     lag_ms: u64,
@@ -227,6 +235,7 @@ impl SiteMonitor {
         let is_delayed = |&(site, evidence): &(&SiteId, &Evidence)| {
             let record = &self.records[site];
             evidence.silent_ms >= limits.get_suspect_ms()
+                && evidence.hung_ms < MAX_OVERLOAD_TIMEOUT_COUNT * limits.get_present_timeout_ms()
                 && limits.now - record.heartbeat_at + HEARTBEAT_TIMEOUT_MS < evidence.silent_ms
                 && evidence
                     .waiter
@@ -270,6 +279,9 @@ impl SiteMonitor {
                 if silent_ms >= entry.silent_ms {
                     (entry.silent_ms, entry.waiter) = (silent_ms, Some(index));
                 }
+                if wait.is_connected {
+                    entry.hung_ms = entry.hung_ms.max(wait.silent_ms.min(now - record.progressed_at));
+                }
                 if is_unreachable {
                     // The fault may be the aggregator's, so this time does not count as lag.
                     *baseline = Baseline { observed_at: baseline.observed_at, ..current };
@@ -295,7 +307,7 @@ impl SiteMonitor {
         let timeout_ms = limits.site_timeout_ms;
         let absent_ms = limits.now - record.heartbeat_at.max(self.timers_started_at);
         let is_heard = record.heartbeat_at > self.timers_started_at;
-        let present_timeout_ms = timeout_ms.max(MIN_PRESENT_SITE_TIMEOUT_MS);
+        let present_timeout_ms = limits.get_present_timeout_ms();
         let absence_timeout_ms = if is_heard { compute_absence_timeout_ms(timeout_ms) } else { present_timeout_ms };
         let is_gone = absent_ms >= absence_timeout_ms && evidence.silent_ms >= limits.get_suspect_ms();
         if !is_gone && evidence.silent_ms < present_timeout_ms {

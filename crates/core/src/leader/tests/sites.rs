@@ -215,6 +215,24 @@ fn drop_many_silent_sites_only_if_their_heartbeats_stop() {
 }
 
 #[test]
+fn drop_many_connected_sites_that_hang_for_several_timeouts() {
+    for (seconds, is_sending_elsewhere, expected_count) in [(120, false, 0), (170, false, 20), (170, true, 0)] {
+        let mut harness = Harness::new(40, 4, 4);
+        harness.start_round(None);
+        let sites: Vec<u64> = (1..=20).collect();
+        harness.run_scripted(seconds, |harness, elapsed_ms| {
+            let bytes_sent = if is_sending_elsewhere { elapsed_ms / 60_000 } else { 0 };
+            for &site in &sites {
+                harness.poll_site(site, SiteReport { bytes_sent, ..build_complaint(&[]) });
+            }
+            harness.set_wait(0, &sites, elapsed_ms, elapsed_ms, 0);
+            harness.scripts[0].progress.waits.iter_mut().for_each(|wait| wait.is_connected = true);
+        });
+        assert_eq!(harness.list_drops().len(), expected_count, "seconds={seconds}");
+    }
+}
+
+#[test]
 fn connect_no_high_id_during_the_first_burst_of_offers() {
     let mut harness = Harness::new(200, 2, 2);
     harness.fixture.open_round(build_options(None));
