@@ -313,6 +313,15 @@ def test_renewed_certificates_run_a_round(cluster, workload):
     workload.run_round(cluster)
 
 
+def test_profile_with_crlf_belongs_to_its_cluster(cluster):
+    profile = cluster.get_profile(1)
+    crlf_content = profile.read_bytes().replace(b"\n", b"\r\n")
+    profile.write_bytes(crlf_content)
+    cluster.run_command("renew", site=1, authority=cluster.directory / "authority.toml").expect_success()
+    profile.write_bytes(crlf_content)
+    cluster.run_command("site", "add", 1).expect_success()
+
+
 def test_doctor_names_each_unreachable_address(cluster):
     assert len(cluster.run_command("doctor", site=1).expect_success()["probes"]) == 7
     run_shardfold("doctor", "--config", cluster.directory / "nodes/aggregator-0/config.toml").expect_success()

@@ -17,9 +17,10 @@ pub fn build_file_error(action: &str, path: &Path, cause: impl std::fmt::Display
     Error::new(ErrorCode::InvalidFile, format!("cannot {action} {}: {cause}", path.display()))
 }
 
-/// Reads a UTF-8 file.
+/// Reads a UTF-8 file. CRLF becomes LF, so that a certificate compares equal however its file was saved.
 pub fn read_text(path: &Path) -> Result<String> {
-    fs::read_to_string(path).map_err(|error| build_file_error("read", path, error))
+    let text = fs::read_to_string(path).map_err(|error| build_file_error("read", path, error))?;
+    Ok(text.replace("\r\n", "\n"))
 }
 
 /// Parses `text`, the content of `path`. The error has a line number but no excerpt, which could be a private key.
