@@ -8,11 +8,11 @@ use shardfold_core::ids::SiteId;
 /// The most IDs that one list may contain.
 pub const MAX_SITE_COUNT: u64 = 100_000;
 
-/// Parses comma-separated IDs and inclusive ranges into sorted, distinct IDs.
+/// Parses IDs and inclusive ranges, separated by commas or line ends, into sorted, distinct IDs.
 pub fn parse_site_list(text: &str) -> Result<Vec<SiteId>> {
     let build_error = |cause: String| Error::new(ErrorCode::InvalidArgument, format!("invalid site list: {cause}"));
     let mut sites = BTreeSet::new();
-    for item in text.split(',').map(str::trim).filter(|item| !item.is_empty()) {
+    for item in text.split([',', '\n']).map(str::trim).filter(|item| !item.is_empty()) {
         let (first, last) = item.split_once('-').unwrap_or((item, item));
         let (Ok(first), Ok(last)) = (first.trim().parse::<u64>(), last.trim().parse::<u64>()) else {
             return Err(build_error(format!("{item:?} is not an unsigned 64-bit ID or a range such as 1-8")));

@@ -42,6 +42,7 @@ fn parse_site_list_sorts_and_limits_ids() {
     let sites = parse_site_list("100, 3-5,4,18446744073709551615,").unwrap();
     assert_eq!(sites, [3, 4, 5, 100, u64::MAX].map(SiteId));
     assert_eq!(format_site_list(&sites), "3-5,100,18446744073709551615");
+    assert_eq!(parse_site_list("7\r\n1-2\n\n"), Ok([1, 2, 7].map(SiteId).into()));
     for text in ["", "5-3", "-1", "1-", "1 2", "a", "0-18446744073709551615"] {
         assert!(parse_site_list(text).is_err(), "{text}");
     }
