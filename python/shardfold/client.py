@@ -158,7 +158,7 @@ class Client:
     def _download(
         self,
         result: _native.RoundResult,
-        target: Path | _native.TensorSet,
+        target: str | _native.TensorSet,
         max_rate: Rate | None,
         progress: ProgressOption,
     ) -> int:
@@ -181,11 +181,13 @@ class Client:
         Returns the round's number. The default is the latest committed round. With `after`, the call waits
         for a committed round above that number, for at most `timeout` seconds.
         """
-        if Path(output).suffix in PICKLE_SUFFIXES:
+        # `Path` would drop the trailing slash that selects a checkpoint directory.
+        output = os.fspath(output)
+        if output.endswith(PICKLE_SUFFIXES):
             raise build_argument_error(f"output={output} names a pickle file; use the suffix .safetensors")
         if after is not None:
-            self._get_native().check_output(Path(output), build_timeout_check(timeout, "committed round"))
-        return self._download(self._find_result(round, after, timeout), Path(output), max_rate, progress)
+            self._get_native().check_output(output, build_timeout_check(timeout, "committed round"))
+        return self._download(self._find_result(round, after, timeout), output, max_rate, progress)
 
     def fetch_into(
         self,

@@ -1,4 +1,4 @@
-"""What calls return. The keys are those of the command's JSON output; times are Unix milliseconds."""
+"""What calls return. Times are Unix milliseconds."""
 
 from typing import Any, Literal, TypedDict
 

@@ -141,7 +141,7 @@ impl Client {
         Ok(json!(self.wait_for_future(py, future, &progress, on_poll)?).to_string())
     }
 
-    fn check_output(&self, py: Python<'_>, output: std::path::PathBuf, on_poll: PollCallback<'_>) -> PyResult<()> {
+    fn check_output(&self, py: Python<'_>, output: PathBuf, on_poll: PollCallback<'_>) -> PyResult<()> {
         let client = self.clone_client();
         let future = async move { client.check_output(&output).await };
         self.wait_for_future(py, future, &Progress::default(), on_poll)

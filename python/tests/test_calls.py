@@ -110,6 +110,12 @@ def test_interrupted_fetch_says_what_it_left_and_stops_writing(operator):
     assert_same_tensors(target, expected)
 
 
+def test_trailing_slash_selects_a_checkpoint_directory(operator, tmp_path):
+    round = operator.publish(build_model(1).state_dict())["round"]
+    operator.fetch(f"{tmp_path}/model-v1.5/", after=round - 1)
+    assert (tmp_path / "model-v1.5/model.safetensors.index.json").is_file()
+
+
 def test_progress_reaches_the_total(operator, capfd):
     events = []
     receipt = operator.publish(build_model(1).state_dict(), progress=events.append)
