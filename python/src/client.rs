@@ -7,7 +7,7 @@ use std::time::Duration;
 use pyo3::prelude::*;
 use serde::Deserialize;
 use serde_json::json;
-use shardfold_client::{FetchOptions, Phase, Progress, SubmitOptions, Until, Update, bind_targets};
+use shardfold_client::{FetchOptions, Progress, SubmitOptions, Until, Update, bind_targets};
 use shardfold_config::{Profile, parse_duration, parse_rate};
 use shardfold_core::error::Result;
 use shardfold_core::identity::Identity;
@@ -223,7 +223,7 @@ impl Client {
             if output.is_none() || progress.get_total_bytes() > 0 {
                 py.check_signals()?;
                 if let Some(on_poll) = &on_poll {
-                    let phase = format_phase(progress.get_phase());
+                    let phase = progress.get_phase().get_label();
                     on_poll.call1((phase, progress.get_transferred_bytes(), progress.get_total_bytes()))?;
                 }
             }
@@ -246,14 +246,4 @@ impl Drop for Client {
 
 fn parse_max_rate(text: Option<String>) -> PyResult<Option<u64>> {
     text.as_deref().map(parse_rate).transpose().map_err(convert_error)
-}
-
-fn format_phase(phase: Phase) -> &'static str {
-    match phase {
-        Phase::Starting => "starting",
-        Phase::Checking => "checking",
-        Phase::Transferring => "transferring",
-        Phase::Accepted => "accepted",
-        Phase::Finished => "finished",
-    }
 }

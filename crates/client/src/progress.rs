@@ -17,6 +17,19 @@ pub enum Phase {
     Finished,
 }
 
+impl Phase {
+    /// Returns the spelling in progress events.
+    pub fn get_label(self) -> &'static str {
+        match self {
+            Self::Starting => "starting",
+            Self::Checking => "checking",
+            Self::Transferring => "transferring",
+            Self::Accepted => "accepted",
+            Self::Finished => "finished",
+        }
+    }
+}
+
 /// Counters that a running call updates. Clones share them.
 #[derive(Clone, Default)]
 pub struct Progress(Arc<Counters>);

@@ -20,6 +20,13 @@ pub enum Identity {
     },
 }
 
+impl Identity {
+    /// Nodes dial private addresses, and sites and operators public ones.
+    pub fn is_node(&self) -> bool {
+        matches!(self, Self::Coordinator(_) | Self::Aggregator(_))
+    }
+}
+
 impl fmt::Display for Identity {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {

@@ -58,6 +58,10 @@ pub struct Layout {
 }
 
 impl Layout {
+    pub fn count_bytes(&self) -> u64 {
+        self.tensors.iter().map(|tensor| tensor.byte_count).sum()
+    }
+
     /// Hashes the names, dtypes and shapes.
     pub fn compute_id(&self) -> Digest {
         let mut bytes = Vec::new();

@@ -28,6 +28,12 @@ pub struct NodeSpec {
     pub failure_domain: String,
 }
 
+impl NodeSpec {
+    pub fn get_address(&self, is_private: bool) -> &String {
+        if is_private { &self.private_address } else { &self.public_address }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterSettings {
     pub site_timeout_ms: u64,

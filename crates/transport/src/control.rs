@@ -8,7 +8,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shardfold_config::Profile;
 use shardfold_core::error::{Error, ErrorCode, Result};
-use shardfold_core::identity::Identity;
 use shardfold_core::protocol::control::{LONG_POLL_MS, Request, Response};
 use shardfold_core::protocol::view::{ClusterStatus, NodeState};
 use shardfold_core::settings::{NodeRole, NodeSpec};
@@ -87,7 +86,7 @@ impl State {
 
 impl ControlClient {
     pub fn new(tls: TlsContext, coordinator_addresses: Vec<String>) -> Self {
-        let is_node = matches!(tls.get_identity(), Identity::Coordinator(_) | Identity::Aggregator(_));
+        let is_node = tls.get_identity().is_node();
         Self::with_dialer(tls.dialer, is_node, coordinator_addresses)
     }
 
@@ -236,7 +235,7 @@ impl ControlClient {
     }
 
     fn get_address<'a>(&self, node: &'a NodeSpec) -> &'a str {
-        if self.uses_private_addresses { &node.private_address } else { &node.public_address }
+        node.get_address(self.uses_private_addresses)
     }
 }
 

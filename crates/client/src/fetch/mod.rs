@@ -50,8 +50,7 @@ impl Client {
         if self.get_vector().await?.is_output_f32 && download.kind == RoundKind::Average {
             layout = Arc::new(widen_layout(&layout));
         }
-        let byte_count = layout.tensors.iter().map(|tensor| tensor.byte_count).sum();
-        Ok(RoundResult { round: download.name.round, layout, byte_count, download })
+        Ok(RoundResult { round: download.name.round, byte_count: layout.count_bytes(), layout, download })
     }
 
     /// Fails if `fetch_to_path` would refuse `output` for any round. Call it before a long wait in `find_result`.

@@ -83,7 +83,7 @@ impl OutputPlan {
                 tensor.name, tensor.dtype
             ));
         }
-        let data_bytes = count_data_bytes(layout);
+        let data_bytes = layout.count_bytes();
         let header =
             if extension == "npy" { formats::encode_npy_header(descriptor, data_bytes / width)? } else { Vec::new() };
         let offset = header.len() as u64;
@@ -101,14 +101,10 @@ impl OutputPlan {
             weight_map.extend(tensors.iter().map(|tensor| (tensor.name.as_str(), name.clone())));
             self.add_safetensors(name, tensors, layout)?;
         }
-        let header = formats::encode_index(&weight_map, count_data_bytes(layout));
+        let header = formats::encode_index(&weight_map, layout.count_bytes());
         self.files.push(PlannedFile { name: INDEX_NAME.into(), byte_count: header.len() as u64, header });
         Ok(())
     }
-}
-
-fn count_data_bytes(layout: &Layout) -> u64 {
-    layout.tensors.iter().map(|tensor| tensor.byte_count).sum()
 }
 
 fn split_shards(mut tensors: &[TensorSpec], max_shard_bytes: u64) -> Vec<&[TensorSpec]> {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use clap::{Args, Subcommand, ValueEnum};
 use serde_json::json;
-use shardfold_client::{FetchOptions, Phase, Progress, Receipt, SubmitOptions, Until, Update};
+use shardfold_client::{FetchOptions, Progress, Receipt, SubmitOptions, Until, Update};
 use shardfold_config::{format_size, parse_duration, parse_rate};
 use shardfold_core::arithmetic::MAX_WEIGHT;
 use shardfold_core::error::{Error, ErrorCode, Result};
@@ -108,13 +108,7 @@ impl TransferArguments {
     ) -> Result<T> {
         let display = ProgressDisplay { output: context.output, event_interval: self.progress_interval, event_key };
         let take_sample = || ProgressSample {
-            label: match progress.get_phase() {
-                Phase::Starting => "starting",
-                Phase::Checking => "checking",
-                Phase::Transferring => "transferring",
-                Phase::Accepted => "accepted",
-                Phase::Finished => "finished",
-            },
+            label: progress.get_phase().get_label(),
             done_bytes: progress.get_transferred_bytes(),
             total_bytes: progress.get_total_bytes(),
         };

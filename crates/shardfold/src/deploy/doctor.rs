@@ -14,7 +14,7 @@ use shardfold_core::settings::{NodeRole, NodeSpec};
 use shardfold_transport::{ControlClient, ExpectedPeer, TlsContext, pki};
 
 use super::build_argument_error;
-use super::identity_file::{IdentityFile, IdentityFileArguments, select_address};
+use super::identity_file::{IdentityFile, IdentityFileArguments};
 use crate::Context;
 use crate::output::{CommandResult, format_table, format_time};
 
@@ -52,7 +52,7 @@ pub async fn run_doctor(arguments: IdentityFileArguments, context: &Context) -> 
     let directory = control.call(&Request::GetDirectory, context.leader_timeout.unwrap_or(PROBE_TIMEOUT)).await;
     let targets: Vec<(String, Option<&NodeSpec>)> = match &directory {
         Ok(Response::Directory { nodes, .. }) => {
-            nodes.iter().map(|node| (select_address(&identity, node).clone(), Some(node))).collect()
+            nodes.iter().map(|node| (node.get_address(identity.is_node()).clone(), Some(node))).collect()
         }
         _ => file.coordinators.iter().map(|address| (address.clone(), None)).collect(),
     };

@@ -6,8 +6,6 @@ use clap::Args;
 use serde::Deserialize;
 use shardfold_config::{Credentials, Profile, load_versioned};
 use shardfold_core::error::Result;
-use shardfold_core::identity::Identity;
-use shardfold_core::settings::NodeSpec;
 
 use crate::Context;
 
@@ -39,13 +37,5 @@ impl IdentityFile {
 
     pub fn to_profile(&self) -> Profile {
         Profile::new(self.coordinators.clone(), self.credentials.clone())
-    }
-}
-
-/// Returns the address at which `identity` dials `node`.
-pub fn select_address<'a>(identity: &Identity, node: &'a NodeSpec) -> &'a String {
-    match identity {
-        Identity::Coordinator(_) | Identity::Aggregator(_) => &node.private_address,
-        Identity::Operator | Identity::Site { .. } => &node.public_address,
     }
 }

@@ -62,8 +62,7 @@ pub struct ClusterOptions {
 
 /// Returns the default slice count, which is a multiple of `aggregator_count`.
 pub fn choose_slice_count(layout: &Layout, aggregator_count: u32) -> u32 {
-    let byte_count: u64 = layout.tensors.iter().map(|tensor| tensor.byte_count).sum();
-    let share_count = byte_count.div_ceil(MAX_DEFAULT_SLICE_BYTES * u64::from(aggregator_count));
+    let share_count = layout.count_bytes().div_ceil(MAX_DEFAULT_SLICE_BYTES * u64::from(aggregator_count));
     aggregator_count
         * (share_count.min(MAX_SLICE_COUNT as u64 / u64::from(aggregator_count)) as u32).max(SLICES_PER_AGGREGATOR)
 }

@@ -6,13 +6,12 @@ use clap::Args;
 use serde_json::json;
 use shardfold_config::{Credentials, read_text, write_private_file};
 use shardfold_core::error::Result;
-use shardfold_core::identity::Identity;
 use shardfold_transport::TlsContext;
 use shardfold_transport::pki::{self, CertificateAuthority};
 use toml_edit::{Array, DocumentMut, value};
 
 use super::directory::{list_coordinator_addresses, load_authority};
-use super::identity_file::{IdentityFile, IdentityFileArguments, select_address};
+use super::identity_file::{IdentityFile, IdentityFileArguments};
 use super::{build_argument_error, build_file_error};
 use crate::Context;
 use crate::output::format_time;
@@ -50,7 +49,7 @@ pub async fn run_renew(arguments: RenewArguments, context: &Context) -> Result<(
             let certificate = client.renew_certificate(key.request_pem).await?;
             let (nodes, _) = client.get_directory().await?;
             let credentials = Credentials { ca_certificate, certificate, private_key: key.private_key_pem };
-            (credentials, list_coordinator_addresses(&nodes, |node| select_address(&identity, node)))
+            (credentials, list_coordinator_addresses(&nodes, |node| node.get_address(identity.is_node())))
         }
     };
     // Credentials that do not load must not replace ones that do.
@@ -58,8 +57,7 @@ pub async fn run_renew(arguments: RenewArguments, context: &Context) -> Result<(
     update_file(path, &credentials, coordinators)?;
 
     let expires_at = format_time(pki::read_certificate(&credentials.certificate)?.expires_at);
-    let is_node = matches!(identity, Identity::Coordinator(_) | Identity::Aggregator(_));
-    let next_step = if is_node { " Restart the node to use it." } else { "" };
+    let next_step = if identity.is_node() { " Restart the node to use it." } else { "" };
     let text = format!("The new certificate of {identity} is valid until {expires_at}.{next_step}");
     context.output.print_result(&json!({"identity": identity.to_string(), "expires_at": expires_at}), text);
     Ok(())
