@@ -1,6 +1,7 @@
 //! Rounds, explanations and schedules as text.
 
 use shardfold_config::format_size;
+use shardfold_core::geometry::RoundKind;
 use shardfold_core::protocol::control::Schedule;
 use shardfold_core::protocol::view::{Explanation, RoundSummary, RoundView, Straggler};
 
@@ -13,13 +14,17 @@ pub fn format_round(view: &RoundView) -> String {
         format!("Round {}: {} {retention}", view.round, format_variant(&view.state)).trim_end().to_owned(),
         format!("  kind      {}", format_variant(&view.kind)),
         format!("  opened    {}", format_time(view.opened_at_ms)),
-        format!("  cutoff    after {}", format_offset(view.cutoff_at_ms)),
-        format!("  deadline  after {}", format_offset(view.deadline_at_ms)),
     ];
+    // The one site of a published round stands for the operator, who chose neither its ID nor the times.
+    let has_sites = view.kind == RoundKind::Average;
+    if has_sites {
+        lines.push(format!("  cutoff    after {}", format_offset(view.cutoff_at_ms)));
+        lines.push(format!("  deadline  after {}", format_offset(view.deadline_at_ms)));
+    }
     lines.extend(view.ended_at_ms.map(|time_ms| format!("  ended     after {}", format_offset(time_ms))));
     lines.extend(view.base.map(|base| format!("  base      round {base}")));
     for (label, sites) in [("invited", &view.invited), ("offered", &view.offered), ("accepted", &view.accepted)] {
-        lines.push(format!("  {label:9} {}", format_sites(sites)));
+        lines.extend(has_sites.then(|| format!("  {label:9} {}", format_sites(sites))));
     }
     lines.extend(view.refused.iter().map(|refusal| {
         let (reason, message) = (format_variant(&refusal.reason), sanitize_text(&refusal.message));

@@ -49,5 +49,5 @@ pub async fn run_settings_command(command: SettingsCommand, context: &Context) -
 
 pub fn format_settings(settings: &ClusterSettings) -> String {
     let kept = settings.keep_rounds.map_or_else(|| "all".to_owned(), |count| count.to_string());
-    format!("Settings: site timeout {}, keep {kept} rounds", format_millis(settings.site_timeout_ms))
+    format!("Settings: site timeout {}, kept rounds: {kept}", format_millis(settings.site_timeout_ms))
 }

@@ -125,7 +125,8 @@ pub async fn submit_update(arguments: SubmitArguments, context: &Context) -> Com
     let options = SubmitOptions { weight, base, max_rate: transfer.max_rate, until, ..Default::default() };
     let client = context.create_client()?;
     let upload = client.submit(round, Update::Path(update), &options);
-    print_receipt(&transfer.show_progress(context, "bytes_sent", &options.progress, upload).await?, context)
+    let receipt = transfer.show_progress(context, "bytes_sent", &options.progress, upload).await?;
+    print_receipt(&receipt, &format!("Update with weight {weight}"), context)
 }
 
 pub async fn run_model_command(command: ModelCommand, context: &Context) -> CommandResult {
@@ -133,10 +134,11 @@ pub async fn run_model_command(command: ModelCommand, context: &Context) -> Comm
     let options = SubmitOptions { max_rate: transfer.max_rate, ..Default::default() };
     let client = context.create_client()?;
     let upload = client.publish(Update::Path(file), &options);
-    print_receipt(&transfer.show_progress(context, "bytes_sent", &options.progress, upload).await?, context)
+    let receipt = transfer.show_progress(context, "bytes_sent", &options.progress, upload).await?;
+    print_receipt(&receipt, "Model", context)
 }
 
-fn print_receipt(receipt: &Receipt, context: &Context) -> CommandResult {
+fn print_receipt(receipt: &Receipt, subject: &str, context: &Context) -> CommandResult {
     let Receipt { round, weight, digest, update_bytes, bytes_sent, .. } = receipt;
     let state = if receipt.is_committed { "committed" } else { "accepted" };
     let value = json!({
@@ -144,7 +146,7 @@ fn print_receipt(receipt: &Receipt, context: &Context) -> CommandResult {
         "update_bytes": update_bytes, "bytes_sent": bytes_sent,
     });
     let (size, sent) = (format_size(*update_bytes), format_size(*bytes_sent));
-    let text = format!("Update {state} in round {round}: {size} with weight {weight}, {sent} sent.");
+    let text = format!("{subject} {state} in round {round}: {size}, {sent} sent.");
     context.output.finish_command(&value, text, None)
 }
 
