@@ -1,6 +1,8 @@
 //! Fetching a committed round: the manifest, then every slice from any holder, each verified with BLAKE3.
 
 mod holders;
+mod read;
+mod stream;
 mod transfer;
 
 use std::path::Path;
