@@ -1,170 +1,21 @@
-"""Moves a Flower app's tensors through shardfold. Flower still carries configuration and metrics.
+"""The ServerApp's side."""
 
-The ServerApp uses `ShardfoldFedAvg` in place of `FedAvg`, and the ClientApp has `offload_arrays` as its first
-mod. They exchange one extra `ConfigRecord`, which the app's own functions never see.
-"""
-
-import io
-import math
-import time
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Iterable
 from contextlib import suppress
 from logging import INFO, WARNING
 from typing import Any, cast
 
-import numpy as np
-from flwr.app import Array, ArrayRecord, ConfigRecord, Context, Message, MessageType, MetricRecord, RecordDict
+from flwr.app import ArrayRecord, ConfigRecord, Message, MessageType, MetricRecord, RecordDict
 from flwr.common import log
 from flwr.serverapp import Grid
 from flwr.serverapp.strategy import FedAvg, Result
-from numpy.typing import NDArray
 
 from shardfold._tensors import FilePath
-from shardfold.client import Client, Operator
-from shardfold.errors import AbortedError, LayoutMismatchError, ShardfoldError, build_argument_error
+from shardfold.client import Operator
+from shardfold.errors import AbortedError, ShardfoldError, build_argument_error
+from shardfold.flower._grid import ObservedGrid
+from shardfold.flower._records import RECORD_KEY, fetch_record, find_stored_names, view_record
 from shardfold.views import RoundView
-
-__all__ = ["ShardfoldFedAvg", "offload_arrays"]
-
-PROFILE_KEY = "shardfold-profile"
-RECORD_KEY = "shardfold"
-POLL_INTERVAL_SECONDS = 0.5
-
-
-def _view_array(array: Array) -> NDArray[Any]:
-    """Returns the values without the copy that `Array.numpy` makes."""
-    stream = io.BytesIO(array.data)
-    if array.stype != "numpy.ndarray" or np.lib.format.read_magic(stream) != (1, 0):
-        return array.numpy()
-    shape, is_fortran_order, dtype = np.lib.format.read_array_header_1_0(stream)
-    values = np.frombuffer(array.data, dtype, math.prod(shape), stream.tell())
-    return values.reshape(shape, order="F" if is_fortran_order else "C")
-
-
-def _view_record(record: ArrayRecord, stored_names: Mapping[str, str]) -> dict[str, NDArray[Any]]:
-    """Returns the arrays that the cluster stores. `stored_names` maps a tied name to the stored one."""
-    arrays = {}
-    for name, array in record.items():
-        stored_name = stored_names.get(name, name)
-        if stored_name == name or stored_name not in record:
-            arrays[stored_name] = _view_array(array)
-        elif array.data != record[stored_name].data:
-            message = f"arrays {name!r} and {stored_name!r} differ, but the cluster's model stores them once"
-            raise LayoutMismatchError(message, "layout_mismatch")
-    return arrays
-
-
-def _find_stored_names(record: ArrayRecord, model_names: set[str]) -> dict[str, str]:
-    """Maps each name of `record`, in order, to its name in the cluster's model.
-
-    An `ArrayRecord` holds tied tensors as copies. A name that the model lacks is tied to the one array of
-    the model that has the same bytes.
-    """
-    stored_names = {name: name for name in record}
-    for name in record.keys() - model_names:
-        matches = [other for other in model_names & record.keys() if record[other].data == record[name].data]
-        if len(matches) == 1:
-            stored_names[name] = matches[0]
-    return stored_names
-
-
-def _fetch_record(client: Client, round: int, stored_names: Mapping[str, str]) -> ArrayRecord:
-    _, arrays = client.fetch_arrays(round, progress=False)
-    # Each array is released once it is serialized, so that only one exists twice.
-    stored = {name: Array(arrays.pop(name)) for name in list(arrays)}
-    return ArrayRecord({name: stored[stored_name] for name, stored_name in stored_names.items()})
-
-
-def _get_weight(content: RecordDict, weight_key: str) -> int:
-    weights = [record[weight_key] for record in content.metric_records.values() if weight_key in record]
-    if len(weights) != 1 or isinstance(weights[0], list) or not float(weights[0]).is_integer():
-        raise build_argument_error(f"the reply has {weight_key}={weights}; expected one integer metric")
-    return int(weights[0])
-
-
-def offload_arrays(
-    message: Message, context: Context, call_next: Callable[[Message, Context], Message]
-) -> Message:
-    """A ClientApp mod that fetches the model into the message and submits the reply's arrays.
-
-    The site's profile is `shardfold-profile` of the node's configuration, or `SHARDFOLD_PROFILE`.
-    """
-    if RECORD_KEY not in message.content.config_records:
-        return call_next(message, context)
-    settings = cast(Mapping[str, Any], message.content.pop(RECORD_KEY))
-    with Client(cast(str | None, context.node_config.get(PROFILE_KEY))) as client:
-        if "base" not in settings:
-            # Text, because a site ID can exceed Flower's signed integers.
-            return Message(
-                RecordDict({RECORD_KEY: ConfigRecord({"site": str(client.site)})}), reply_to=message
-            )
-
-        stored_names = dict(zip(settings["names"], settings["stored-names"], strict=True))
-        message.content[settings["arrays-key"]] = _fetch_record(client, settings["base"], stored_names)
-        reply = call_next(message, context)
-        if "round" not in settings or reply.has_error():
-            return reply
-
-        records = reply.content.array_records
-        if len(records) != 1:
-            raise build_argument_error(f"the reply has the ArrayRecords {list(records)}; expected one")
-        [(key, record)] = records.items()
-        weight = _get_weight(reply.content, settings["weight-key"])
-        if weight != 0:
-            update = _view_record(record, stored_names)
-            client.submit(
-                update,
-                settings["round"],
-                weight=weight,
-                base=settings["base"],
-                until="accepted",
-                progress=False,
-            )
-        reply.content[key] = ArrayRecord()
-        return reply
-
-
-class _ObservedGrid:
-    """A `Grid` that reports, at each poll for replies, which nodes are still awaited.
-
-    `Strategy.start` calls `send_and_receive` in Flower 1.42, and pushes and pulls by itself in 1.47.
-    """
-
-    def __init__(self, grid: Grid, on_poll: Callable[[set[int]], None]) -> None:
-        self._grid = grid
-        self._on_poll = on_poll
-        self._node_by_message: dict[str, int] = {}
-
-    def __getattr__(self, name: str) -> Any:
-        return getattr(self._grid, name)
-
-    def push_messages(self, messages: Iterable[Message]) -> list[str]:
-        messages = list(messages)
-        message_ids = list(self._grid.push_messages(messages)) if messages else []
-        self._node_by_message = {
-            message_id: message.metadata.dst_node_id
-            for message_id, message in zip(message_ids, messages, strict=True)
-            if message_id
-        }
-        return message_ids
-
-    def pull_messages(self, message_ids: Iterable[str]) -> list[Message]:
-        pending_ids = set(message_ids)
-        replies = list(self._grid.pull_messages(list(pending_ids)))
-        pending_ids -= {reply.metadata.reply_to_message_id for reply in replies}
-        self._on_poll({self._node_by_message[message_id] for message_id in pending_ids})
-        return replies
-
-    def send_and_receive(self, messages: Iterable[Message], *, timeout: float | None = None) -> list[Message]:
-        pending_ids = set(filter(None, self.push_messages(messages)))
-        deadline = math.inf if timeout is None else time.monotonic() + timeout
-        replies = []
-        while pending_ids and time.monotonic() < deadline:
-            time.sleep(POLL_INTERVAL_SECONDS)
-            for reply in self.pull_messages(pending_ids):
-                replies.append(reply)
-                pending_ids.remove(reply.metadata.reply_to_message_id)
-        return replies
 
 
 class ShardfoldFedAvg(FedAvg):
@@ -212,7 +63,7 @@ class ShardfoldFedAvg(FedAvg):
         """
         self._timeout_seconds = timeout
         self._base = None
-        observed_grid = cast(Grid, _ObservedGrid(grid, self._cut_off_when_decided))
+        observed_grid = cast(Grid, ObservedGrid(grid, self._cut_off_when_decided))
         try:
             return super().start(observed_grid, initial_arrays, num_rounds, timeout, *arguments, **options)
         finally:
@@ -241,8 +92,8 @@ class ShardfoldFedAvg(FedAvg):
             return self._base
         model_names = {spec["name"] for spec in self.operator.list_tensors()}
         if arrays:
-            self._stored_names = _find_stored_names(arrays, model_names)
-            base = self.operator.publish(_view_record(arrays, self._stored_names), progress=False)["round"]
+            self._stored_names = find_stored_names(arrays, model_names)
+            base = self.operator.publish(view_record(arrays, self._stored_names), progress=False)["round"]
         elif latest_round := self.operator.get_status()["latest_committed_round"]:
             # Flower names the arrays of a list "0", "1" and so on, and relies on their order.
             names = sorted(model_names, key=lambda name: (len(name), name))
@@ -326,7 +177,7 @@ class ShardfoldFedAvg(FedAvg):
 
         arrays = ArrayRecord()
         if self.fetch_results:
-            arrays = _fetch_record(self.operator, view["round"], self._stored_names)
+            arrays = fetch_record(self.operator, view["round"], self._stored_names)
         self._set_base(view["round"], arrays)
         accepted_sites = set(view["accepted"])
         contents = [

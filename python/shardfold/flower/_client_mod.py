@@ -1,0 +1,61 @@
+"""The ClientApp's side."""
+
+from collections.abc import Callable, Mapping
+from typing import Any, cast
+
+from flwr.app import ArrayRecord, ConfigRecord, Context, Message, RecordDict
+
+from shardfold.client import Client
+from shardfold.errors import build_argument_error
+from shardfold.flower._records import RECORD_KEY, fetch_record, view_record
+
+PROFILE_KEY = "shardfold-profile"
+
+
+def _get_weight(content: RecordDict, weight_key: str) -> int:
+    weights = [record[weight_key] for record in content.metric_records.values() if weight_key in record]
+    if len(weights) != 1 or isinstance(weights[0], list) or not float(weights[0]).is_integer():
+        raise build_argument_error(f"the reply has {weight_key}={weights}; expected one integer metric")
+    return int(weights[0])
+
+
+def offload_arrays(
+    message: Message, context: Context, call_next: Callable[[Message, Context], Message]
+) -> Message:
+    """A ClientApp mod that fetches the model into the message and submits the reply's arrays.
+
+    The site's profile is `shardfold-profile` of the node's configuration, or `SHARDFOLD_PROFILE`.
+    """
+    if RECORD_KEY not in message.content.config_records:
+        return call_next(message, context)
+    settings = cast(Mapping[str, Any], message.content.pop(RECORD_KEY))
+    with Client(cast(str | None, context.node_config.get(PROFILE_KEY))) as client:
+        if "base" not in settings:
+            # Text, because a site ID can exceed Flower's signed integers.
+            return Message(
+                RecordDict({RECORD_KEY: ConfigRecord({"site": str(client.site)})}), reply_to=message
+            )
+
+        stored_names = dict(zip(settings["names"], settings["stored-names"], strict=True))
+        message.content[settings["arrays-key"]] = fetch_record(client, settings["base"], stored_names)
+        reply = call_next(message, context)
+        if "round" not in settings or reply.has_error():
+            return reply
+
+        records = reply.content.array_records
+        if len(records) != 1:
+            raise build_argument_error(f"the reply has the ArrayRecords {list(records)}; expected one")
+        [(key, record)] = records.items()
+        weight = _get_weight(reply.content, settings["weight-key"])
+        if weight != 0:
+            update = view_record(record, stored_names)
+            client.submit(
+                update,
+                settings["round"],
+                weight=weight,
+                base=settings["base"],
+                until="accepted",
+                progress=False,
+            )
+        reply.content[key] = ArrayRecord()
+        return reply
