@@ -46,7 +46,7 @@ pub struct Node {
     pub reader_chunk_pool: BufferPool,
     ingress: RateLimiter,
     pub egress: RateLimiter,
-    pub spool_permits: Semaphore,
+    pub spool_permits: Arc<Semaphore>,
     pub readers: Readers,
     pub copies: Copies,
     pub copy_source_permits: Semaphore,
@@ -59,7 +59,7 @@ pub struct Node {
     /// Changes with each applied assignment.
     pub assignment_signal: watch::Sender<()>,
     pub state: Mutex<State>,
-    disk_permits: Semaphore,
+    disk_permits: Arc<Semaphore>,
     started_at: Instant,
 }
 
@@ -105,11 +105,11 @@ impl Node {
             reader_chunk_pool: BufferPool::new(READER_CHUNK_BYTES, 0),
             ingress: RateLimiter::new(config.max_ingress),
             egress: RateLimiter::new(config.max_egress),
-            spool_permits: Semaphore::new(budget.disk_operation_count),
+            spool_permits: Arc::new(Semaphore::new(budget.disk_operation_count)),
             readers: Readers::new(&budget),
             copies: Copies::new(&budget),
             copy_source_permits: Semaphore::new(budget.copy_count),
-            disk_permits: Semaphore::new(budget.disk_operation_count),
+            disk_permits: Arc::new(Semaphore::new(budget.disk_operation_count)),
             received_bytes: AtomicU64::new(0),
             sent_bytes: AtomicU64::new(0),
             ingress_bytes: AtomicU64::new(0),
@@ -182,12 +182,17 @@ impl Node {
     }
 }
 
+/// `operation` keeps its permit until it ends, because cancelling the caller frees neither its thread nor its buffers.
 pub async fn run_blocking<T: Send + 'static>(
-    permits: &Semaphore,
+    permits: &Arc<Semaphore>,
     operation: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
-    let _permit = permits.acquire().await.map_err(io::Error::other)?;
-    tokio::task::spawn_blocking(operation).await?
+    let permit = permits.clone().acquire_owned().await.map_err(io::Error::other)?;
+    tokio::task::spawn_blocking(move || {
+        let _permit = permit;
+        operation()
+    })
+    .await?
 }
 
 impl State {
@@ -204,5 +209,22 @@ impl State {
             self.index.insert_sum(stored)
         }
         !is_garbage
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn keep_the_permit_of_a_cancelled_operation() {
+        let permits = Arc::new(Semaphore::new(1));
+        let (sender, receiver) = std::sync::mpsc::channel::<()>();
+        assert!(run_blocking(&permits, move || Ok(receiver.recv())).now_or_never().is_none());
+        assert_eq!(permits.available_permits(), 0);
+        drop(sender);
+        assert!(permits.acquire().await.is_ok());
     }
 }

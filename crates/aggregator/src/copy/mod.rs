@@ -44,7 +44,7 @@ pub struct Copies {
     /// The bytes of sealed copies that had arrived before their order.
     pub staged_bytes: AtomicU64,
     staged: StagedSums,
-    chunk_permits: Semaphore,
+    chunk_permits: Arc<Semaphore>,
     forward_permits: Arc<Semaphore>,
     staging_permits: Arc<Semaphore>,
 }
@@ -54,7 +54,7 @@ impl Copies {
         Self {
             staged_bytes: AtomicU64::new(0),
             staged: StagedSums::default(),
-            chunk_permits: Semaphore::new(2 * budget.copy_count),
+            chunk_permits: Arc::new(Semaphore::new(2 * budget.copy_count)),
             forward_permits: Arc::new(Semaphore::new(budget.forward_count)),
             staging_permits: Arc::new(Semaphore::new(budget.forward_count)),
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardfold_transport::FrameReader;
-use tokio::sync::SemaphorePermit;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
@@ -14,7 +14,17 @@ use crate::buffer::Buffer;
 use crate::node::Node;
 use crate::store::SumWriter;
 
-type Chunk<'a> = (Buffer, SemaphorePermit<'a>);
+/// The permit stays with the buffer, which a running write holds even after its copy is cancelled.
+struct Chunk {
+    buffer: Buffer,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl Chunk {
+    fn get_bytes(&self) -> &[u8] {
+        self.buffer.get_bytes()
+    }
+}
 
 pub(super) enum ReceiveError {
     /// The file has a prefix of whole chunks, which another connection may continue.
@@ -52,19 +62,19 @@ pub(super) async fn receive_content(
     write_chunk(node, file, previous).await
 }
 
-async fn write_chunk(node: &Node, file: &Arc<SumWriter>, chunk: Option<Chunk<'_>>) -> Result<(), ReceiveError> {
-    let (Some((buffer, _permit)), file) = (chunk, file.clone()) else { return Ok(()) };
-    let write = node.run_disk_operation(move |staging| file.append([buffer.get_bytes()], staging));
+async fn write_chunk(node: &Node, file: &Arc<SumWriter>, chunk: Option<Chunk>) -> Result<(), ReceiveError> {
+    let (Some(chunk), file) = (chunk, file.clone()) else { return Ok(()) };
+    let write = node.run_disk_operation(move |staging| file.append([chunk.get_bytes()], staging));
     write.await.inspect_err(|error| node.record_disk_failure(error)).map_err(ReceiveError::Disk)
 }
 
-async fn receive_chunk<'a>(
-    node: &'a Node,
+async fn receive_chunk(
+    node: &Node,
     reader: &mut FrameReader,
     length: usize,
     stall_timeout: Duration,
-) -> io::Result<Chunk<'a>> {
-    let permit = node.copies.chunk_permits.acquire().await.map_err(io::Error::other)?;
+) -> io::Result<Chunk> {
+    let permit = node.copies.chunk_permits.clone().acquire_owned().await.map_err(io::Error::other)?;
     let (mut buffer, mut filled_count) = (node.disk_chunk_pool.take_buffer(length), 0);
     while filled_count < length {
         let unfilled = &mut buffer.get_bytes_mut()[filled_count..];
@@ -75,7 +85,7 @@ async fn receive_chunk<'a>(
     if is_corruption_injected() {
         buffer.get_bytes_mut()[0] ^= 1;
     }
-    Ok((buffer, permit))
+    Ok(Chunk { buffer, _permit: permit })
 }
 
 fn is_corruption_injected() -> bool {
