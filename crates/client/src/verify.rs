@@ -48,8 +48,9 @@ impl Client {
         if *self.get_identity() != Identity::Operator {
             return Err(Error::new(ErrorCode::Unauthorized, "verifying a round needs the operator's profile"));
         }
-        let mut download = self.get_download(RoundSelector::Exactly(round)).await?;
-        self.release_download(round).await;
+        let reader = rand::random();
+        let mut download = self.get_download(RoundSelector::Exactly(round), reader).await?;
+        self.release_download(round, reader).await;
         download.accepted.sort_by_key(|&(site, _)| site);
         let sites: Vec<_> = download.accepted.iter().map(|&(site, _)| site).collect();
         let missing: Vec<_> = sites.iter().filter(|site| !updates.contains_key(site)).map(SiteId::to_string).collect();

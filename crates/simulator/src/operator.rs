@@ -64,12 +64,12 @@ impl Simulation {
 
     fn read_latest_round(&mut self) {
         let latest_round = self.get_state().get_latest_kept_round();
-        let request = Request::GetDownload(RoundSelector::Latest);
+        let request = Request::GetDownload { selector: RoundSelector::Latest, reader: 0 };
         self.call_leader(Process::Operator, Identity::Operator, request, move |simulation, response| match response {
             Some(Response::Download(download)) => {
                 assert!(Some(download.name.round) >= latest_round, "P1: a reader got a round older than the latest");
                 simulation.check_download(&download);
-                simulation.call_as_operator(Request::ReleaseDownload { round: download.name.round });
+                simulation.call_as_operator(Request::ReleaseDownload { round: download.name.round, reader: 0 });
             }
             Some(response) => assert!(latest_round.is_none(), "P1: GetDownload got {response:?}"),
             None => {}

@@ -9,7 +9,7 @@ use shardfold_core::chain::SumKey;
 use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::SliceIndex;
-use shardfold_core::protocol::control::{READER_PIN_MS, RoundSelector};
+use shardfold_core::protocol::control::{READER_PIN_MS, ReaderId, RoundSelector};
 use shardfold_core::protocol::data::DataRequest;
 use shardfold_core::protocol::view::{Download, Endpoint};
 use shardfold_transport::{FrameReader, FrameWriter};
@@ -63,12 +63,12 @@ impl Holders {
     }
 
     /// Renews the reader's pin and follows moved slices. Returns only when the round can no longer be read.
-    pub async fn refresh_locations(&self) -> Error {
+    pub async fn refresh_locations(&self, reader: ReaderId) -> Error {
         let name = self.state.lock().download.name;
         loop {
             sleep(MIN_REFRESH_INTERVAL).await;
             timeout(PIN_RENEWAL_INTERVAL, self.refresh_request.notified()).await.unwrap_or_default();
-            match self.client.get_download(RoundSelector::Exactly(name.round)).await {
+            match self.client.get_download(RoundSelector::Exactly(name.round), reader).await {
                 Ok(download) if download.name == name => self.state.lock().download = download,
                 Ok(_) => return Error::new(ErrorCode::Expired, format!("round {} now has another result", name.round)),
                 // The holders serve reads without the coordinators.

@@ -14,7 +14,7 @@ use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::geometry::{Geometry, RoundKind, get_length};
 use shardfold_core::ids::{RoundId, SliceIndex};
 use shardfold_core::layout::{LaneType, Layout};
-use shardfold_core::protocol::control::{Request, Response, RoundSelector};
+use shardfold_core::protocol::control::{ReaderId, Request, Response, RoundSelector};
 use shardfold_core::protocol::view::Download;
 
 use self::holders::Holders;
@@ -42,17 +42,19 @@ pub struct RoundResult {
     pub layout: Arc<Layout>,
     pub byte_count: u64,
     pub download: Download,
+    reader: ReaderId,
 }
 
 impl Client {
     /// Returns the selected round and delays its deletion. It waits, without a limit, only for `RoundSelector::After`.
     pub async fn find_result(&self, selector: RoundSelector) -> Result<RoundResult> {
         let mut layout = self.get_layout().await?;
-        let download = self.get_download(selector).await?;
+        let reader = rand::random();
+        let download = self.get_download(selector, reader).await?;
         if self.get_vector().await?.is_output_f32 && download.kind == RoundKind::Average {
             layout = Arc::new(widen_layout(&layout));
         }
-        Ok(RoundResult { round: download.name.round, byte_count: layout.count_bytes(), layout, download })
+        Ok(RoundResult { round: download.name.round, byte_count: layout.count_bytes(), layout, download, reader })
     }
 
     /// Fails if `fetch_to_path` would refuse `output` for any round. Call it before a long wait in `find_result`.
@@ -97,8 +99,9 @@ impl Client {
         Ok(())
     }
 
-    pub(crate) async fn get_download(&self, selector: RoundSelector) -> Result<Download> {
-        let response = self.poll_until(Request::GetDownload(selector), |response| *response != Response::Pending);
+    pub(crate) async fn get_download(&self, selector: RoundSelector, reader: ReaderId) -> Result<Download> {
+        let response =
+            self.poll_until(Request::GetDownload { selector, reader }, |response| *response != Response::Pending);
         let download = expect_response!(response.await?, Response::Download(download) => download)?;
         let vector = self.get_vector().await?;
         if download.layout_id != vector.layout_id || download.slices.len() != vector.slice_count as usize {
@@ -109,8 +112,8 @@ impl Client {
     }
 
     /// Lets retention delete `round` now. If the call fails, the reader's pin expires by itself.
-    pub(crate) async fn release_download(&self, round: RoundId) {
-        if let Err(error) = self.control.call(&Request::ReleaseDownload { round }, Duration::ZERO).await {
+    pub(crate) async fn release_download(&self, round: RoundId, reader: ReaderId) {
+        if let Err(error) = self.control.call(&Request::ReleaseDownload { round, reader }, Duration::ZERO).await {
             tracing::debug!("cannot release round {round}: {error}");
         }
     }
@@ -142,9 +145,9 @@ impl Client {
         };
         let outcome = tokio::select! {
             outcome = downloading => outcome,
-            error = holders.refresh_locations() => Err(error),
+            error = holders.refresh_locations(result.reader) => Err(error),
         };
-        self.release_download(result.round).await;
+        self.release_download(result.round, result.reader).await;
         outcome
     }
 }

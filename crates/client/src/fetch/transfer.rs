@@ -108,7 +108,7 @@ impl Transfer {
         use shardfold_core::protocol::control::RoundSelector;
         let round = self.holders.get_key_and_digest(SliceIndex(0)).0.name.round;
         for earlier_round in (1..round.0).rev().map(shardfold_core::ids::RoundId) {
-            if let Ok(download) = client.get_download(RoundSelector::Exactly(earlier_round)).await {
+            if let Ok(download) = client.get_download(RoundSelector::Exactly(earlier_round), rand::random()).await {
                 let (odd_slices, even_slices) = slices.into_iter().partition(|slice| slice.0 % 2 == 1);
                 let holders = Arc::new(Holders::new(client.clone(), download));
                 let options = FetchOptions { max_rate: self.limiter.get_rate(), progress: self.progress.clone() };

@@ -166,10 +166,10 @@ impl MockCluster {
                 let outcome = if is_complete { SiteOutcome::Committed } else { SiteOutcome::Uploading };
                 Response::Site(SiteView { serial: 1, outcome, targets: self.download.endpoints.clone() })
             }
-            Request::GetDownload(_) if state.is_round_deleted => {
+            Request::GetDownload { .. } if state.is_round_deleted => {
                 Response::Error(Error::new(ErrorCode::Expired, "round 1 was deleted"))
             }
-            Request::GetDownload(_) => Response::Download(self.download.clone()),
+            Request::GetDownload { .. } => Response::Download(self.download.clone()),
             _ => Response::Done,
         }
     }

@@ -39,7 +39,7 @@ pub(super) fn authorize_request(state: &ClusterState, identity: &Identity, reque
         | Request::WaitRound { .. }
         | Request::WaitNextRound { .. }
         | Request::ListRounds
-        | Request::GetDownload(_)
+        | Request::GetDownload { .. }
         | Request::ReleaseDownload { .. } => matches!(identity, Identity::Operator | Identity::Site { .. }),
         Request::Register { .. } => matches!(identity, Identity::Aggregator(_)),
         Request::Report(report) => is_aggregator(&report.holder.node),

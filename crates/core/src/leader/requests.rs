@@ -9,7 +9,7 @@ use crate::error::{Error, ErrorCode, Result};
 use crate::geometry::RoundKind;
 use crate::identity::Identity;
 use crate::ids::{RoundId, SiteId, UnixMillis};
-use crate::protocol::control::{Request, Response, RoundSelector};
+use crate::protocol::control::{ReaderId, Request, Response, RoundSelector};
 use crate::protocol::report::SiteReport;
 use crate::protocol::view::{RoundState, SiteOutcome};
 use crate::settings::NodeSpec;
@@ -175,9 +175,11 @@ impl Leader {
             Request::ListRounds => {
                 respond(Response::Rounds(state.rounds.values().map(|round| build_round_summary(round)).collect()))
             }
-            Request::GetDownload(selector) => self.handle_download(state, identity, *selector, may_wait)?,
-            Request::ReleaseDownload { round } => {
-                self.reader_pins.release_round(*round, identity);
+            Request::GetDownload { selector, reader } => {
+                self.handle_download(state, identity, *selector, *reader, may_wait)?
+            }
+            Request::ReleaseDownload { round, reader } => {
+                self.reader_pins.release_round(*round, identity, *reader);
                 respond(Response::Done)
             }
 
@@ -266,6 +268,7 @@ impl Leader {
         state: &ClusterState,
         identity: &Identity,
         selector: RoundSelector,
+        reader: ReaderId,
         may_wait: bool,
     ) -> Result<Step> {
         let id = match (selector, state.get_latest_kept_round()) {
@@ -275,7 +278,7 @@ impl Leader {
             (RoundSelector::After(_), _) => return Ok(wait_or_respond(may_wait, Topic::Rounds, || Response::Pending)),
         };
         let download = self.build_download(state, state.get_round(id)?, identity)?;
-        self.reader_pins.pin_round(id, identity, self.clock.get_now());
+        self.reader_pins.pin_round(id, identity, reader, self.clock.get_now());
         Ok(Step::Respond(Response::Download(download)))
     }
 

@@ -6,11 +6,11 @@ use super::{Leader, ProposalId};
 use crate::cluster::{ClusterState, Command};
 use crate::identity::Identity;
 use crate::ids::RoundId;
-use crate::protocol::control::READER_PIN_MS;
+use crate::protocol::control::{READER_PIN_MS, ReaderId};
 
 pub(super) struct ReaderPins {
     /// When each reader's pin of a round expires.
-    expirations: BTreeMap<RoundId, HashMap<Identity, u64>>,
+    expirations: BTreeMap<RoundId, HashMap<(Identity, ReaderId), u64>>,
     /// The rounds up to this one may have been pinned with the previous leader.
     last_inherited_round: Option<RoundId>,
 }
@@ -20,13 +20,13 @@ impl ReaderPins {
         Self { expirations: BTreeMap::new(), last_inherited_round: state.get_latest_kept_round() }
     }
 
-    pub fn pin_round(&mut self, round: RoundId, reader: &Identity, now: u64) {
-        self.expirations.entry(round).or_default().insert(reader.clone(), now + READER_PIN_MS);
+    pub fn pin_round(&mut self, round: RoundId, identity: &Identity, reader: ReaderId, now: u64) {
+        self.expirations.entry(round).or_default().insert((identity.clone(), reader), now + READER_PIN_MS);
     }
 
-    pub fn release_round(&mut self, round: RoundId, reader: &Identity) {
+    pub fn release_round(&mut self, round: RoundId, identity: &Identity, reader: ReaderId) {
         if let Some(readers) = self.expirations.get_mut(&round) {
-            readers.remove(reader);
+            readers.remove(&(identity.clone(), reader));
         }
     }
 

@@ -47,9 +47,9 @@ pub enum Request {
     /// Replies `Rounds`.
     ListRounds,
     /// Replies `Download`, or `Pending` for `After`. It delays the round's deletion for `READER_PIN_MS`.
-    GetDownload(RoundSelector),
-    /// Ends the delay that the caller's `GetDownload` caused. Replies `Done`.
-    ReleaseDownload { round: RoundId },
+    GetDownload { selector: RoundSelector, reader: ReaderId },
+    /// Ends the delay that the `GetDownload` of this identity and `reader` caused. Replies `Done`.
+    ReleaseDownload { round: RoundId, reader: ReaderId },
 
     // Without a client certificate.
     /// Replies `Certificate`.
@@ -97,6 +97,10 @@ pub enum Request {
     /// Replies `Assignment`, or `Pending`.
     PollAssignment { holder: Holder, cursor: AssignmentCursor },
 }
+
+/// A random number that separates the concurrent downloads of one identity. Its range bounds the leader's memory.
+/// Two downloads that draw the same one share a pin, which the first to finish releases until the other renews it.
+pub type ReaderId = u8;
 
 /// How long `GetDownload` keeps a round from being deleted by retention. Readers repeat the call to extend it.
 pub const READER_PIN_MS: u64 = 30_000;

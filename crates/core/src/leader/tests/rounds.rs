@@ -115,20 +115,36 @@ fn wait_for_unreachable_base_and_abort_only_when_it_is_known_lost() {
 }
 
 #[test]
+fn keep_old_round_until_every_reader_of_a_site_releases_it() {
+    let (mut harness, identity) = (Harness::new(2, 2, 2), get_site_identity(1));
+    harness.fixture.commit(Command::SetSettings { site_timeout_ms: None, keep_rounds: Some(Some(1)) });
+    harness.run_round();
+    for reader in [0, 1] {
+        harness.call(&identity, Request::GetDownload { selector: RoundSelector::Latest, reader });
+    }
+    harness.run_round();
+    for (reader, kept_count) in [(0, 2), (1, 1)] {
+        harness.call(&identity, Request::ReleaseDownload { round: RoundId(1), reader });
+        harness.run_for(REPORT_INTERVAL_MS);
+        assert_eq!(harness.fixture.state.list_kept_results().len(), kept_count);
+    }
+}
+
+#[test]
 fn keep_old_round_while_a_reader_pins_it() {
     let mut harness = Harness::new(2, 2, 2);
     harness.fixture.commit(Command::SetSettings { site_timeout_ms: None, keep_rounds: Some(Some(1)) });
     for site in [1, 2] {
         harness.run_round();
-        harness.call(&get_site_identity(site), Request::GetDownload(RoundSelector::Latest));
+        harness.call(&get_site_identity(site), Request::GetDownload { selector: RoundSelector::Latest, reader: 0 });
     }
     harness.run_round();
     assert_eq!(harness.fixture.state.list_kept_results().len(), 3);
-    harness.call(&get_site_identity(2), Request::ReleaseDownload { round: RoundId(2) });
+    harness.call(&get_site_identity(2), Request::ReleaseDownload { round: RoundId(2), reader: 0 });
     harness.run_for(REPORT_INTERVAL_MS);
     assert_eq!(harness.fixture.state.list_kept_results().len(), 2);
     harness.run_for(READER_PIN_MS);
-    let request = Request::GetDownload(RoundSelector::Exactly(RoundId(1)));
+    let request = Request::GetDownload { selector: RoundSelector::Exactly(RoundId(1)), reader: 0 };
     assert_eq!(harness.get_error_code(&Identity::Operator, request), Some(ErrorCode::Expired));
 }
 
