@@ -9,7 +9,16 @@ from pathlib import Path
 
 from tests.faults.checker import Violation, check_history
 from tests.faults.harness import KEEP_ROUNDS, MEMORY_LIMIT_BYTES, Options, record_history
-from tests.faults.history import Fetch, MachineFault, Observation, Record, Settings, SiteFault, read_history
+from tests.faults.history import (
+    Fetch,
+    MachineFault,
+    Observation,
+    Record,
+    Settings,
+    SiteFault,
+    StoredCopies,
+    read_history,
+)
 from tests.faults.machine_faults import KIND_WEIGHTS
 from tests.faults.remote import Share, record_share
 
@@ -23,6 +32,8 @@ def count_events(records: list[Record]) -> Counter[str]:
             counts[f"machine fault {record.kind}"] += 1
         elif isinstance(record, SiteFault):
             counts[f"site fault {record.kind}"] += 1
+        elif isinstance(record, StoredCopies):
+            counts["inspections of stored copies"] += 1
         elif isinstance(record, Fetch):
             counts[f"downloads {record.message.split(':')[0] or 'successful'}"] += 1
     return counts
@@ -63,7 +74,10 @@ def run_clusters(arguments: argparse.Namespace) -> int:
                 element_count=arguments.element_count,
                 upload_seconds=arguments.upload_seconds,
                 kinds=tuple(arguments.kinds),
-                planted_bug=arguments.planted_bug,
+                slice_counts=tuple(arguments.slices),
+                memory_limit_bytes=arguments.memory_limit_bytes,
+                ingress_rates=tuple(arguments.ingress_rates),
+                failpoints=arguments.failpoints,
             )
             directory = arguments.output_directory.resolve() / f"seed-{options.seed}"
             directories[executor.submit(run_cluster, directory, options)] = directory
@@ -104,7 +118,12 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--rounds-per-cluster", type=int, default=20)
     run.add_argument("--parallel", type=int, default=1, help="clusters that run at once")
     run.add_argument("--kinds", nargs="+", choices=list(KIND_WEIGHTS), default=list(KIND_WEIGHTS))
-    run.add_argument("--planted-bug", help="a failpoint to enable everywhere, such as bug-double-count")
+    run.add_argument(
+        "--slices", type=int, nargs="+", default=Options.slice_counts, help="counts to choose from"
+    )
+    run.add_argument("--memory-limit-bytes", type=int, default=Options.memory_limit_bytes)
+    run.add_argument("--ingress-rates", nargs="+", default=[], help="of the first aggregators, such as 4MB/s")
+    run.add_argument("--failpoints", help="to enable in every process, such as bug-double-count=return")
     run.set_defaults(run_command=run_clusters)
 
     record = commands.add_parser("record", help="record this machine's clients against an existing cluster")

@@ -6,6 +6,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import TypeVar
 
+import numpy as np
+
 from tests.faults.history import (
     FORMAT_VERSION,
     Abort,
@@ -20,6 +22,7 @@ from tests.faults.history import (
     Repair,
     Settings,
     SiteFault,
+    StoredCopies,
     Submit,
     Verification,
     compute_digest,
@@ -178,22 +181,49 @@ class _Checker:
         verifications = self.select_records(Verification, round=outcome.round)
         for problem in (problem for verification in verifications for problem in verification.problems):
             yield Violation("P2", f"round {outcome.round}: {problem}")
-        expected_digests = set() if verifications else set(self.compute_expected_digests(outcome))
+        references = {} if verifications else dict(self.compute_references(outcome))
         if not fetches and not verifications and not self.select_records(Incident):
             yield Violation("availability", f"round {outcome.round} was never downloaded")
         if len(digests) > 1:
             yield Violation("P1", f"readers of round {outcome.round} got {len(digests)} different outputs")
-        if digests and expected_digests and not digests & expected_digests:
+        if digests and references and not digests & set(references):
             yield Violation("P2", f"round {outcome.round} differs from the reference over {outcome.accepted}")
+        for digest in digests & set(references):
+            for stored in self.select_records(StoredCopies, round=outcome.round):
+                yield from self.check_copies(opened, stored, references[digest])
 
-    def compute_expected_digests(self, outcome: Observation) -> Iterator[str]:
+    def check_copies(self, opened: Open, stored: StoredCopies, reference: np.ndarray) -> Iterator[Violation]:
+        """Each slice has the reference's bytes on two disks. A disk that is failing counts as one of them."""
+        if self.has_multiple_failures(opened.start, stored.end, opened.start, only_disks=True):
+            return
+        failures = self.list_failures(stored.start, stored.end, opened.start, only_disks=True)
+        failing_nodes = {node for node, _, _ in failures if not _is_coordinator(node)}
+        remaining_bytes = reference.view(np.uint8)
+        for slice_index in itertools.count():
+            copies = [
+                copy
+                for copy in stored.copies
+                if copy["slice"] == slice_index
+                and copy["digest"] == compute_digest(remaining_bytes[: copy["byte_count"]])
+            ]
+            holders = {copy["node"] for copy in copies}
+            if len(holders | failing_nodes) < 2:
+                yield Violation(
+                    "P1", f"slice {slice_index} of round {stored.round} has {holders=} at {stored.end}"
+                )
+            if not copies or not (remaining_bytes := remaining_bytes[copies[0]["byte_count"] :]).size:
+                return
+
+    def compute_references(self, outcome: Observation) -> Iterator[tuple[str, np.ndarray]]:
+        """Yields each output that the sites' answers allow, with its digest."""
         possible_updates = [self.list_possible_updates(outcome.round, site) for site in outcome.accepted]
         for choice in itertools.product(*possible_updates):
             updates, weights = {}, {}
             for site, (update_seed, weight) in zip(outcome.accepted, choice, strict=True):
                 updates[site] = generate_vector([update_seed, site], self.settings.element_count)
                 weights[site] = weight
-            yield compute_digest(compute_mean(updates, weights))
+            mean = compute_mean(updates, weights)
+            yield compute_digest(mean), mean
 
     def check_fetch(self, fetch: Fetch) -> Iterator[Violation]:
         """A download is a committed round that is not stale, or an error without output."""
@@ -228,8 +258,10 @@ class _Checker:
             and not self.has_multiple_failures(opened_time, fetch.end, opened_time, only_disks=True)
         )
 
-    def has_multiple_failures(self, start: float, end: float, written_time: float, only_disks: bool) -> bool:
-        """Says whether two machines of one role failed at once between `start` and `end`.
+    def list_failures(
+        self, start: float, end: float, written_time: float, only_disks: bool
+    ) -> list[tuple[str, float, float]]:
+        """Returns the node, start and end of each failure between `start` and `end`.
 
         An aggregator's corruption since `written_time` counts as a failure until its `Repair`.
         """
@@ -246,6 +278,11 @@ class _Checker:
                 is_outside = self.is_before(fault_end, start) or self.is_before(end, fault.start)
                 if not is_outside and (fault.disk != "intact" or not only_disks):
                     intervals.append((node, fault.start, fault_end))
+        return intervals
+
+    def has_multiple_failures(self, start: float, end: float, written_time: float, only_disks: bool) -> bool:
+        """Says whether two of `list_failures` affect different machines of one role at once."""
+        intervals = self.list_failures(start, end, written_time, only_disks)
         return any(
             first_node != second_node
             and _is_coordinator(first_node) == _is_coordinator(second_node)

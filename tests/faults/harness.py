@@ -11,10 +11,11 @@ from pathlib import Path
 
 import numpy as np
 
-from tests.faults.history import HistoryWriter, Incident, MemoryPeak, Settings
+from tests.faults.history import HistoryWriter, Incident, MachineFault, MemoryPeak, Settings, StoredCopies
 from tests.faults.machine_faults import KIND_WEIGHTS, FaultInjector, FaultPlan
 from tests.faults.recorder import Recorder
 from tests.faults.sites import PUNCTUAL_WEIGHTS, RoundEvents, choose_site_plans, run_site
+from tests.faults.stored_sums import list_copies, list_leftover_files
 from tests.support.cluster import Cluster
 from tests.support.command import FAILPOINTS_BINARY, wait_until
 from tests.support.memory import MemoryMonitor
@@ -26,11 +27,16 @@ MIN_SITES = 2
 KEEP_ROUNDS = 4
 MEMORY_LIMIT_BYTES = 256_000_000
 OPERATOR_ABORT_PROBABILITY = 0.03
+LEADER_PAUSE_PROBABILITY = 0.3
 
 
 @dataclass(frozen=True)
 class Options:
-    """The seed fixes the cluster's shape, the updates and the faults, but not the processes' timing."""
+    """The seed fixes the cluster's shape, the updates and the faults, but not the processes' timing.
+
+    The seed chooses one of `slice_counts`, where None is the default count. The first aggregators get
+    `ingress_rates` as their `max_ingress`. `failpoints` are enabled in every process.
+    """
 
     seed: int
     round_count: int
@@ -38,7 +44,10 @@ class Options:
     upload_seconds: float = 1.5
     site_timeout_seconds: int = 10
     kinds: tuple[str, ...] = tuple(KIND_WEIGHTS)
-    planted_bug: str | None = None
+    slice_counts: tuple[int | None, ...] = (None, 3, 7, 16)
+    memory_limit_bytes: int = MEMORY_LIMIT_BYTES
+    ingress_rates: tuple[str, ...] = ()
+    failpoints: str | None = None
 
 
 def record_history(directory: Path, options: Options) -> Path:
@@ -47,7 +56,7 @@ def record_history(directory: Path, options: Options) -> Path:
     cluster = Cluster(directory / "cluster", FAILPOINTS_BINARY, isolated=can_isolate_network())
     history = HistoryWriter(directory / "history.jsonl")
     history.add_record(
-        Settings(options.element_count, MEMORY_LIMIT_BYTES, options.site_timeout_seconds, KEEP_ROUNDS)
+        Settings(options.element_count, options.memory_limit_bytes, options.site_timeout_seconds, KEEP_ROUNDS)
     )
     try:
         _Harness(cluster, history, options).run_rounds()
@@ -62,8 +71,10 @@ class _Harness:
         self.history = history
         self.options = options
         self.recorder = Recorder(cluster, history, options.element_count)
-        self.injector = FaultInjector(cluster, history, list(options.kinds))
+        self.injector = FaultInjector(cluster, history, list(options.kinds), SITES)
+        self.committed_rounds: list[int] = []
         self.stopping = threading.Event()
+        self.has_incident = False
 
     def start_thread(self, function: Callable[..., None], *arguments: object) -> threading.Thread:
         thread = threading.Thread(target=self.run_task, args=(function, *arguments), daemon=True)
@@ -76,6 +87,7 @@ class _Harness:
             function(*arguments)
         except Exception:
             self.history.add_record(Incident(traceback.format_exc(limit=-4), time.time()))
+            self.has_incident = True
             self.stopping.set()
 
     def run_rounds(self) -> None:
@@ -88,6 +100,8 @@ class _Harness:
         self.stopping.set()
         for reader in readers:
             reader.join()
+        if not self.has_incident and not self.injector.has_planted_bug():
+            self.run_task(self.read_rounds_without_each_aggregator)
         self.injector.record_panics()
         for node, peak_bytes in monitor.peak_bytes.items():
             self.history.add_record(MemoryPeak(node, peak_bytes))
@@ -97,20 +111,27 @@ class _Harness:
         generator = random.Random(self.options.seed)
         model_path = self.history.path.with_name("model.f32")
         np.zeros(self.options.element_count, np.float32).tofile(model_path)
-        if self.options.planted_bug:
-            self.cluster.environment["FAILPOINTS"] = f"{self.options.planted_bug}=return"
+        if self.options.failpoints:
+            self.cluster.environment["FAILPOINTS"] = self.options.failpoints
         self.cluster.create(
             model_path,
             SITES,
             aggregators=generator.choice([3, 4, 5]),
             coordinators=generator.choice([3, 3, 5]),
-            slices=generator.choice([None, 3, 7, 16]),
+            slices=generator.choice(self.options.slice_counts),
             spool_limit="1GB" if self.options.seed % 2 else "0B",
-            memory_limit=f"{MEMORY_LIMIT_BYTES}B",
+            memory_limit=f"{self.options.memory_limit_bytes}B",
             site_timeout=f"{self.options.site_timeout_seconds}s",
             keep_rounds=KEEP_ROUNDS,
         )
         model_path.unlink()
+        for node, rate in zip(
+            self.cluster.list_nodes("aggregator"), self.options.ingress_rates, strict=False
+        ):
+            config_path = self.cluster.directory / "nodes" / node / "config.toml"
+            config_path.write_text(f'max_ingress = "{rate}"\n{config_path.read_text()}')
+            self.cluster.kill_nodes(node)
+            self.cluster.start_nodes(node)
 
     def read_rounds(self, reader_index: int) -> None:
         """Reader 0 downloads the latest round. Reader 1 downloads recent rounds slowly, across commits."""
@@ -140,6 +161,9 @@ class _Harness:
             plan: self.start_thread(run_site, self.recorder, number, plan, events) for plan in site_plans
         }
         threads = [*sites.values(), self.start_thread(self.run_fault, fault, events)]
+        if generator.random() < LEADER_PAUSE_PROBABILITY and self.injector.spares_coordinators(fault):
+            delay_seconds = generator.uniform(0, 2 * self.options.upload_seconds)
+            threads.append(self.start_thread(self.injector.pause_leader, delay_seconds))
         try:
             punctual = {
                 plan.site: thread for plan, thread in sites.items() if plan.behaviour in PUNCTUAL_WEIGHTS
@@ -154,8 +178,10 @@ class _Harness:
             self.recorder.wait_for_outcome(number)
             if fault.kind == "kill-after-commit":
                 self.injector.inject_fault(fault)
+            self.record_copies(number)
             events.ended.set()
-            self.recorder.show_round(number)
+            if self.recorder.show_round(number).state == "committed":
+                self.committed_rounds.append(number)
             self.recorder.fetch_round(SITES[2], number)
         except TimeoutError:
             self.save_diagnostics(number)
@@ -166,9 +192,36 @@ class _Harness:
             for thread in threads:
                 thread.join()
             self.injector.finish_fault(fault)
+        for round_number in self.committed_rounds[-KEEP_ROUNDS:]:
+            self.record_copies(round_number)
         for round_number in range(max(1, number - 1), number + 1):
             self.recorder.show_round(round_number)
             self.recorder.fetch_round(SITES[2], round_number)
+        self.wait_for_cleanup()
+
+    def record_copies(self, round_number: int) -> None:
+        start = time.time()
+        copies = list_copies(self.cluster, round_number)
+        self.history.add_record(StoredCopies(round_number, copies, start, time.time()))
+
+    def wait_for_cleanup(self) -> None:
+        """Waits until the aggregators' disks hold only the results of the rounds that are not deleted."""
+
+        def list_current_leftovers() -> list[str]:
+            rounds = self.cluster.run_command("round", "list").expect_success()["rounds"]
+            kept_rounds = {shown["round"] for shown in rounds if not shown["is_deleted"]}
+            return list_leftover_files(self.cluster, kept_rounds & set(self.committed_rounds))
+
+        wait_until(list_current_leftovers, "deletion of leftover files", lambda paths: not paths)
+
+    def read_rounds_without_each_aggregator(self) -> None:
+        for node in self.cluster.list_nodes("aggregator"):
+            self.cluster.kill_nodes(node)
+            start = time.time()
+            for round_number in self.committed_rounds[-KEEP_ROUNDS:]:
+                self.recorder.fetch_round(SITES[2], round_number)
+            self.history.add_record(MachineFault("extra:final-read", [node], "intact", start, time.time()))
+            self.cluster.start_nodes(node)
 
     def wait_for_offers(self, round_number: int, site_threads: dict[int, threading.Thread]) -> None:
         def list_missing_sites() -> list[int]:
@@ -186,7 +239,7 @@ class _Harness:
         elif fault.kind != "kill-after-commit":
             events.ended.wait(fault.delay_seconds)
             self.injector.inject_fault(fault)
-        events.downloaded.wait(fault.duration_seconds)
+        self.injector.sustain_fault(fault, events.downloaded)
         self.injector.heal_fault(fault)
 
     def save_diagnostics(self, round_number: int) -> None:

@@ -97,6 +97,16 @@ class Fetch:
 
 
 @dataclass(frozen=True)
+class StoredCopies:
+    """What the aggregators' disks held of a round's result, as `stored_sums.list_copies` returns it."""
+
+    round: int
+    copies: list[dict]
+    start: float
+    end: float
+
+
+@dataclass(frozen=True)
 class Verification:
     """`bench` compared the committed digests with its reference, in a round of its own synthetic updates."""
 
@@ -160,6 +170,7 @@ Record = (
     | Observation
     | Submit
     | Fetch
+    | StoredCopies
     | Verification
     | MachineFault
     | Repair

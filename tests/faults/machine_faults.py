@@ -1,14 +1,18 @@
 """Chooses and injects the machine fault of one round."""
 
+import os
 import random
 import re
 import signal
+import threading
 import time
+import tomllib
 from dataclasses import dataclass
 from pathlib import Path
 
 from tests.faults.history import HistoryWriter, Incident, MachineFault, Repair
-from tests.support.cluster import Cluster
+from tests.support.cluster import Cluster, format_options
+from tests.support.command import wait_until
 from tests.support.disks import FlippedBit, flip_bits, restore_disk, save_disk
 from tests.support.network import DIRECTIONS
 
@@ -16,7 +20,12 @@ from tests.support.network import DIRECTIONS
 KIND_WEIGHTS = {
     "kill": 3,
     "pause": 3,
+    "repeated-pause": 2,
     "partition": 5,
+    "site-partition": 2,
+    "peer-partition": 2,
+    "reset": 2,
+    "replace": 2,
     "wipe": 3,
     "restore": 3,
     "flip": 2,
@@ -25,7 +34,20 @@ KIND_WEIGHTS = {
     "kill-after-commit": 2,
     "cluster-restart": 1,
 }
-_DISK_EFFECTS = {"wipe": "lost", "restore": "lost", "flip": "corrupt", "flip-and-restart": "corrupt"}
+_DISK_EFFECTS = {
+    **dict.fromkeys(["wipe", "restore", "replace"], "lost"),
+    **dict.fromkeys(["flip", "flip-and-restart"], "corrupt"),
+}
+_LEADER_PAUSE_SECONDS = 3
+_PARTITION_KINDS = ("partition", "site-partition", "peer-partition")
+_AGGREGATOR_KINDS = ("flip", "kill-after-commit", "peer-partition", "replace")
+_DETAILS = {
+    "partition": DIRECTIONS,
+    "site-partition": ("sites", "sites and operator"),
+    # The aggregator cannot dial the others, they cannot dial it, or it is cut off from one of them.
+    "peer-partition": ("dial", "accept", "one peer"),
+    "replace": ("drained", "lost"),
+}
 
 # The failpoints around each durable step, by role. "panic" crashes the node; "return" is an I/O error.
 _DISK_STEPS = ["write", "fsync", "before-rename", "after-rename", "before-report"]
@@ -39,6 +61,18 @@ FAILPOINTS = {
         *((f"coordinator-{step}", "panic") for step in _LOG_STEPS),
         ("coordinator-before-log-sync", "return"),
     ],
+}
+# Slow disks, unreadable files, and failures of a copy.
+_OTHER_FAILPOINTS = {
+    "aggregator": [
+        ("aggregator-write", "sleep(100)"),
+        ("aggregator-fsync", "sleep(700)"),
+        ("aggregator-scrub-read", "return"),
+        ("aggregator-forward", "panic"),
+        ("aggregator-forward", "return"),
+        ("aggregator-corrupt-copy", "return"),
+    ],
+    "coordinator": [("coordinator-before-log-sync", "sleep(200)")],
 }
 
 
@@ -55,12 +89,13 @@ class FaultPlan:
 
 
 class FaultInjector:
-    """For each round, call `choose_fault`, `prepare_fault`, `inject_fault`, `heal_fault`, `finish_fault`."""
+    """For each round, call the `_fault` methods in order: choose, prepare, inject, sustain, heal, finish."""
 
-    def __init__(self, cluster: Cluster, history: HistoryWriter, kinds: list[str]):
+    def __init__(self, cluster: Cluster, history: HistoryWriter, kinds: list[str], sites: list[int]):
         self.cluster = cluster
         self.history = history
-        self.kinds = [kind for kind in kinds if kind != "partition" or cluster.network]
+        self.kinds = [kind for kind in kinds if cluster.network or kind not in (*_PARTITION_KINDS, "reset")]
+        self.sites = sites
         self._snapshots: dict[str, Path] = {}
         self._corrupt_node = ""
         self._flipped_bits: list[FlippedBit] = []
@@ -69,7 +104,7 @@ class FaultInjector:
 
     def choose_fault(self, generator: random.Random, upload_seconds: float) -> FaultPlan:
         (kind,) = generator.choices(self.kinds, [KIND_WEIGHTS[kind] for kind in self.kinds])
-        is_aggregator = generator.random() < 0.6 or kind in ("flip", "kill-after-commit")
+        is_aggregator = generator.random() < 0.6 or kind in _AGGREGATOR_KINDS
         role = "aggregator" if is_aggregator else "coordinator"
         node = generator.choice(self.cluster.list_nodes(role))
         if role == "coordinator" and generator.random() < 0.5:
@@ -79,10 +114,10 @@ class FaultInjector:
             node = self._corrupt_node
         self._flipped_bits = [bit for bit in self._flipped_bits if bit.is_present()]
         detail = ""
-        if kind == "partition":
-            detail = generator.choice(DIRECTIONS)
+        if kind in _DETAILS:
+            detail = generator.choice(_DETAILS[kind])
         elif kind == "failpoint":
-            name, action = generator.choice(FAILPOINTS[role])
+            name, action = generator.choice(FAILPOINTS[role] + _OTHER_FAILPOINTS[role])
             skip_count = generator.choice([0, 1] if name.endswith("accept") else [0, 1, 2, 5, 12])
             detail = f"{name}={skip_count}*off->{generator.choice([1, 3, 1000])}*{action}"
         duration_seconds = generator.choice([generator.uniform(0, 0.5), generator.uniform(0.5, 8), None])
@@ -102,7 +137,8 @@ class FaultInjector:
             self._start = time.time()
             self.cluster.kill_nodes(plan.node)
             # The node may reach its failpoint before it is ready, so the exit code does not matter.
-            self.cluster.spawn_nodes([plan.node], plan.detail)[0].wait_for_exit()
+            failpoints = ";".join(filter(None, [self.cluster.environment.get("FAILPOINTS"), plan.detail]))
+            self.cluster.spawn_nodes([plan.node], failpoints)[0].wait_for_exit()
 
     def inject_fault(self, plan: FaultPlan) -> None:
         # The fault's own restart would hide an earlier exit.
@@ -115,7 +151,12 @@ class FaultInjector:
             cluster.signal_node(node, signal.SIGSTOP)
         elif plan.kind == "partition":
             cluster.cut_off(node, plan.detail)
-        elif plan.kind == "wipe":
+        elif plan.kind == "site-partition":
+            clients = [f"site-{site}" for site in self.sites] + ["operator"] * ("operator" in plan.detail)
+            self._cut_links(clients, [node])
+        elif plan.kind == "peer-partition":
+            self._cut_off_from_peers(plan)
+        elif plan.kind == "wipe" or plan.detail == "lost":
             cluster.wipe_disk(node)
         elif plan.kind == "restore":
             restore_disk(cluster, node, self._snapshots[node])
@@ -127,12 +168,30 @@ class FaultInjector:
             if node.startswith("aggregator"):
                 self._corrupt_node, self._flipped_bits = node, self._flipped_bits + bits
 
+    def sustain_fault(self, plan: FaultPlan, downloaded: threading.Event) -> None:
+        """Waits for the fault's duration or for `downloaded`, and meanwhile repeats a pause or a reset."""
+        if plan.kind not in ("repeated-pause", "reset"):
+            downloaded.wait(plan.duration_seconds)
+            return
+        generator = random.Random(plan.seed)
+        end = time.monotonic() + (plan.duration_seconds or 15)
+        while not downloaded.is_set() and time.monotonic() < end:
+            if plan.kind == "reset":
+                self.cluster.network.reset_connections(self.cluster.get_listen_ports(plan.node))
+            else:
+                self.cluster.signal_node(plan.node, signal.SIGSTOP)
+                downloaded.wait(generator.uniform(0.1, 2.5))
+                self.cluster.signal_node(plan.node, signal.SIGCONT)
+            downloaded.wait(generator.uniform(0.02, 0.5))
+
     def heal_fault(self, plan: FaultPlan) -> None:
         if plan.kind == "pause":
             self.cluster.signal_node(plan.node, signal.SIGCONT)
-        elif plan.kind == "partition":
+        elif plan.kind in _PARTITION_KINDS:
             self.cluster.network.heal_partitions()
-        elif plan.kind != "flip":
+        elif plan.kind == "replace":
+            self._replace_aggregator(plan)
+        elif plan.kind not in ("flip", "repeated-pause", "reset"):
             if plan.kind == "failpoint":
                 self._has_crashed = self.cluster.get_pid(plan.node) is None
                 self.cluster.kill_nodes(plan.node)
@@ -143,7 +202,7 @@ class FaultInjector:
         try:
             self._restart_exited_nodes(plan)
             # A planted bug may keep the copy count low for good.
-            if "FAILPOINTS" not in self.cluster.environment:
+            if not self.has_planted_bug():
                 self.cluster.wait_until_healthy()
             if self._corrupt_node and not self._flipped_bits:
                 self.history.add_record(Repair(self._corrupt_node, time.time()))
@@ -151,14 +210,31 @@ class FaultInjector:
         finally:
             self.record_fault(plan)
 
+    def has_planted_bug(self) -> bool:
+        return "bug-" in self.cluster.environment.get("FAILPOINTS", "")
+
+    def spares_coordinators(self, plan: FaultPlan) -> bool:
+        return all(node.startswith("aggregator") for node in self._list_affected_nodes(plan))
+
+    def pause_leader(self, delay_seconds: float) -> None:
+        """Forces an election during an aggregator's fault, so that a leader without reports handles it."""
+        time.sleep(delay_seconds)
+        leader, start = self.cluster.get_leader(), time.time()
+        self.cluster.signal_node(leader, signal.SIGSTOP)
+        time.sleep(_LEADER_PAUSE_SECONDS)
+        self.cluster.signal_node(leader, signal.SIGCONT)
+        self.history.add_record(MachineFault("extra:leader-pause", [leader], "intact", start, time.time()))
+
     def record_fault(self, plan: FaultPlan) -> None:
         if self._start is None:
             return
         kind = plan.kind
-        if kind == "partition":
-            kind = f"partition:{plan.detail}"
+        if kind in _DETAILS:
+            kind = f"{kind}:{plan.detail}"
         elif kind == "failpoint":
-            outcome = "crash" if self._has_crashed else "error" if "return" in plan.detail else "not reached"
+            outcome = "error" if "return" in plan.detail else "delay"
+            if self._has_crashed or "panic" in plan.detail:
+                outcome = "crash" if self._has_crashed else "not reached"
             kind = f"failpoint:{plan.detail.split('=')[0]}:{outcome}"
         disk = _DISK_EFFECTS.get(plan.kind, "intact")
         nodes = self._list_affected_nodes(plan)
@@ -167,11 +243,46 @@ class FaultInjector:
 
     def record_panics(self) -> None:
         """Finds in the logs the crashes that coincided with an injected kill or a failpoint."""
-        for node in self.cluster.list_nodes():
-            log = (self.cluster.directory / "nodes" / node / "log").read_text(errors="replace")
-            for panic in re.findall(r"panicked at.*\n?.*", log):
+        for path in self.cluster.directory.glob("*nodes/*/log"):
+            for panic in re.findall(r"panicked at.*\n?.*", path.read_text(errors="replace")):
                 if "failpoint" not in panic:
-                    self.history.add_record(Incident(f"{node} {panic}", time.time()))
+                    self.history.add_record(Incident(f"{path.parent.name} {panic}", time.time()))
+
+    def _cut_links(self, dialling_names: list[str], nodes: list[str]) -> None:
+        ports = [port for node in nodes for port in self.cluster.get_listen_ports(node)]
+        for name in dialling_names:
+            self.cluster.network.cut_link(name, ports)
+
+    def _cut_off_from_peers(self, plan: FaultPlan) -> None:
+        peers = [node for node in self.cluster.list_nodes("aggregator") if node != plan.node]
+        if plan.detail == "one peer":
+            peers = [random.Random(plan.seed).choice(peers)]
+        if plan.detail != "accept":
+            self._cut_links([plan.node], peers)
+        if plan.detail != "dial":
+            self._cut_links(peers, [plan.node])
+
+    def _replace_aggregator(self, plan: FaultPlan) -> None:
+        """Follows the operator's steps for a retired or a lost machine."""
+        cluster, previous_nodes = self.cluster, self.cluster.list_nodes()
+        config = tomllib.loads((cluster.directory / "nodes" / plan.node / "config.toml").read_text())
+        limits = {name: config.get(name) for name in ("memory_limit", "spool_limit", "max_ingress")}
+        cluster.spawn(
+            "node", "add", cluster.directory, *format_options(limits)
+        ).wait_for_exit().expect_success()
+        # A partition rule identifies a node by the group ID that it is started with.
+        (new_node,) = set(cluster.list_nodes()) - set(previous_nodes)
+        cluster.kill_nodes(new_node)
+        cluster.start_nodes(new_node)
+        if plan.detail == "drained":
+            cluster.run_command("node", "drain", plan.node, "--wait").expect_success()
+        wait_until(
+            lambda: cluster.run_command("node", "remove", plan.node),
+            f"removal of {plan.node}",
+            lambda result: result.exit_code == 0,
+        )
+        cluster.wipe_disk(plan.node)
+        os.renames(cluster.directory / "nodes" / plan.node, cluster.directory / "removed-nodes" / plan.node)
 
     def _restart_exited_nodes(self, plan: FaultPlan) -> None:
         for node in self.cluster.list_nodes():

@@ -18,6 +18,7 @@ from tests.faults.history import (
     Repair,
     Settings,
     SiteFault,
+    StoredCopies,
     Submit,
     compute_digest,
     read_history,
@@ -27,9 +28,13 @@ from tests.support.reference import compute_mean, generate_vector
 ELEMENT_COUNT = 1000
 
 
-def compute_output_digest(update_seed, order):
+def compute_output(update_seed, order):
     updates = {site: generate_vector([update_seed, site], ELEMENT_COUNT) for site in order}
-    return compute_digest(compute_mean(updates, {site: site for site in order}, order))
+    return compute_mean(updates, {site: site for site in order}, order)
+
+
+def compute_output_digest(update_seed, order):
+    return compute_digest(compute_output(update_seed, order))
 
 
 def build_round(number):
@@ -71,6 +76,19 @@ def replace_output(order):
     return {"fetch": replace(SECOND["fetch"], digest=compute_output_digest(2, order))}
 
 
+def build_copies(*holders, stale_node=None):
+    """`holders` has the nodes of each of round 2's two slices. `stale_node` has round 1's bytes."""
+    copies = []
+    for index, nodes in enumerate(holders):
+        for node in nodes:
+            part = compute_output(1 if node == stale_node else 2, [1, 2, 3]).reshape(2, -1)[index]
+            copies.append(
+                {"node": node, "slice": index, "byte_count": part.nbytes, "digest": compute_digest(part)}
+            )
+    return {"copies": StoredCopies(2, copies, 223, 224)}
+
+
+WIPE = MachineFault("wipe", ["c"], "lost", 215, 225)
 CASES = {
     "correct": ({}, set()),
     "arrival order": (replace_output([3, 2, 1]), {"P2"}),
@@ -81,6 +99,18 @@ CASES = {
     "previous round during the commit": ({"previous": replace(FIRST["fetch"], start=219, end=241)}, set()),
     "partial output": ({"partial": replace(FAILED_FETCH, digest="0" * 64)}, {"P1"}),
     "one copy": ({"fetch2": FAILED_FETCH, "fault": MachineFault("kill", ["a"], "intact", 235, 250)}, {"P1"}),
+    "two stored copies": (build_copies("ab", "bc"), set()),
+    "one stored copy": (build_copies("ab", "b"), {"P1"}),
+    "two copies on one disk": (build_copies("ab", "bb"), {"P1"}),
+    "last slice not stored": (build_copies("ab"), {"P1"}),
+    "wrong stored copy": (build_copies("ab", "bc", stale_node="c"), {"P1"}),
+    "one stored copy during a wipe": ({**build_copies("ab", "b"), "fault": WIPE}, set()),
+    "no stored copy during a wipe": ({**build_copies("ab"), "fault": WIPE}, {"P1"}),
+    "one stored copy after a wipe": ({**build_copies("ab", "b"), "fault": replace(WIPE, end=222)}, {"P1"}),
+    "one stored copy during a kill": (
+        {**build_copies("ab", "b"), "fault": replace(WIPE, disk="intact")},
+        {"P1"},
+    ),
     "two machines down": (
         {"fetch2": FAILED_FETCH, "fault": MachineFault("kill", ["a", "b"], "intact", 235, 250)},
         set(),

@@ -6,12 +6,22 @@ from tests.faults.checker import check_history
 from tests.faults.harness import Options, record_history
 from tests.faults.history import MachineFault, read_history
 
+# Each slice has over 4 MiB, so it is forwarded to its replica during the fold.
+FORWARDED = {"round_count": 4, "element_count": 3_200_003, "slice_counts": (2, 3)}
+CASES = {
+    **{f"seed {seed}": Options(seed, round_count=6) for seed in range(1, 7)},
+    "forwarded sums": Options(7, memory_limit_bytes=128_000_000, **FORWARDED),
+    "resumed copies": Options(8, failpoints="tls-record-limit=return(256)", **FORWARDED),
+    "unequal aggregators": Options(9, round_count=2, ingress_rates=("500kB/s", "4MB/s", "8MB/s")),
+}
 
-@pytest.mark.parametrize("seed", range(1, 7))
-def test_random_faults_break_no_promise(tmp_path, seed):
-    records = read_history([record_history(tmp_path / "run", Options(seed, round_count=6))])
+
+@pytest.mark.parametrize("options", CASES.values(), ids=CASES)
+def test_random_faults_break_no_promise(tmp_path, options):
+    records = read_history([record_history(tmp_path / "run", options)])
     assert check_history(records) == []
-    assert sum(isinstance(record, MachineFault) for record in records) == 6
+    kinds = [record.kind for record in records if isinstance(record, MachineFault)]
+    assert sum(not kind.startswith("extra:") for kind in kinds) == options.round_count
 
 
 @pytest.mark.parametrize(
@@ -20,10 +30,11 @@ def test_random_faults_break_no_promise(tmp_path, seed):
         ("bug-double-count", "kill", {"P2"}),
         ("bug-arrival-order", "kill", {"P2"}),
         ("bug-one-copy", "kill-after-commit", {"P1"}),
+        ("bug-one-copy", "repeated-pause", {"P1"}),
         ("bug-torn-read", "kill", {"P1", "P2"}),
     ],
 )
 def test_checker_catches_planted_bug(tmp_path, planted_bug, kind, expected_promises):
-    options = Options(seed=2, round_count=3, kinds=(kind,), planted_bug=planted_bug)
+    options = Options(seed=2, round_count=3, kinds=(kind,), failpoints=f"{planted_bug}=return")
     violations = check_history(read_history([record_history(tmp_path / "run", options)]))
     assert expected_promises & {violation.promise for violation in violations}, violations

@@ -32,18 +32,25 @@ def restore_disk(cluster: Cluster, node: str, snapshot_directory: Path) -> None:
     cluster.kill_nodes(node)
     shutil.rmtree(cluster.get_data_directory(node))
     subprocess.run(["cp", "--archive", snapshot_directory, cluster.get_data_directory(node)], check=True)
+    # The dirty pages of `cp` would count toward the node's memory.
+    subprocess.run(
+        ["sync", cluster.get_data_directory(node), *list_files(cluster.get_data_directory(node))], check=True
+    )
 
 
 @dataclass(frozen=True)
 class FlippedBit:
     path: Path
+    inode: int
     offset: int
     damaged_byte: bytes
 
     def is_present(self) -> bool:
-        """Says whether the file still exists and has not been repaired."""
-        with contextlib.suppress(FileNotFoundError), self.path.open("rb") as file:
-            return os.pread(file.fileno(), 1, self.offset) == self.damaged_byte
+        """Says whether the file still exists and has not been repaired. Sealing moves it to `sums/`."""
+        for path in (self.path, *self.path.parents[1].glob("sums/*")):
+            with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+                if path == self.path or os.fstat(file.fileno()).st_ino == self.inode:
+                    return os.pread(file.fileno(), 1, self.offset) == self.damaged_byte
         return False
 
 
@@ -51,7 +58,7 @@ def flip_bit(path: Path, offset: int, bit_index: int = 0) -> FlippedBit:
     with path.open("r+b") as file:
         damaged_byte = bytes(byte ^ (1 << bit_index) for byte in os.pread(file.fileno(), 1, offset))
         os.pwrite(file.fileno(), damaged_byte, offset)
-    return FlippedBit(path, offset, damaged_byte)
+        return FlippedBit(path, os.fstat(file.fileno()).st_ino, offset, damaged_byte)
 
 
 def flip_bits(directory: Path, generator: random.Random, file_share: float = 1.0) -> list[FlippedBit]:

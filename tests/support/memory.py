@@ -27,9 +27,9 @@ class MemoryMonitor:
 
     def _sample_memory(self) -> None:
         while True:
-            for node, peak_bytes in self.peak_bytes.items():
+            for node in self._cluster.list_nodes("aggregator"):
                 if pid := self._cluster.get_pid(node):
                     memory_bytes = get_memory_bytes(pid, self._cluster.get_data_directory(node))
-                    self.peak_bytes[node] = max(peak_bytes, memory_bytes)
+                    self.peak_bytes[node] = max(self.peak_bytes.get(node, 0), memory_bytes)
             if self._stopping.wait(SAMPLE_INTERVAL_SECONDS):
                 return

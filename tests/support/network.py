@@ -77,6 +77,12 @@ class Network:
         dialled = f"ct mark {self._get_group_id(name)}"
         self._drop_packets(f"{dialled} tcp {end} {port}" for port in ports for end in ("sport", "dport"))
 
+    def reset_connections(self, ports: Iterable[int]) -> None:
+        """Closes the established connections to `ports` with a TCP reset."""
+        condition = " or ".join(f"sport = :{port}" for port in ports)
+        command = [*self._enter_command, "ss", "--kill", "--tcp", "state", "established", condition]
+        subprocess.run(command, capture_output=True, check=True)
+
     def heal_partitions(self) -> None:
         self._run_nft("flush chain inet faults drops")
 

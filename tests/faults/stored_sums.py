@@ -1,0 +1,53 @@
+"""Inspects the aggregators' data directories, since a read would hide or repair a missing copy."""
+
+import contextlib
+import hashlib
+import json
+import re
+import struct
+from collections.abc import Container
+from pathlib import Path
+
+from tests.support.cluster import Cluster
+from tests.support.resources import list_descriptors, list_files
+
+# A sum's file starts with a magic number, a format version and the length of the JSON header that follows.
+_PREAMBLE = struct.Struct("<8sII")
+_PAYLOAD_OFFSET = 4096
+_RESULT_PATH = re.compile(r"sums/round-(?P<round>\d+)-slice-(?P<slice>\d+)-final-\w+")
+
+
+def list_copies(cluster: Cluster, round_number: int) -> list[dict]:
+    """Returns the `node`, `slice`, `byte_count` and SHA-256 `digest` of each stored slice of a result."""
+    copies = []
+    for node in cluster.list_nodes("aggregator"):
+        for path in cluster.get_data_directory(node).glob(f"sums/round-{round_number}-slice-*-final-*"):
+            # A file that is being deleted, or whose header has a flipped bit, is no copy.
+            with contextlib.suppress(FileNotFoundError, KeyError, ValueError):
+                copies.append({"node": node, **_read_copy(path)})
+    return copies
+
+
+def _read_copy(path: Path) -> dict:
+    content = memoryview(path.read_bytes())
+    *_, header_length = _PREAMBLE.unpack_from(content)
+    header = json.loads(bytes(content[_PREAMBLE.size :][:header_length]))
+    digest = hashlib.sha256(content[_PAYLOAD_OFFSET:][: header["byte_count"]]).hexdigest()
+    return {"slice": header["key"]["slice"], "byte_count": header["byte_count"], "digest": digest}
+
+
+def list_leftover_files(cluster: Cluster, kept_rounds: Container[int]) -> list[str]:
+    """Returns what takes disk space between rounds, apart from one copy of each slice of `kept_rounds`."""
+    leftover_files = []
+    for node in cluster.list_nodes("aggregator"):
+        directory = cluster.get_data_directory(node)
+        stored_slices = set()
+        for path in list_files(directory):
+            result = _RESULT_PATH.fullmatch(str(path.relative_to(directory)))
+            if result and int(result["round"]) in kept_rounds and result.groups() not in stored_slices:
+                stored_slices.add(result.groups())
+            elif path.name != "disk":
+                leftover_files.append(str(path))
+        descriptors = list_descriptors(cluster.get_pid(node))
+        leftover_files += [target for target in descriptors if target.endswith("(deleted)")]
+    return leftover_files
