@@ -108,6 +108,9 @@ def test_killed_fetch_leaves_no_output_and_never_mixes_rounds(start_cluster, tmp
     fetch, output_path = start_slow_fetch(cluster, workloads[1], 1)
     fetch.kill()
     assert not output_path.exists()
+    partial_files = list_files(output_path.parent)
+    written_bytes = sum(len(path.read_bytes().replace(b"\0", b"")) for path in partial_files)
+    assert written_bytes > workloads[1].update_bytes / 8
     cluster.run_command("fetch", output_path, site=1, round=resumed_round).expect_success()
     workloads[resumed_round].check_output(output_path)
     assert list(output_path.parent.iterdir()) == [output_path]
