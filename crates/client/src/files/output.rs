@@ -30,6 +30,9 @@ pub(super) struct OutputPlan {
 impl OutputPlan {
     /// Chooses the format by the extension of `path`. `tag` makes the names of shards unique to their content.
     pub fn new(path: &Path, layout: &Layout, tag: &str) -> ParseResult<Self> {
+        if path.as_os_str() == "-" {
+            return Err("cannot write to standard output, because slices arrive in any order; name a file".into());
+        }
         let mut plan = Self::default();
         let extension = get_extension(path);
         let has_trailing_slash = path.as_os_str().as_encoded_bytes().ends_with(b"/");

@@ -115,6 +115,8 @@ fn exchange_flat_vectors_between_formats() {
     }
     let error = write_output(&directory.path().join("d.pt"), &layout, &bytes).unwrap_err();
     assert!(error.message.contains(".safetensors"), "{error}");
+    let error = StagedOutput::check_path(Path::new("-"), &layout).unwrap_err();
+    assert!(error.message.contains("standard output"), "{error}");
 }
 
 #[test]
