@@ -1,6 +1,6 @@
 """The operator's steps after more machines are lost than the cluster tolerates."""
 
-from tests.support.command import EXIT_ABORTED, EXIT_REFUSED, EXIT_UNAVAILABLE, wait_until
+from tests.support.command import EXIT_ABORTED, EXIT_REFUSED, EXIT_UNAVAILABLE, FAILPOINTS_BINARY, wait_until
 
 
 def test_trust_disk_restores_a_majority_without_the_lost_coordinator(cluster, workload):
@@ -53,3 +53,28 @@ def test_fetch_reports_a_lost_round_only_when_no_aggregator_can_have_it(start_cl
     )
     assert (error["error"], error["retryable"]) == ("data_lost", False)
     assert list(output_path.parent.iterdir()) == []
+
+
+def test_unreadable_copies_of_a_moved_round_are_not_reported_as_lost(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, binary=FAILPOINTS_BINARY, aggregators=2)
+    round_number = workload.run_round(cluster)
+    original_nodes = cluster.list_nodes("aggregator")
+    for node in original_nodes:
+        cluster.spawn("node", "add", cluster.directory).wait_for_exit().expect_success()
+        cluster.run_command("node", "drain", node, "--wait").expect_success()
+        wait_until(
+            lambda node=node: cluster.run_command("node", "remove", node),
+            f"removal of {node}",
+            lambda result: result.exit_code == 0,
+        )
+        cluster.kill_nodes(node)
+    new_nodes = [node for node in cluster.list_nodes("aggregator") if node not in original_nodes]
+    cluster.kill_nodes(*new_nodes)
+    cluster.start_nodes(*new_nodes, failpoints="aggregator-scrub-read=return")
+    for _ in range(2):
+        result = cluster.run_command("fetch", cluster.get_output_path(), site=1, leader_timeout="8s")
+        result.expect_error(EXIT_UNAVAILABLE, "cannot read slice")
+
+    cluster.kill_nodes(*new_nodes)
+    cluster.start_nodes(*new_nodes)
+    workload.check_output(cluster.fetch_round(round_number))

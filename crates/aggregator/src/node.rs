@@ -76,6 +76,7 @@ pub struct State {
     pub round: Option<LiveRound>,
     pub usage: Usage,
     pub reported_at: Option<Instant>,
+    pub has_unreadable_sum: bool,
     disk_failed_at: Option<Instant>,
 }
 

@@ -4,6 +4,7 @@
 //! only if it is proven wrong: one that cannot be read may be the last copy, and the next start tries it again.
 
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -12,7 +13,7 @@ use shardfold_core::fold::ContentHasher;
 
 use crate::budget::DISK_CHUNK_BYTES;
 use crate::dispatch::update_state;
-use crate::node::Node;
+use crate::node::{Node, State};
 use crate::store::{StoredSum, SumReader};
 
 /// After each sum the scrubber rests this many times as long as it worked.
@@ -29,6 +30,11 @@ fn is_read_failure(error: &io::Error) -> bool {
     error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error())
 }
 
+fn record_unreadable_sum(state: &mut State, path: &Path, error: &io::Error) {
+    tracing::warn!(?path, %error, "skipping an unreadable sum");
+    state.has_unreadable_sum = true;
+}
+
 /// Indexes `sums/`. The highest round's sums may still be accepted, so they are verified before any report names them.
 pub async fn load_sums(node: &Arc<Node>) -> anyhow::Result<()> {
     let mut paths = node.directory.list_sum_files()?;
@@ -42,7 +48,7 @@ pub async fn load_sums(node: &Arc<Node>) -> anyhow::Result<()> {
                 tracing::warn!(?path, %error, "deleting a damaged sum");
                 std::fs::remove_file(&path)?;
             }
-            Err(error) if is_read_failure(&error) => tracing::warn!(?path, %error, "skipping an unreadable sum"),
+            Err(error) if is_read_failure(&error) => record_unreadable_sum(&mut node.state.lock(), &path, &error),
             Err(error) => return Err(error).with_context(|| format!("cannot read {}", path.display())),
         }
     }
@@ -88,7 +94,7 @@ pub async fn scrub_sum(node: &Arc<Node>, stored: &StoredSum) {
             tracing::warn!(?path, %error, "deleting a damaged sum");
             state.index.delete_sum(&key);
         } else {
-            tracing::warn!(?path, %error, "skipping an unreadable sum");
+            record_unreadable_sum(state, path, &error);
             state.index.remove_sum(&key);
         }
         if let Some(round) = &mut state.round {

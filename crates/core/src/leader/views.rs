@@ -112,9 +112,9 @@ impl Leader {
                 let names = recorded.holders.iter().map(|&index| &manifest.holders[index as usize].node);
                 holders.extend(names.filter_map(|name| self.aggregators.find_index(name)));
             }
-            // No holder tells the reader that the slice is lost, but an aggregator without a report may have a copy.
+            // No holder tells the reader that the slice is lost, but a copy may be missing from the reports.
             if holders.is_empty() {
-                let unreported = self.aggregators.iterate_entries().find(|(_, aggregator)| !aggregator.is_up());
+                let unreported = self.aggregators.iterate_entries().find(|(_, entry)| entry.may_have_unreported_sum());
                 holders.extend(unreported.map(|(index, _)| index));
             }
             let get_endpoint_index = |holder| {

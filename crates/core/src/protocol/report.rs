@@ -44,6 +44,8 @@ pub struct Resources {
     pub is_spooling: bool,
     /// A write or fsync failed recently. The aggregator gets no slices or copies while this is set.
     pub is_disk_failing: bool,
+    /// The inventory lacks a file that could not be read. The next start tries it again.
+    pub has_unreadable_sum: bool,
     pub memory_limit_bytes: u64,
     /// Resident memory and socket buffers. Aggregators write with direct I/O and so have no dirty pages.
     pub memory_bytes: u64,

@@ -111,6 +111,10 @@ impl Aggregator {
         self.resources.as_ref().is_some_and(|resources| resources.is_disk_failing)
     }
 
+    pub fn may_have_unreported_sum(&self) -> bool {
+        !self.is_up() || self.resources.as_ref().is_some_and(|resources| resources.has_unreadable_sum)
+    }
+
     /// Returns whether its copies count toward the two that a sum needs.
     pub fn can_store(&self) -> bool {
         self.is_up() && !self.is_draining && !self.is_disk_failing()
