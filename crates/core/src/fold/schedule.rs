@@ -19,6 +19,8 @@ use crate::ids::{SiteId, SliceIndex};
 const URGENT_TIME_FRACTION: f64 = 0.7;
 /// The open rows of a pass that reads only the disk.
 const SPOOLED_WINDOW: usize = 4;
+/// Passes divide the memory into at most this many shares.
+const MAX_MEMORY_SHARE_COUNT: usize = 3;
 
 impl<B: Clone> Engine<B> {
     pub(super) fn grant_credit(&mut self) {
@@ -87,7 +89,7 @@ impl<B: Clone> Engine<B> {
         let pass = &self.passes[index];
         let row_block_count = pass.plan.sites.len() + ROW_OVERHEAD_BLOCKS;
         // A pass that stalls keeps its memory, so one of several may take only a share.
-        let memory_share = self.limits.memory_block_count / if self.passes.len() == 1 { 1 } else { 3 };
+        let memory_share = self.limits.memory_block_count / self.passes.len().min(MAX_MEMORY_SHARE_COUNT);
         let is_spooled = pass.sender_count == 0 && pass.open_row_count > 0;
         let window = if is_spooled { SPOOLED_WINDOW } else { pass.pace.window as usize };
         let window = window.min(memory_share / row_block_count).max(MIN_WINDOW as usize);
