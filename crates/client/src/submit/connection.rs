@@ -1,5 +1,6 @@
 //! The upload connection to one aggregator: it reconnects, and answers commands in their order.
 
+use std::cell::Cell;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -34,6 +35,11 @@ const MIN_BACKOFF: Duration = Duration::from_millis(4);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
 /// Another process of this site has the connection. Taking it back at once would starve both.
 const CONFLICT_BACKOFF: Duration = Duration::from_secs(6);
+
+thread_local! {
+    /// The chunk buffer that this thread used last, which is still in its cache.
+    static SPARE_CHUNK: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 /// Whether an aggregator answers.
 #[derive(Default)]
@@ -166,7 +172,6 @@ async fn handle_commands(
     mut commands: mpsc::UnboundedReceiver<(Instant, UploadCommand)>,
 ) -> ConnectionResult<Infallible> {
     let geometry = &session.update.geometry;
-    let mut buffer = Vec::new();
     writer.set_write_bytes(WRITE_BYTES);
     while let Some((arrived_at, command)) = commands.recv().await {
         if !session.options.added_round_trip.is_zero() {
@@ -180,7 +185,7 @@ async fn handle_commands(
             {
                 let end = first_block + block_count;
                 for block in first_block..end {
-                    send_block(session, writer, slice, block, block + 1 == end, &mut buffer).await?;
+                    send_block(session, writer, slice, block, block + 1 == end).await?;
                 }
             }
             UploadCommand::Prove { slice } if slice.0 < geometry.slice_count => {
@@ -193,9 +198,6 @@ async fn handle_commands(
                 return Err(Disconnect::Refused(Error::new(ErrorCode::InvalidArgument, message)));
             }
         }
-        if commands.is_empty() {
-            buffer = Vec::new();
-        }
     }
     Err(io::Error::from(io::ErrorKind::UnexpectedEof).into())
 }
@@ -206,7 +208,6 @@ async fn send_block(
     slice: SliceIndex,
     block: u32,
     is_last: bool,
-    buffer: &mut Vec<u8>,
 ) -> ConnectionResult<()> {
     let (geometry, source) = (&session.update.geometry, &session.update.source);
     let range = geometry.get_input_range(geometry.get_block_lanes(slice, block));
@@ -216,15 +217,17 @@ async fn send_block(
         let length = get_length(&(offset..range.end.min(offset + chunk_bytes)));
         session.limiter.acquire(length as u64).await;
         session.wait_while_paused().await;
+        let mut buffer = SPARE_CHUNK.take();
         buffer.resize(length, 0);
-        if !source.try_read_range(offset, buffer).map_err(Disconnect::Fatal)? {
-            let (source, mut owned) = (source.clone(), std::mem::take(buffer));
-            let reading = run_blocking(move || source.read_range(offset, &mut owned).map(|()| owned));
-            *buffer = reading.await.map_err(Disconnect::Fatal)?;
+        if !source.try_read_range(offset, &mut buffer).map_err(Disconnect::Fatal)? {
+            let source = source.clone();
+            let reading = run_blocking(move || source.read_range(offset, &mut buffer).map(|()| buffer));
+            buffer = reading.await.map_err(Disconnect::Fatal)?;
         }
         session.record_payload(length as u64).map_err(Disconnect::Fatal)?;
         let has_more = !is_last || offset + chunk_bytes < range.end;
-        writer.write_payload_part(buffer, has_more && session.limiter.get_rate().is_none()).await?;
+        writer.write_payload_part(&buffer, has_more && session.limiter.get_rate().is_none()).await?;
+        SPARE_CHUNK.set(buffer);
     }
     Ok(())
 }
