@@ -7,12 +7,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use rustls::crypto::cipher::{self, Iv};
 use rustls::crypto::{CryptoProvider, aws_lc_rs as provider};
 use rustls::{ClientConfig, ClientConnection, ConnectionTrafficSecrets, ServerConfig, ServerConnection};
 use serde_json::{Value, json};
+use shardfold_transport::GcmKey;
 use socket2::SockRef;
 
 use crate::read_thread_cpu_time;
@@ -186,7 +186,7 @@ fn receive_untuned(connections: Vec<(TcpStream, ServerConnection)>, options: &Si
 
 struct RecordStream {
     socket: TcpStream,
-    key: LessSafeKey,
+    key: GcmKey,
     iv: Iv,
     sequence_number: u64,
 }
@@ -204,8 +204,7 @@ fn receive_tuned(connections: Vec<(TcpStream, ServerConnection)>, options: &Sink
         if !options.is_requested() {
             socket.write_all(&[0])?;
         }
-        let key = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, key.as_ref())?);
-        streams.push(RecordStream { socket, key, iv, sequence_number });
+        streams.push(RecordStream { socket, key: GcmKey::new(key.as_ref()), iv, sequence_number });
     }
     let turn_count = streams.len() * options.get_turns_per_connection();
     let mut buffer = vec![0; options.read_record_count * RECORD_BYTES];
@@ -220,8 +219,8 @@ fn receive_tuned(connections: Vec<(TcpStream, ServerConnection)>, options: &Sink
             stream.socket.read_exact(&mut buffer)?;
             for record in buffer.chunks_mut(RECORD_BYTES).filter(|_| options.kind == SinkKind::Tuned) {
                 let (header, body) = record.split_at_mut(RECORD_HEADER_BYTES);
-                let nonce = Nonce::assume_unique_for_key(cipher::Nonce::new(&stream.iv, stream.sequence_number).0);
-                stream.key.open_in_place(nonce, Aad::from(header), body).context("a record does not authenticate")?;
+                let nonce = cipher::Nonce::new(&stream.iv, stream.sequence_number).0;
+                stream.key.decrypt_in_place(nonce, header, body).context("a record does not authenticate")?;
                 stream.sequence_number += 1;
             }
         }

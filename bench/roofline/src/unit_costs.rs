@@ -6,18 +6,19 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use serde_json::{Value, json};
 use shardfold_core::arithmetic::{add_update, validate_update, write_mean};
 use shardfold_core::digest::{Digest, SliceChecksum};
 use shardfold_core::geometry::{Geometry, RoundKind, VectorSpec};
 use shardfold_core::layout::{LaneType, Segment};
+use shardfold_transport::GcmKey;
 
 use crate::read_thread_cpu_time;
 
 const LANE_COUNT: u64 = 32 << 10;
 const BLOCK_BYTES: usize = LANE_COUNT as usize * 4;
 const RECORD_BYTES: usize = 16 << 10;
+const TAG_BYTES: usize = 16;
 const PAGE_BYTES: usize = 4096;
 const WRITE_BYTES: usize = 1 << 20;
 const FILE_BYTES: u64 = 512 << 20;
@@ -72,17 +73,17 @@ pub fn measure_unit_costs(directory: &Path) -> anyhow::Result<Value> {
     }
 
     // The key protects nothing, so its nonce may repeat.
-    let key = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &[1; 16])?);
-    let build_nonce = || Nonce::assume_unique_for_key([0; 12]);
-    let (plaintext, ciphertext, mut tag) = (&mut input[..RECORD_BYTES], &mut output[..RECORD_BYTES], [0; 16]);
-    let encrypt = || {
-        key.seal_out_of_place_scatter(build_nonce(), Aad::empty(), plaintext, ciphertext, &[], &mut tag)
-            .expect("the lengths match")
+    let key = GcmKey::new(&[1; 16]);
+    let (plaintext, sealed) = (&mut input[..RECORD_BYTES], &mut output[..RECORD_BYTES + TAG_BYTES]);
+    let mut encrypt =
+        |plaintext: &[u8]| key.encrypt_into([0; 12], &[], [plaintext, &[]], sealed).expect("the lengths match");
+    rates["encrypt"] = measure_rate(RECORD_BYTES, || encrypt(plaintext)).into();
+    // Decryption may overwrite its input, so each call needs an encryption.
+    let encrypt_and_decrypt = || {
+        key.encrypt_into([0; 12], &[], [plaintext, &[]], sealed).expect("the lengths match");
+        key.decrypt_into([0; 12], &[], sealed, plaintext).expect("the tag matches")
     };
-    rates["encrypt"] = measure_rate(RECORD_BYTES, encrypt).into();
-    let decrypt =
-        || key.open_separate_gather(build_nonce(), Aad::empty(), ciphertext, &tag, plaintext).expect("the tag matches");
-    rates["decrypt"] = measure_rate(RECORD_BYTES, decrypt).into();
+    rates["encrypt and decrypt"] = measure_rate(RECORD_BYTES, encrypt_and_decrypt).into();
 
     let mut result = measure_disk(directory, &mut rates)?;
     result["gb_per_cpu_second"] = rates;

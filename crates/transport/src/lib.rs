@@ -2,6 +2,7 @@
 
 mod control;
 mod frame;
+mod gcm;
 pub mod monitor;
 pub mod pki;
 mod rate_limiter;
@@ -11,5 +12,6 @@ mod tls;
 
 pub use control::{ControlClient, MAX_CONTROL_MESSAGE_BYTES};
 pub use frame::{FrameDecoder, FrameReader, FrameWriter};
+pub use gcm::GcmKey;
 pub use rate_limiter::RateLimiter;
 pub use tls::{Connection, ExpectedPeer, TlsContext, bind_listener};

@@ -1,18 +1,18 @@
 //! TLS 1.3 records after the handshake (RFC 8446, section 5).
 //!
-//! rustls negotiates the keys and derives each nonce, and AWS-LC encrypts. rustls's own record layer copies each
-//! received byte three times, so this module hands AWS-LC the socket's buffer and the caller's buffer directly.
+//! rustls negotiates the keys and derives each nonce, and `gcm` encrypts. rustls's own record layer copies each
+//! received byte three times, so this module hands the cipher the socket's buffer and the caller's buffer directly.
 //! Keys are never updated: a connection fails at its cipher's confidentiality limit, and its user dials again.
 
 use std::io;
 
-use aws_lc_rs::aead::{AES_128_GCM, AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use rustls::crypto::cipher::{self, Iv, make_tls13_aad};
 use rustls::{AlertDescription, ConnectionTrafficSecrets, ContentType, Error};
 
+use crate::gcm::{GcmKey, TAG_BYTES};
+
 pub const HEADER_BYTES: usize = 5;
 pub const MAX_PLAINTEXT_BYTES: usize = 1 << 14;
-const TAG_BYTES: usize = 16;
 /// The header, the content type and the tag.
 pub const OVERHEAD_BYTES: usize = HEADER_BYTES + 1 + TAG_BYTES;
 pub const MAX_RECORD_BYTES: usize = MAX_PLAINTEXT_BYTES + OVERHEAD_BYTES;
@@ -36,7 +36,7 @@ pub fn parse_record_length(header: &[u8; HEADER_BYTES]) -> Result<usize, Error> 
 
 /// The key and the sequence number of one direction.
 pub struct RecordCipher {
-    key: LessSafeKey,
+    key: GcmKey,
     iv: Iv,
     sequence_number: u64,
     record_limit: u64,
@@ -53,26 +53,25 @@ fn get_record_limit(suite: &rustls::Tls13CipherSuite) -> u64 {
 pub fn extract_ciphers(session: rustls::Connection) -> Result<(RecordCipher, RecordCipher), Error> {
     let suite = session.negotiated_cipher_suite().and_then(|suite| suite.tls13()).ok_or(Error::HandshakeNotComplete)?;
     let build_cipher = |(sequence_number, secrets)| {
-        let (algorithm, key, iv) = match secrets {
-            ConnectionTrafficSecrets::Aes128Gcm { key, iv } => (&AES_128_GCM, key, iv),
-            ConnectionTrafficSecrets::Aes256Gcm { key, iv } => (&AES_256_GCM, key, iv),
-            _ => unreachable!("the provider offers only AES-GCM"),
+        let (ConnectionTrafficSecrets::Aes128Gcm { key, iv } | ConnectionTrafficSecrets::Aes256Gcm { key, iv }) =
+            secrets
+        else {
+            unreachable!("the provider offers only AES-GCM")
         };
-        let key = LessSafeKey::new(UnboundKey::new(algorithm, key.as_ref()).expect("the key fits its algorithm"));
-        RecordCipher { key, iv, sequence_number, record_limit: get_record_limit(suite) }
+        RecordCipher { key: GcmKey::new(key.as_ref()), iv, sequence_number, record_limit: get_record_limit(suite) }
     };
     let secrets = session.dangerous_extract_secrets()?;
     Ok((build_cipher(secrets.rx), build_cipher(secrets.tx)))
 }
 
 impl RecordCipher {
-    fn take_nonce(&mut self) -> Result<Nonce, Error> {
+    fn take_nonce(&mut self) -> Result<[u8; cipher::NONCE_LEN], Error> {
         if self.sequence_number >= self.record_limit {
             return Err(Error::General(format!("the key has reached its limit of {} records", self.record_limit)));
         }
         let nonce = cipher::Nonce::new(&self.iv, self.sequence_number);
         self.sequence_number += 1;
-        Ok(Nonce::assume_unique_for_key(nonce.0))
+        Ok(nonce.0)
     }
 
     /// Writes a record of at most `MAX_PLAINTEXT_BYTES` to the start of `output`, and returns the record's length.
@@ -80,11 +79,8 @@ impl RecordCipher {
         let record = &mut output[..plaintext.len() + OVERHEAD_BYTES];
         let header = make_tls13_aad(record.len() - HEADER_BYTES);
         record[..HEADER_BYTES].copy_from_slice(&header);
-        let (ciphertext, trailer) = record[HEADER_BYTES..].split_at_mut(plaintext.len());
         let (nonce, content_type) = (self.take_nonce()?, ContentType::ApplicationData.to_array());
-        self.key
-            .seal_out_of_place_scatter(nonce, Aad::from(header), plaintext, ciphertext, &content_type, trailer)
-            .map_err(|_| Error::EncryptError)?;
+        self.key.encrypt_into(nonce, &header, [plaintext, &content_type], &mut record[HEADER_BYTES..])?;
         Ok(record.len())
     }
 
@@ -93,14 +89,12 @@ impl RecordCipher {
     pub fn decrypt_record<'a>(&mut self, record: &'a mut [u8], output: &mut [u8]) -> Result<(usize, &'a [u8]), Error> {
         let (header, body) = record.split_at_mut(HEADER_BYTES);
         let inner_length = body.len().checked_sub(TAG_BYTES).ok_or(Error::DecryptError)?;
-        let (nonce, aad) = (self.take_nonce()?, Aad::from(&*header));
+        let nonce = self.take_nonce()?;
         if let Some(inner) = output.get_mut(..inner_length) {
-            let (ciphertext, tag) = body.split_at(inner_length);
-            self.key.open_separate_gather(nonce, aad, ciphertext, tag, inner).map_err(|_| Error::DecryptError)?;
+            self.key.decrypt_into(nonce, header, body, inner)?;
             return Ok((parse_inner_plaintext(inner)?.len(), &[]));
         }
-        let inner = self.key.open_in_place(nonce, aad, body).map_err(|_| Error::DecryptError)?;
-        let plaintext = parse_inner_plaintext(inner)?;
+        let plaintext = parse_inner_plaintext(self.key.decrypt_in_place(nonce, header, body)?)?;
         let (head, surplus) = plaintext.split_at(plaintext.len().min(output.len()));
         output[..head.len()].copy_from_slice(head);
         Ok((head.len(), surplus))
@@ -122,9 +116,14 @@ fn parse_inner_plaintext(inner: &[u8]) -> Result<&[u8], Error> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::gcm::Library;
 
     fn build_cipher(record_limit: u64) -> RecordCipher {
-        let key = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &[7; 16]).unwrap());
+        build_library_cipher(Library::AwsLc, record_limit)
+    }
+
+    fn build_library_cipher(library: Library, record_limit: u64) -> RecordCipher {
+        let key = GcmKey::with_library(&[7; 16], library);
         RecordCipher { key, iv: Iv::from([9; 12]), sequence_number: 0, record_limit }
     }
 
@@ -148,7 +147,11 @@ mod tests {
     #[test]
     fn refuse_changed_truncated_and_repeated_records() {
         let record = encrypt_to_vec(&mut build_cipher(1), b"block");
-        for output in [&mut [0; 1][..], &mut [0; 64]] {
+        for (library, output_length) in
+            [(Library::AwsLc, 1), (Library::AwsLc, 64), (Library::Ring, 1), (Library::Ring, 64)]
+        {
+            let build_cipher = |record_limit| build_library_cipher(library, record_limit);
+            let output = &mut vec![0; output_length];
             for index in 0..record.len() {
                 let mut changed = record.clone();
                 changed[index] ^= 1;
