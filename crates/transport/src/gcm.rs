@@ -102,6 +102,22 @@ impl GcmKey {
         .ok_or(Error::DecryptError)
     }
 
+    pub fn is_in_place(&self) -> bool {
+        matches!(self.0, LibraryKey::Ring(_))
+    }
+
+    pub fn decrypt_within<'a>(
+        &self,
+        nonce: [u8; NONCE_BYTES],
+        aad: &[u8],
+        bytes: &'a mut [u8],
+        start: usize,
+    ) -> Result<&'a mut [u8], Error> {
+        let LibraryKey::Ring(key) = &self.0 else { unreachable!() };
+        key.open_within(ring_aead::Nonce::assume_unique_for_key(nonce), ring_aead::Aad::from(aad), bytes, start..)
+            .map_err(|_| Error::DecryptError)
+    }
+
     /// `output` is `TAG_BYTES` shorter than `sealed`, which may be overwritten.
     pub fn decrypt_into(
         &self,

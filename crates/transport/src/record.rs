@@ -84,6 +84,16 @@ impl RecordCipher {
         Ok(record.len())
     }
 
+    pub fn is_in_place(&self) -> bool {
+        self.key.is_in_place()
+    }
+
+    pub fn decrypt_within(&mut self, bytes: &mut [u8], start: usize) -> Result<usize, Error> {
+        let header: [u8; HEADER_BYTES] = *bytes[start..].first_chunk().unwrap();
+        let nonce = self.take_nonce()?;
+        Ok(parse_inner_plaintext(self.key.decrypt_within(nonce, &header, bytes, start + HEADER_BYTES)?)?.len())
+    }
+
     /// Decrypts a whole record. Returns how many plaintext bytes went to `output`, and those that did not fit.
     /// The rest of `output` may be overwritten.
     pub fn decrypt_record<'a>(&mut self, record: &'a mut [u8], output: &mut [u8]) -> Result<(usize, &'a [u8]), Error> {

@@ -122,6 +122,38 @@ impl StreamReader {
             if let Some(failure) = &self.failure {
                 return Poll::Ready(Err(convert_tls_error(failure.clone())));
             }
+            if self.cipher.is_in_place() && output.len() >= 2 * MAX_RECORD_BYTES {
+                let socket: &TcpStream = self.socket.as_ref();
+                ready!(socket.poll_read_ready(context))?;
+                let partial = self.partial_record.get_bytes();
+                let mut slices = [
+                    io::IoSliceMut::new(&mut output[partial.len()..]),
+                    io::IoSliceMut::new(&mut buffer[MAX_RECORD_BYTES..][..READ_AHEAD_BYTES]),
+                ];
+                let count = match socket.try_read_vectored(&mut slices) {
+                    Err(error) if error.kind() == io::ErrorKind::WouldBlock => continue,
+                    Ok(0) => return Poll::Ready(Err(build_closed_error())),
+                    result => result? + partial.len(),
+                };
+                output[..partial.len()].copy_from_slice(partial);
+                self.partial_record.consume(partial.len());
+                let (end, mut start) = (count.min(output.len()), 0);
+                while let Some(header) = output[start..end].first_chunk() {
+                    let length = parse_record_length(header).map_err(convert_tls_error)?;
+                    if start + length > end {
+                        break;
+                    }
+                    output_count += self
+                        .cipher
+                        .decrypt_within(&mut output[output_count..start + length], start - output_count)
+                        .map_err(convert_tls_error)?;
+                    start += length;
+                }
+                let rest = &mut buffer[MAX_RECORD_BYTES - (end - start)..MAX_RECORD_BYTES + count - end];
+                rest[..end - start].copy_from_slice(&output[start..end]);
+                self.failure = self.decrypt_records(rest, output, &mut output_count).err();
+                continue;
+            }
             // A read of about the output's size, or of the rest of a longer record, leaves little surplus.
             let partial = self.partial_record.get_bytes();
             let record_length = partial.first_chunk().and_then(|header| parse_record_length(header).ok()).unwrap_or(0);
