@@ -32,8 +32,8 @@ pub const COPY_RECEIVE_BYTES: u64 = MIB;
 
 /// The program's code, the round's metadata and allocator slack.
 const BASE_BYTES: u64 = 16 * MIB;
-/// A worker's stack, TLS read buffer and allocator arena.
-const THREAD_BYTES: u64 = MIB;
+/// The stacks, TLS buffers and allocator arenas of a fold thread and of a worker of the main runtime.
+const THREAD_BYTES: u64 = 3 * MIB / 2;
 /// An idle connection's TLS state, task and socket.
 const CONNECTION_BYTES: u64 = 48 * KIB;
 /// The task, ciphers and socket of a reader, which sends only requests.
@@ -57,6 +57,7 @@ pub fn reserve_host_memory(byte_count: u64) {
 #[derive(Clone, Debug)]
 pub struct Budget {
     pub block_count: usize,
+    pub thread_count: usize,
     /// The least that the pools of blocks and of disk chunks grow by.
     pub slab_bytes: usize,
     /// What the leader plans with. A quarter more are admitted, for sites that are about to leave.
@@ -96,6 +97,7 @@ impl Budget {
         Limits {
             memory_block_count: self.block_count,
             upload_connection_limit: self.upload_connection_limit,
+            thread_count: self.thread_count,
             spool_limit_bytes: u64::MAX,
             spool_policy: SpoolPolicy::Adaptive,
             max_ingress: None,
@@ -135,6 +137,7 @@ impl Budget {
         );
         Ok(Self {
             block_count: block_count as usize,
+            thread_count,
             slab_bytes,
             upload_connection_limit: upload_connection_limit as usize,
             upload_connection_count: upload_connection_count as usize,

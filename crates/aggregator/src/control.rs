@@ -164,7 +164,8 @@ fn start_round(node: &Node, state: &State, assigned: &RoundAssignment) -> LiveRo
     let geometry = Arc::new(Geometry::new(&node.vector, assigned.shape.kind));
     let sealed = state.index.iterate_sums().map(|stored| (stored.sum.key, stored.sum.digest));
     let engine = Engine::new(geometry, assigned.shape.clone(), limits, sealed, node.get_time());
-    LiveRound { engine, uploads: HashMap::new(), writers: HashMap::new(), spool_files: HashMap::new() }
+    let jobs = node.fold_threads.iter().map(|_| Default::default()).collect();
+    LiveRound { engine, jobs, uploads: HashMap::new(), writers: HashMap::new(), spool_files: HashMap::new() }
 }
 
 fn close_revoked_uploads(state: &mut State) {

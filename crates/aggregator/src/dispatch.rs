@@ -7,35 +7,38 @@ use std::sync::atomic::Ordering;
 
 use shardfold_core::chain::{SumKey, SumKind};
 use shardfold_core::digest::SliceChecksum;
-use shardfold_core::fold::{Action, BlockAddress, BlockBuffer, Engine, FoldJob, TICK_INTERVAL, TaskId, UpstreamSource};
+use shardfold_core::fold::{Action, BlockAddress, BlockBuffer, Engine, TICK_INTERVAL, TaskId, UpstreamSource};
 use shardfold_core::geometry::{Geometry, get_length};
 use shardfold_core::ids::RoundId;
 use shardfold_core::protocol::data::UploadCommand;
 use tokio::time::MissedTickBehavior;
 
 use crate::buffer::Block;
+use crate::fold_threads::get_thread_index;
 use crate::node::{LiveRound, Node, State, run_blocking};
 use crate::planted_bugs;
 use crate::scrub::scrub_sum;
 use crate::store::{SumIndex, SumReader, SumWriter, WorkFile};
 
-/// Runs `change` under the lock, then the engine's actions. Additions run on this thread, outside the lock, while
-/// the block that just arrived is in its cache.
+/// Runs `change` under the lock, then the engine's actions. A fold thread also runs its queued additions, outside
+/// the lock, while the block that just arrived is in its cache.
 pub fn update_state<T>(node: &Arc<Node>, change: impl FnOnce(&mut State) -> T) -> T {
-    let mut jobs = Vec::new();
     let mut state = node.state.lock();
     let result = change(&mut state);
     loop {
         let State { round, index, .. } = &mut *state;
         if let Some(round) = round {
             for action in round.engine.poll_actions(node.get_time()) {
-                start_action(node, round, index, action, &mut jobs);
+                start_action(node, round, index, action);
             }
         }
         if index.has_changes() {
             node.report_signal.notify_one();
         }
-        let Some((job, geometry)) = jobs.pop() else { return result };
+        let take_job = |(round, thread_index): (&mut LiveRound, usize)| {
+            Some((round.jobs[thread_index].pop_front()?, round.engine.get_geometry().clone()))
+        };
+        let Some((job, geometry)) = round.as_mut().zip(get_thread_index()).and_then(take_job) else { return result };
         drop(state);
         let outcome =
             planted_bugs::corrupt_job(job).execute(&geometry, |length| node.block_pool.take_buffer(length).into());
@@ -53,6 +56,14 @@ pub fn update_engine<T>(node: &Arc<Node>, round: RoundId, event: impl FnOnce(&mu
 
 pub fn get_round(state: &mut State, round: RoundId) -> Option<&mut LiveRound> {
     state.round.as_mut().filter(|live| live.engine.get_round() == round)
+}
+
+/// Runs the additions that are queued while the fold thread `thread_index` receives nothing.
+pub async fn run_jobs(node: Arc<Node>, thread_index: usize) {
+    loop {
+        node.fold_threads[thread_index].job_signal.notified().await;
+        update_state(&node, |_| ());
+    }
 }
 
 pub async fn run_ticks(node: Arc<Node>) {
@@ -73,13 +84,9 @@ pub async fn run_ticks(node: Arc<Node>) {
     }
 }
 
-fn start_action(
-    node: &Arc<Node>,
-    round: &mut LiveRound,
-    index: &mut SumIndex,
-    action: Action<Block>,
-    jobs: &mut Vec<(FoldJob<Block>, Arc<Geometry>)>,
-) {
+fn start_action(node: &Arc<Node>, round: &mut LiveRound, index: &mut SumIndex, action: Action<Block>) {
+    // Disk operations and copies would delay a fold thread's connections.
+    let _context = (!matches!(action, Action::Send { .. } | Action::Fold(_))).then(|| node.main_runtime.enter());
     match action {
         Action::Send { site, command } => {
             let is_last = matches!(command, UploadCommand::Close(_));
@@ -90,7 +97,12 @@ fn start_action(
                 round.uploads.remove(&site);
             }
         }
-        Action::Fold(job) => jobs.push((job, round.engine.get_geometry().clone())),
+        Action::Fold(job) => {
+            if get_thread_index() != Some(job.thread_index) {
+                node.fold_threads[job.thread_index].job_signal.notify_one();
+            }
+            round.jobs[job.thread_index].push_back(job);
+        }
         Action::ReadUpstream { task, block, source } => {
             start_upstream_read(node.clone(), round, index, task, block, source)
         }

@@ -6,6 +6,7 @@ mod control;
 mod copy;
 mod dispatch;
 mod download;
+mod fold_threads;
 mod metrics;
 mod node;
 mod planted_bugs;
@@ -38,6 +39,9 @@ pub async fn run_aggregator(config: AggregatorConfig) -> anyhow::Result<()> {
     scrub::load_sums(&node).await?;
     metrics::start_metrics(&node)?;
     tokio::spawn(server::serve_connections(node.clone(), listener));
+    for (index, thread) in node.fold_threads.iter().enumerate() {
+        thread.runtime.spawn(dispatch::run_jobs(node.clone(), index));
+    }
     tokio::spawn(dispatch::run_ticks(node.clone()));
     tokio::spawn(copy::run_copies(node.clone()));
     tokio::spawn(scrub::run_scrubber(node.clone()));

@@ -1,6 +1,6 @@
 //! What the aggregator's tasks share.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
@@ -10,16 +10,18 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use shardfold_config::AggregatorConfig;
 use shardfold_core::collect::Retention;
-use shardfold_core::fold::{Engine, TaskId};
+use shardfold_core::fold::{Engine, FoldJob, TaskId};
 use shardfold_core::geometry::VectorSpec;
 use shardfold_core::identity::Revocations;
 use shardfold_core::ids::SiteId;
 use shardfold_core::protocol::assignment::{AssignmentCursor, CopyOrder};
 use shardfold_transport::{ControlClient, RateLimiter, TlsContext};
+use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::budget::{Budget, COPY_CHUNK_BYTES, DISK_CHUNK_BYTES, READER_CHUNK_BYTES, choose_thread_count};
 use crate::buffer::{Block, Buffer, BufferPool};
+use crate::fold_threads::FoldThread;
 use crate::readers::Readers;
 use crate::resources::Usage;
 use crate::store::{DataDirectory, StoredSum, SumIndex, SumWriter, WorkFile};
@@ -39,6 +41,9 @@ pub struct Node {
     pub vector: Arc<VectorSpec>,
     pub directory: Arc<DataDirectory>,
     pub budget: Budget,
+    pub fold_threads: Vec<FoldThread>,
+    /// Runs everything but uploads and additions.
+    pub main_runtime: Handle,
     pub block_pool: BufferPool,
     pub disk_chunk_pool: BufferPool,
     pub copy_chunk_pool: BufferPool,
@@ -79,6 +84,8 @@ pub struct State {
 /// Dropping it closes the round's connections and deletes its unsealed files.
 pub struct LiveRound {
     pub engine: Engine<Block>,
+    /// The additions that wait for each fold thread.
+    pub jobs: Vec<VecDeque<FoldJob<Block>>>,
     pub uploads: HashMap<SiteId, UploadHandle>,
     pub writers: HashMap<TaskId, Arc<SumWriter>>,
     pub spool_files: HashMap<SiteId, Arc<WorkFile>>,
@@ -96,7 +103,14 @@ impl Node {
         let budget = Budget::new(config.memory_limit, choose_thread_count(&config), block_bytes)?;
         tracing::info!(?budget, block_bytes, disk = %directory.disk, "starting");
         Ok(Self {
-            block_pool: BufferPool::new(block_bytes, budget.slab_bytes),
+            fold_threads: (0..budget.thread_count).map(FoldThread::start).collect::<io::Result<_>>()?,
+            main_runtime: Handle::current(),
+            block_pool: BufferPool::new_partitioned(
+                block_bytes,
+                budget.slab_bytes,
+                budget.thread_count,
+                budget.block_count,
+            ),
             disk_chunk_pool: BufferPool::new(DISK_CHUNK_BYTES, budget.slab_bytes),
             copy_chunk_pool: BufferPool::new(COPY_CHUNK_BYTES, 0),
             reader_chunk_pool: BufferPool::new(READER_CHUNK_BYTES, 0),

@@ -14,7 +14,7 @@ use shardfold_core::geometry::{Geometry, RoundKind, get_length};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{RoundId, SiteId};
 use shardfold_core::protocol::data::{PING_INTERVAL_MS, PUBLISHER_SITE, UploadCommand, UploadReply};
-use shardfold_transport::{FrameReader, FrameWriter};
+use shardfold_transport::{FrameReader, FrameWriter, adopt_connection};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::{MissedTickBehavior, timeout};
 
@@ -40,8 +40,17 @@ impl UploadHandle {
     }
 }
 
-struct Upload<'a> {
-    node: &'a Arc<Node>,
+/// What moves with a connection from one fold thread to another.
+struct Link {
+    reader: FrameReader,
+    writer: FrameWriter,
+    commands: mpsc::UnboundedReceiver<UploadCommand>,
+    geometry: Arc<Geometry>,
+    thread_index: usize,
+}
+
+struct Upload {
+    node: Arc<Node>,
     round: RoundId,
     site: SiteId,
     connection_id: u64,
@@ -52,7 +61,7 @@ pub async fn serve_upload(
     node: &Arc<Node>,
     identity: Identity,
     round: RoundId,
-    mut reader: FrameReader,
+    reader: FrameReader,
     mut writer: FrameWriter,
     admission_permit: OwnedSemaphorePermit,
 ) -> io::Result<()> {
@@ -65,18 +74,16 @@ pub async fn serve_upload(
         return send_reply(&mut writer, Err(error)).await;
     }
     let connection_id = NEXT_CONNECTION_ID.fetch_add(1, Ordering::Relaxed);
-    let upload = Upload { node, round, site, connection_id, unanswered_pings: Mutex::default() };
+    let upload =
+        Arc::new(Upload { node: node.clone(), round, site, connection_id, unanswered_pings: Mutex::default() });
     let admission =
         node.retry_on_assignment(|| update_state(node, |state| upload.register_connection(state, &identity, kind)));
-    let (geometry, commands) = match admission.await {
+    let (geometry, commands, thread_index) = match admission.await {
         Ok(admitted) => admitted,
         Err(error) => return send_reply(&mut writer, Err(error)).await,
     };
     drop(admission_permit);
-    let result = tokio::select! {
-        result = upload.send_commands(&mut writer, commands) => result,
-        result = upload.receive_replies(&mut reader, &geometry) => result,
-    };
+    let result = upload.serve_link(Link { reader, writer, commands, geometry, thread_index }).await;
     update_state(node, |state| {
         if let Some(live) = upload.get_current_round(state) {
             live.uploads.remove(&site);
@@ -90,13 +97,13 @@ fn build_protocol_error(message: String) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, message)
 }
 
-impl Upload<'_> {
+impl Upload {
     fn register_connection(
         &self,
         state: &mut State,
         identity: &Identity,
         kind: RoundKind,
-    ) -> Result<(Arc<Geometry>, mpsc::UnboundedReceiver<UploadCommand>)> {
+    ) -> Result<(Arc<Geometry>, mpsc::UnboundedReceiver<UploadCommand>, usize)> {
         let Some(live) = get_round(state, self.round).filter(|live| live.engine.get_geometry().kind == kind) else {
             let message = format!("round {} takes no upload from {identity} on this aggregator now", self.round);
             return Err(Error::new(ErrorCode::Unavailable, message));
@@ -111,7 +118,7 @@ impl Upload<'_> {
             let message = format!("a newer connection of {identity} replaced this one");
             replaced.send_command(UploadCommand::Close(Error::new(ErrorCode::Conflict, message)));
         }
-        Ok((live.engine.get_geometry().clone(), receiver))
+        Ok((live.engine.get_geometry().clone(), receiver, live.engine.get_site_thread(self.site)))
     }
 
     /// Returns the round while this connection is the site's current one.
@@ -120,45 +127,83 @@ impl Upload<'_> {
         get_round(state, self.round).filter(|live| live.uploads.get(&self.site).is_some_and(is_current))
     }
 
-    fn update_engine(&self, event: impl FnOnce(&mut Engine<Block>)) {
-        update_state(self.node, |state| self.get_current_round(state).map(|live| event(&mut live.engine)));
+    fn update_engine<T>(&self, event: impl FnOnce(&mut Engine<Block>) -> T) -> Option<T> {
+        update_state(&self.node, |state| self.get_current_round(state).map(|live| event(&mut live.engine)))
     }
 
+    /// Runs the connection on the thread that adds the site's blocks, which changes while its pass gains sites.
+    async fn serve_link(self: &Arc<Self>, mut link: Link) -> io::Result<()> {
+        link.writer.queue_message(&Result::Ok(0u64))?;
+        // The first ping precedes all credit, so it measures the bare round trip.
+        self.queue_command(&mut link.writer, UploadCommand::Ping)?;
+        loop {
+            let runtime = &self.node.fold_threads[link.thread_index].runtime;
+            match runtime.spawn(self.clone().serve_on_thread(link)).await?? {
+                Some(moving_link) => link = moving_link,
+                None => return Ok(()),
+            }
+        }
+    }
+
+    /// Returns the link if it belongs on another thread, or `None` once the engine has closed it.
+    async fn serve_on_thread(self: Arc<Self>, link: Link) -> io::Result<Option<Link>> {
+        let Link { reader, writer, mut commands, geometry, thread_index } = link;
+        let (mut reader, mut writer) = adopt_connection(reader, writer)?;
+        let thread_index = tokio::select! {
+            result = self.send_commands(&mut writer, &mut commands) => return result.map(|()| None),
+            result = self.receive_replies(&mut reader, &geometry, thread_index) => result?,
+        };
+        Ok(Some(Link { reader, writer, commands, geometry, thread_index }))
+    }
+
+    fn queue_command(&self, writer: &mut FrameWriter, command: UploadCommand) -> io::Result<()> {
+        if command == UploadCommand::Ping {
+            self.unanswered_pings.lock().push_back(Instant::now());
+        }
+        writer.queue_message(&command)
+    }
+
+    /// Cancel safe.
     async fn send_commands(
         &self,
         writer: &mut FrameWriter,
-        mut commands: mpsc::UnboundedReceiver<UploadCommand>,
+        commands: &mut mpsc::UnboundedReceiver<UploadCommand>,
     ) -> io::Result<()> {
         let period = Duration::from_millis(PING_INTERVAL_MS);
         let mut pings = tokio::time::interval_at(tokio::time::Instant::now() + period, period);
         pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        writer.queue_message(&Result::Ok(0u64))?;
-        // The first ping precedes all credit, so it measures the bare round trip.
-        let mut next = Some(UploadCommand::Ping);
-        while let Some(first) = next {
-            for command in std::iter::once(first).chain(std::iter::from_fn(|| commands.try_recv().ok())) {
-                if command == UploadCommand::Ping {
-                    self.unanswered_pings.lock().push_back(Instant::now());
-                }
-                writer.queue_message(&command)?;
+        loop {
+            while let Ok(command) = commands.try_recv() {
+                self.queue_command(writer, command)?;
             }
             timeout(WRITE_TIMEOUT, writer.flush()).await??;
-            next = tokio::select! {
+            let next = tokio::select! {
                 command = commands.recv() => command,
                 _ = pings.tick() => Some(UploadCommand::Ping),
             };
+            let Some(command) = next else { return Ok(()) };
+            self.queue_command(writer, command)?;
         }
-        Ok(())
     }
 
-    async fn receive_replies(&self, reader: &mut FrameReader, geometry: &Geometry) -> io::Result<()> {
+    /// Returns the site's thread once that is not `thread_index`.
+    async fn receive_replies(
+        &self,
+        reader: &mut FrameReader,
+        geometry: &Geometry,
+        thread_index: usize,
+    ) -> io::Result<usize> {
         loop {
             match reader.read_message(MAX_MESSAGE_BYTES).await? {
                 UploadReply::Block { slice, block } => {
-                    self.receive_block(reader, geometry, BlockAddress { site: self.site, slice, block }).await?;
+                    let address = BlockAddress { site: self.site, slice, block };
+                    let site_thread = self.receive_block(reader, geometry, address).await?;
+                    if let Some(site_thread) = site_thread.filter(|index| *index != thread_index) {
+                        return Ok(site_thread);
+                    }
                 }
                 UploadReply::Proof { slice, proof } => {
-                    self.update_engine(|engine| engine.handle_proof(self.site, slice, &proof))
+                    self.update_engine(|engine| engine.handle_proof(self.site, slice, &proof));
                 }
                 UploadReply::Pong => {
                     let sent_at = self.unanswered_pings.lock().pop_front();
@@ -170,12 +215,13 @@ impl Upload<'_> {
         }
     }
 
+    /// Returns the site's thread, unless the connection has been replaced or closed.
     async fn receive_block(
         &self,
         reader: &mut FrameReader,
         geometry: &Geometry,
         address: BlockAddress,
-    ) -> io::Result<()> {
+    ) -> io::Result<Option<usize>> {
         let is_expected =
             self.get_current_round(&mut self.node.state.lock()).map(|live| live.engine.is_block_expected(address));
         match is_expected {
@@ -195,7 +241,9 @@ impl Upload<'_> {
         let checksum = SliceChecksum::from_block(address.block, buffer.get_bytes());
 
         self.node.received_bytes.fetch_add(length as u64, Ordering::Relaxed);
-        self.update_engine(|engine| engine.handle_block(address, buffer.into(), checksum, self.node.get_time()));
-        Ok(())
+        Ok(self.update_engine(|engine| {
+            engine.handle_block(address, buffer.into(), checksum, self.node.get_time());
+            engine.get_site_thread(self.site)
+        }))
     }
 }

@@ -22,6 +22,7 @@ fn build_scenario(spool_policy: SpoolPolicy, disk_rate: f64, change: fn(usize, &
     let limits = Limits {
         memory_block_count: 1600,
         upload_connection_limit: 512,
+        thread_count: 1,
         spool_limit_bytes: u64::MAX,
         spool_policy,
         max_ingress: None,

@@ -57,6 +57,7 @@ impl Default for Config {
             limits: Limits {
                 memory_block_count: 1024,
                 upload_connection_limit: 128,
+                thread_count: 2,
                 spool_limit_bytes: 0,
                 spool_policy: SpoolPolicy::None,
                 max_ingress: None,
@@ -127,6 +128,7 @@ impl Config {
             limits: Limits {
                 memory_block_count: (group_size + 2) * choose_value(random, &[1, 2, 4, 30]),
                 upload_connection_limit: group_size * choose_value(random, &[1, 2, 20]),
+                thread_count: 1 + seed as usize % 3,
                 spool_limit_bytes: choose_value(random, &[0, 300, u64::MAX, u64::MAX]),
                 spool_policy: choose_value(random, &[SpoolPolicy::None, SpoolPolicy::Adaptive, SpoolPolicy::All]),
                 max_ingress: None,

@@ -5,7 +5,7 @@ use std::io;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::stream::{StreamReader, StreamWriter};
+use crate::stream::{StreamReader, StreamWriter, adopt_streams};
 
 const HEADER_BYTES: usize = size_of::<u32>();
 /// A frame buffer starts at this size at most, and keeps at most this capacity between frames.
@@ -55,6 +55,12 @@ impl FrameDecoder {
         self.buffer.shrink_to(IDLE_BUFFER_BYTES);
         result
     }
+}
+
+/// Moves the two halves of one connection to the current runtime, whose thread then gets the socket's events.
+pub fn adopt_connection(reader: FrameReader, writer: FrameWriter) -> io::Result<(FrameReader, FrameWriter)> {
+    let (read_stream, write_stream) = adopt_streams(reader.stream, writer.stream)?;
+    Ok((FrameReader { stream: read_stream, ..reader }, FrameWriter { stream: write_stream, ..writer }))
 }
 
 /// The receiving half of a connection. The end of the stream is an `UnexpectedEof` error.

@@ -10,6 +10,6 @@ mod stream;
 mod tls;
 
 pub use control::{ControlClient, MAX_CONTROL_MESSAGE_BYTES};
-pub use frame::{FrameDecoder, FrameReader, FrameWriter};
+pub use frame::{FrameDecoder, FrameReader, FrameWriter, adopt_connection};
 pub use rate_limiter::RateLimiter;
 pub use tls::{Connection, ExpectedPeer, TlsContext, bind_listener};

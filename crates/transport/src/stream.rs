@@ -93,6 +93,13 @@ impl Backlog {
     }
 }
 
+/// Registers the socket of a session's two directions with the current runtime instead of its previous one.
+pub(crate) fn adopt_streams(reader: StreamReader, writer: StreamWriter) -> io::Result<(StreamReader, StreamWriter)> {
+    let socket = reader.socket.reunite(writer.socket).map_err(io::Error::other)?;
+    let (read_half, write_half) = TcpStream::from_std(socket.into_std()?)?.into_split();
+    Ok((StreamReader { socket: read_half, ..reader }, StreamWriter { socket: write_half, ..writer }))
+}
+
 pub(crate) struct StreamReader {
     socket: OwnedReadHalf,
     cipher: RecordCipher,

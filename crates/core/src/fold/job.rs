@@ -1,4 +1,4 @@
-//! The arithmetic of one row, which the caller runs outside the engine and so on any core.
+//! The arithmetic of one row, which the caller runs outside the engine and so on several cores.
 
 use std::time::Duration;
 
@@ -38,6 +38,8 @@ pub struct Input<B> {
 pub struct FoldJob<B> {
     pub task: TaskId,
     pub block: u32,
+    /// The thread that has received the inputs.
+    pub thread_index: usize,
     pub totals: Totals<B>,
     pub inputs: Vec<Input<B>>,
     /// The pass has no upstream, so its first site is the lowest of the round.
@@ -59,7 +61,7 @@ pub struct FoldOutcome<B> {
 impl<B: BlockBuffer> FoldJob<B> {
     /// `allocate` returns a buffer of the given length with any content.
     pub fn execute(self, geometry: &Geometry, allocate: impl Fn(usize) -> B) -> FoldOutcome<B> {
-        let Self { task, block, totals, inputs, is_first_pass, divisor } = self;
+        let Self { task, block, totals, inputs, is_first_pass, divisor, .. } = self;
         let lanes = geometry.get_block_lanes(task.key.slice, block);
         let mut upstream_checksum = SliceChecksum::default();
         let mut buffer = match totals {

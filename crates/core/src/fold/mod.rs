@@ -51,6 +51,8 @@ pub struct Limits {
     /// How many block buffers may be in use or requested. It is at least the largest pass's site count plus 2.
     pub memory_block_count: usize,
     pub upload_connection_limit: usize,
+    /// Each pass's sites are divided among this many threads, in consecutive runs.
+    pub thread_count: usize,
     pub spool_limit_bytes: u64,
     pub spool_policy: SpoolPolicy,
     /// The configured ingress limit in bytes per second.

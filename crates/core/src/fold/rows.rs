@@ -4,12 +4,18 @@ use std::ops::Range;
 
 use super::pass::{Contribution, ROW_OVERHEAD_BLOCKS, Row, Stage};
 use super::{Action, BlockAddress, Engine, FoldJob, FoldOutcome, Input, TaskId, Totals, UpstreamSource};
-use crate::chain::{SumKey, SumKind};
+use crate::chain::{Pass, SumKey, SumKind};
 use crate::digest::SliceChecksum;
-use crate::ids::SliceIndex;
+use crate::ids::{SiteId, SliceIndex};
 
 /// A write waits for this many rows while the task has open ones, because most of its cost is per call.
 const MIN_WRITE_BLOCKS: usize = 8;
+
+/// Consecutive sites share a thread, so a row's totals change cores only `thread_count` times. The group's index
+/// spreads passes that have fewer sites than there are threads.
+fn choose_thread(pass: &Pass, position: usize, thread_count: usize) -> usize {
+    (position * thread_count / pass.sites.len().max(1) + pass.group_index as usize) % thread_count
+}
 
 impl<B: Clone> Engine<B> {
     /// Reserves memory for the task's next rows and asks for their upstream blocks and inputs.
@@ -127,7 +133,16 @@ impl<B: Clone> Engine<B> {
         }
     }
 
-    /// Hands out the row's totals with the inputs whose turn has come, if there are any.
+    /// Returns the thread that adds the site's blocks, and so should receive them.
+    pub fn get_site_thread(&self, site: SiteId) -> usize {
+        let thread_count = self.limits.thread_count;
+        match self.sites.get(&site).and_then(|state| state.positions.first()) {
+            Some(&(index, position)) => choose_thread(&self.passes[index].plan, position, thread_count),
+            None => (site.0 % thread_count as u64) as usize,
+        }
+    }
+
+    /// Hands out the row's totals with the inputs of one thread whose turn has come, if there are any.
     fn start_job(&mut self, index: usize, slice: SliceIndex, block: u32) {
         let pass = &mut self.passes[index];
         let task = pass.tasks.get_mut(&slice).expect("the row's task exists");
@@ -138,12 +153,24 @@ impl<B: Clone> Engine<B> {
             Stage::AwaitingInput(totals) if has_work => totals,
             stage => return row.stage = stage,
         };
-        let inputs: Vec<Input<B>> = row.inputs[row.next_position..].iter_mut().map_while(Option::take).collect();
+        let get_thread = |position| choose_thread(&pass.plan, position, self.limits.thread_count);
+        let thread_index = get_thread(row.next_position);
+        let take_input =
+            |input: &mut Option<Input<B>>| input.take_if(|input| get_thread(input.position) == thread_index);
+        let inputs: Vec<Input<B>> = row.inputs[row.next_position..].iter_mut().map_while(take_input).collect();
         row.next_position += inputs.len();
         let is_mean_due = row.next_position == row.inputs.len() && pass.plan.name.kind == SumKind::Final;
         let divisor = is_mean_due.then_some(pass.plan.total_weight);
         let is_first_pass = pass.plan.upstream.is_none();
-        self.actions.push(Action::Fold(FoldJob { task: id, block, totals, inputs, is_first_pass, divisor }));
+        self.actions.push(Action::Fold(FoldJob {
+            task: id,
+            block,
+            thread_index,
+            totals,
+            inputs,
+            is_first_pass,
+            divisor,
+        }));
     }
 
     pub fn handle_folded(&mut self, outcome: FoldOutcome<B>) {
