@@ -98,6 +98,8 @@ pub struct Engine<B> {
     chain: Vec<Pass>,
     /// The same without the suspects. Empty when there is none.
     speculative_chain: Vec<Pass>,
+    /// The accepted group count and the suspects from which both chains were built.
+    chain_inputs: (u32, Vec<SiteId>),
     runnable_group_count: u32,
     /// The groups from this index on are too far beyond the connected sites to have tasks yet.
     near_group_count: u32,
@@ -155,6 +157,7 @@ impl<B: Clone> Engine<B> {
             base: None,
             chain: Vec::new(),
             speculative_chain: Vec::new(),
+            chain_inputs: (0, Vec::new()),
             runnable_group_count: 0,
             near_group_count: 0,
             disk_bytes: u64::MAX,

@@ -47,6 +47,8 @@ pub(super) struct Task<B> {
     /// One for each of the pass's sites. Empty until the first row is admitted.
     pub contributions: Vec<Contribution>,
     pub upstream_checksum: SliceChecksum,
+    /// The contributions match their sites' digests, and the seal waits for the upstream sum's.
+    pub are_contributions_checked: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -122,6 +124,7 @@ impl<B> Task<B> {
         Self {
             id,
             phase: Phase::Folding,
+            are_contributions_checked: false,
             block_count,
             written_count: 0,
             writing_count: 0,

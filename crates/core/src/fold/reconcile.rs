@@ -17,8 +17,28 @@ impl<B: Clone> Engine<B> {
         self.slices.clone_from(&assignment.slices);
         self.share = Share::measure(&self.geometry, &self.slices);
         self.runnable_group_count = assignment.runnable_group_count;
-        let is_accepted = |pass: &Pass| pass.group_index < assignment.accepted_group_count;
+        // Most assignments change only the copy orders, and building the chains hashes every site.
+        let chain_inputs = (assignment.accepted_group_count, assignment.suspects.clone());
+        if !assignment.changed_members.is_empty() || self.chain_inputs != chain_inputs {
+            self.chain_inputs = chain_inputs;
+            self.rebuild_chains(assignment);
+        }
 
+        let live_names = self.get_live_names();
+        self.sealed.retain(|key, _| live_names.contains(&key.name));
+        for (&slice, expected) in assignment.slices.iter().zip(&assignment.base_digests) {
+            if let Some(key) = self.base.map(|name| SumKey { name, slice })
+                && self.sealed.get(&key).is_some_and(|digest| digest != expected)
+            {
+                self.sealed.remove(&key);
+                self.actions.push(Action::DiscardSum(key));
+            }
+        }
+        self.reconcile_passes();
+    }
+
+    fn rebuild_chains(&mut self, assignment: &RoundAssignment) {
+        let is_accepted = |pass: &Pass| pass.group_index < assignment.accepted_group_count;
         self.chain = build_chain(&self.shape, &self.members, &[]);
         self.base = self.chain.iter().rfind(|pass| is_accepted(pass)).map(|pass| pass.name);
         self.chain.retain(|pass| !is_accepted(pass));
@@ -39,18 +59,6 @@ impl<B: Clone> Engine<B> {
         for (site, offer) in offers {
             self.sites.entry(site).or_insert_with(|| SiteState::new(offer));
         }
-
-        let live_names = self.get_live_names();
-        self.sealed.retain(|key, _| live_names.contains(&key.name));
-        for (&slice, expected) in assignment.slices.iter().zip(&assignment.base_digests) {
-            if let Some(key) = self.base.map(|name| SumKey { name, slice })
-                && self.sealed.get(&key).is_some_and(|digest| digest != expected)
-            {
-                self.sealed.remove(&key);
-                self.actions.push(Action::DiscardSum(key));
-            }
-        }
-        self.reconcile_passes();
     }
 
     /// Sets the disk space that this round's sums and spool may take, what they hold already included.

@@ -26,13 +26,18 @@ impl<B: Clone> Engine<B> {
             let proven = self.sites[&pass.plan.sites[*position].0].slices[&slice].digest;
             proven != Some(task.contributions[*position].checksum.to_digest())
         };
-        if let Some(position) = (0..pass.plan.sites.len()).find(is_mismatched) {
+        if !task.are_contributions_checked
+            && let Some(position) = (0..pass.plan.sites.len()).find(is_mismatched)
+        {
             let cause = format!("the bytes of slice {slice} do not match the offered digest");
             return self.reject_input(index, slice, position, cause);
         }
         if let Some(name) = pass.plan.upstream {
             match self.sealed.get(&SumKey { name, slice }) {
-                None => return,
+                None => {
+                    self.passes[index].tasks.get_mut(&slice).expect("the task exists").are_contributions_checked = true;
+                    return;
+                }
                 Some(digest) if *digest != task.upstream_checksum.to_digest() => {
                     return self.reject_upstream(index, slice);
                 }
