@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Leader;
-use super::aggregators::{Aggregator, AggregatorIndex, Aggregators, SumCopy};
-use crate::chain::SumKey;
+use super::aggregators::{Aggregator, AggregatorIndex, Aggregators, SumCopy, get_key_range};
+use super::live::LiveState;
+use crate::chain::{Pass, SumKey};
 use crate::cluster::{Acceptance, ClusterState, get_required_copy_count};
 use crate::digest::Digest;
 use crate::ids::{RoundId, SliceIndex};
@@ -15,6 +16,9 @@ const REPLICA_FANOUT: usize = 8;
 /// How many repairs one aggregator is ordered to receive, between rounds and during one.
 const IDLE_REPAIR_LIMIT: usize = 8;
 const BUSY_REPAIR_LIMIT: usize = 1;
+/// No further checkpoint gets orders while this many sums are being copied. Each tick and each assignment costs time in
+/// proportion to the orders, so an unlimited backlog would slow down the copies that reduce it.
+const MAX_CHECKPOINT_TRANSFER_COUNT: usize = 2048;
 /// A second destination is added after this long, plus `COPY_TIMEOUT_FACTOR` times the expected transfer time, in
 /// which neither the source nor the destination has completed any copy.
 const MIN_COPY_TIMEOUT_MS: u64 = 3000;
@@ -219,6 +223,19 @@ impl Planner<'_> {
         }
     }
 
+    /// A superseded checkpoint is copied only if that has begun, so acceptance keeps up with a fold that outruns the copies.
+    fn plan_checkpoints(&mut self, live: &LiveState) {
+        let Self { aggregators, previous, .. } = *self;
+        let (superseded, current) = live.checkpoints.split_at(live.find_last_sealed_index(aggregators));
+        let is_started = |pass: &&Pass| previous.range(get_key_range(pass.name)).next().is_some();
+        for pass in superseded.iter().filter(is_started).chain(current) {
+            if self.transfers.len() >= MAX_CHECKPOINT_TRANSFER_COUNT {
+                break;
+            }
+            aggregators.iterate_reported_keys(pass.name).for_each(|key| self.plan_checkpoint(key));
+        }
+    }
+
     fn plan_checkpoint(&mut self, key: SumKey) {
         let owner = self.get_owner(key.slice);
         if let Some(copy) = self.aggregators.iterate_copies(key).min_by_key(|copy| Some(copy.holder) != owner) {
@@ -261,8 +278,8 @@ impl Leader {
         if let Some(base) = base {
             planner.plan_base(base);
         }
-        for pass in self.live.iter().flat_map(|live| &live.checkpoints) {
-            aggregators.iterate_reported_keys(pass.name).for_each(|key| planner.plan_checkpoint(key));
+        if let Some(live) = &self.live {
+            planner.plan_checkpoints(live);
         }
         let unreachable_sources = std::mem::take(&mut planner.unreachable_sources);
 

@@ -178,6 +178,17 @@ impl LiveState {
         Some(Acceptance { name: pass.name, holders, slices })
     }
 
+    /// Returns the index in `checkpoints` of the last decided one whose slices are all sealed, or 0. Its acceptance
+    /// would make those before it needless.
+    pub fn find_last_sealed_index(&self, aggregators: &Aggregators) -> usize {
+        let is_sealed = |pass: &Pass| {
+            let mut keys = self.geometry.iterate_slices().map(|slice| SumKey { name: pass.name, slice });
+            pass.group_index < self.decided_group_count
+                && keys.all(|key| aggregators.iterate_copies(key).next().is_some())
+        };
+        self.checkpoints.iter().rposition(is_sealed).unwrap_or(0)
+    }
+
     /// Returns the name of the final pass, if the chain has one.
     pub fn get_final_name(&self) -> Option<SumName> {
         self.checkpoints.last().map(|pass| pass.name)

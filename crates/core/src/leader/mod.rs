@@ -205,10 +205,12 @@ impl Leader {
         self.coordinator_states = states;
     }
 
-    /// Sets which aggregators have an open connection. One that has closed them all is dead rather than late.
+    /// Sets which aggregators have an open connection. One that closes them all at once has exited.
     pub fn set_connected_aggregators(&mut self, is_connected: impl Fn(&NodeName) -> bool) {
         for (_, aggregator) in self.aggregators.iterate_entries_mut() {
-            aggregator.is_disconnected = aggregator.resources.is_some() && !is_connected(&aggregator.spec.name);
+            let is_disconnected = aggregator.resources.is_some() && !is_connected(&aggregator.spec.name);
+            aggregator.disconnected_at =
+                is_disconnected.then(|| aggregator.disconnected_at.unwrap_or(self.clock.get_now()));
         }
     }
 

@@ -18,6 +18,9 @@ use crate::protocol::assignment::CopyOrder;
 use crate::protocol::report::{Resources, RoundProgress};
 use crate::settings::{NodeRole, NodeSpec};
 
+/// Below the 2 s after which a running aggregator closes a connection that has not answered.
+const MAX_EXIT_SILENCE_MS: u64 = 1500;
+
 /// Stays valid for the leader's lifetime, also after the node is removed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct AggregatorIndex(pub usize);
@@ -48,8 +51,8 @@ pub(super) struct Aggregator {
     pub sums: BTreeSet<SumKey>,
     pub applied_version: Version,
     pub resources: Option<Resources>,
-    /// It had a connection to this leader, and has closed them all.
-    pub is_disconnected: bool,
+    /// Since when it has had no connection to this leader, after it had one.
+    pub disconnected_at: Option<u64>,
     /// Its ingress rate relative to the median aggregator's: exactly 1.0 unless it differs by more than noise.
     pub speed: f64,
     /// Its speed when the last round ended.
@@ -88,7 +91,7 @@ impl Aggregator {
             sums: BTreeSet::new(),
             applied_version: Version::default(),
             resources: None,
-            is_disconnected: false,
+            disconnected_at: None,
             speed: 1.0,
             previous_speed: 1.0,
             progress: None,
@@ -105,6 +108,11 @@ impl Aggregator {
 
     pub fn is_up(&self) -> bool {
         self.liveness == Liveness::Up
+    }
+
+    /// Returns whether it closed its connections so soon after a report that no request of its own had timed out.
+    pub fn has_exited(&self) -> bool {
+        self.disconnected_at.is_some_and(|at| at < self.reported_at + MAX_EXIT_SILENCE_MS)
     }
 
     pub fn is_disk_failing(&self) -> bool {
@@ -144,6 +152,11 @@ pub(super) struct SumCopy {
     pub holder: AggregatorIndex,
     pub digest: Digest,
     pub byte_count: u64,
+}
+
+/// Returns the range that holds every slice of `name`.
+pub(super) fn get_key_range(name: SumName) -> RangeInclusive<SumKey> {
+    SumKey { name, slice: SliceIndex(0) }..=SumKey { name, slice: SliceIndex(u32::MAX) }
 }
 
 pub(super) struct Aggregators {
@@ -219,8 +232,7 @@ impl Aggregators {
 
     /// Returns the slices of `name` that any aggregator has reported.
     pub fn iterate_reported_keys(&self, name: SumName) -> impl Iterator<Item = SumKey> {
-        let get_key = |slice| SumKey { name, slice: SliceIndex(slice) };
-        self.inventory.range(get_key(0)..=get_key(u32::MAX)).map(|(&key, _)| key)
+        self.inventory.range(get_key_range(name)).map(|(&key, _)| key)
     }
 
     /// Returns the aggregator that `holder` names, if that is its current incarnation.

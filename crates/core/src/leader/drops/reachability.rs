@@ -94,9 +94,9 @@ impl Aggregators {
     pub(in crate::leader) fn mark_unreachable(&mut self, index: AggregatorIndex, cause: &str) -> bool {
         let count_aggregators =
             |predicate: fn(&_) -> bool| self.iterate_entries().filter(|(_, a)| predicate(a)).count();
-        let is_expendable =
+        let can_exclude =
             count_aggregators(|a| a.can_own()) > count_aggregators(|a| a.is_unreachable && a.can_store()) + 1;
-        if is_expendable && !self[index].is_unreachable {
+        if can_exclude && !self[index].is_unreachable {
             self.exclude_aggregator(index, cause);
         }
         self[index].is_unreachable

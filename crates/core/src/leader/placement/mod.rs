@@ -1,6 +1,6 @@
 //! Moving slices: away from lost aggregators, and into proportion with the aggregators' speeds.
 
-mod relief;
+mod live_balance;
 
 use std::collections::BTreeMap;
 
@@ -13,13 +13,13 @@ use crate::ids::SliceIndex;
 
 /// When most aggregators are silent the fault is more likely the leader's or the network's, so slices move later.
 const MAJORITY_REPORT_TIMEOUT_MS: u64 = 6000;
-/// A silent aggregator that has not closed its connections may only be late. It keeps its slices for this fraction of
+/// A silent aggregator that has not exited may only be late. It keeps its slices for this fraction of
 /// the round's expected duration, which bounds the cost if it is lost, and at most for `MAX_LATE_REPORT_TIMEOUT_MS`.
 const LATE_REPORT_ROUND_FRACTION: f64 = 0.1;
 const MAX_LATE_REPORT_TIMEOUT_MS: u64 = 15_000;
-const RELIEF_INTERVAL_MS: u64 = 500;
+const LIVE_BALANCE_INTERVAL_MS: u64 = 500;
 /// Moves during a round must promise a gain for this long without a pause, and after the last move.
-const RELIEF_CONFIRMATION_MS: u64 = 3000;
+const LIVE_BALANCE_CONFIRMATION_MS: u64 = 3000;
 /// An aggregator gets more than the average number of slices only if its disk holds this many sums of each.
 const SUMS_PER_SLICE: u64 = 8;
 
@@ -28,7 +28,7 @@ type Moves = Vec<(SliceIndex, AggregatorIndex)>;
 /// The state of placement in the live round.
 #[derive(Default)]
 pub(super) struct PlacementTimers {
-    next_relief_at: u64,
+    next_live_balance_at: u64,
     /// Since when moves have promised a gain.
     gain_since: Option<u64>,
 }
@@ -75,7 +75,7 @@ fn describe_loss(owner: &Aggregator, now: u64) -> String {
     let silent_ms = now - owner.reported_at;
     match owner.liveness {
         _ if owner.is_draining => "it is draining".into(),
-        Liveness::Down if owner.is_disconnected => {
+        Liveness::Down if owner.has_exited() => {
             format!("it is disconnected and has not reported for {silent_ms} ms")
         }
         Liveness::Down => format!("it has not reported for {silent_ms} ms"),
@@ -97,7 +97,7 @@ impl Leader {
         } else if live.is_none_or(|(_, round)| round.members.is_empty()) {
             let moves = plan_balance(list_loads(&self.aggregators, state));
             self.propose_planned_moves(state, moves, |owner| format!("its relative speed is {:.2}", owner.speed));
-        } else if let Some((moves, gain_seconds)) = self.confirm_relief(state) {
+        } else if let Some((moves, gain_seconds)) = self.confirm_live_balance(state) {
             self.propose_planned_moves(state, moves, |owner| {
                 format!("its relative speed is {:.2}, and the moves should gain {gain_seconds:.1} s", owner.speed)
             });
@@ -125,18 +125,18 @@ impl Leader {
     }
 
     /// Measures the speeds, and returns the moves that shorten the live round once their gain has lasted.
-    fn confirm_relief(&mut self, state: &ClusterState) -> Option<(Moves, f64)> {
+    fn confirm_live_balance(&mut self, state: &ClusterState) -> Option<(Moves, f64)> {
         let (now, timers, aggregators) = (self.clock.get_now(), &mut self.placement_timers, &mut self.aggregators);
-        if now < timers.next_relief_at {
+        if now < timers.next_live_balance_at {
             return None;
         }
-        timers.next_relief_at = now + RELIEF_INTERVAL_MS;
+        timers.next_live_balance_at = now + LIVE_BALANCE_INTERVAL_MS;
         let plan = aggregators.update_speeds().and_then(|median_rate| {
             let live = self.live.as_ref().filter(|live| !live.sites.is_overloaded)?;
-            relief::plan_relief(aggregators, list_loads(aggregators, state), live, median_rate, now)
+            live_balance::plan_live_balance(aggregators, list_loads(aggregators, state), live, median_rate, now)
         });
         timers.gain_since = plan.as_ref().map(|_| timers.gain_since.unwrap_or(now).max(aggregators.moved_at));
-        plan.filter(|_| timers.gain_since.is_some_and(|since| now - since >= RELIEF_CONFIRMATION_MS))
+        plan.filter(|_| timers.gain_since.is_some_and(|since| now - since >= LIVE_BALANCE_CONFIRMATION_MS))
     }
 
     /// Returns how long an aggregator that may only be late keeps its slices.
@@ -175,7 +175,7 @@ fn plan_evacuation(
     let is_lost = |owner: &Aggregator| match owner.liveness {
         _ if owner.is_draining => true,
         Liveness::Down => {
-            let timeout_ms = if owner.is_disconnected { timeout_ms } else { timeout_ms.max(late_timeout_ms) };
+            let timeout_ms = if owner.has_exited() { timeout_ms } else { timeout_ms.max(late_timeout_ms) };
             live.is_some() && now - owner.reported_at.max(observed_since) >= timeout_ms
         }
         Liveness::Up => !owner.can_own(),

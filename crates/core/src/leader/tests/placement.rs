@@ -85,6 +85,18 @@ fn add_second_destination_when_a_copy_times_out() {
 }
 
 #[test]
+fn limit_the_copy_orders_and_skip_superseded_checkpoints() {
+    let mut harness = Harness::new(32, 4, 1024);
+    harness.start_round(Some(1));
+    let checkpoints = harness.fixture.build_chain().into_iter().filter(|pass| pass.group.is_checkpoint);
+    let names: Vec<_> = checkpoints.take(4).map(|pass| pass.name).collect();
+    names.iter().for_each(|&name| harness.seal_sum(name));
+    let order_counts = [(); 3].map(|()| harness.execute_copies().iter().sum::<usize>());
+    assert_eq!(order_counts, [2048, 1024, 0]);
+    assert_eq!(harness.fixture.get_round().acceptance.as_ref().map(|acceptance| acceptance.name), Some(names[3]));
+}
+
+#[test]
 fn keep_the_slices_of_a_source_whose_copies_complete_slowly() {
     let mut harness = Harness::new(2, 4, 64);
     harness.start_round(None);
@@ -233,6 +245,16 @@ fn give_no_larger_share_to_an_aggregator_without_the_disk_space() {
     harness.scripts[3].resources.disk_available_bytes = get_share_bytes(&harness.fixture.state) as u64;
     advance_timed_round(&mut harness, 40);
     harness.finish_pass(0);
+    assert_eq!(harness.count_slices(), [8; 4]);
+}
+
+#[test]
+fn keep_the_slices_of_a_late_aggregator_that_disconnects_after_its_own_timeout() {
+    let mut harness = start_timed_round([1.0; 4]);
+    harness.scripts[0].is_silent = true;
+    advance_timed_round(&mut harness, 2);
+    harness.leader.set_connected_aggregators(|name| *name != get_name(0));
+    advance_timed_round(&mut harness, 4);
     assert_eq!(harness.count_slices(), [8; 4]);
 }
 

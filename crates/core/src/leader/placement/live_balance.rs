@@ -45,7 +45,7 @@ impl Backlog {
 
 /// Returns the moves after which the round ends clearly sooner, and the seconds that they gain. A moved slice restarts
 /// from the base.
-pub(super) fn plan_relief(
+pub(super) fn plan_live_balance(
     aggregators: &Aggregators,
     loads: Vec<Load>,
     live: &LiveState,
