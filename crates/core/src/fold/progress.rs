@@ -100,12 +100,16 @@ impl<B: Clone> Engine<B> {
                 state.silent_time = Duration::ZERO;
             }
         }
+        // While all credit is within its round trip, no link has a queue, and only more credit would raise the rate.
+        let mut is_window_limited = !awaited.is_empty();
         for site in &awaited {
             let state = &self.sites[site];
             let waited = state.requests.front().map_or(state.silent_time, |request| self.now - request.issued_at);
             // A first connection can be late because this aggregator is busy with handshakes. Only the timeout judges that.
             let has_started = state.is_connected || state.delivered_bytes > 0;
-            let is_lagging = !is_busy && has_started && waited.as_secs_f64() > self.get_overdue_seconds(state);
+            let is_overdue = waited.as_secs_f64() > self.get_overdue_seconds(state);
+            let is_lagging = !is_busy && has_started && is_overdue;
+            is_window_limited &= !is_overdue;
             let state = self.sites.get_mut(site).expect("an awaited site is pending");
             state.silent_time += elapsed;
             state.lag_time += if is_lagging { elapsed } else { Duration::ZERO };
@@ -115,6 +119,7 @@ impl<B: Clone> Engine<B> {
         let times = &mut statistics.times;
         let bucket = match () {
             () if std::mem::take(&mut statistics.resend_balance) > 0 => &mut times.resend_ms,
+            () if is_window_limited => &mut times.credit_ms,
             () if is_busy && !awaited.is_empty() => &mut times.network_ms,
             () if statistics.writing_block_count > self.limits.memory_block_count / 4 => &mut times.disk_ms,
             () if self.is_memory_limited => &mut times.credit_ms,

@@ -111,7 +111,7 @@ pub struct TimeBreakdown {
     pub resend_ms: u64,
     /// Below capacity, waiting for sites that hold credit.
     pub site_ms: u64,
-    /// Below capacity, with no memory for more credit.
+    /// With no memory for more credit, or with too little credit to fill the round trip.
     pub credit_ms: u64,
     pub disk_ms: u64,
     /// With nothing to fold: waiting for offers, the cutoff or other aggregators.

@@ -178,6 +178,30 @@ impl PlanArguments {
         })
     }
 
+    /// `link_name` names the resource that sets the lower bound.
+    fn find_bottleneck(&self, upload: &Prediction, bound_seconds: f64, link_name: &'static str) -> &'static str {
+        if upload.disk_utilization > 0.85 {
+            return "aggregator disk";
+        }
+        if upload.round_seconds.is_some_and(|seconds| seconds <= bound_seconds * NEAR_BOUND_RATIO) {
+            return link_name;
+        }
+        let times = upload.times;
+        // A tick with both new and resent bytes counts for only one of them, so the byte counts divide the time.
+        let transfer_ms = times.network_ms + times.resend_ms;
+        let first_transfer_ms = (transfer_ms as f64 / upload.sent_bytes_per_accepted_byte.max(1.0)) as u64;
+        let surplus_network_ms = first_transfer_ms.saturating_sub((bound_seconds * 1e3) as u64);
+        let causes = [
+            (surplus_network_ms, if self.lose_aggregator { "the lost aggregator's slices" } else { link_name }),
+            (transfer_ms - first_transfer_ms, "resends after dropouts or late offers"),
+            (times.site_ms, "slow or stalled sites"),
+            (times.credit_ms, "aggregator memory"),
+            (times.disk_ms, "aggregator disk"),
+            (times.idle_ms, "late offers"),
+        ];
+        causes.into_iter().max().expect("there are causes").1
+    }
+
     fn build_forecast(&self) -> Result<Forecast> {
         self.workload.check_fault_counts()?;
         let link_rate = self.aggregator.max_ingress;
@@ -196,25 +220,14 @@ impl PlanArguments {
         let upload = predict_round(&scenario);
 
         let round_seconds = upload.round_seconds.unwrap_or(f64::INFINITY);
-        let times = upload.times;
-        let bottleneck = match () {
-            () if upload.disk_utilization > 0.85 => "aggregator disk",
-            () if round_seconds > lower_bound_seconds * NEAR_BOUND_RATIO => {
-                let causes = [
-                    (times.resend_ms, "resends after dropouts or late offers"),
-                    (times.site_ms, "slow or stalled sites"),
-                    (times.credit_ms, "aggregator memory"),
-                    (times.disk_ms, "aggregator disk"),
-                    (times.idle_ms, "late offers"),
-                ];
-                causes.into_iter().max().expect("there are causes").1
-            }
+        let link_name = match () {
             () if Capacity::default().compute_round_bound(&plans, size, size) >= Some(lower_bound_seconds) => {
                 "site uplinks"
             }
             () if self.get_cpu_rate() < link_rate => "aggregator CPU",
             () => "aggregator ingress",
         };
+        let bottleneck = self.find_bottleneck(&upload, lower_bound_seconds, link_name);
         let closes_in_time = round_seconds <= self.round_time.as_secs_f64();
         Ok(Forecast {
             upload,
