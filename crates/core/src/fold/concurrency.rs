@@ -50,7 +50,7 @@ struct Policy {
 
 /// While surplus senders cost nothing.
 const RELAXED_POLICY: Policy = Policy { headroom: 1.5, max_history_ratio: 1.0, hold_step: 1 };
-const EXPOSED_POLICY: Policy = Policy { headroom: 1.15, max_history_ratio: 1.4, hold_step: 3 };
+const RESEND_POLICY: Policy = Policy { headroom: 1.15, max_history_ratio: 1.4, hold_step: 3 };
 
 /// What the scheduler last did with the limit.
 #[derive(Clone, Copy, Default)]
@@ -69,12 +69,12 @@ pub(super) struct Conditions {
     /// The sites that hold credit, some of it from before a decrease.
     pub credited_site_count: usize,
     /// The round has lost a site, and the next loss would cost resends.
-    pub is_exposed: bool,
+    pub is_resend_likely: bool,
 }
 
 impl Conditions {
     fn get_policy(&self) -> Policy {
-        if self.is_exposed { EXPOSED_POLICY } else { RELAXED_POLICY }
+        if self.is_resend_likely { RESEND_POLICY } else { RELAXED_POLICY }
     }
 }
 

@@ -81,7 +81,7 @@ impl<B: Clone> Engine<B> {
             round_trip_seconds: round_trip.as_secs_f64(),
             pass_site_count: advancing().map(|index| self.passes[index].sender_count).max().unwrap_or(0),
             credited_site_count: self.sites.values().filter(is_sending).count(),
-            is_exposed: self.has_dropped_site && !(self.spool.is_insuring && self.is_spooling()),
+            is_resend_likely: self.has_dropped_site && !(self.spool.is_keeping_all_blocks && self.is_spooling()),
         }
     }
 
@@ -191,16 +191,17 @@ impl<B: Clone> Engine<B> {
             let is_streaming = pass.sender_count > 0 || pass.unadmitted_row_count == share_row_count;
             is_streaming && !pass.is_speculative && pass.unadmitted_row_count as f64 >= urgent_row_count
         };
-        let first_doubtful_group =
+        let first_suspect_group =
             self.passes.iter().find(|pass| pass.is_speculative).map_or(u32::MAX, |pass| pass.plan.group_index);
         let mut order: Vec<usize> =
             (0..self.passes.len()).filter(|&index| !self.passes[index].tasks.is_empty()).collect();
         order.sort_by_key(|&index| {
             let pass = &self.passes[index];
             // What follows a suspect is likely to be discarded, so without a spool the speculative passes go before it.
-            let is_doubtful =
-                !pass.is_speculative && pass.plan.group_index >= first_doubtful_group && !self.spool.is_insuring;
-            (is_doubtful, pass.is_speculative, Reverse(if is_urgent(pass) { pass.unadmitted_row_count } else { 0 }))
+            let follows_suspect = !pass.is_speculative
+                && pass.plan.group_index >= first_suspect_group
+                && !self.spool.is_keeping_all_blocks;
+            (follows_suspect, pass.is_speculative, Reverse(if is_urgent(pass) { pass.unadmitted_row_count } else { 0 }))
         });
         self.priority_order = order;
     }

@@ -16,7 +16,7 @@ use crate::ids::{SiteId, SliceIndex};
 use crate::settings::SpoolPolicy;
 
 /// Work that the ingress can repeat within this time is not worth writing to disk.
-const MIN_INSURED_SECONDS: f64 = 10.0;
+const MIN_KEEP_ALL_SECONDS: f64 = 10.0;
 /// The fold counts as blocked after this many ticks without a moving pass.
 const BLOCKED_TICK_COUNT: u32 = 4;
 const MAX_READING_COUNT: usize = 256;
@@ -29,7 +29,7 @@ pub(super) struct Spool<B> {
     reading_count: usize,
     reserved_site_count: u64,
     /// Whether every site's blocks are kept, or only those of barrier sites and those prefetched by a blocked fold.
-    pub is_insuring: bool,
+    pub is_keeping_all_blocks: bool,
     disk: DiskMeter,
     idle_tick_count: u32,
     pub is_fold_idle: bool,
@@ -47,7 +47,7 @@ impl<B> Default for Spool<B> {
             writing: HashMap::new(),
             reading_count: 0,
             reserved_site_count: 0,
-            is_insuring: false,
+            is_keeping_all_blocks: false,
             disk: DiskMeter::default(),
             idle_tick_count: 0,
             is_fold_idle: true,
@@ -170,7 +170,7 @@ impl<B: Clone> Engine<B> {
             return;
         }
         let is_selected =
-            self.spool.is_insuring || (self.is_keeping_leading_blocks() && self.is_leading_block(address));
+            self.spool.is_keeping_all_blocks || (self.is_keeping_leading_blocks() && self.is_leading_block(address));
         let is_overflow = (is_selected || is_prefetched) && self.is_write_queue_full();
         self.spool.disk.has_overflowed |= is_overflow;
         let is_required = is_prefetched || self.limits.spool_policy == SpoolPolicy::All;
@@ -227,7 +227,7 @@ impl<B: Clone> Engine<B> {
             return;
         }
         let ingress_seconds = self.get_remaining_bytes() as f64 / self.controller.capacity;
-        let is_long = self.controller.capacity > 0.0 && ingress_seconds > MIN_INSURED_SECONDS;
+        let is_long = self.controller.capacity > 0.0 && ingress_seconds > MIN_KEEP_ALL_SECONDS;
         let is_adaptive = self.limits.spool_policy == SpoolPolicy::Adaptive;
         if is_adaptive {
             let block_bytes = self.geometry.get_max_block_bytes() as f64;
@@ -237,7 +237,7 @@ impl<B: Clone> Engine<B> {
             self.spool.disk.handle_tick(self.controller.capacity / block_bytes, is_backlogged, can_recover);
         }
         let spool = &mut self.spool;
-        spool.is_insuring = !is_adaptive || (!spool.disk.is_slow && (spool.is_insuring || is_long));
+        spool.is_keeping_all_blocks = !is_adaptive || (!spool.disk.is_slow && (spool.is_keeping_all_blocks || is_long));
         spool.idle_tick_count = if spool.is_fold_idle { spool.idle_tick_count + 1 } else { 0 };
         let barriers = self.chain.iter().filter(|pass| pass.group.is_barrier);
         spool.barrier_sites = barriers.flat_map(|pass| &pass.sites).map(|(site, _)| *site).collect();
@@ -285,7 +285,7 @@ impl<B: Clone> Engine<B> {
 
     /// Reserves space and picks the sites to prefetch: barrier sites first.
     fn choose_spooled_sites(&mut self) {
-        let is_general = self.spool.is_insuring || self.spool.idle_tick_count >= BLOCKED_TICK_COUNT;
+        let is_general = self.spool.is_keeping_all_blocks || self.spool.idle_tick_count >= BLOCKED_TICK_COUNT;
         let mut candidates: Vec<SiteId> = self.spool.barrier_sites.iter().copied().collect();
         let sender_limit = candidates.len().saturating_add(self.spool.sender_allowance);
         if is_general {
