@@ -223,12 +223,13 @@ impl Planner<'_> {
         }
     }
 
-    /// A superseded checkpoint is copied only if that has begun, so acceptance keeps up with a fold that outruns the copies.
+    /// Of the superseded checkpoints, only the first whose copies have begun keeps its orders. Acceptance then keeps up
+    /// with a fold that outruns the copies.
     fn plan_checkpoints(&mut self, live: &LiveState) {
         let Self { aggregators, previous, .. } = *self;
         let (superseded, current) = live.checkpoints.split_at(live.find_last_sealed_index(aggregators));
         let is_started = |pass: &&Pass| previous.range(get_key_range(pass.name)).next().is_some();
-        for pass in superseded.iter().filter(is_started).chain(current) {
+        for pass in superseded.iter().find(is_started).into_iter().chain(current) {
             if self.transfers.len() >= MAX_CHECKPOINT_TRANSFER_COUNT {
                 break;
             }

@@ -84,16 +84,32 @@ fn add_second_destination_when_a_copy_times_out() {
     assert_eq!(count_orders(&mut harness), 2);
 }
 
+fn list_checkpoint_names(harness: &Harness) -> Vec<SumName> {
+    harness.fixture.build_chain().iter().filter(|pass| pass.group.is_checkpoint).map(|pass| pass.name).collect()
+}
+
 #[test]
-fn limit_the_copy_orders_and_skip_superseded_checkpoints() {
-    let mut harness = Harness::new(32, 4, 1024);
+fn skip_superseded_checkpoints_when_the_copies_fall_behind() {
+    let mut harness = Harness::new(32, 4, 4);
     harness.start_round(Some(1));
-    let checkpoints = harness.fixture.build_chain().into_iter().filter(|pass| pass.group.is_checkpoint);
-    let names: Vec<_> = checkpoints.take(4).map(|pass| pass.name).collect();
-    names.iter().for_each(|&name| harness.seal_sum(name));
-    let order_counts = [(); 3].map(|()| harness.execute_copies().iter().sum::<usize>());
-    assert_eq!(order_counts, [2048, 1024, 0]);
+    let names = list_checkpoint_names(&harness);
+    names[..4].iter().for_each(|&name| harness.seal_sum(name));
+    let orders = (0..4).flat_map(|index| harness.get_assignment(index).copies);
+    assert_eq!(orders.map(|order| order.sum.key.name).collect::<BTreeSet<_>>(), [names[0], names[3]].into());
+    harness.execute_copies();
     assert_eq!(harness.fixture.get_round().acceptance.as_ref().map(|acceptance| acceptance.name), Some(names[3]));
+}
+
+#[test]
+fn limit_the_copy_orders_while_one_slice_lags() {
+    let mut harness = Harness::new(32, 4, 1025);
+    harness.start_round(Some(1));
+    for &name in &list_checkpoint_names(&harness)[..3] {
+        let keys = (1..1025).map(|slice| SumKey { name, slice: SliceIndex(slice) });
+        harness.scripts[0].sums.extend(keys);
+    }
+    harness.run_for(REPORT_INTERVAL_MS);
+    assert_eq!([(); 3].map(|()| harness.execute_copies().iter().sum::<usize>()), [2048, 1024, 0]);
 }
 
 #[test]
