@@ -11,7 +11,7 @@ that uses only what a user sees, and that was written from the promises without 
 |---|---|---|
 | Partitions | TCP proxies on the advertised addresses; one namespace for each node; one namespace for each cluster | The last. A proxy cannot tell who dials, and one namespace a node needs other addresses than `local start` writes. Each process runs under its own group ID, which nftables copies into the connection mark. That gives both kinds of one-way fault: by packet direction, and by who dials |
 | Expected output | Store the updates; regenerate them from seeds | Seeds. The history of 20 rounds is a small text file, and the checker needs no cluster |
-| Two copies | Search the data directories; kill an aggregator at the commit and download | The kill, which does not depend on the file format. It comes at once, because repair would hide a commit with one copy |
+| Two copies | Search the data directories; kill an aggregator at the commit and download | Both. The kill does not depend on the file format, and comes at once, because repair would hide a commit with one copy. It tests one machine in one round of many, and a reader repairs a wrong copy unnoticed, so every commit's files are also compared with the reference |
 | Memory | A cgroup; sampling /proc and `cachestat` | Sampling, which needs no privilege. Apart from resident memory, whose peak the kernel keeps, it can miss a peak shorter than 0.2 s, and it counts queued socket bytes without the kernel's overhead, so `--enforce-memory` remains the stricter check |
 
 ## What it found
@@ -24,6 +24,8 @@ that uses only what a user sees, and that was written from the promises without 
 - With the cutoff equal to the deadline, a site that offered 6 s before it and needed 9 s was accepted, with a third of its
   bytes sent after the deadline. The only earlier test used a site five times too slow, and the harness has no near deadline.
   Since a site's lag counts from one round trip on, an overrun of 1 s is refused within 0.2 s of the deadline.
+- After the original holders of a round were drained and removed, read errors on their successors made `fetch` fail with
+  `data_lost`, although the files were intact.
 - The planted torn read at first changed nothing, because only node commands read `FAILPOINTS`.
 
 ## Wrong guesses
@@ -36,5 +38,9 @@ that uses only what a user sees, and that was written from the promises without 
   site is listed with a reason, or that a crash had not preceded an injected kill. Each now has a rule.
 - A process that is exiting has no command line, but still holds its lock. Starting the node at that moment failed (seed 1001).
 - The first overload tests offered no ALPN name, so their idle connections were refused early and tested little.
-- In one run a `submit` ended by SIGHUP, which the harness never sends, and its site was rightly dropped (seed 1007). The
-  sender was not found. The same seed had no violation in an earlier run.
+- In one run a `submit` ended by SIGHUP, which the harness never sends, and its site was rightly dropped (seed 1007). Seed
+  26000 repeated it. The signal reached a paused `submit` when the shell that had started the run in the background exited, and
+  a paused `sleep` gets it too. Start a long run with `setsid`.
+- `cp` restored a disk, and its dirty pages counted as the node's: 120 MB under a 128 MB cap, against 40 MB otherwise. The
+  restored files are now synced before the node starts.
+- With updates of 4 MB, no random round reached the 4 MiB from which a sum is forwarded. Slice counts are now an option.

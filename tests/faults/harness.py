@@ -11,10 +11,18 @@ from pathlib import Path
 
 import numpy as np
 
-from tests.faults.history import HistoryWriter, Incident, MachineFault, MemoryPeak, Settings, StoredCopies
+from tests.faults.history import (
+    Cutoff,
+    HistoryWriter,
+    Incident,
+    MachineFault,
+    MemoryPeak,
+    Settings,
+    StoredCopies,
+)
 from tests.faults.machine_faults import KIND_WEIGHTS, FaultInjector, FaultPlan
 from tests.faults.recorder import Recorder
-from tests.faults.sites import PUNCTUAL_WEIGHTS, RoundEvents, choose_site_plans, run_site
+from tests.faults.sites import PUNCTUAL_WEIGHTS, RoundEvents, SitePlan, choose_site_plans, run_site
 from tests.faults.stored_sums import list_copies, list_leftover_files
 from tests.support.cluster import Cluster
 from tests.support.command import FAILPOINTS_BINARY, wait_until
@@ -28,6 +36,7 @@ KEEP_ROUNDS = 4
 MEMORY_LIMIT_BYTES = 256_000_000
 OPERATOR_ABORT_PROBABILITY = 0.03
 LEADER_PAUSE_PROBABILITY = 0.3
+TIMED_CUTOFF_PROBABILITY = 0.2
 
 
 @dataclass(frozen=True)
@@ -150,28 +159,43 @@ class _Harness:
         pass_size = generator.choice([1, 2, 3, None])
         is_aborted = generator.random() < OPERATOR_ABORT_PROBABILITY
         fault = self.injector.choose_fault(generator, self.options.upload_seconds)
+        pauses_leader = generator.random() < LEADER_PAUSE_PROBABILITY and self.injector.spares_coordinators(
+            fault
+        )
+        pause_delay_seconds = generator.uniform(0, 2 * self.options.upload_seconds)
+        is_cutoff_timed = generator.random() < TIMED_CUTOFF_PROBABILITY
+        cutoff_ms = (
+            int(1000 * generator.uniform(1, 2) * self.options.upload_seconds) if is_cutoff_timed else 600_000
+        )
         with self.history.path.with_name("plans.log").open("a") as file:
             behaviours = {plan.site: plan.behaviour for plan in site_plans}
-            print(time.time(), self.recorder.last_round + 1, f"{pass_size=}", fault, behaviours, file=file)
+            print(
+                time.time(),
+                self.recorder.last_round + 1,
+                f"{pass_size=} {cutoff_ms=}",
+                fault,
+                behaviours,
+                file=file,
+            )
 
         self.injector.prepare_fault(fault)
-        number = self.recorder.open_round(SITES, MIN_SITES, cutoff="10m", deadline="20m", pass_size=pass_size)
+        open_start = time.time()
+        number = self.recorder.open_round(
+            SITES, MIN_SITES, cutoff=f"{cutoff_ms}ms", deadline="20m", pass_size=pass_size
+        )
+        timed_cutoff = Cutoff(number, open_start + cutoff_ms / 1000, time.time() + cutoff_ms / 1000)
         events = RoundEvents()
         sites = {
             plan: self.start_thread(run_site, self.recorder, number, plan, events) for plan in site_plans
         }
         threads = [*sites.values(), self.start_thread(self.run_fault, fault, events)]
-        if generator.random() < LEADER_PAUSE_PROBABILITY and self.injector.spares_coordinators(fault):
-            delay_seconds = generator.uniform(0, 2 * self.options.upload_seconds)
-            threads.append(self.start_thread(self.injector.pause_leader, delay_seconds))
+        if pauses_leader:
+            threads.append(self.start_thread(self.injector.pause_leader, pause_delay_seconds))
         try:
-            punctual = {
-                plan.site: thread for plan, thread in sites.items() if plan.behaviour in PUNCTUAL_WEIGHTS
-            }
-            self.wait_for_offers(number, punctual)
-            events.cutoff_starting.set()
-            if len(punctual) < len(sites):
-                self.recorder.cut_off_round(number)
+            if is_cutoff_timed:
+                self.wait_for_cutoff(timed_cutoff, events)
+            else:
+                self.cut_off_after_offers(number, sites, events)
             events.cutoff_done.set()
             if is_aborted:
                 self.recorder.abort_round(number)
@@ -223,14 +247,25 @@ class _Harness:
             self.history.add_record(MachineFault("extra:final-read", [node], "intact", start, time.time()))
             self.cluster.start_nodes(node)
 
-    def wait_for_offers(self, round_number: int, site_threads: dict[int, threading.Thread]) -> None:
+    def wait_for_cutoff(self, cutoff: Cutoff, events: RoundEvents) -> None:
+        self.history.add_record(cutoff)
+        time.sleep(max(0, cutoff.start - time.time()))
+        events.cutoff_starting.set()
+        time.sleep(max(0, cutoff.end - time.time()))
+
+    def cut_off_after_offers(
+        self, round_number: int, sites: dict[SitePlan, threading.Thread], events: RoundEvents
+    ) -> None:
+        punctual = {plan.site: thread for plan, thread in sites.items() if plan.behaviour in PUNCTUAL_WEIGHTS}
+
         def list_missing_sites() -> list[int]:
             offered = self.recorder.show_round(round_number).offered
-            return [
-                site for site, thread in site_threads.items() if site not in offered and thread.is_alive()
-            ]
+            return [site for site, thread in punctual.items() if site not in offered and thread.is_alive()]
 
         wait_until(list_missing_sites, "offers", lambda missing_sites: not missing_sites)
+        events.cutoff_starting.set()
+        if len(punctual) < len(sites):
+            self.recorder.cut_off_round(round_number)
 
     def run_fault(self, fault: FaultPlan, events: RoundEvents) -> None:
         if fault.kind == "failpoint":

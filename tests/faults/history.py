@@ -36,7 +36,7 @@ class Open:
 
 @dataclass(frozen=True)
 class Cutoff:
-    """A successful `round cutoff`."""
+    """A successful `round cutoff`, or the interval in which the round's `--cutoff` passed."""
 
     round: int
     start: float

@@ -88,6 +88,10 @@ def build_copies(*holders, stale_node=None):
     return {"copies": StoredCopies(2, copies, 223, 224)}
 
 
+RESTART_OF_SITE_4 = {
+    "killed": replace(SECOND["late"], exit_code=-9, start=202, end=203),
+    "fault": SiteFault("restart", 2, 4, 203, 204),
+}
 WIPE = MachineFault("wipe", ["c"], "lost", 215, 225)
 CASES = {
     "correct": ({}, set()),
@@ -172,6 +176,11 @@ CASES = {
         {"availability"},
     ),
     "refused before the cutoff": ({"late": replace(SECOND["late"], start=203, end=204)}, {"availability"}),
+    "restart across the cutoff": ({**RESTART_OF_SITE_4, "late": replace(SECOND["late"], start=204)}, set()),
+    "restart refused before the cutoff": (
+        {**RESTART_OF_SITE_4, "late": replace(SECOND["late"], start=204, end=205)},
+        {"availability"},
+    ),
     "late site gets another reason": ({"late": replace(SECOND["late"], message="conflict")}, {"P4"}),
     "outcome changed": ({"again": replace(SECOND["outcome"], state="closed", start=240, end=241)}, {"P1"}),
     "confirmed but missing": ({**WITHOUT_SITE_3, "submit3": SECOND["submit3"]}, {"P3", "availability"}),
