@@ -54,6 +54,8 @@ struct Model<'a> {
     /// The sealed checkpoint sums, with the bytes of each that the replica lacks. A peer's replica arrives here meanwhile.
     copies: VecDeque<(SumKey, f64)>,
     replicated: HashSet<SumKey>,
+    /// The inputs of a lost aggregator's slices that were accepted before this one took them over.
+    inherited_bytes: f64,
 }
 
 fn get_empty_digest() -> Digest {
@@ -89,6 +91,7 @@ pub fn predict_round(scenario: &Scenario) -> Prediction {
         ingress_bytes: 0.0,
         copies: VecDeque::new(),
         replicated: HashSet::new(),
+        inherited_bytes: 0.0,
     };
     model.engine.handle_disk_space(hardware.disk_bytes);
     model.run_round(&mut leader);
@@ -97,7 +100,7 @@ pub fn predict_round(scenario: &Scenario) -> Prediction {
     let healthy_count = scenario.sites.iter().filter(|site| site.is_healthy()).count();
     Prediction {
         round_seconds: leader.is_committed().then_some(model.now),
-        sent_bytes_per_accepted_byte: progress.received_bytes as f64
+        sent_bytes_per_accepted_byte: (progress.received_bytes as f64 + model.inherited_bytes)
             / (progress.share_bytes as f64 * healthy_count as f64),
         times: progress.times,
         disk_utilization: model.disk_busy_seconds / model.now,
@@ -138,6 +141,8 @@ impl Model<'_> {
             let added_count = owned_count.div_ceil((self.scenario.hardware.ingress_rates.len() as u32 - 1).max(1));
             for slice in (owned_count..self.geometry.slice_count.min(owned_count + added_count)).map(SliceIndex) {
                 leader.assignment.slices.push(slice);
+                let slice_bytes = get_length(&self.geometry.get_input_range(self.geometry.get_slice_lanes(slice)));
+                self.inherited_bytes += slice_bytes as f64 * leader.count_accepted_sites() as f64;
                 if let Some(base) = leader.find_base() {
                     self.engine.handle_sum_added(SumKey { name: base.name, slice }, get_empty_digest());
                 }

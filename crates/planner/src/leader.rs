@@ -45,6 +45,11 @@ impl<'a> ModelLeader<'a> {
         self.chain.iter().rfind(|pass| pass.group_index < self.assignment.accepted_group_count)
     }
 
+    pub fn count_accepted_sites(&self) -> usize {
+        let accepted = self.chain.iter().filter(|pass| pass.group_index < self.assignment.accepted_group_count);
+        accepted.map(|pass| pass.sites.len()).sum()
+    }
+
     /// Returns the sites that are told to connect to an aggregator whose first needed site is `first_site`.
     pub fn iterate_targets(&self, first_site: SiteId) -> impl Iterator<Item = SiteId> {
         let members = self.members.range(first_site..).filter(|(_, member)| !member.is_dropped);

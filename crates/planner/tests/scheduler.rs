@@ -129,6 +129,14 @@ fn receive_every_update_of_more_sites_than_connections() {
 }
 
 #[test]
+fn count_the_bytes_that_a_lost_aggregator_had_accepted() {
+    let mut scenario = build_scenario(SpoolPolicy::None, FAST_DISK_RATE, |_, site| site.uplink_rate = 10e6);
+    scenario.aggregator_loss_seconds = Some(40.0);
+    let sent_ratio = predict_round(&scenario).sent_bytes_per_accepted_byte;
+    assert!((0.999..1.01).contains(&sent_ratio), "sent_ratio={sent_ratio}");
+}
+
+#[test]
 fn resume_spooling_after_a_disk_pause() {
     let mut scenario = build_scenario(SpoolPolicy::Adaptive, FAST_DISK_RATE, |index, site| {
         site.pause = (index % 32 == 5).then_some((0.8, f64::INFINITY));
