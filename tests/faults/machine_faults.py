@@ -283,6 +283,8 @@ class FaultInjector:
         )
         cluster.wipe_disk(plan.node)
         os.renames(cluster.directory / "nodes" / plan.node, cluster.directory / "removed-nodes" / plan.node)
+        if plan.node == self._corrupt_node:
+            self._flipped_bits = []
 
     def _restart_exited_nodes(self, plan: FaultPlan) -> None:
         for node in self.cluster.list_nodes():
