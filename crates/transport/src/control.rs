@@ -21,8 +21,8 @@ pub const MAX_CONTROL_MESSAGE_BYTES: usize = 256 << 20;
 /// The longest silence in a first attempt. It doubles with each timeout at one address during one call.
 const BASE_SILENCE_TIMEOUT: Duration = Duration::from_millis(LONG_POLL_MS + 1000);
 const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
-/// An attempt may also take twice as long as the slowest recent response from its address, up to this. Otherwise the
-/// clients of a busy leader would time out and reconnect, and their handshakes would keep it busy.
+/// An attempt may also take twice as long as the slowest recent response or timeout at its address, up to this.
+/// Otherwise the clients of a busy leader would time out and reconnect, and their handshakes would keep it busy.
 const MAX_ADAPTIVE_TIMEOUT: Duration = Duration::from_secs(8);
 const RESPONSE_TIME_DECAY: f64 = 0.8;
 /// After a timeout at an address, the other coordinators get this long to elect a leader before it is dialed again.
@@ -132,10 +132,11 @@ impl ControlClient {
             };
             let failure = failures.entry(index).or_default();
             let timeout = BASE_SILENCE_TIMEOUT * (1 << failure.timeout_count.min(MAX_TIMEOUT_DOUBLINGS));
+            let timeout = timeout.max(adaptive_timeout);
             let mut leader_index = None;
             failure.is_certificate_error = false;
             let attempted_at = Instant::now();
-            match self.attempt_call(&address, channel, request, timeout.max(adaptive_timeout)).await {
+            match self.attempt_call(&address, channel, request, timeout).await {
                 Ok((Response::NotLeader(leader), _)) => {
                     failure.description = format!("{address} is not the leader");
                     leader_index = leader.map(|node| self.state.lock().find_or_add_endpoint(self.get_address(&node)));
@@ -154,7 +155,9 @@ impl ControlClient {
                 Err(error) => {
                     if error.kind() == io::ErrorKind::TimedOut {
                         failure.timeout_count += 1;
-                        self.state.lock().endpoints[index].timed_out_at = Some(Instant::now());
+                        let endpoint = &mut self.state.lock().endpoints[index];
+                        endpoint.timed_out_at = Some(Instant::now());
+                        endpoint.peak_response_time = timeout.min(MAX_ADAPTIVE_TIMEOUT / 2);
                     }
                     failure.is_certificate_error = is_certificate_error(&error);
                     failure.description = format!("{address}: {error}");

@@ -117,3 +117,21 @@ async fn keep_the_connection_to_a_leader_that_responds_ever_more_slowly() {
         assert_eq!(client.call(&Request::GetDirectory, Duration::ZERO).await, Ok(Response::Done));
     }
 }
+
+#[tokio::test]
+async fn wait_longer_in_the_call_after_a_timeout() {
+    let authority = CertificateAuthority::generate().unwrap();
+    let tls = build_context(&authority, Identity::Coordinator("c".into()));
+    let (listener, address) = bind_loopback();
+    tokio::spawn(async move {
+        let _unanswered = tls.accept(listener.accept().await?.0).await?;
+        let (mut reader, mut writer) = tls.accept(listener.accept().await?.0).await?.split();
+        reader.read_message::<Request>(1000).await?;
+        tokio::time::sleep(Duration::from_millis(2500)).await;
+        writer.send_message(&Response::Done).await
+    });
+    let client = ControlClient::new(build_context(&authority, SITE), vec![address]);
+    let call = || client.call(&Request::GetDirectory, Duration::ZERO);
+    assert_eq!(call().await.unwrap_err().code, ErrorCode::Unavailable);
+    assert_eq!(call().await, Ok(Response::Done));
+}
