@@ -5,7 +5,7 @@
 
 mod reachability;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::aggregators::{AggregatorIndex, Aggregators};
 use super::clock::Clock;
@@ -120,6 +120,8 @@ pub(super) struct SiteMonitor {
     records: BTreeMap<SiteId, SiteRecord>,
     baselines: BTreeMap<SiteId, BTreeMap<AggregatorIndex, Baseline>>,
     complaints_since: BTreeMap<AggregatorIndex, u64>,
+    /// Those of them that none of their targets reached at some time since then.
+    unwitnessed_aggregators: BTreeSet<AggregatorIndex>,
     exchange_count: u32,
     /// The sites that hold up a pass now.
     pub awaited_sites: Vec<SiteId>,
@@ -138,6 +140,7 @@ impl SiteMonitor {
             records: BTreeMap::new(),
             baselines: BTreeMap::new(),
             complaints_since: BTreeMap::new(),
+            unwitnessed_aggregators: BTreeSet::new(),
             exchange_count: 0,
             awaited_sites: Vec::new(),
             is_network_down: false,

@@ -65,9 +65,12 @@ impl SiteMonitor {
                     && !waits.clone().any(|wait| wait.site == site && wait.silent_ms >= COMPLAINT_CONFIRMATION_MS)
             });
             // A window that moves brings new targets, which have not had the time to complain.
-            let is_pending = self.complaints_since.contains_key(&index);
-            aggregator.can_own() && (count >= 2 || is_pending || witnesses.next().is_none())
+            if witnesses.next().is_none() {
+                self.unwitnessed_aggregators.insert(index);
+            }
+            aggregator.can_own() && (count >= 2 || self.unwitnessed_aggregators.contains(&index))
         });
+        self.unwitnessed_aggregators.retain(|index| complaint_counts.contains_key(index));
         self.complaints_since.retain(|index, _| complaint_counts.contains_key(index));
         let confirmation_ms = self.get_confirmation_ms();
         for (index, site_count) in complaint_counts {

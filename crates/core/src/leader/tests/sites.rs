@@ -129,6 +129,18 @@ fn move_slices_of_aggregator_that_two_sites_cannot_reach() {
 }
 
 #[test]
+fn keep_slices_of_aggregator_that_one_of_two_complaining_sites_soon_reaches() {
+    let mut harness = start_harness();
+    harness.run_scripted(6, |harness, elapsed_ms| {
+        for site in 1..=3 {
+            let is_complaining = site == 1 || (site == 2 && elapsed_ms == 1000);
+            harness.poll_site(site, build_complaint(if is_complaining { &[1] } else { &[] }));
+        }
+    });
+    assert!(!harness.has_moved_slices());
+}
+
+#[test]
 fn drop_nobody_when_most_sites_reach_no_aggregator() {
     let harness = run_with_complaints(&[1, 2], &[0, 1, 2, 3]);
     assert_eq!((harness.list_drops(), harness.count_slices()), (vec![], vec![1, 1, 1, 1]));
