@@ -1,4 +1,4 @@
-# What broke on 1,000 machines
+# What broke on separate machines
 
 The figures and their method are in docs/scale.md. Deployment and 245 rounds with power loss, partitions and pauses passed
 at the first attempt on 8 server machines. The failures came with size and unequal machines.
@@ -31,23 +31,36 @@ It gave 78 s for a round whose bound is 122 s, with 0.59 bytes sent for each acc
 connected each site once. The engine closed those beyond the connection limit, and the model dropped them as silent. No
 earlier scenario had more sites than connections. The model now follows the leader's window, and gives 125 s.
 
+## Late aggregators lost their slices
+
+**Problem.** Two live aggregators lost all their slices in the first 2 GB round, probably because the tunnel delayed their reports
+by over 2 s. Each such move restarts eight slices and makes eight other aggregators the slowest.
+
+| Option | Result on 128 aggregators with 600 Mbit/s links |
+|---|---|
+| Wait a tenth of the round, unless the aggregator has closed its connections | Five live aggregators still lost their slices. A running aggregator closes its connections too, when its own request times out |
+| **Count only connections that close within 1.5 s of the last report** | Five were late for 2.5 to 3.7 s, and all kept their slices. The round was no faster: 1.31x against 1.28x, on other machines and with half as many site machines |
+
+The price shows when a machine vanishes without closing anything: the destroyed aggregator's slices moved after 15 s, not 2.
+
+In the second of those rounds one aggregator was excluded because "1 sites have not reached it". Two complaints at one instant
+opened the case, and one lasting complaint confirmed it. Two sites must now complain throughout, unless no target reaches
+the aggregator. That change has a unit test, and has not run on separate machines.
+
 ## Open
 
-- **Too many senders.** With 10 Gbit/s sites the replica sent 2.11 bytes for each accepted byte against the model's 1.62, and
-  missed 20 minutes by 15%. Far more sites sent than the ingress needs. An untested guess: the model has no noise, whereas
-  in reality any epoch that falls 7% short raises the limit by 1.4x and forbids a decrease for 20 epochs.
-- **Unequal aggregators.** Plain TCP rates ran from 0.7 to 1.7 times the median. Slices move only from aggregators below 0.7,
-  and by whole eighths of a share, so the last 40% of the 2 GB round had idle aggregators. Shares in proportion to the rate
-  measured in the previous round were not tried.
-- **The spool turns itself off on a saturated core,** for the rest of the round. In the round with faults, 31% of the received bytes
-  were resends. `--spool-policy all` was not tried.
-- **A late report moves slices.** Two live aggregators lost all their slices in the 2 GB round without being marked unreachable,
-  probably because the tunnel delayed their reports by over 2 s.
+- **The ratio on one-core machines.** It went from 1.93 to 1.83 only, although the round went from 236.6 s to 143.6 s: in the smaller
+  cluster plain TCP was 1.56 times as fast. The aggregators reach 59% of that rate. Why their traffic costs the tunnel more than
+  plain TCP does was not found; credits and 500 connections instead of 8 are the candidates.
+- **Moves chase noise when sites drop out.** The round with faults made 467 moves for balance, against 135 without faults. What they cost
+  or gained was not measured.
+- **The spool turns itself off on a saturated core.** In the round with faults, 24% of the received bytes were resends.
+  `--spool-policy all` was not tried.
 - `round explain` counted 194 s of disk time for an excluded aggregator that was idle.
 
 ## Measuring
 
-- A 1-core machine received 260 MB/s of plain TCP in a cluster of 23, and 107 MB/s in the cluster of 1,000. Rounds that were
+- A 1-core machine received 260 MB/s of plain TCP in a cluster of 23, 169 MB/s in one of 256, and 107 MB/s in one of 1,000. Rounds that were
   sized on the first figure took twice as long, which left no time for the round with faults to commit, or for a download by all sites.
 - Larger blocks did not help the tunnel: 144 sites on two 1-core aggregators took 16.0 s with 64 KiB blocks and 15.7 s with 128 KiB.
 - The first bandwidth test gave 12.6 GB/s, with nothing received on ten machines, probably because senders connected before those
