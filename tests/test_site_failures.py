@@ -1,6 +1,7 @@
 """The failure table's rows about sites."""
 
 import signal
+import time
 
 import numpy as np
 import pytest
@@ -161,3 +162,20 @@ def test_slices_move_when_several_sites_cannot_reach_their_owner(start_cluster, 
     round_number = cluster.open_round()
     workload.check_commit(cluster, round_number, workload.start_submits(cluster, round_number))
     workload.check_output(cluster.fetch_round(round_number, site=2))
+
+
+def test_pause_of_a_site_does_not_use_up_its_leader_timeout(cluster, workload):
+    round_number = cluster.open_round()
+    coordinators = cluster.list_nodes("coordinator")
+    for node in coordinators:
+        cluster.signal_node(node, signal.SIGSTOP)
+    submits = workload.start_submits(cluster, round_number, [1], leader_timeout="10s")
+    time.sleep(1)
+    submits[1].send_signal(signal.SIGSTOP)
+    for node in coordinators:
+        cluster.signal_node(node, signal.SIGCONT)
+    time.sleep(10)
+    cluster.wait_until_healthy()
+    submits[1].send_signal(signal.SIGCONT)
+    submits |= workload.start_submits(cluster, round_number, workload.sites[1:])
+    workload.check_commit(cluster, round_number, submits)

@@ -119,7 +119,7 @@ impl ControlClient {
         if self.state.lock().endpoints.is_empty() {
             return Err(Error::new(ErrorCode::InvalidArgument, "the list of coordinators is empty"));
         }
-        let started_at = Instant::now();
+        let (mut remaining_time, mut counted_until) = (retry_for, Instant::now());
         let mut backoff = MIN_BACKOFF;
         let mut failures = HashMap::<usize, Failure>::new();
         let mut leaderless_statuses = Vec::new();
@@ -174,7 +174,9 @@ impl ControlClient {
                 return Err(build_call_error(ErrorCode::Unauthorized, summary, failures));
             }
             let is_untried = !failures.contains_key(&next_index);
-            let remaining_time = retry_for.saturating_sub(started_at.elapsed());
+            // Time beyond the backoff and the attempt's timeout is a pause of this process, not an outage.
+            let elapsed = std::mem::replace(&mut counted_until, Instant::now()).elapsed();
+            remaining_time = remaining_time.saturating_sub(elapsed.min(MAX_BACKOFF + timeout));
             let is_out_of_time = remaining_time.is_zero() && !(is_untried && leader_index == Some(next_index));
             if (is_out_of_time || failures.len() == endpoint_count)
                 && let Some(status) = leaderless_statuses.drain(..).reduce(merge_statuses)
