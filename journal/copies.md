@@ -14,7 +14,7 @@ A sum was copied after its seal. The source read 256 KiB from its disk, sent it,
 ## Roofline
 
 All aggregators of these runs share one virtual disk. The first guess was that copies lacked queue depth. On the Zen 5 of
-[docs/performance.md](../docs/performance.md), `fio` with direct I/O shows no gain from depth, and reads cost as much as writes:
+[data-path.md](data-path.md), `fio` with direct I/O shows no gain from depth, and reads cost as much as writes:
 
 | GB/s, 2 GiB, once each | 1 x 1 MiB | 4 x 1 MiB | 4 x 4 MiB | 8 x 256 KiB |
 |---|---|---|---|---|
