@@ -103,6 +103,9 @@ The longer queue gains about 2% with late offers, and nothing with dropouts. The
 both refinements together. The second one gains 2 s in the mean of the nine pairs with dropouts, whose deviation is 4 s, and
 loses 1% in the model with a noisy ingress (replica 199.8 to 201.5 s, 6 seeds). It was not kept.
 
+**Open:** with dropouts on that disk the default takes 1.61 and no spool 1.44 (6 seeds), where the model has 1.38 and 1.39. Before the search
+it was 1.57 against 1.64 (3 seeds). A guess, not tested: sums and the coordinators' log wait behind spool writes on the shared device.
+
 ## Many hung sites
 
 The leader takes a quarter of the sites being silent with heartbeats for an overload ([overload.md](overload.md)), and suspended
