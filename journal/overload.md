@@ -26,10 +26,23 @@ The machine ran other jobs throughout (load average 100 to 550), so each row is 
 - **That counting complaints can tell overload from a firewall.** Sixteen sites that cannot reach one rack look the same at
   any instant, and waiting would hold the round until its deadline. Only an overload's complaints go away by themselves.
 
-## Not solved
+## 10,000 sites x 1,024 slices
 
-10,000 sites x 128 slices for each aggregator give the engine 40,000 tasks, which `reconcile_passes` and the credit scan
-walk under the lock that reports also need. Creating tasks only for passes near the horizon should fix it, and was not tried.
+The round is 10 million blocks of 1 KB and 160,000 checkpoint copies. Each row is one run on 8 cores of a machine with other
+jobs, so the times do not measure any change by itself.
+
+| Change | Outcome |
+|---|---|
+| The control timeout follows the leader's response time; reports do not queue behind sites' polls. All processes share the cores | 11% of the bytes in 330 s. Calls timed out, each retry cost up to three handshakes, and aggregators lost the leader for up to 2 minutes. The followers used nearly as much CPU as the leader |
+| Sites and aggregators are pinned, which leaves the coordinators a core | Stable, with 53% after 200 s. A tick took 100 ms, nearly all of it planning copy orders. Aggregators spent 27% of their time on assignments, most of which changed only those orders |
+| Aggregators keep their chains until the members, suspects or accepted groups change; no further checkpoint is ordered beyond 2,048 copies | Assignments take 11%. Only 704 sites were accepted when 54% were folded |
+| No new orders for a checkpoint once a later one is sealed | No better, 448 at 48%: fast destinations began each checkpoint, and slow ones then had to finish them all |
+| **Only the first begun checkpoint keeps its orders**; 8 aggregators instead of 16 | Acceptance follows the fold by 1,000 to 2,500 sites. One round dropped 3,121 healthy sites; the next verified in 270 s |
+| A timeout also lengthens the next call's timeout | With a killed leader: one round dropped 1,114 healthy sites once a test suite began on the same cores, and the next verified in 219 s. Without: 187 s |
+
+**Not solved.** The dropped sites had "sent nothing for site_timeout". The likely cause is that starved site processes missed their heartbeats
+too, and only silence with heartbeats counts as overload. This was not confirmed, and the last change is not shown to help. Polls from sites outside every
+window are 95% of the sites' requests; a longer poll for them would cut that load, and was not tried.
 
 ## Choice
 
