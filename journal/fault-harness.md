@@ -26,6 +26,9 @@ that uses only what a user sees, and that was written from the promises without 
   Since a site's lag counts from one round trip on, an overrun of 1 s is refused within 0.2 s of the deadline.
 - After the original holders of a round were drained and removed, read errors on their successors made `fetch` fail with
   `data_lost`, although the files were intact.
+- A `submit` that was paused for 38 s before its offer was answered gave up at once on a healthy cluster, because the pause had
+  used up its leader timeout (seed 29008).
+- When only the other aggregators cannot dial an aggregator, a round of 3 s takes up to 45 s, in handshake timeouts of 10 s.
 - The planted torn read at first changed nothing, because only node commands read `FAILPOINTS`.
 
 ## Wrong guesses
