@@ -50,8 +50,8 @@ tenth to a quarter of the timeout. Its parts were not timed separately.
 
 ## The three policies, measured
 
-The default was within 4% of the better fixed policy on all workloads with a fast disk (the largest gap: 1.06 against 1.02 with spread
-round trips), and better than both on stalls (1.11 / 1.06 / 1.09) and with a disk at 60% of the ingress (late offers: 1.50 / 1.31 / 2.75).
+With a fast disk the default is within 2% of the better fixed policy on all workloads, and ahead of both on none. With a disk at 60%
+of the ingress it is better than both with late offers (1.53 / 1.32 / 2.79), and 12% behind no spool with dropouts.
 
 ## Policies on slow disks
 
@@ -82,8 +82,8 @@ senders had inflated, so that all 1,800 sites ended up sending.
 | c77c464: the limit is a measured capacity over a measured rate per sender, and urgency follows from it. A slow disk keeps leading blocks after a drop, and can recover | Replica 206 s, 1.42 sent | 1% dropouts without a spool 1.40 to 1.33 (other seeds). Late offers on a disk at 60% 1.37 to 1.46 |
 | c687bf5: a decrease continues through noise, and the disk's speed is averaged over 2 s | Replica 200 and 206 s (other seeds), 1.45 and 1.46 sent: no gain there | Late offers on that disk 1.46 to 1.39. Replica 1.65 (worst 1.75), 1.37 sent |
 
-The parts of each commit were not timed separately. The search has a price without a spool: uplinks spread 20x went from 1.03 to
-1.09 (3 seeds, worst 1.14; model 1.02 to 1.05). A site gives its whole uplink to the one aggregator that pulls from it during a
+On separate machines the replica then took 200.5 s instead of 275.4 s. The parts of each commit were not timed separately. The search has a price without a spool: uplinks spread 20x went from 1.03 to
+1.11 (worst 1.16; model 1.02 to 1.05). A site gives its whole uplink to the one aggregator that pulls from it during a
 search, so that aggregator overestimates the rate per sender and holds too low a limit for several seconds. Raising the limit at
 once on a shortfall would remove that, but it is the rule that caused the 2.11.
 
