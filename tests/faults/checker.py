@@ -300,12 +300,13 @@ class _Checker:
         healthy_sites = {submit.site for submit in submits} - self.list_unhealthy_sites(outcome.round)
         cutoffs = self.select_records(Cutoff, round=outcome.round)
         observations = self.select_records(Observation, round=outcome.round)
-        # A submission that overlaps the cutoff may fall on either side of it, and a killed one may not offer.
+        # A submission that overlaps the cutoff may fall on either side of it. One that is killed before its
+        # first byte may not have offered.
         punctual_sites = healthy_sites & {
             submit.site
             for submit in submits
             if (
-                not self.was_killed(submit)
+                (submit.bytes_sent > 0 or not self.was_killed(submit))
                 and all(self.is_before(submit.end, cutoff.start) for cutoff in cutoffs)
             )
             or any(submit.site in shown.offered for shown in observations)

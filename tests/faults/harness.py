@@ -44,7 +44,8 @@ class Options:
     """The seed fixes the cluster's shape, the updates and the faults, but not the processes' timing.
 
     The seed chooses one of `slice_counts`, where None is the default count. The first aggregators get
-    `ingress_rates` as their `max_ingress`. `failpoints` are enabled in every process.
+    `ingress_rates` as their `max_ingress`. `failpoints` are enabled in every process. With `is_basic`, every
+    round waits for its offers, and has no leader pause and no failpoint other than at a durable step.
     """
 
     seed: int
@@ -57,6 +58,7 @@ class Options:
     memory_limit_bytes: int = MEMORY_LIMIT_BYTES
     ingress_rates: tuple[str, ...] = ()
     failpoints: str | None = None
+    is_basic: bool = False
 
 
 def record_history(directory: Path, options: Options) -> Path:
@@ -158,12 +160,15 @@ class _Harness:
         site_plans = choose_site_plans(generator, SITES, self.options.upload_seconds)
         pass_size = generator.choice([1, 2, 3, None])
         is_aborted = generator.random() < OPERATOR_ABORT_PROBABILITY
-        fault = self.injector.choose_fault(generator, self.options.upload_seconds)
-        pauses_leader = generator.random() < LEADER_PAUSE_PROBABILITY and self.injector.spares_coordinators(
-            fault
+        is_basic = self.options.is_basic
+        fault = self.injector.choose_fault(generator, self.options.upload_seconds, is_basic)
+        pauses_leader = (
+            not is_basic
+            and generator.random() < LEADER_PAUSE_PROBABILITY
+            and self.injector.spares_coordinators(fault)
         )
         pause_delay_seconds = generator.uniform(0, 2 * self.options.upload_seconds)
-        is_cutoff_timed = generator.random() < TIMED_CUTOFF_PROBABILITY
+        is_cutoff_timed = not is_basic and generator.random() < TIMED_CUTOFF_PROBABILITY
         cutoff_ms = (
             int(1000 * generator.uniform(1, 2) * self.options.upload_seconds) if is_cutoff_timed else 600_000
         )

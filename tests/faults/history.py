@@ -81,6 +81,7 @@ class Submit:
     message: str
     start: float
     end: float
+    bytes_sent: int = 0
 
 
 @dataclass(frozen=True)

@@ -34,6 +34,11 @@ KIND_WEIGHTS = {
     "kill-after-commit": 2,
     "cluster-restart": 1,
 }
+BASIC_KINDS = tuple(
+    kind
+    for kind in KIND_WEIGHTS
+    if kind not in ("repeated-pause", "site-partition", "peer-partition", "reset", "replace")
+)
 _DISK_EFFECTS = {
     **dict.fromkeys(["wipe", "restore", "replace"], "lost"),
     **dict.fromkeys(["flip", "flip-and-restart"], "corrupt"),
@@ -102,7 +107,8 @@ class FaultInjector:
         self._start: float | None = None
         self._has_crashed = False
 
-    def choose_fault(self, generator: random.Random, upload_seconds: float) -> FaultPlan:
+    def choose_fault(self, generator: random.Random, upload_seconds: float, is_basic: bool) -> FaultPlan:
+        """With `is_basic`, a failpoint is a crash or an error at a durable step."""
         (kind,) = generator.choices(self.kinds, [KIND_WEIGHTS[kind] for kind in self.kinds])
         is_aggregator = generator.random() < 0.6 or kind in _AGGREGATOR_KINDS
         role = "aggregator" if is_aggregator else "coordinator"
@@ -117,7 +123,7 @@ class FaultInjector:
         if kind in _DETAILS:
             detail = generator.choice(_DETAILS[kind])
         elif kind == "failpoint":
-            name, action = generator.choice(FAILPOINTS[role] + _OTHER_FAILPOINTS[role])
+            name, action = generator.choice(FAILPOINTS[role] + ([] if is_basic else _OTHER_FAILPOINTS[role]))
             skip_count = generator.choice([0, 1] if name.endswith("accept") else [0, 1, 2, 5, 12])
             detail = f"{name}={skip_count}*off->{generator.choice([1, 3, 1000])}*{action}"
         duration_seconds = generator.choice([generator.uniform(0, 0.5), generator.uniform(0.5, 8), None])

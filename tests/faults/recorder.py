@@ -95,7 +95,7 @@ class Recorder:
             process.wait_for_exit()
         finally:
             result = process.kill()
-            answer = (result.exit_code, _get_message(result), start, time.time())
+            answer = (result.exit_code, _get_message(result), start, time.time(), process.get_bytes_sent())
             self.history.add_record(Submit(round_number, site, update_seed, weight, until, *answer))
             path.unlink()
 

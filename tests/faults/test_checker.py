@@ -177,6 +177,14 @@ CASES = {
     ),
     "refused before the cutoff": ({"late": replace(SECOND["late"], start=203, end=204)}, {"availability"}),
     "restart across the cutoff": ({**RESTART_OF_SITE_4, "late": replace(SECOND["late"], start=204)}, set()),
+    "offer lost across a restart": (
+        {
+            **RESTART_OF_SITE_4,
+            "killed": replace(RESTART_OF_SITE_4["killed"], bytes_sent=1),
+            "late": replace(SECOND["late"], start=204),
+        },
+        {"availability"},
+    ),
     "restart refused before the cutoff": (
         {**RESTART_OF_SITE_4, "late": replace(SECOND["late"], start=204, end=205)},
         {"availability"},
