@@ -64,11 +64,16 @@ fn move_slices_away_from_a_slow_aggregator_and_remember_it() {
     rates[5] = INGRESS_RATE * 2 / 5;
     let mut simulation = start_cluster(build_config(0, rates.clone(), 10 * INGRESS_RATE));
     // Five slices leave it in the first round. In each round, each of the five may move once more between the others.
+    let mut slow_shards = Vec::new();
     for max_move_count in [10, 15] {
         let ratio = measure_round_seconds(&mut simulation) / compute_lower_bound_seconds(&rates);
         let move_count = simulation.statistics.slice_move_count;
         assert!(ratio <= 1.1 && move_count <= max_move_count, "ratio {ratio} after {move_count} moves");
+        let shards = simulation.get_state().get_shards().iter().enumerate();
+        let owned = shards.filter(|(_, shard)| shard.owner == "aggregator-5");
+        slow_shards.push(owned.map(|(slice, shard)| (slice, shard.epoch)).collect::<Vec<_>>());
     }
+    assert_eq!((slow_shards[0].len(), &slow_shards[0]), (3, &slow_shards[1]));
 }
 
 #[test]

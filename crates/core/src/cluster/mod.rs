@@ -155,6 +155,10 @@ impl ClusterState {
         self.version
     }
 
+    pub fn get_shards(&self) -> &[Shard] {
+        &self.shards
+    }
+
     pub fn get_revocations(&self) -> &Revocations {
         &self.revocations
     }
