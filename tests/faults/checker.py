@@ -14,6 +14,7 @@ from tests.faults.history import (
     Cutoff,
     Fetch,
     Incident,
+    Machine,
     MachineFault,
     MemoryPeak,
     Observation,
@@ -66,6 +67,9 @@ class _Checker:
         }
         self.committed = {number for number, shown in self.outcomes.items() if shown.state == "committed"}
         self.machine_faults = self.select_records(MachineFault)
+        self.machines = {
+            node: machine.name for machine in self.select_records(Machine) for node in machine.nodes
+        }
         # Each record that proves that its round was committed by its `end`.
         self.commit_proofs = [
             *(shown for shown in self.select_records(Observation) if shown.state == "committed"),
@@ -80,6 +84,9 @@ class _Checker:
             if isinstance(record, record_type)
             and all(getattr(record, name) == value for name, value in fields.items())
         ]
+
+    def get_machine(self, node: str) -> str:
+        return self.machines.get(node, node)
 
     def is_before(self, first_time: float, second_time: float) -> bool:
         return first_time + self.clock_skew_seconds < second_time
@@ -193,7 +200,7 @@ class _Checker:
                 yield from self.check_copies(opened, stored, references[digest])
 
     def check_copies(self, opened: Open, stored: StoredCopies, reference: np.ndarray) -> Iterator[Violation]:
-        """Each slice has the reference's bytes on two disks. A disk that is failing counts as one of them."""
+        """Each slice has the reference's bytes on two machines. A failing disk counts as a holder."""
         if self.has_multiple_failures(opened.start, stored.end, opened.start, only_disks=True):
             return
         failures = self.list_failures(stored.start, stored.end, opened.start, only_disks=True)
@@ -207,7 +214,7 @@ class _Checker:
                 and copy["digest"] == compute_digest(remaining_bytes[: copy["byte_count"]])
             ]
             holders = {copy["node"] for copy in copies}
-            if len(holders | failing_nodes) < 2:
+            if len(set(map(self.get_machine, holders | failing_nodes))) < 2:
                 yield Violation(
                     "P1", f"slice {slice_index} of round {stored.round} has {holders=} at {stored.end}"
                 )
@@ -284,7 +291,7 @@ class _Checker:
         """Says whether two of `list_failures` affect different machines of one role at once."""
         intervals = self.list_failures(start, end, written_time, only_disks)
         return any(
-            first_node != second_node
+            self.get_machine(first_node) != self.get_machine(second_node)
             and _is_coordinator(first_node) == _is_coordinator(second_node)
             and max(first_start, second_start) <= min(first_end, second_end)
             for (first_node, first_start, first_end), (second_node, second_start, second_end) in (

@@ -15,6 +15,7 @@ from tests.faults.history import (
     Cutoff,
     HistoryWriter,
     Incident,
+    Machine,
     MachineFault,
     MemoryPeak,
     Settings,
@@ -32,6 +33,7 @@ from tests.support.network import can_isolate_network
 # The numeric order of these IDs differs from their order as text.
 SITES = [1, 2, 3, 9, 10, 11, 100, 2**40]
 MIN_SITES = 2
+AGGREGATORS_PER_HOST = 2
 KEEP_ROUNDS = 4
 MEMORY_LIMIT_BYTES = 256_000_000
 OPERATOR_ABORT_PROBABILITY = 0.03
@@ -46,6 +48,7 @@ class Options:
     The seed chooses one of `slice_counts`, where None is the default count. The first aggregators get
     `ingress_rates` as their `max_ingress`. `failpoints` are enabled in every process. With `is_basic`, every
     round waits for its offers, and has no leader pause and no failpoint other than at a durable step.
+    With `host_count`, each host has two aggregators, which fail together.
     """
 
     seed: int
@@ -59,6 +62,7 @@ class Options:
     ingress_rates: tuple[str, ...] = ()
     failpoints: str | None = None
     is_basic: bool = False
+    host_count: int | None = None
 
 
 def record_history(directory: Path, options: Options) -> Path:
@@ -112,7 +116,7 @@ class _Harness:
         for reader in readers:
             reader.join()
         if not self.has_incident and not self.injector.has_planted_bug():
-            self.run_task(self.read_rounds_without_each_aggregator)
+            self.run_task(self.read_rounds_without_each_machine)
         self.injector.record_panics()
         for node, peak_bytes in monitor.peak_bytes.items():
             self.history.add_record(MemoryPeak(node, peak_bytes))
@@ -124,10 +128,12 @@ class _Harness:
         np.zeros(self.options.element_count, np.float32).tofile(model_path)
         if self.options.failpoints:
             self.cluster.environment["FAILPOINTS"] = self.options.failpoints
+        host_count = self.options.host_count
         self.cluster.create(
             model_path,
             SITES,
-            aggregators=generator.choice([3, 4, 5]),
+            aggregators=AGGREGATORS_PER_HOST * host_count if host_count else generator.choice([3, 4, 5]),
+            aggregators_per_domain=AGGREGATORS_PER_HOST if host_count else None,
             coordinators=generator.choice([3, 3, 5]),
             slices=generator.choice(self.options.slice_counts),
             spool_limit="1GB" if self.options.seed % 2 else "0B",
@@ -136,6 +142,12 @@ class _Harness:
             keep_rounds=KEEP_ROUNDS,
         )
         model_path.unlink()
+        for index in range(host_count or 0):
+            nodes = self.cluster.list_nodes("aggregator")[index * AGGREGATORS_PER_HOST :][
+                :AGGREGATORS_PER_HOST
+            ]
+            self.history.add_record(Machine(f"host-{index}", nodes))
+            self.injector.hosts.append(nodes)
         for node, rate in zip(
             self.cluster.list_nodes("aggregator"), self.options.ingress_rates, strict=False
         ):
@@ -243,14 +255,14 @@ class _Harness:
 
         wait_until(list_current_leftovers, "deletion of leftover files", lambda paths: not paths)
 
-    def read_rounds_without_each_aggregator(self) -> None:
-        for node in self.cluster.list_nodes("aggregator"):
-            self.cluster.kill_nodes(node)
+    def read_rounds_without_each_machine(self) -> None:
+        for nodes in self.injector.hosts or [[node] for node in self.cluster.list_nodes("aggregator")]:
+            self.cluster.kill_nodes(*nodes)
             start = time.time()
             for round_number in self.committed_rounds[-KEEP_ROUNDS:]:
                 self.recorder.fetch_round(SITES[2], round_number)
-            self.history.add_record(MachineFault("extra:final-read", [node], "intact", start, time.time()))
-            self.cluster.start_nodes(node)
+            self.history.add_record(MachineFault("extra:final-read", nodes, "intact", start, time.time()))
+            self.cluster.start_nodes(*nodes)
 
     def wait_for_cutoff(self, cutoff: Cutoff, events: RoundEvents) -> None:
         self.history.add_record(cutoff)

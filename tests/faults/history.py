@@ -26,6 +26,14 @@ class Settings:
 
 
 @dataclass(frozen=True)
+class Machine:
+    """The nodes of one failure domain. A node without this record is a machine of its own."""
+
+    name: str
+    nodes: list[str]
+
+
+@dataclass(frozen=True)
 class Open:
     round: int
     sites: list[int]
@@ -165,6 +173,7 @@ class Incident:
 
 Record = (
     Settings
+    | Machine
     | Open
     | Cutoff
     | Abort

@@ -46,6 +46,8 @@ _DISK_EFFECTS = {
 _LEADER_PAUSE_SECONDS = 3
 _PARTITION_KINDS = ("partition", "site-partition", "peer-partition")
 _AGGREGATOR_KINDS = ("flip", "kill-after-commit", "peer-partition", "replace")
+# These affect every aggregator of a host.
+HOST_KINDS = ("kill", "pause", "wipe", "kill-after-commit")
 _DETAILS = {
     "partition": DIRECTIONS,
     "site-partition": ("sites", "sites and operator"),
@@ -101,6 +103,8 @@ class FaultInjector:
         self.history = history
         self.kinds = [kind for kind in kinds if cluster.network or kind not in (*_PARTITION_KINDS, "reset")]
         self.sites = sites
+        # The aggregators of each host that has several.
+        self.hosts: list[list[str]] = []
         self._snapshots: dict[str, Path] = {}
         self._corrupt_node = ""
         self._flipped_bits: list[FlippedBit] = []
@@ -131,6 +135,9 @@ class FaultInjector:
             duration_seconds = generator.uniform(0, 3)
         elif kind == "kill-after-commit":
             duration_seconds = None
+        elif len(self.hosts) == 2 and duration_seconds is None:
+            # No round commits while one of two hosts is down.
+            duration_seconds = generator.uniform(4, 8)
         delay_seconds = generator.uniform(0, 1.3 * upload_seconds)
         return FaultPlan(kind, node, detail, delay_seconds, duration_seconds, generator.getrandbits(32))
 
@@ -152,9 +159,9 @@ class FaultInjector:
         self._start = self._start or time.time()
         cluster, node = self.cluster, plan.node
         if plan.kind in ("kill", "kill-after-commit", "flip-and-restart"):
-            cluster.kill_nodes(node)
+            cluster.kill_nodes(*self._list_affected_nodes(plan))
         elif plan.kind == "pause":
-            cluster.signal_node(node, signal.SIGSTOP)
+            self._signal_nodes(plan, signal.SIGSTOP)
         elif plan.kind == "partition":
             cluster.cut_off(node, plan.detail)
         elif plan.kind == "site-partition":
@@ -163,7 +170,9 @@ class FaultInjector:
         elif plan.kind == "peer-partition":
             self._cut_off_from_peers(plan)
         elif plan.kind == "wipe" or plan.detail == "lost":
-            cluster.wipe_disk(node)
+            cluster.kill_nodes(*self._list_affected_nodes(plan))
+            for wiped_node in self._list_affected_nodes(plan):
+                cluster.wipe_disk(wiped_node)
         elif plan.kind == "restore":
             restore_disk(cluster, node, self._snapshots[node])
         elif plan.kind == "cluster-restart":
@@ -192,7 +201,7 @@ class FaultInjector:
 
     def heal_fault(self, plan: FaultPlan) -> None:
         if plan.kind == "pause":
-            self.cluster.signal_node(plan.node, signal.SIGCONT)
+            self._signal_nodes(plan, signal.SIGCONT)
         elif plan.kind in _PARTITION_KINDS:
             self.cluster.network.heal_partitions()
         elif plan.kind == "replace":
@@ -298,5 +307,11 @@ class FaultInjector:
                 self.history.add_record(Incident(f"{node} exited by itself during {plan}", time.time()))
                 self.cluster.start_nodes(node)
 
+    def _signal_nodes(self, plan: FaultPlan, signal_number: int) -> None:
+        for node in self._list_affected_nodes(plan):
+            self.cluster.signal_node(node, signal_number)
+
     def _list_affected_nodes(self, plan: FaultPlan) -> list[str]:
+        if plan.kind in HOST_KINDS:
+            return next((nodes for nodes in self.hosts if plan.node in nodes), [plan.node])
         return self.cluster.list_nodes() if plan.kind == "cluster-restart" else [plan.node]

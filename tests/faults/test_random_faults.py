@@ -5,7 +5,7 @@ import pytest
 from tests.faults.checker import check_history
 from tests.faults.harness import Options, record_history
 from tests.faults.history import MachineFault, read_history
-from tests.faults.machine_faults import BASIC_KINDS
+from tests.faults.machine_faults import BASIC_KINDS, HOST_KINDS
 
 # Each slice has over 4 MiB, so it is forwarded to its replica during the fold.
 FORWARDED = {"round_count": 4, "element_count": 3_200_003, "slice_counts": (2, 3)}
@@ -18,6 +18,8 @@ CASES = {
     "forwarded sums": Options(7, memory_limit_bytes=128_000_000, **FORWARDED),
     "resumed copies": Options(8, failpoints="tls-record-limit=return(256)", **FORWARDED),
     "unequal aggregators": Options(9, round_count=2, ingress_rates=("500kB/s", "4MB/s", "8MB/s")),
+    "two hosts": Options(10, round_count=4, host_count=2, kinds=HOST_KINDS),
+    "three hosts": Options(11, round_count=4, host_count=3, kinds=HOST_KINDS),
 }
 
 
@@ -43,3 +45,9 @@ def test_checker_catches_planted_bug(tmp_path, planted_bug, kind, expected_promi
     options = Options(seed=2, round_count=3, kinds=(kind,), failpoints=f"{planted_bug}=return")
     violations = check_history(read_history([record_history(tmp_path / "run", options)]))
     assert expected_promises & {violation.promise for violation in violations}, violations
+
+
+def test_checker_catches_two_copies_on_one_host(tmp_path):
+    options = Options(2, round_count=1, host_count=2, kinds=("pause",), failpoints="bug-one-domain=return")
+    violations = check_history(read_history([record_history(tmp_path / "run", options)]))
+    assert "P1" in {violation.promise for violation in violations}, violations

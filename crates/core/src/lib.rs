@@ -6,6 +6,7 @@ pub mod cluster;
 pub mod collect;
 pub mod digest;
 pub mod error;
+pub mod failure_domain;
 pub mod fold;
 pub mod gate;
 pub mod geometry;

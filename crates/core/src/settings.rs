@@ -24,7 +24,7 @@ pub struct NodeSpec {
     pub private_address: String,
     /// What sites and operators dial.
     pub public_address: String,
-    /// The two copies of a sum go to different failure domains where the cluster has more than one.
+    /// Nodes that can fail together, such as those of one machine or rack, have the same name here.
     pub failure_domain: String,
 }
 

@@ -153,7 +153,8 @@ impl Simulation {
         for (key, copies) in iterate_keys(acceptance).zip(&acceptance.slices) {
             assert_eq!(self.history.sealed_digests.get(&key), Some(&copies.digest), "P1: {key:?} has another digest");
             let holders = copies.holders.map(|index| &acceptance.holders[index as usize]);
-            assert_ne!(holders[0].node, holders[1].node, "P1: {key:?} was accepted with one copy");
+            let domains = holders.map(|holder| self.config.get_failure_domain(parse_aggregator_index(&holder.node)));
+            assert_ne!(domains[0], domains[1], "P1: {key:?} was accepted in one failure domain");
             for holder in holders {
                 let index = parse_aggregator_index(&holder.node);
                 let lost_at = self.history.losses.get(&key).and_then(|losses| losses.get(&index));
@@ -214,14 +215,16 @@ impl Simulation {
         assert_eq!(list_accepted_sites(round), round.invited, "round {id} had no fault, but lacks sites");
     }
 
-    /// Returns whether the disks hold two intact copies of each kept slice, and nothing else.
+    /// Returns whether two failure domains hold an intact copy of each kept slice, and the disks hold nothing else.
     pub fn is_converged(&self) -> bool {
         let kept_results = self.get_state().list_kept_results();
         let mut keys = self.get_state().iterate_kept_rounds().flat_map(|(_, manifest)| iterate_keys(manifest));
         let is_replicated = |key| {
-            let copy_count = self.aggregators.iter().filter(|entry| entry.disk.has_intact_copy(key)).count();
-            assert!(copy_count > 0 || self.config.may_lose_all_copies, "P1: {key:?} has no copy left");
-            copy_count != 1
+            let holders =
+                (0..self.aggregators.len()).filter(|&index| self.aggregators[index].disk.has_intact_copy(key));
+            let domains: BTreeSet<_> = holders.map(|index| self.config.get_failure_domain(index)).collect();
+            assert!(!domains.is_empty() || self.config.may_lose_all_copies, "P1: {key:?} has no copy left");
+            domains.len() != 1
         };
         let mut stored_sums = self.aggregators.iter().flat_map(|aggregator| &aggregator.disk.sums);
         keys.all(is_replicated) && stored_sums.all(|(key, sum)| kept_results.contains(&key.name) && !sum.is_corrupt)

@@ -154,6 +154,11 @@ impl Config {
         }
     }
 
+    /// The last aggregator is never in the first one's domain.
+    pub(crate) fn get_failure_domain(&self, index: usize) -> usize {
+        index / self.aggregators_per_failure_domain.min(self.ingress_rates.len() - 1)
+    }
+
     pub fn build_genesis(&self) -> Genesis {
         let build_tensor = |(index, &(lane_type, lane_count)): (usize, &(LaneType, u64))| TensorSpec {
             name: format!("tensor-{index}"),
@@ -170,7 +175,7 @@ impl Config {
             role: NodeRole::Aggregator,
             private_address: format!("private-{index}:1"),
             public_address: format!("public-{index}:1"),
-            failure_domain: (index / self.aggregators_per_failure_domain).to_string(),
+            failure_domain: self.get_failure_domain(index).to_string(),
         };
         Genesis {
             settings: self.settings.clone(),

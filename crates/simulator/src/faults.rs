@@ -28,6 +28,12 @@ pub enum Fault {
         damage: Damage,
         duration: u64,
     },
+    /// Crashes every aggregator in the failure domain of aggregator `index`.
+    CrashHost {
+        index: usize,
+        damage: Damage,
+        duration: u64,
+    },
     BackUpDisk {
         index: usize,
     },
@@ -87,7 +93,7 @@ impl Simulation {
         let aggregators = || (0..aggregator_count).map(Process::Aggregator);
         let sites = || (0..site_count).map(Process::Site);
         let build_partition = |process, peers| Fault::Partition { process, peers, is_one_way, duration };
-        match self.random.random_range(0..24) {
+        match self.random.random_range(0..26) {
             0..3 => Fault::CrashAggregator { index, damage: Damage::None, duration },
             3 => Fault::CrashAggregator { index, damage: Damage::Wipe, duration },
             4 => Fault::CrashAggregator { index, damage: Damage::Rollback, duration },
@@ -106,6 +112,8 @@ impl Simulation {
             18 => build_partition(aggregator, vec![leader]),
             19 => build_partition(leader, aggregators().collect()),
             20 => build_partition(Process::Site(site), vec![if self.random.random() { aggregator } else { leader }]),
+            24 => Fault::CrashHost { index, damage: Damage::None, duration },
+            25 => Fault::CrashHost { index, damage: Damage::Wipe, duration },
             _ => Fault::DeposeLeader {
                 stale_duration: if is_one_way { duration.min(3 * SECOND) } else { 0 },
                 election_duration: self.draw_duration(),
@@ -123,6 +131,14 @@ impl Simulation {
                 self.events.schedule(Process::Operator, duration, move |simulation| simulation.start_aggregator(index));
             }
             Fault::CrashAggregator { .. } => {}
+            Fault::CrashHost { index, damage, duration } => {
+                let domain = self.config.get_failure_domain(index);
+                for index in 0..self.aggregators.len() {
+                    if self.config.get_failure_domain(index) == domain {
+                        self.inject_fault(Fault::CrashAggregator { index, damage, duration });
+                    }
+                }
+            }
             Fault::BackUpDisk { index } => {
                 let aggregator = &mut self.aggregators[index];
                 aggregator.backup = aggregator.disk.clone();

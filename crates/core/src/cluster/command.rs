@@ -78,7 +78,11 @@ pub enum Command {
         round: RoundId,
         drops: Vec<(SiteId, Error)>,
     },
+    #[serde(rename = "AcceptInTwoDomains")]
     Accept(Acceptance),
+    /// Found only in logs of version 0.1.0, where both holders of a slice may be in one failure domain.
+    #[serde(rename = "Accept")]
+    AcceptOnTwoNodes(Acceptance),
     Abort {
         round: RoundId,
         reason: String,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::groups::{MAX_PASS_SIZE, build_groups};
-use super::{Acceptance, ClusterState, Round, check_argument, get_required_copy_count};
+use super::{Acceptance, ClusterState, Round, check_argument};
 use crate::arithmetic::MAX_WEIGHT;
 use crate::chain::{Offer, RoundShape};
 use crate::error::{Error, ErrorCode, Result};
@@ -13,6 +13,7 @@ use crate::ids::{RoundId, SiteId, Version};
 use crate::protocol::control::{RoundChange, RoundOptions, Schedule};
 use crate::protocol::data::PUBLISHER_SITE;
 use crate::protocol::view::RoundState;
+use crate::settings::NodeSpec;
 
 /// The history of aborted and deleted rounds ends at whichever of these two limits comes first.
 pub(super) const MAX_HISTORY_ROUND_COUNT: usize = 128;
@@ -215,17 +216,22 @@ impl ClusterState {
         self.update_round(id, |round, version| round.add_offer(version, site, offer, base, max_weight))
     }
 
-    pub(super) fn accept_pass(&mut self, acceptance: Acceptance) -> Result<()> {
+    pub(super) fn accept_pass(
+        &mut self,
+        acceptance: Acceptance,
+        are_independent: fn(&NodeSpec, &NodeSpec) -> bool,
+    ) -> Result<()> {
         if let Some(holder) = acceptance.holders.iter().find(|holder| !self.is_current_holder(holder)) {
             let message = format!("incarnation {} of {} is not current", holder.incarnation, holder.node);
             return Err(Error::new(ErrorCode::Conflict, message));
         }
-        let is_replicated = |indexes: [u32; 2]| match indexes.map(|index| acceptance.holders.get(index as usize)) {
-            [Some(first), Some(second)] => first.node != second.node || get_required_copy_count() < 2,
+        let specs: Vec<_> = acceptance.holders.iter().map(|holder| &self.nodes[&holder.node].spec).collect();
+        let is_replicated = |indexes: [u32; 2]| match indexes.map(|index| specs.get(index as usize)) {
+            [Some(first), Some(second)] => are_independent(first, second),
             _ => false,
         };
         if acceptance.slices.len() != self.shards.len() || !acceptance.slices.iter().all(|s| is_replicated(s.holders)) {
-            return Err(Error::new(ErrorCode::Conflict, "every slice needs two distinct holders"));
+            return Err(Error::new(ErrorCode::Conflict, "every slice needs holders in two failure domains"));
         }
         self.update_round(acceptance.name.round, |round, _| round.accept(acceptance))
     }

@@ -26,18 +26,13 @@ pub use sites::Site;
 
 use crate::chain::SumName;
 use crate::error::{Error, ErrorCode, Result};
+use crate::failure_domain::are_independent;
 use crate::geometry::VectorSpec;
 use crate::identity::Revocations;
 use crate::ids::{NodeName, RoundId, SiteId, UnixMillis, Version};
 use crate::layout::Layout;
 use crate::protocol::control::Schedule;
 use crate::settings::{ClusterSettings, Genesis, NodeSpec};
-
-/// Returns the number of machines that must hold each slice of an accepted sum.
-pub(crate) fn get_required_copy_count() -> usize {
-    fail::fail_point!("bug-one-copy", |_| 1);
-    2
-}
 
 /// Returns an `InvalidArgument` error with `message` unless `condition` holds.
 fn check_argument(condition: bool, message: impl FnOnce() -> String) -> Result<()> {
@@ -135,7 +130,10 @@ impl ClusterState {
                 drops.into_iter().for_each(|(site, reason)| round.drop_site(version, site, reason));
                 Ok(())
             })?,
-            Command::Accept(acceptance) => self.accept_pass(acceptance)?,
+            Command::Accept(acceptance) => self.accept_pass(acceptance, are_independent)?,
+            Command::AcceptOnTwoNodes(acceptance) => {
+                self.accept_pass(acceptance, |first, second| first.name != second.name)?
+            }
             Command::Abort { round, reason } => self.update_round(round, |round, _| round.abort(reason))?,
             Command::ExtendDeadline { round, deadline_at_ms } => self.update_round(round, |round, _| {
                 round.deadline_at_ms = round.deadline_at_ms.max(deadline_at_ms);

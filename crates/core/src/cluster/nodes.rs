@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{ClusterState, SliceMove, check_argument};
 use crate::error::{Error, ErrorCode, Result};
+use crate::failure_domain::has_independent_pair;
 use crate::ids::{DiskId, Holder, Incarnation, NodeName};
 use crate::settings::{NodeRole, NodeSpec};
 
@@ -60,6 +61,20 @@ impl ClusterState {
 
     pub(super) fn count_active_aggregators(&self) -> usize {
         self.nodes.values().filter(|node| node.is_active_aggregator()).count()
+    }
+
+    /// Fails unless the aggregators that are not draining, other than `leaving`, are in two failure domains.
+    pub(crate) fn check_failure_domains(&self, leaving: Option<&str>) -> Result<()> {
+        let active = self.nodes.values().filter(|node| node.is_active_aggregator()).map(|node| &node.spec);
+        let is_unaffected = leaving.is_some_and(|name| active.clone().all(|spec| spec.name != name));
+        if is_unaffected || has_independent_pair(active.filter(|spec| Some(spec.name.as_str()) != leaving)) {
+            return Ok(());
+        }
+        let exception = leaving.map(|name| format!(" besides {name}")).unwrap_or_default();
+        let message = format!(
+            "the cluster needs 2 aggregators{exception}, in 2 failure domains; add a node in another domain first"
+        );
+        Err(Error::new(ErrorCode::Conflict, message))
     }
 
     /// Gives each aggregator a contiguous range of slices. With fewer slices than aggregators, the rest are spares.

@@ -41,7 +41,7 @@ impl Fixture {
             role: NodeRole::Aggregator,
             private_address: format!("private-{index}:1"),
             public_address: format!("public-{index}:1"),
-            failure_domain: (index / 2).to_string(),
+            failure_domain: (if aggregator_count > 2 { index / 2 } else { index }).to_string(),
         };
         let mut fixture = Self { state: ClusterState::default(), now_ms: 1_000_000 };
         fixture.commit(Command::Genesis(Genesis {
@@ -105,12 +105,14 @@ impl Fixture {
         build_chain(&self.get_round().shape, &self.get_round().members, &[])
     }
 
-    /// Names aggregators 0 and 1 as the holders of every slice.
+    /// Names the first and the last aggregator as the holders of every slice.
     fn build_acceptance(&self, pass_index: usize) -> Acceptance {
         let slices = vec![SliceCopies { digest: Digest::default(), holders: [0, 1] }; self.state.shards.len()];
         Acceptance {
             name: self.build_chain()[pass_index].name,
-            holders: [0, 1].map(|i| self.get_holder(i)).into(),
+            holders: [self.state.nodes.first_key_value(), self.state.nodes.last_key_value()]
+                .map(|entry| entry.unwrap().1.get_holder().unwrap())
+                .into(),
             slices,
         }
     }
@@ -196,11 +198,22 @@ fn reject_acceptance_without_two_distinct_holders_of_each_slice() {
 }
 
 #[test]
+fn reject_acceptance_in_one_failure_domain_unless_version_1_logged_it() {
+    let mut fixture = open_round_of_four();
+    fixture.offer_updates(1..=4);
+    let holders = [0, 1].map(|index| fixture.get_holder(index)).into();
+    let acceptance = Acceptance { holders, ..fixture.build_acceptance(3) };
+    fixture.assert_rejected(acceptance.clone());
+    fixture.commit(Command::AcceptOnTwoNodes(acceptance));
+    assert_eq!(fixture.get_round().state, RoundState::Committed);
+}
+
+#[test]
 fn reject_acceptance_with_restarted_or_removed_holder() {
     let mut fixture = open_round_of_four();
     fixture.offer_updates(1..=4);
     let acceptance = fixture.build_acceptance(3);
-    fixture.register(1, 7);
+    fixture.register(2, 7);
     fixture.assert_rejected(acceptance);
     let acceptance = fixture.build_acceptance(3);
     fixture.commit(Command::RemoveNode { node: get_name(0) });

@@ -32,6 +32,7 @@ impl Leader {
     }
 
     pub(super) fn check_capacity(&self, state: &ClusterState, shape: &RoundShape) -> Result<()> {
+        state.check_failure_domains(None)?;
         let geometry = Geometry::new(&state.get_model().vector, shape.kind);
         let partial_sum_count = count_partial_sums(shape) as u64;
         let overhead_bytes = u64::from(geometry.slice_count) * SUM_FILE_OVERHEAD_BYTES;

@@ -3,16 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Leader;
-use super::aggregators::{Aggregator, AggregatorIndex, Aggregators, SumCopy, get_key_range};
+use super::aggregators::{AggregatorIndex, Aggregators, SumCopy, get_key_range};
 use super::live::LiveState;
 use crate::chain::{Pass, SumKey};
-use crate::cluster::{Acceptance, ClusterState, get_required_copy_count};
+use crate::cluster::{Acceptance, ClusterState};
 use crate::digest::Digest;
 use crate::ids::{RoundId, SliceIndex};
-use crate::protocol::assignment::{CopyOrder, HeldSum, Replica};
+use crate::protocol::assignment::{CopyOrder, HeldSum};
 
-/// An aggregator's replicas spread over this many others.
-const REPLICA_FANOUT: usize = 8;
 /// How many repairs one aggregator is ordered to receive, between rounds and during one.
 const IDLE_REPAIR_LIMIT: usize = 8;
 const BUSY_REPAIR_LIMIT: usize = 1;
@@ -61,57 +59,6 @@ impl Aggregators {
     pub(super) fn iterate_valid_copies(&self, key: SumKey, digest: Digest) -> impl Iterator<Item = SumCopy> + Clone {
         self.iterate_copies(key).filter(move |copy| copy.digest == digest)
     }
-
-    pub(super) fn is_replicated(&self, key: SumKey, digest: Digest) -> bool {
-        let stored = self.iterate_valid_copies(key, digest).filter(|copy| self[copy.holder].can_store());
-        stored.count() >= get_required_copy_count()
-    }
-
-    /// Returns the aggregators that can store, in index order.
-    fn build_ring(&self) -> Vec<AggregatorIndex> {
-        self.iterate_entries().filter(|(_, entry)| entry.can_store()).map(|(index, _)| index).collect()
-    }
-
-    /// Chooses among the aggregators that follow `source`, so that every aggregator receives about as many replicas
-    /// as it sends.
-    fn choose_destination(
-        &self,
-        ring: &[AggregatorIndex],
-        source: AggregatorIndex,
-        slice: SliceIndex,
-        preferred: Option<AggregatorIndex>,
-        attempt: usize,
-        is_candidate: impl Fn(AggregatorIndex) -> bool,
-    ) -> Option<AggregatorIndex> {
-        let holder = &self[source];
-        let is_other_domain = |index: &AggregatorIndex| self[*index].spec.failure_domain != holder.spec.failure_domain;
-        // A copy that is about to be given up does not constrain the failure domain.
-        let is_domain_required = holder.can_store() && attempt < 2 && ring.iter().any(is_other_domain);
-        let is_suitable =
-            |index: &AggregatorIndex| is_candidate(*index) && (!is_domain_required || is_other_domain(index));
-        let (before, after) = ring.split_at(ring.partition_point(|&index| index < source));
-        // Neighbors in one failure domain have the same successors, and start at different ones.
-        let offset = before.iter().rev().take_while(|index| !is_other_domain(index)).count();
-        let offset = if is_domain_required { offset } else { 0 };
-        preferred.filter(is_suitable).or_else(|| {
-            let successors = after.iter().chain(before).copied().filter(is_suitable);
-            let candidates: Vec<_> = successors.take(offset + REPLICA_FANOUT).collect();
-            let rank = holder.slices.binary_search(&slice).unwrap_or(slice.0 as usize);
-            let index = (offset + (rank + attempt) % REPLICA_FANOUT).checked_rem(candidates.len())?;
-            Some(candidates[index])
-        })
-    }
-
-    /// Returns the first destination that `replicate_sum` would choose now for each slice of `owner`.
-    pub(super) fn predict_replicas(&self, owner: &Aggregator) -> Vec<Replica> {
-        let ring = self.build_ring();
-        let predict_replica = |&slice: &SliceIndex| {
-            let source = self.owners[slice.0 as usize]?;
-            let spec = &self[self.choose_destination(&ring, source, slice, None, 0, |index| index != source)?].spec;
-            Some(Replica { slice, node: spec.name.clone(), address: spec.private_address.clone() })
-        };
-        owner.slices.iter().filter_map(predict_replica).collect()
-    }
 }
 
 /// Builds all orders anew, keeping the destinations of the previous ones where they are still suitable.
@@ -138,8 +85,11 @@ impl Planner<'_> {
         self.orders.entry(destination).or_default().push(order);
     }
 
-    fn can_receive(&self, destination: AggregatorIndex, key: SumKey) -> bool {
-        self.aggregators[destination].can_store() && !self.aggregators[destination].sums.contains(&key)
+    fn can_receive(&self, destination: AggregatorIndex, key: SumKey, digest: Digest) -> bool {
+        let aggregator = &self.aggregators[destination];
+        aggregator.can_store()
+            && !aggregator.sums.contains(&key)
+            && self.aggregators.is_in_new_domain(destination, key, digest)
     }
 
     /// Orders one more copy of a sum that has too few. A destination gets at most `order_limit` orders in all.
@@ -154,7 +104,7 @@ impl Planner<'_> {
             return;
         }
         let mut transfer = self.previous.get(&key).cloned().unwrap_or_default();
-        transfer.destinations.retain(|&destination| self.can_receive(destination, key));
+        transfer.destinations.retain(|&destination| self.can_receive(destination, key, digest));
         let is_overdue = transfer.destinations.last().is_some_and(|&destination| {
             // An aggregator runs a few copies at a time, so an order may wait behind many others at either end.
             let completions = [source.holder, destination].into_iter().filter_map(|index| self.copied_at.get(&index));
@@ -174,7 +124,7 @@ impl Planner<'_> {
                     aggregators[index].resources.as_ref().map(|r| r.disk_available_bytes >= source.byte_count);
                 self.orders.get(&index).map_or(0, Vec::len) < order_limit
                     && has_room == Some(true)
-                    && self.can_receive(index, key)
+                    && self.can_receive(index, key, digest)
                     && !transfer.destinations.contains(&index)
             };
             let chosen = aggregators.choose_destination(

@@ -134,8 +134,8 @@ impl Leader {
         findings.extend(failed.take(LISTED_COUNT).map(|(_, aggregator)| {
             format!("{} is not working, and its {} slices are waiting.", aggregator.spec.name, aggregator.slices.len())
         }));
-        if self.aggregators.iterate_entries().filter(|(_, aggregator)| aggregator.can_store()).count() < 2 {
-            findings.push("The round is waiting for a second working aggregator to store its copies.".into());
+        if !self.aggregators.can_replicate() {
+            findings.push("The round is waiting for a working aggregator in a second failure domain.".into());
         }
         let mut base = round.acceptance.iter().flat_map(iterate_digests);
         if let Some((key, _)) =

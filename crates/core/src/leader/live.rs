@@ -8,7 +8,8 @@ use super::clock::Clock;
 use super::copies::iterate_digests;
 use super::drops::SiteMonitor;
 use crate::chain::{Pass, SumKey, SumName, build_chain};
-use crate::cluster::{Acceptance, ClusterState, Round, SliceCopies, get_required_copy_count};
+use crate::cluster::{Acceptance, ClusterState, Round, SliceCopies};
+use crate::failure_domain::find_independent_pair;
 use crate::geometry::Geometry;
 use crate::ids::{RoundId, SiteId, SliceIndex, UnixMillis, Version};
 use crate::protocol::view::RoundState;
@@ -210,10 +211,12 @@ impl LiveState {
         self.deadline_at_ms = self.deadline_at_ms.saturating_add(lost_ms);
     }
 
-    /// Extends the deadline while a slice has no working owner. Returns the deadline to log, if any.
+    /// Extends the deadline while a slice has no working owner or replica. Returns the deadline to log, if any.
     pub fn review_deadline(&mut self, round: &Round, aggregators: &Aggregators, now: u64) -> Option<UnixMillis> {
         let elapsed_ms = now - std::mem::replace(&mut self.deadline_reviewed_at, now);
-        if aggregators.owners.iter().any(|owner| owner.is_none_or(|owner| !aggregators[owner].can_own())) {
+        let lacks_owner =
+            aggregators.owners.iter().any(|owner| owner.is_none_or(|owner| !aggregators[owner].can_own()));
+        if lacks_owner || !aggregators.can_replicate() {
             self.extend_deadline(elapsed_ms);
         }
         let unlogged_ms = self.deadline_at_ms.saturating_sub(round.deadline_at_ms);
@@ -221,15 +224,15 @@ impl LiveState {
     }
 }
 
-/// Returns two copies with equal digests. A report from before `changed_at` does not count: the name may have left the
-/// chain in between, and the aggregator then deletes the sum.
+/// Returns copies with equal digests in two failure domains. A report from before `changed_at` does not count: the name
+/// may have left the chain in between, and the aggregator then deletes the sum.
 fn find_matching_copies(aggregators: &Aggregators, pass: &Pass, slice: SliceIndex) -> Option<[SumCopy; 2]> {
     let copies = aggregators.iterate_copies(SumKey { name: pass.name, slice }).filter(|copy| {
         let holder = &aggregators[copy.holder];
         holder.can_store() && holder.applied_version >= pass.changed_at
     });
     copies.clone().find_map(|first| {
-        let second = copies.clone().filter(|copy| copy.digest == first.digest).nth(get_required_copy_count() - 1)?;
-        Some([first, second])
+        let matching = copies.clone().filter(|copy| copy.digest == first.digest);
+        find_independent_pair(matching, |copy| &aggregators[copy.holder].spec)
     })
 }

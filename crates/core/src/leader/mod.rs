@@ -13,6 +13,7 @@ mod drops;
 mod explain;
 mod live;
 mod placement;
+mod replicas;
 mod requests;
 mod retention;
 mod status;

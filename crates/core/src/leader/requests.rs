@@ -204,8 +204,12 @@ impl Leader {
             &Request::RevokeSite { site } => propose(Command::RevokeSite { site }),
             Request::ListSites => respond(Response::Sites(list_sites(state, self.clock.get_wall_time()))),
             Request::AddNode(spec) => propose(Command::AddNode(spec.clone())),
-            Request::DrainNode { node } => propose(Command::DrainNode { node: node.clone() }),
+            Request::DrainNode { node } => {
+                state.check_failure_domains(Some(node))?;
+                propose(Command::DrainNode { node: node.clone() })
+            }
             Request::RemoveNode { node, force } => {
+                state.check_failure_domains(Some(node))?;
                 match self.aggregators.find_index(node).filter(|_| !force).map(|index| self.check_removal(state, index))
                 {
                     Some(Err(_)) if may_wait && self.aggregators.is_any_unknown() => Step::Wait(Topic::Reports),

@@ -96,6 +96,7 @@ impl Leader {
         let under_replicated_slice_count = self.replication.repair_keys.len() as u64;
         let base = state.get_live_round().and_then(|round| round.acceptance.as_ref());
         let healthy = under_replicated_slice_count == 0
+            && self.aggregators.can_replicate()
             && base
                 .into_iter()
                 .flat_map(iterate_digests)
@@ -128,6 +129,7 @@ impl Leader {
                 warnings.push(format!("sites or other aggregators cannot reach {name} ({address}); check its network"));
             }
         }
+        warnings.extend(state.check_failure_domains(None).err().map(|error| error.message));
         let mut unreadable_counts = BTreeMap::new();
         for &key in &self.replication.repair_keys {
             let digest = find_kept_digest(state, key);

@@ -7,6 +7,7 @@ use std::path::Path;
 use serde::Deserialize;
 use shardfold_config::{parse_toml, read_text};
 use shardfold_core::error::Result;
+use shardfold_core::failure_domain::are_independent;
 use shardfold_core::settings::{NodeRole, NodeSpec};
 use url::Host;
 
@@ -85,34 +86,46 @@ impl Inventory {
                     return Err(format!("two nodes have the {kind} {address}"));
                 }
             }
+            plans.iter().try_for_each(|other: &NodePlan| check_failure_domains(&other.spec, &plan.spec))?;
             plans.push(plan);
         }
         Ok(Self { service: file.service, plans })
     }
 
-    /// Describes the placements in which one failure domain takes the cluster down or holds both copies of a result.
+    /// Describes the placements in which one failure domain takes the cluster down.
     pub fn list_warnings(&self) -> Vec<String> {
-        let list_domains = |role| -> Vec<&String> {
-            self.plans.iter().filter(|plan| plan.spec.role == role).map(|plan| &plan.spec.failure_domain).collect()
-        };
-        let mut warnings = Vec::new();
-        let domains = list_domains(NodeRole::Coordinator);
+        let coordinators = self.plans.iter().filter(|plan| plan.spec.role == NodeRole::Coordinator);
+        let domains: Vec<_> = coordinators.map(|plan| &plan.spec.failure_domain).collect();
         let is_critical =
             |domain: &&&String| 2 * domains.iter().filter(|other| other == domain).count() >= domains.len();
-        if let Some(domain) = domains.iter().find(is_critical) {
-            warnings.push(format!(
-                "failure domain {domain:?} has at least half of the coordinators; its loss stops the cluster"
-            ));
-        }
-        if let [domain, others @ ..] = &list_domains(NodeRole::Aggregator)[..]
-            && others.iter().all(|other| other == domain)
-        {
-            warnings.push(format!(
-                "every aggregator is in failure domain {domain:?}; its loss destroys both copies of a result"
-            ));
-        }
-        warnings
+        let describe_domain = |domain| {
+            format!("failure domain {domain:?} has at least half of the coordinators; its loss stops the cluster")
+        };
+        domains.iter().find(is_critical).map(describe_domain).into_iter().collect()
     }
+}
+
+/// Refuses failure domains that would let both copies of a slice share a machine or a rack.
+///
+/// Loopback addresses are exempt: such a cluster is on one machine, and only emulates several.
+fn check_failure_domains(first: &NodeSpec, second: &NodeSpec) -> std::result::Result<(), String> {
+    if first.role != NodeRole::Aggregator || second.role != NodeRole::Aggregator || !are_independent(first, second) {
+        return Ok(());
+    }
+    let domains = format!("failure domains {:?} and {:?}", first.failure_domain, second.failure_domain);
+    if first.failure_domain.trim().to_lowercase() == second.failure_domain.trim().to_lowercase() {
+        return Err(format!("the {domains} differ only in case or spaces"));
+    }
+    let (host, _) = parse_address(&first.private_address, 0)?;
+    let is_loopback = match &host {
+        Host::Domain(name) => name == "localhost",
+        Host::Ipv4(address) => address.is_loopback(),
+        Host::Ipv6(address) => address.is_loopback(),
+    };
+    if !is_loopback && host == parse_address(&second.private_address, 0)?.0 {
+        return Err(format!("{} and {} share the host {host}, but have the {domains}", first.name, second.name));
+    }
+    Ok(())
 }
 
 fn plan_node(role: NodeRole, entry: &NodeEntry, defaults: &AggregatorOptions) -> std::result::Result<NodePlan, String> {

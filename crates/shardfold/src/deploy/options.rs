@@ -14,6 +14,7 @@ use shardfold_config::{
     parse_size,
 };
 use shardfold_core::error::Result;
+use shardfold_core::failure_domain::has_independent_pair;
 use shardfold_core::geometry::VectorSpec;
 use shardfold_core::ids::SiteId;
 use shardfold_core::layout::{LaneType, Layout};
@@ -81,6 +82,13 @@ impl ClusterOptions {
         if aggregator_count < 2 {
             return Err(build_argument_error(format!(
                 "a cluster needs at least 2 aggregators to store each result twice, but has {aggregator_count}"
+            )));
+        }
+        let aggregators: Vec<_> = nodes.iter().filter(|node| node.role == NodeRole::Aggregator).collect();
+        if !has_independent_pair(aggregators.iter().copied()) {
+            return Err(build_argument_error(format!(
+                "each result is stored in 2 failure domains, but every aggregator is in {:?}; add one on another machine",
+                aggregators[0].failure_domain
             )));
         }
         if count_nodes(NodeRole::Coordinator) == 0 {

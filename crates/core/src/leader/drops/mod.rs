@@ -187,9 +187,8 @@ impl SiteMonitor {
     pub fn evaluate_sites(&mut self, round: &Round, aggregators: &mut Aggregators, limits: &Limits) -> SiteDecisions {
         let is_uploading = |site| round.get_site_outcome(site) == SiteOutcome::Uploading;
         self.check_reachability(round, aggregators, limits.now);
-        // Without two aggregators no site can be accepted, and an unreachable one cannot be replaced.
-        let is_cluster_down =
-            aggregators.iterate_entries().filter(|(_, aggregator)| aggregator.can_store()).count() < 2;
+        // Without two failure domains no site can be accepted, and an unreachable aggregator cannot be replaced.
+        let is_cluster_down = !aggregators.can_replicate();
         let is_common_fault = self.is_network_down || self.is_overloaded;
         if is_cluster_down || (is_common_fault && !limits.is_past_deadline) {
             self.restart_timers(limits.now);

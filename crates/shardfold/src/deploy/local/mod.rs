@@ -37,6 +37,9 @@ pub struct LocalClusterOptions {
     /// How many aggregator processes to run
     #[arg(long = "aggregators", value_name = "N", default_value_t = 4, value_parser = value_parser!(u32).range(..=1024))]
     pub aggregator_count: u32,
+    /// How many consecutive aggregators count as one machine, and so never hold both copies of a slice [default: 1]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    pub aggregators_per_domain: Option<u32>,
     /// How many coordinator processes to run
     #[arg(long = "coordinators", value_name = "N", default_value_t = 3, value_parser = value_parser!(u32).range(..=9))]
     pub coordinator_count: u32,
@@ -95,6 +98,8 @@ impl LocalCluster {
     /// Writes the cluster's files and starts nothing. Repeating it with equal arguments opens the existing cluster.
     pub fn create(path: &Path, options: &LocalClusterOptions, layout: Layout, sites: &[SiteId]) -> Result<Self> {
         let arguments = format!("{:?}", (options, layout.compute_id(), layout.build_segments(), sites));
+        // A manifest of version 0.1.0 has the digest of the arguments without this option.
+        let arguments = arguments.replace(" aggregators_per_domain: None,", "");
         let creation_digest = Digest::hash_parts(&[arguments.as_bytes()]).to_string();
         if Self::is_cluster_directory(path) {
             let mut cluster = Self::open(path)?;
@@ -121,8 +126,11 @@ impl LocalCluster {
         }
         for index in 0..options.aggregator_count {
             let overrides = options.aggregator_overrides.get(&index).cloned().unwrap_or_default();
-            let plan =
+            let mut plan =
                 plan_node(NodeRole::Aggregator, index, overrides.merge_defaults(&options.aggregator), &mut allocator)?;
+            if let Some(count) = options.aggregators_per_domain {
+                plan.spec.failure_domain = format!("host-{}", index / count);
+            }
             plans.push(NodePlan { core_share, ..plan });
         }
         let genesis = plan_genesis(&options.cluster, layout, sites, &plans)?;

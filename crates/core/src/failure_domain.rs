@@ -1,0 +1,24 @@
+//! The rule for where copies must be: a sum is replicated when aggregators in two failure domains hold it.
+
+use crate::settings::NodeSpec;
+
+/// Returns whether the loss of one failure domain spares at least one of the two nodes.
+pub fn are_independent(first: &NodeSpec, second: &NodeSpec) -> bool {
+    fail::fail_point!("bug-one-copy", |_| true);
+    fail::fail_point!("bug-one-domain", |_| first.name != second.name);
+    first.failure_domain != second.failure_domain
+}
+
+/// Returns the first item, and the first one that is independent of it.
+pub fn find_independent_pair<'a, T: Copy>(
+    items: impl IntoIterator<Item = T>,
+    get_spec: impl Fn(T) -> &'a NodeSpec,
+) -> Option<[T; 2]> {
+    let mut items = items.into_iter().peekable();
+    let first = *items.peek()?;
+    Some([first, items.find(|&item| are_independent(get_spec(first), get_spec(item)))?])
+}
+
+pub fn has_independent_pair<'a>(specs: impl IntoIterator<Item = &'a NodeSpec>) -> bool {
+    find_independent_pair(specs, |spec| spec).is_some()
+}
