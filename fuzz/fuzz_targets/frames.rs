@@ -15,8 +15,8 @@ fn decode_stream<T: Serialize + DeserializeOwned>(mut stream: &[u8], fragment_by
         assert!(unfilled.len() <= stream_bytes.max(4096));
         if unfilled.is_empty() {
             let Ok(message) = decoder.take_message::<T>() else { break };
-            let encoded = postcard::to_stdvec(&message).unwrap();
-            assert_eq!(postcard::to_stdvec(&postcard::from_bytes::<T>(&encoded).unwrap()).unwrap(), encoded);
+            let encoded = rmp_serde::to_vec_named(&message).unwrap();
+            assert_eq!(rmp_serde::to_vec_named(&rmp_serde::from_slice::<T>(&encoded).unwrap()).unwrap(), encoded);
             messages.push(encoded);
         } else if stream.is_empty() {
             break;

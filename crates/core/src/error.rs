@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-/// A stable reason code. Its wire encoding is the variant's position, so new variants go last.
+/// A stable reason code. It is stored and sent by name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorCode {
@@ -51,6 +51,11 @@ pub enum ErrorCode {
     VerificationFailed,
     /// Every aggregator that held a slice of the round was removed.
     DataLost,
+    /// One side's release is too old for the other side or for the request.
+    UpgradeRequired,
+    /// A code of a later release. The message still explains it.
+    #[serde(other)]
+    Other,
 }
 
 impl ErrorCode {

@@ -134,7 +134,7 @@ impl ControlClient {
             let timeout = BASE_SILENCE_TIMEOUT * (1 << failure.timeout_count.min(MAX_TIMEOUT_DOUBLINGS));
             let timeout = timeout.max(adaptive_timeout);
             let mut leader_index = None;
-            failure.is_certificate_error = false;
+            failure.refusal = None;
             let attempted_at = Instant::now();
             match self.attempt_call(&address, channel, request, timeout).await {
                 Ok((Response::NotLeader(leader), _)) => {
@@ -159,7 +159,7 @@ impl ControlClient {
                         endpoint.timed_out_at = Some(Instant::now());
                         endpoint.peak_response_time = timeout.min(MAX_ADAPTIVE_TIMEOUT / 2);
                     }
-                    failure.is_certificate_error = is_certificate_error(&error);
+                    failure.refusal = classify_refusal(&error);
                     failure.description = format!("{address}: {error}");
                 }
             }
@@ -169,9 +169,10 @@ impl ControlClient {
                 state.advance_endpoint(index, leader_index);
                 (state.current_index, state.endpoints.len())
             };
-            if failures.values().filter(|failure| failure.is_certificate_error).count() == endpoint_count {
-                let summary = "a certificate is expired or belongs to another cluster";
-                return Err(build_call_error(ErrorCode::Unauthorized, summary, failures));
+            if let Some(refusal @ (code, summary)) = failures[&index].refusal
+                && failures.values().filter(|failure| failure.refusal == Some(refusal)).count() == endpoint_count
+            {
+                return Err(build_call_error(code, summary, failures));
             }
             let is_untried = !failures.contains_key(&next_index);
             // Time beyond the backoff and the attempt's timeout is a pause of this process, not an outage.
@@ -249,7 +250,7 @@ impl ControlClient {
 struct Failure {
     description: String,
     timeout_count: u32,
-    is_certificate_error: bool,
+    refusal: Option<(ErrorCode, &'static str)>,
 }
 
 fn build_call_error(code: ErrorCode, summary: &str, failures: HashMap<usize, Failure>) -> Error {
@@ -290,14 +291,24 @@ async fn exchange_messages(
     }
 }
 
-/// Returns whether either side refused the other's certificate.
-fn is_certificate_error(error: &io::Error) -> bool {
-    use rustls::AlertDescription::{BadCertificate, CertificateExpired, DecryptError, UnknownCA};
-    matches!(
-        error.get_ref().and_then(|cause| cause.downcast_ref()),
-        Some(
-            rustls::Error::InvalidCertificate(_)
-                | rustls::Error::AlertReceived(BadCertificate | CertificateExpired | DecryptError | UnknownCA)
-        )
-    )
+/// Returns the code and summary of a handshake failure that no retry can fix.
+fn classify_refusal(error: &io::Error) -> Option<(ErrorCode, &'static str)> {
+    use rustls::AlertDescription::{
+        BadCertificate, CertificateExpired, DecryptError, NoApplicationProtocol, UnknownCA,
+    };
+    match error.get_ref()?.downcast_ref()? {
+        rustls::Error::InvalidCertificate(_)
+        | rustls::Error::AlertReceived(BadCertificate | CertificateExpired | DecryptError | UnknownCA) => {
+            Some((ErrorCode::Unauthorized, "a certificate is expired or belongs to another cluster"))
+        }
+        rustls::Error::AlertReceived(NoApplicationProtocol) => Some((
+            ErrorCode::UpgradeRequired,
+            concat!(
+                "the cluster shares no protocol with shardfold ",
+                env!("CARGO_PKG_VERSION"),
+                "; upgrade the older side"
+            ),
+        )),
+        _ => None,
+    }
 }

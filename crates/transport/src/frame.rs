@@ -1,15 +1,21 @@
-//! Frames: a little-endian `u32` length and that many bytes of postcard. Payload bytes travel between frames.
+//! Frames: a little-endian `u32` length and that many bytes of MessagePack. Payload bytes travel between frames.
+//!
+//! A writer sends a `Hello` before its first message, and a reader takes it before it returns one.
 
 use std::io;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use shardfold_core::protocol::hello::Hello;
 
 use crate::stream::{StreamReader, StreamWriter};
 
 const HEADER_BYTES: usize = size_of::<u32>();
 /// A frame buffer starts at this size at most, and keeps at most this capacity between frames.
 const IDLE_BUFFER_BYTES: usize = 4096;
+const MAX_HELLO_BYTES: usize = 1024;
+/// Bounds the decoder's recursion in fields that it skips.
+const MAX_NESTING_DEPTH: usize = 32;
 
 fn build_frame_error(message: String) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, message)
@@ -43,12 +49,17 @@ impl FrameDecoder {
         self.filled_count += byte_count;
     }
 
-    /// Decodes the complete frame and starts the next.
+    /// Decodes the complete frame and starts the next. The error is `Unsupported` if the frame is not a `T`, as with a
+    /// variant of a later release. The stream then remains usable.
     pub fn take_message<T: DeserializeOwned>(&mut self) -> io::Result<T> {
-        let result = match postcard::take_from_bytes(&self.buffer[HEADER_BYTES..]) {
-            Ok((message, [])) => Ok(message),
-            Ok((_, rest)) => Err(build_frame_error(format!("a frame has {} trailing bytes", rest.len()))),
-            Err(error) => Err(build_frame_error(format!("a frame is malformed: {error}"))),
+        let mut deserializer = rmp_serde::Deserializer::new(&self.buffer[HEADER_BYTES..]);
+        deserializer.set_max_depth(MAX_NESTING_DEPTH);
+        let result = match (T::deserialize(&mut deserializer), deserializer.into_inner()) {
+            (Ok(message), []) => Ok(message),
+            (Ok(_), rest) => Err(build_frame_error(format!("a frame has {} trailing bytes", rest.len()))),
+            (Err(error), _) => {
+                Err(io::Error::new(io::ErrorKind::Unsupported, format!("cannot decode a frame: {error}")))
+            }
         };
         self.filled_count = 0;
         self.buffer.clear();
@@ -61,11 +72,17 @@ impl FrameDecoder {
 pub struct FrameReader {
     stream: StreamReader,
     decoder: FrameDecoder,
+    peer_hello: Option<Hello>,
 }
 
 impl FrameReader {
     pub(crate) fn new(stream: StreamReader) -> Self {
-        Self { stream, decoder: FrameDecoder::default() }
+        Self { stream, decoder: FrameDecoder::default(), peer_hello: None }
+    }
+
+    /// Returns `None` until a message has been read.
+    pub fn get_peer_hello(&self) -> Option<&Hello> {
+        self.peer_hello.as_ref()
     }
 
     /// Reads one frame of at most `max_bytes`. Cancel safe: the next call continues a partial frame.
@@ -79,9 +96,15 @@ impl FrameReader {
 
     /// Reads some bytes of a frame, and returns the message if they complete it.
     pub(crate) async fn read_fragment<T: DeserializeOwned>(&mut self, max_bytes: usize) -> io::Result<Option<T>> {
+        let max_bytes = if self.peer_hello.is_some() { max_bytes } else { MAX_HELLO_BYTES };
         let byte_count = self.stream.read_some(self.decoder.get_unfilled(max_bytes)?).await?;
         self.decoder.mark_filled(byte_count);
-        self.decoder.get_unfilled(max_bytes)?.is_empty().then(|| self.decoder.take_message()).transpose()
+        let is_complete = self.decoder.get_unfilled(max_bytes)?.is_empty();
+        if is_complete && self.peer_hello.is_none() {
+            self.peer_hello = Some(self.decoder.take_message().map_err(|error| build_frame_error(error.to_string()))?);
+            return Ok(None);
+        }
+        is_complete.then(|| self.decoder.take_message()).transpose()
     }
 
     /// Fills `payload`. Not cancel safe.
@@ -106,11 +129,12 @@ pub struct FrameWriter {
     queue: Vec<u8>,
     /// How many bytes of `queue` the stream has taken.
     sent_count: usize,
+    has_queued_hello: bool,
 }
 
 impl FrameWriter {
     pub(crate) fn new(stream: StreamWriter) -> Self {
-        Self { stream, queue: Vec::new(), sent_count: 0 }
+        Self { stream, queue: Vec::new(), sent_count: 0, has_queued_hello: false }
     }
 
     /// Returns the socket, for its options.
@@ -125,11 +149,14 @@ impl FrameWriter {
 
     /// Appends a frame to the queue, which the next `flush`, `send_message` or `write_payload` sends.
     pub fn queue_message<T: Serialize + ?Sized>(&mut self, message: &T) -> io::Result<()> {
+        if !std::mem::replace(&mut self.has_queued_hello, true) {
+            self.queue_message(&Hello::build_local())?;
+        }
         let start = self.queue.len();
         self.queue.extend([0; HEADER_BYTES]);
-        let encoded = postcard::to_io(message, &mut self.queue).map_err(io::Error::other);
+        let encoded = rmp_serde::encode::write_named(&mut self.queue, message).map_err(io::Error::other);
         let length =
-            encoded.and_then(|queue| u32::try_from(queue.len() - start - HEADER_BYTES).map_err(io::Error::other));
+            encoded.and_then(|()| u32::try_from(self.queue.len() - start - HEADER_BYTES).map_err(io::Error::other));
         let length = length.inspect_err(|_| self.queue.truncate(start))?;
         self.queue[start..start + HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
         Ok(())

@@ -9,6 +9,7 @@ mod rate_limiter;
 mod record;
 mod stream;
 mod tls;
+mod upgrade_notice;
 
 pub use control::{ControlClient, MAX_CONTROL_MESSAGE_BYTES};
 pub use frame::{FrameDecoder, FrameReader, FrameWriter};

@@ -22,9 +22,10 @@ use crate::frame::{FrameReader, FrameWriter};
 use crate::pki::{self, CertificateInfo, build_credential_error};
 use crate::record::{RecordCipher, convert_tls_error, extract_ciphers};
 use crate::stream::{StreamReader, StreamWriter, complete_handshake};
+use crate::upgrade_notice::{RETIRED_PROTOCOL_NAME, send_upgrade_notice};
 
 /// The ALPN name of the wire protocol version.
-const PROTOCOL_NAME: &[u8] = b"shardfold/1";
+const PROTOCOL_NAME: &[u8] = b"shardfold/2";
 /// Covers name resolution, the TCP handshake and the TLS handshake.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The kernel lowers it to `net.core.somaxconn`.
@@ -67,7 +68,7 @@ impl TlsContext {
                 .expect("the provider has TLS 1.3 cipher suites")
                 .with_client_cert_verifier(verifier.build().expect("the root store is not empty"))
                 .with_cert_resolver(resolver.clone());
-            config.alpn_protocols = vec![PROTOCOL_NAME.to_vec()];
+            config.alpn_protocols = vec![PROTOCOL_NAME.to_vec(), RETIRED_PROTOCOL_NAME.to_vec()];
             config.session_storage = Arc::new(NoServerSessionStorage {});
             config.send_tls13_tickets = 0;
             config.enable_secret_extraction = true;
@@ -163,7 +164,8 @@ impl Connection {
     async fn complete_handshake(mut socket: TcpStream, mut session: Box<rustls::Connection>) -> io::Result<Self> {
         configure_socket(&socket)?;
         complete_handshake(&mut socket, &mut session).await?;
-        if session.alpn_protocol() != Some(PROTOCOL_NAME) {
+        let is_retired = session.alpn_protocol() == Some(RETIRED_PROTOCOL_NAME);
+        if session.alpn_protocol().is_none() {
             return Err(io::Error::new(
                 io::ErrorKind::InvalidData,
                 "the peer negotiated no shardfold protocol version",
@@ -171,7 +173,9 @@ impl Connection {
         }
         let certificate = session.peer_certificates().and_then(<[_]>::first);
         let info = certificate.map(|der| pki::read_certificate_der(der)).transpose().map_err(io::Error::other)?;
-        Ok(Self { socket, ciphers: extract_ciphers(*session).map_err(convert_tls_error)?, peer_certificate: info })
+        let connection =
+            Self { socket, ciphers: extract_ciphers(*session).map_err(convert_tls_error)?, peer_certificate: info };
+        if is_retired { Err(Box::pin(send_upgrade_notice(connection.split())).await) } else { Ok(connection) }
     }
 
     /// Returns `None` only after `accept_allowing_anonymous`. The caller checks revocation.

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde_bytes::ByteBuf;
+use shardfold_core::error::{Error, ErrorCode};
 use shardfold_core::identity::Identity;
-use shardfold_core::protocol::control::Request;
+use shardfold_core::protocol::control::{Request, Response};
 use shardfold_transport::{Connection, MAX_CONTROL_MESSAGE_BYTES, TlsContext};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
@@ -91,9 +92,20 @@ async fn serve_requests(
     let identity = connection.get_peer_identity().cloned();
     let (mut reader, mut writer) = connection.split();
     loop {
-        let request: Request = timeout(request_timeout, reader.read_message(max_bytes)).await??;
-        service.metrics.requests.inc();
-        writer.queue_message(&service.handle_remote_request(identity.as_ref(), &request).await)?;
+        let response = match timeout(request_timeout, reader.read_message::<Request>(max_bytes)).await? {
+            Err(error) if error.kind() == io::ErrorKind::Unsupported => {
+                let release = env!("CARGO_PKG_VERSION");
+                let message =
+                    format!("the coordinator's release {release} does not know this request; upgrade the cluster");
+                Response::Error(Error::new(ErrorCode::UpgradeRequired, message))
+            }
+            request => {
+                let request = request?;
+                service.metrics.requests.inc();
+                service.handle_remote_request(identity.as_ref(), &request).await
+            }
+        };
+        writer.queue_message(&response)?;
         timeout(RESPONSE_TIMEOUT, writer.flush()).await??;
         if identity.as_ref().is_none_or(|identity| service.is_revoked(identity)) {
             return Ok(());

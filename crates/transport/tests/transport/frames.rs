@@ -1,6 +1,8 @@
 use futures::FutureExt;
 use rand::rngs::StdRng;
 use rand::{Rng, RngCore, SeedableRng};
+use shardfold_core::error::{Error, ErrorCode};
+use shardfold_core::protocol::hello::Hello;
 use shardfold_transport::{FrameDecoder, FrameReader, FrameWriter};
 
 use super::*;
@@ -74,10 +76,26 @@ async fn continue_a_frame_after_cancellation() {
 #[tokio::test]
 async fn refuse_oversized_and_mistyped_frames() {
     let [(mut client_reader, mut client_writer), (mut server_reader, mut server_writer)] = connect_pair().await;
-    client_writer.send_message(&"x".repeat(100)).await.unwrap();
+    client_writer.send_message(&"x".repeat(99)).await.unwrap();
     assert!(server_reader.read_message::<String>(100).await.unwrap_err().to_string().contains("101 bytes"));
     server_writer.send_message(&(1u8, 2u8)).await.unwrap();
+    assert_eq!(client_reader.read_message::<u8>(100).await.unwrap_err().kind(), io::ErrorKind::Unsupported);
+    server_writer.write_payload(&[2, 0, 0, 0, 1, 2]).await.unwrap();
     assert!(client_reader.read_message::<u8>(100).await.unwrap_err().to_string().contains("trailing"));
+}
+
+#[tokio::test]
+async fn read_a_message_of_a_later_release() {
+    #[derive(serde::Serialize)]
+    struct LaterError {
+        added_field: Vec<u32>,
+        message: &'static str,
+        code: &'static str,
+    }
+    let [(_, mut writer), (mut reader, _writer)] = connect_pair().await;
+    writer.send_message(&LaterError { added_field: vec![1], message: "text", code: "added_code" }).await.unwrap();
+    assert_eq!(reader.read_message::<Error>(100).await.unwrap(), Error::new(ErrorCode::Other, "text"));
+    assert_eq!(reader.get_peer_hello(), Some(&Hello::build_local()));
 }
 
 #[test]

@@ -1,0 +1,23 @@
+//! The first frame in each direction of every connection. Neither side waits for it before sending.
+
+use serde::{Deserialize, Serialize};
+
+/// The optional protocol behaviors that this release implements.
+const CAPABILITIES: [&str; 0] = [];
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    /// The sender's release, such as `0.2.0`. It is shown to users, and decides nothing.
+    pub release: String,
+    pub capabilities: Vec<String>,
+}
+
+impl Hello {
+    pub fn build_local() -> Self {
+        Self { release: env!("CARGO_PKG_VERSION").into(), capabilities: CAPABILITIES.map(String::from).into() }
+    }
+
+    pub fn has_capability(&self, name: &str) -> bool {
+        self.capabilities.iter().any(|capability| capability == name)
+    }
+}
