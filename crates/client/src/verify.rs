@@ -8,7 +8,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt};
 use half::slice::HalfFloatSliceExt;
 use half::{bf16, f16};
-use shardfold_core::digest::{Digest, DigestTree, SliceChecksum};
+use shardfold_core::digest::{Digest, DigestTree, InputDigests};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::geometry::{Geometry, RoundKind, get_length};
 use shardfold_core::identity::Identity;
@@ -38,7 +38,7 @@ pub struct Verification {
 struct SliceReplay {
     result_digest: Digest,
     /// One for each site, in ID order.
-    input_checksums: Vec<SliceChecksum>,
+    input_digests: Vec<InputDigests>,
 }
 
 impl Client {
@@ -75,12 +75,13 @@ impl Client {
 }
 
 fn compare_with_manifest(download: &Download, replays: &[SliceReplay]) -> Result<()> {
-    let compute_root = |site_index: usize| {
-        DigestTree::new(replays.iter().map(|replay| replay.input_checksums[site_index].to_digest()).collect())
-            .get_root()
+    let is_offered = |site_index: usize, digest: Digest| {
+        let slices: Vec<_> = replays.iter().map(|replay| replay.input_digests[site_index].finish_slice()).collect();
+        let tree = DigestTree::new(&slices);
+        digest == tree.get_root() || digest == tree.get_checksum_root()
     };
     let wrong_sites: Vec<_> = (download.accepted.iter().enumerate())
-        .filter(|(index, (_, offer))| compute_root(*index) != offer.digest)
+        .filter(|(index, (_, offer))| !is_offered(*index, offer.digest))
         .map(|(_, (site, _))| format!("site {site}"))
         .collect();
     let wrong_slices: Vec<_> = (replays.iter().zip(&download.slices).enumerate())
@@ -106,7 +107,7 @@ fn replay_slice(
     worker: &mut Worker,
 ) -> Result<SliceReplay> {
     let total_weight = inputs.iter().map(|(_, weight)| weight).sum::<u64>() as f32;
-    let mut input_checksums = vec![SliceChecksum::default(); inputs.len()];
+    let mut input_digests = vec![InputDigests::default(); inputs.len()];
     let (mut hasher, mut unhashed) = (blake3::Hasher::new(), Vec::new());
     let (mut totals, mut values) = (Vec::new(), Vec::new());
     for block in 0..geometry.get_block_count(slice) {
@@ -125,7 +126,7 @@ fn replay_slice(
         worker.buffer.resize(get_length(&input_range), 0);
         for (site_index, (source, weight)) in inputs.iter().enumerate() {
             source.read_range(input_range.start, &mut worker.buffer)?;
-            input_checksums[site_index].add(SliceChecksum::from_block(block, &worker.buffer));
+            input_digests[site_index].append_block(InputDigests::from_block(block, &worker.buffer));
             for run in &averaged_runs {
                 let values = &mut values[run.lane_offset as usize..][..run.lane_count as usize];
                 decode_values(run.lane_type, &worker.buffer[run.input_offset as usize..], values);
@@ -149,7 +150,7 @@ fn replay_slice(
         hasher.update(unhashed.drain(..aligned_bytes).as_slice());
     }
     hasher.update(&unhashed);
-    Ok(SliceReplay { result_digest: hasher.finalize().into(), input_checksums })
+    Ok(SliceReplay { result_digest: hasher.finalize().into(), input_digests })
 }
 
 /// Fills `values` from the start of `bytes`.

@@ -1,4 +1,4 @@
-//! Digests: the fast checksum of a slice, and the BLAKE3 Merkle tree that ties an update's slices to its offer.
+//! Digests: the fast checksum of a slice, the hash that identifies an update, and the tree that ties both to an offer.
 
 use std::fmt;
 
@@ -55,7 +55,7 @@ impl<'de> Deserialize<'de> for Digest {
 /// The checksum of any set of a slice's blocks. Blocks may be added in any order.
 ///
 /// Each block contributes its XXH3-128, mixed with its index by BLAKE3. This detects accidents at memory speed and
-/// does not resist forgery, so it covers only a site's own update and the cluster's own partial sums.
+/// does not resist forgery, so it checks transfers and partial sums, and never identifies an update.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct SliceChecksum(u128);
 
@@ -75,14 +75,45 @@ impl SliceChecksum {
     }
 }
 
-/// The Merkle tree over an update's slice digests. Its root is the digest in the offer.
-#[derive(Clone, Debug)]
-pub struct DigestTree {
-    /// The leaves first, padded with zero digests to a power of two, and the root last.
-    levels: Vec<Vec<Digest>>,
+/// The checksum and the collision-resistant hash of one block of an update, or of a slice's leading blocks.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct InputDigests {
+    checksum: SliceChecksum,
+    content_hash: Digest,
 }
 
-/// A slice digest with the sibling digests that lead to the root.
+impl InputDigests {
+    pub fn from_block(block_index: u32, bytes: &[u8]) -> Self {
+        Self { checksum: SliceChecksum::from_block(block_index, bytes), content_hash: blake3::hash(bytes).into() }
+    }
+
+    /// A slice starts from the default value and takes its blocks in order.
+    pub fn append_block(&mut self, block: Self) {
+        self.checksum.add(block.checksum);
+        self.content_hash = hash_children(&self.content_hash, &block.content_hash);
+    }
+
+    pub fn finish_slice(self) -> SliceDigests {
+        SliceDigests { checksum: self.checksum.to_digest(), content_hash: self.content_hash }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SliceDigests {
+    pub checksum: Digest,
+    pub content_hash: Digest,
+}
+
+/// The Merkle tree whose root is the digest in an offer. The root's left child covers the slices' checksums, which
+/// aggregators check. Its right child is the BLAKE3 hash of all bytes, so two different updates have different roots.
+#[derive(Clone, Debug)]
+pub struct DigestTree {
+    /// The checksums first, padded with zero digests to a power of two, and the root's left child last.
+    levels: Vec<Vec<Digest>>,
+    content_hash: Digest,
+}
+
+/// A slice's checksum with the sibling digests that lead to the root.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SliceProof {
     pub digest: Digest,
@@ -94,21 +125,32 @@ fn hash_children(left: &Digest, right: &Digest) -> Digest {
 }
 
 impl DigestTree {
-    pub fn new(mut slice_digests: Vec<Digest>) -> Self {
-        slice_digests.resize(slice_digests.len().next_power_of_two(), Digest::default());
-        let levels = std::iter::successors(Some(slice_digests), |level| {
+    pub fn new(slices: &[SliceDigests]) -> Self {
+        let content_hash =
+            slices.iter().fold(Digest::default(), |hash, slice| hash_children(&hash, &slice.content_hash));
+        let mut leaves: Vec<Digest> = slices.iter().map(|slice| slice.checksum).collect();
+        leaves.resize(leaves.len().next_power_of_two(), Digest::default());
+        let levels = std::iter::successors(Some(leaves), |level| {
             (level.len() > 1).then(|| level.chunks(2).map(|pair| hash_children(&pair[0], &pair[1])).collect())
         });
-        Self { levels: levels.collect() }
+        Self { levels: levels.collect(), content_hash }
     }
 
     pub fn get_root(&self) -> Digest {
+        hash_children(&self.get_checksum_root(), &self.content_hash)
+    }
+
+    /// Returns the root's left child. The offers that release 0.1.0 stored have only this digest.
+    pub fn get_checksum_root(&self) -> Digest {
         self.levels[self.levels.len() - 1][0]
     }
 
     pub fn build_proof(&self, slice_index: u32) -> SliceProof {
         let index = slice_index as usize;
-        let siblings = (0..self.levels.len() - 1).map(|depth| self.levels[depth][(index >> depth) ^ 1]).collect();
+        let siblings = (0..self.levels.len() - 1)
+            .map(|depth| self.levels[depth][(index >> depth) ^ 1])
+            .chain([self.content_hash])
+            .collect();
         SliceProof { digest: self.levels[0][index], siblings }
     }
 }
@@ -119,7 +161,7 @@ impl SliceProof {
             0 => hash_children(&node, sibling),
             _ => hash_children(sibling, &node),
         };
-        self.siblings.len() == slice_count.next_power_of_two().ilog2() as usize
+        self.siblings.len() == slice_count.next_power_of_two().ilog2() as usize + 1
             && self.siblings.iter().enumerate().fold(self.digest, combine) == root
     }
 }
@@ -131,7 +173,8 @@ mod tests {
     #[test]
     fn accept_proof_only_at_its_own_index() {
         for slice_count in [1u32, 2, 5, 8] {
-            let tree = DigestTree::new((0..slice_count).map(|i| Digest::hash_parts(&[&i.to_le_bytes()])).collect());
+            let slices = (0..slice_count).map(|index| InputDigests::from_block(0, &index.to_le_bytes()).finish_slice());
+            let tree = DigestTree::new(&slices.collect::<Vec<_>>());
             for (index, claimed) in (0..slice_count).flat_map(|a| (0..slice_count).map(move |b| (a, b))) {
                 assert_eq!(tree.build_proof(index).is_valid(claimed, slice_count, tree.get_root()), index == claimed);
             }

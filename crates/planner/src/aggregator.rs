@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::Serialize;
 use shardfold_core::chain::{RoundShape, SumKey};
 use shardfold_core::cluster::build_groups;
-use shardfold_core::digest::{Digest, DigestTree, SliceChecksum};
+use shardfold_core::digest::{Digest, DigestTree, SliceChecksum, SliceDigests};
 use shardfold_core::fold::{Action, Engine, FoldOutcome, TICK_INTERVAL};
 use shardfold_core::geometry::{Geometry, RoundKind, get_length};
 use shardfold_core::ids::{RoundId, SiteId, SliceIndex};
@@ -72,7 +72,10 @@ pub fn predict_round(scenario: &Scenario) -> Prediction {
     let site_ids: Vec<SiteId> = (0..site_count as u64).map(SiteId).collect();
     let shape =
         RoundShape { round: RoundId(1), kind: RoundKind::Average, groups: build_groups(&site_ids, None, |_| false) };
-    let tree = DigestTree::new(vec![get_empty_digest(); geometry.slice_count as usize]);
+    let tree = DigestTree::new(&vec![
+        SliceDigests { checksum: get_empty_digest(), ..Default::default() };
+        geometry.slice_count as usize
+    ]);
     let mut leader =
         ModelLeader::new(scenario, shape.clone(), (0..owned_count).map(SliceIndex).collect(), tree.get_root());
     let links = scenario.sites.iter().map(|site| Link::from_site(site, share_fraction, share_bytes));

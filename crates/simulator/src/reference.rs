@@ -3,7 +3,7 @@
 use half::{bf16, f16};
 use rand::Rng;
 use shardfold_core::chain::Offer;
-use shardfold_core::digest::{DigestTree, SliceChecksum};
+use shardfold_core::digest::{DigestTree, InputDigests};
 use shardfold_core::geometry::{Geometry, RoundKind};
 use shardfold_core::ids::SliceIndex;
 use shardfold_core::layout::LaneType;
@@ -52,13 +52,13 @@ impl Update {
         let mut bytes = Vec::new();
         lanes.iter().for_each(|&(lane_type, value)| append_lane(&mut bytes, lane_type, value));
         let compute_digest = |slice| {
-            let mut checksum = SliceChecksum::default();
+            let mut digests = InputDigests::default();
             for block in 0..geometry.get_block_count(slice) {
-                checksum.add(SliceChecksum::from_block(block, get_block(&bytes, geometry, slice, block)));
+                digests.append_block(InputDigests::from_block(block, get_block(&bytes, geometry, slice, block)));
             }
-            checksum.to_digest()
+            digests.finish_slice()
         };
-        let tree = DigestTree::new(geometry.iterate_slices().map(compute_digest).collect());
+        let tree = DigestTree::new(&geometry.iterate_slices().map(compute_digest).collect::<Vec<_>>());
         let max_weight = 1 << random.random_range(3..30);
         let offer = Offer { weight: random.random_range(4..max_weight), digest: tree.get_root() };
         Self { bytes, offer, tree, lanes }

@@ -8,15 +8,15 @@ use std::io;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
-use shardfold_core::digest::Digest;
+use shardfold_core::digest::{Digest, SliceDigests};
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 struct Entry {
     format_version: u32,
     key: Digest,
-    slice_digests: Vec<Digest>,
+    slice_digests: Vec<SliceDigests>,
 }
 
 /// One site's cache file, and the key of the update that is being submitted.
@@ -33,12 +33,12 @@ impl DigestCache {
     }
 
     /// Returns `None` unless the file is whole and has the same key.
-    pub fn load_digests(&self) -> Option<Vec<Digest>> {
+    pub fn load_digests(&self) -> Option<Vec<SliceDigests>> {
         let entry: Entry = serde_json::from_slice(&std::fs::read(&self.path).ok()?).ok()?;
         (entry.format_version == FORMAT_VERSION && entry.key == self.key).then_some(entry.slice_digests)
     }
 
-    pub fn store_digests(&self, slice_digests: Vec<Digest>) {
+    pub fn store_digests(&self, slice_digests: Vec<SliceDigests>) {
         let entry = Entry { format_version: FORMAT_VERSION, key: self.key, slice_digests };
         let write_entry = || -> io::Result<()> {
             std::fs::create_dir_all(self.path.parent().expect("the path is in the cache directory"))?;
@@ -60,8 +60,9 @@ mod tests {
         let path = directory.path().join("shardfold/site.json");
         let cache = DigestCache { path: path.clone(), key: Digest([1; 32]) };
         assert_eq!(cache.load_digests(), None);
-        cache.store_digests(vec![Digest([7; 32])]);
-        assert_eq!(cache.load_digests(), Some(vec![Digest([7; 32])]));
+        let digests = vec![SliceDigests { checksum: Digest([7; 32]), content_hash: Digest([8; 32]) }];
+        cache.store_digests(digests.clone());
+        assert_eq!(cache.load_digests(), Some(digests));
         assert_eq!(DigestCache { path: path.clone(), key: Digest([2; 32]) }.load_digests(), None);
         std::fs::File::options().write(true).open(path).unwrap().set_len(100).unwrap();
         assert_eq!(cache.load_digests(), None);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use shardfold_core::arithmetic::{InvalidLane, MAX_WEIGHT, validate_update};
 use shardfold_core::chain::Offer;
-use shardfold_core::digest::{Digest, DigestTree, SliceChecksum};
+use shardfold_core::digest::{Digest, DigestTree, InputDigests, SliceDigests};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::geometry::{Geometry, RoundKind, get_length};
 use shardfold_core::ids::SliceIndex;
@@ -56,10 +56,10 @@ impl PreparedUpdate {
         source: Arc<dyn RangeSource>,
         geometry: Arc<Geometry>,
         layout_id: Digest,
-        digests: Vec<Digest>,
+        digests: Vec<SliceDigests>,
         weight: u64,
     ) -> Self {
-        let tree = Arc::new(DigestTree::new(digests));
+        let tree = Arc::new(DigestTree::new(&digests));
         let offer = Offer { weight, digest: tree.get_root() };
         Self { source, geometry, tree, layout_id, offer }
     }
@@ -108,7 +108,7 @@ async fn scan_update(
     source: Arc<dyn RangeSource>,
     geometry: Arc<Geometry>,
     weight: u64,
-) -> Result<std::result::Result<Vec<Digest>, InvalidLane>> {
+) -> Result<std::result::Result<Vec<SliceDigests>, InvalidLane>> {
     let blocks_per_batch = BATCH_BYTES / geometry.get_max_block_bytes();
     let mut batches: Vec<(SliceIndex, Range<u32>)> = Vec::new();
     for slice in geometry.iterate_slices() {
@@ -116,10 +116,10 @@ async fn scan_update(
         let starts = (0..block_count).step_by(blocks_per_batch);
         batches.extend(starts.map(|start| (slice, start..block_count.min(start + blocks_per_batch as u32))));
     }
-    let mut checksums = vec![SliceChecksum::default(); geometry.slice_count as usize];
+    let mut slices = vec![InputDigests::default(); geometry.slice_count as usize];
     let results = map_parallel(batches, move |(slice, blocks), worker| {
         worker.buffer.resize(geometry.get_max_block_bytes(), 0);
-        let mut checksum = SliceChecksum::default();
+        let mut digests = Vec::with_capacity(blocks.len());
         for block in blocks.clone() {
             let lanes = geometry.get_block_lanes(*slice, block);
             let range = geometry.get_input_range(lanes.clone());
@@ -128,17 +128,17 @@ async fn scan_update(
             if let Err(lane) = validate_update(&geometry, lanes, bytes, weight) {
                 return Ok(Err(lane));
             }
-            checksum.add(SliceChecksum::from_block(block, bytes));
+            digests.push(InputDigests::from_block(block, bytes));
         }
-        Ok(Ok((*slice, checksum)))
+        Ok(Ok((*slice, digests)))
     });
     for result in results.await? {
         match result {
-            Ok((slice, checksum)) => checksums[slice.0 as usize].add(checksum),
+            Ok((slice, blocks)) => blocks.into_iter().for_each(|block| slices[slice.0 as usize].append_block(block)),
             Err(lane) => return Ok(Err(lane)),
         }
     }
-    Ok(Ok(checksums.into_iter().map(SliceChecksum::to_digest).collect()))
+    Ok(Ok(slices.into_iter().map(InputDigests::finish_slice).collect()))
 }
 
 fn describe_invalid_lane(
