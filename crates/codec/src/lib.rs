@@ -1,0 +1,118 @@
+//! Lossless compression of independent blocks of floats. journal/compression.md compares the codecs.
+//!
+//! Any bytes round-trip under any `Format`; a wrong format only costs ratio. Decoding writes to the caller's buffer and
+//! to a thread's scratch buffer of the same size, so no input makes it allocate more.
+
+mod difference;
+mod entropy;
+mod planes;
+#[cfg(test)]
+mod tests;
+
+use std::cell::RefCell;
+
+use serde::{Deserialize, Serialize};
+
+/// A bound on the entropy coder's state in each thread that encodes or decodes, besides one block of scratch space.
+pub const THREAD_STATE_BYTES: usize = 512 << 10;
+
+/// The type of most of a block's values.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Format {
+    F32,
+    BF16,
+    F16,
+}
+
+/// How one block is encoded. A new variant needs a capability in the handshake.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Codec {
+    #[default]
+    Raw,
+    /// One stream for each byte index of the values.
+    Planes(Format),
+    /// The values' differences from those of a reference block.
+    Difference(Format),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("an encoded block is malformed: {0}")]
+pub struct DecodeError(&'static str);
+
+impl From<DecodeError> for std::io::Error {
+    fn from(error: DecodeError) -> Self {
+        Self::new(std::io::ErrorKind::InvalidData, error)
+    }
+}
+
+thread_local! {
+    static SCRATCH: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
+
+fn run_with_scratch<T>(byte_count: usize, operation: impl FnOnce(&mut [u8]) -> T) -> T {
+    SCRATCH.with_borrow_mut(|scratch| {
+        if scratch.len() < byte_count {
+            *scratch = vec![0; byte_count];
+        }
+        operation(&mut scratch[..byte_count])
+    })
+}
+
+/// The bytes after the last whole value of the widest format are stored first, unencoded.
+fn count_value_bytes(block_bytes: usize) -> usize {
+    block_bytes / 4 * 4
+}
+
+/// Encodes `block`, against `reference` if that has the same length. Returns the codec and the bytes to send, which are
+/// `block` itself unless the encoding in `buffer` is shorter.
+pub fn encode_block<'a>(
+    block: &'a [u8],
+    format: Format,
+    reference: Option<&[u8]>,
+    buffer: &'a mut Vec<u8>,
+) -> (Codec, &'a [u8]) {
+    let (values, remainder) = block.split_at(count_value_bytes(block.len()));
+    buffer.clear();
+    buffer.reserve_exact(block.len() + block.len() / 32 + 256);
+    buffer.extend_from_slice(remainder);
+    let codec = run_with_scratch(values.len(), |scratch| match reference.filter(|bytes| bytes.len() == block.len()) {
+        Some(reference) => {
+            difference::encode_values(values, format, reference, scratch, buffer);
+            Codec::Difference(format)
+        }
+        None => {
+            planes::encode_values(values, format, scratch, buffer);
+            Codec::Planes(format)
+        }
+    });
+    if buffer.len() < block.len() { (codec, buffer) } else { (Codec::Raw, block) }
+}
+
+/// Fills `block`. A `reference` other than the encoder's gives an error or wrong bytes, so the caller checks a digest.
+pub fn decode_block(
+    codec: Codec,
+    mut encoded: &[u8],
+    reference: Option<&[u8]>,
+    block: &mut [u8],
+) -> Result<(), DecodeError> {
+    let value_bytes = if codec == Codec::Raw { 0 } else { count_value_bytes(block.len()) };
+    let reference = reference.filter(|bytes| bytes.len() == block.len()).ok_or(DecodeError("it needs a reference"));
+    let (values, remainder) = block.split_at_mut(value_bytes);
+    remainder.copy_from_slice(take_bytes(&mut encoded, remainder.len())?);
+    run_with_scratch(value_bytes, |scratch| match codec {
+        Codec::Raw => Ok(()),
+        Codec::Planes(format) => planes::decode_values(&mut encoded, format, scratch, values),
+        Codec::Difference(format) => difference::decode_values(&mut encoded, format, reference?, scratch, values),
+    })?;
+    if encoded.is_empty() { Ok(()) } else { Err(DecodeError("it has trailing bytes")) }
+}
+
+fn take_bytes<'a>(encoded: &mut &'a [u8], byte_count: usize) -> Result<&'a [u8], DecodeError> {
+    encoded.split_off(..byte_count).ok_or(DecodeError("it is truncated"))
+}
+
+/// Takes a `u32` length and that many bytes.
+fn take_prefixed_bytes<'a>(encoded: &mut &'a [u8]) -> Result<&'a [u8], DecodeError> {
+    let length = u32::from_le_bytes(take_bytes(encoded, 4)?.try_into().expect("4 bytes were taken"));
+    take_bytes(encoded, length as usize)
+}

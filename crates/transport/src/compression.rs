@@ -1,0 +1,85 @@
+//! When compression pays: the link is slower than the codec, and both ends have CPU time to spare.
+
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::net::TcpStream;
+
+use crate::read_tcp_info;
+
+/// About the rate at which one thread reads, encodes and encrypts.
+const CODEC_BYTES_PER_SECOND: u64 = 500_000_000;
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+/// Above this utilization of the runtime's threads, tasks queue for them.
+const MAX_UTILIZATION: f64 = 0.85;
+const FRACTION_STEP: f64 = 0.1;
+
+/// Judges by the kernel's delivery rate of what was last sent on `socket`.
+pub fn is_link_slower_than_codec(socket: &TcpStream) -> bool {
+    read_tcp_info(socket).is_ok_and(|info| info.tcpi_delivery_rate < CODEC_BYTES_PER_SECOND)
+}
+
+/// Holds the compressed fraction of the blocks at what the current Tokio runtime has time for.
+#[derive(Default)]
+pub struct CpuGovernor(Mutex<Option<Sample>>);
+
+struct Sample {
+    taken_at: Instant,
+    /// The mean over the threads. It includes the time for which a runnable thread waited for a core.
+    busy_time: Duration,
+    compressed_fraction: f64,
+}
+
+impl CpuGovernor {
+    /// Returns whether the next block may be compressed.
+    pub fn permits_compression(&self) -> bool {
+        let measure_busy_time = || {
+            let metrics = tokio::runtime::Handle::current().metrics();
+            let threads = 0..metrics.num_workers();
+            threads.clone().map(|index| metrics.worker_total_busy_duration(index)).sum::<Duration>()
+                / threads.len() as u32
+        };
+        let (mut sample, now) = (self.0.lock(), Instant::now());
+        let sample = sample.get_or_insert_with(|| Sample {
+            taken_at: now,
+            busy_time: measure_busy_time(),
+            compressed_fraction: 1.0,
+        });
+        if now - sample.taken_at >= SAMPLE_INTERVAL {
+            sample.advance_to(now, measure_busy_time());
+        }
+        rand::random_bool(sample.compressed_fraction)
+    }
+}
+
+impl Sample {
+    /// Additive increase, multiplicative decrease.
+    fn advance_to(&mut self, now: Instant, busy_time: Duration) {
+        let elapsed = now - self.taken_at;
+        let compressed_fraction = if busy_time.saturating_sub(self.busy_time) > elapsed.mul_f64(MAX_UTILIZATION) {
+            self.compressed_fraction / 2.0
+        } else {
+            (self.compressed_fraction + FRACTION_STEP * elapsed.div_duration_f64(SAMPLE_INTERVAL)).min(1.0)
+        };
+        *self = Self { taken_at: now, busy_time, compressed_fraction };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn back_off_while_threads_are_busy_and_recover_afterwards() {
+        let mut sample = Sample { taken_at: Instant::now(), busy_time: Duration::ZERO, compressed_fraction: 1.0 };
+        for (utilization, expected) in [(0.95, 0.0..=0.001), (0.5, 0.99..=1.0)] {
+            for _ in 0..10 {
+                sample.advance_to(
+                    sample.taken_at + SAMPLE_INTERVAL,
+                    sample.busy_time + SAMPLE_INTERVAL.mul_f64(utilization),
+                );
+            }
+            assert!(expected.contains(&sample.compressed_fraction), "{}", sample.compressed_fraction);
+        }
+    }
+}
