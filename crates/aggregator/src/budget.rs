@@ -27,8 +27,8 @@ pub const READER_USER_BYTES: u64 = 2 * READER_CHUNK_BYTES as u64 + 16 * KIB;
 pub const MIN_SEND_BYTES: u64 = 96 * KIB;
 /// The most unsent data in a download's socket, and so what a peer that never reads can pin.
 pub const UNSENT_BYTES: u64 = 128 * KIB;
-/// The kernel's receive buffer of a copy, which doubles the requested size.
-pub const COPY_RECEIVE_BYTES: u64 = MIB;
+/// The least that a copy may have in its sockets and on the network.
+pub const MIN_COPY_WINDOW_BYTES: u64 = 512 * KIB;
 
 /// The program's code, the round's metadata and allocator slack.
 const BASE_BYTES: u64 = 16 * MIB;
@@ -72,7 +72,9 @@ pub struct Budget {
     pub copy_count: usize,
     /// Sums forwarded during their fold, in each direction. Those that arrive share the copies' chunks.
     pub forward_count: usize,
-    /// The largest send buffer of a download or a copy. `None` leaves it to the kernel.
+    /// What one copy or forwarded sum may have in its sockets and on the network.
+    pub copy_window_bytes: u64,
+    /// The largest send buffer of a download. `None` leaves it to the kernel.
     pub send_buffer_bytes: Option<u64>,
     /// Concurrent disk operations on sums, and on the spool.
     pub disk_operation_count: usize,
@@ -112,6 +114,7 @@ impl Budget {
         let disk_operation_count = (memory_limit / 32_000_000).clamp(2, 12);
         let copy_count = (memory_limit / 64_000_000).clamp(1, 8);
         let forward_count = copy_count - 1;
+        let copy_window_bytes = (memory_limit / 200).clamp(MIN_COPY_WINDOW_BYTES, AUTOTUNED_SEND_BYTES);
         let download_bytes = memory_limit * 4 / 25;
         let reader_connection_count = (memory_limit / 300_000).min(4096);
         let send_buffer_bytes = (download_bytes / 80).clamp(400 * KIB, AUTOTUNED_SEND_BYTES);
@@ -125,8 +128,8 @@ impl Budget {
             + reader_connection_count * READER_CONNECTION_BYTES
             + download_bytes
             + 2 * slab_bytes as u64 // Blocks and disk chunks may each have a slab that is mostly unused.
-            + copy_count * (COPY_USER_BYTES + send_buffer_bytes + 2 * DISK_CHUNK_BYTES as u64 + COPY_RECEIVE_BYTES)
-            + forward_count * (UNSENT_BYTES + send_buffer_bytes + COPY_RECEIVE_BYTES)
+            + copy_count * (COPY_USER_BYTES + 2 * DISK_CHUNK_BYTES as u64)
+            + 2 * (copy_count + forward_count) * copy_window_bytes
             + disk_operation_count * DISK_CHUNK_BYTES as u64;
         // A requested block has a buffer, and may also sit in the socket with a quarter of packet overhead.
         let bytes_per_block = (block_bytes + block_bytes * 5 / 4) as u64;
@@ -147,6 +150,7 @@ impl Budget {
             download_bytes,
             copy_count: copy_count as usize,
             forward_count: forward_count as usize,
+            copy_window_bytes,
             send_buffer_bytes: (send_buffer_bytes < AUTOTUNED_SEND_BYTES).then_some(send_buffer_bytes),
             disk_operation_count: disk_operation_count as usize,
         })

@@ -146,8 +146,7 @@ fn apply_assignment(node: &Node, state: &mut State, assignment: Assignment) {
     state.retention.apply_assignment(&assignment, live_names);
     state.index.delete_garbage(|name| state.retention.is_garbage(name));
     state.cursor = assignment.cursor;
-    state.copy_orders = assignment.copies;
-    state.replicas = assignment.replicas;
+    node.copies.set_orders(assignment.copies, assignment.replicas);
     if let Some(revocations) = assignment.revocations {
         state.revocations = revocations;
         close_revoked_uploads(state);

@@ -9,11 +9,11 @@ mod download;
 mod metrics;
 mod node;
 mod planted_bugs;
-mod readers;
 mod resources;
 mod scrub;
 mod server;
 mod store;
+mod sum_source;
 mod upload;
 
 use std::sync::Arc;

@@ -38,7 +38,7 @@ impl Collector for NodeCollector {
             (
                 "sent_bytes",
                 "Bytes of sums sent to readers and aggregators",
-                self.0.sent_bytes.load(Ordering::Relaxed) as f64,
+                (self.0.downloads.get_sent_bytes() + self.0.copies.get_sent_bytes()) as f64,
             ),
             (
                 "staged_bytes",

@@ -14,14 +14,14 @@ use shardfold_core::fold::{Engine, TaskId};
 use shardfold_core::geometry::VectorSpec;
 use shardfold_core::identity::Revocations;
 use shardfold_core::ids::SiteId;
-use shardfold_core::protocol::assignment::{AssignmentCursor, CopyOrder, Replica};
+use shardfold_core::protocol::assignment::AssignmentCursor;
 use shardfold_transport::{ControlClient, RateLimiter, TlsContext};
 use tokio::sync::{Notify, Semaphore, watch};
 
-use crate::budget::{Budget, COPY_CHUNK_BYTES, DISK_CHUNK_BYTES, READER_CHUNK_BYTES, choose_thread_count};
+use crate::budget::{Budget, DISK_CHUNK_BYTES, choose_thread_count};
 use crate::buffer::{Block, Buffer, BufferPool};
 use crate::copy::{Copies, TaskWriter};
-use crate::readers::Readers;
+use crate::download::Downloads;
 use crate::resources::Usage;
 use crate::store::{DataDirectory, StoredSum, SumIndex, WorkFile};
 use crate::upload::UploadHandle;
@@ -42,16 +42,11 @@ pub struct Node {
     pub budget: Budget,
     pub block_pool: BufferPool,
     pub disk_chunk_pool: BufferPool,
-    pub copy_chunk_pool: BufferPool,
-    pub reader_chunk_pool: BufferPool,
     ingress: RateLimiter,
-    pub egress: RateLimiter,
     pub spool_permits: Arc<Semaphore>,
-    pub readers: Readers,
+    pub downloads: Downloads,
     pub copies: Copies,
-    pub copy_source_permits: Semaphore,
     pub received_bytes: AtomicU64,
-    pub sent_bytes: AtomicU64,
     /// All payload received since the last tick.
     pub ingress_bytes: AtomicU64,
     /// Wakes the reporter before its interval ends.
@@ -70,8 +65,6 @@ pub struct State {
     pub cursor: AssignmentCursor,
     pub retention: Retention,
     pub revocations: Revocations,
-    pub copy_orders: Vec<CopyOrder>,
-    pub replicas: Vec<Replica>,
     pub index: SumIndex,
     pub round: Option<LiveRound>,
     pub usage: Usage,
@@ -99,20 +92,16 @@ impl Node {
         let block_bytes = vector.block_lane_count as usize * 4;
         let budget = Budget::new(config.memory_limit, choose_thread_count(&config), block_bytes)?;
         tracing::info!(?budget, block_bytes, disk = %directory.disk, "starting");
+        let egress = RateLimiter::new(config.max_egress);
         Ok(Self {
             block_pool: BufferPool::new(block_bytes, budget.slab_bytes),
             disk_chunk_pool: BufferPool::new(DISK_CHUNK_BYTES, budget.slab_bytes),
-            copy_chunk_pool: BufferPool::new(COPY_CHUNK_BYTES, 0),
-            reader_chunk_pool: BufferPool::new(READER_CHUNK_BYTES, 0),
             ingress: RateLimiter::new(config.max_ingress),
-            egress: RateLimiter::new(config.max_egress),
             spool_permits: Arc::new(Semaphore::new(budget.disk_operation_count)),
-            readers: Readers::new(&budget),
-            copies: Copies::new(&budget),
-            copy_source_permits: Semaphore::new(budget.copy_count),
+            downloads: Downloads::new(&budget, egress.clone()),
+            copies: Copies::new(&budget, egress),
             disk_permits: Arc::new(Semaphore::new(budget.disk_operation_count)),
             received_bytes: AtomicU64::new(0),
-            sent_bytes: AtomicU64::new(0),
             ingress_bytes: AtomicU64::new(0),
             report_signal: Notify::new(),
             assignment_signal: watch::Sender::new(()),

@@ -29,7 +29,7 @@ pub fn measure_usage(node: &Node) -> io::Result<()> {
 
     // Sockets hold at most the outstanding credit, and a send buffer for each download.
     let credit_count = state.round.as_ref().map_or(0, |round| round.engine.count_requested_blocks());
-    let socket_bytes = (credit_count * node.get_block_bytes()) as u64 + node.readers.get_send_bytes();
+    let socket_bytes = (credit_count * node.get_block_bytes()) as u64 + node.downloads.get_socket_bytes();
     let memory_bytes = status.vmrss.unwrap_or(0) * 1024 + socket_bytes;
     state.usage = Usage {
         disk_capacity_bytes: node.config.disk_limit.unwrap_or(u64::MAX).min(free_bytes + stored_bytes),

@@ -6,36 +6,33 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use shardfold_core::chain::SumKey;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
 use shardfold_core::protocol::data::DataRequest;
 use shardfold_transport::FrameWriter;
-use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
-use crate::budget::UNSENT_BYTES;
 use crate::node::Node;
-use crate::readers::set_send_buffer;
-use crate::{copy, download, scrub, upload};
+use crate::store::StoredSum;
+use crate::sum_source::SumSource;
+use crate::{copy, scrub, upload};
 
 pub const MAX_MESSAGE_BYTES: usize = 2048;
 /// How long a peer may take to send its first byte or its next request.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a peer may leave its socket full.
 pub const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Accepted sockets that have not sent their first request. Each holds a few kilobytes, except in its handshake.
 const MAX_WAITING_SOCKETS: usize = 2048;
-const MAX_CONNECTIONS_PER_SITE: usize = 8;
+/// A distant site uses many connections in each direction, and so does each of its ranks.
+const MAX_CONNECTIONS_PER_SITE: usize = 64;
 
 struct Server {
     node: Arc<Node>,
     handshake_permits: Arc<Semaphore>,
-    /// Other aggregators have their own connections, so that readers cannot starve replication.
-    peer_permits: Arc<Semaphore>,
-    /// Readers' scrubs take turns: they leave the disk to the fold, and many complaints about one copy cost one read.
-    scrub_permits: Semaphore,
     site_permits: Mutex<HashMap<Identity, Arc<Semaphore>>>,
 }
 
@@ -44,8 +41,6 @@ pub async fn serve_connections(node: Arc<Node>, listener: TcpListener) {
     let waiting_permits = create_semaphore(MAX_WAITING_SOCKETS);
     let server = Arc::new(Server {
         handshake_permits: create_semaphore(node.budget.handshake_count),
-        peer_permits: create_semaphore(node.budget.copy_count * 8),
-        scrub_permits: Semaphore::new(1),
         site_permits: Mutex::default(),
         node,
     });
@@ -82,15 +77,38 @@ pub fn check_revocation(node: &Node, identity: &Identity) -> Result<()> {
     }
 }
 
+impl SumSource for Arc<Node> {
+    fn get_sum(&self, identity: &Identity, key: SumKey) -> Result<StoredSum> {
+        let state = self.state.lock();
+        let is_allowed = matches!(identity, Identity::Aggregator(_)) || state.retention.is_kept_result(&key.name);
+        state.index.get_sum(&key).filter(|stored| is_allowed && stored.is_durable()).cloned().ok_or_else(|| {
+            let (name, SumKey { slice, name: sum_name }) = (&self.config.name, key);
+            Error::new(
+                ErrorCode::NotFound,
+                format!("{name} has no committed slice {slice} of round {}", sum_name.round),
+            )
+        })
+    }
+
+    async fn wait_for_sum(&self, identity: &Identity, key: SumKey) -> Result<StoredSum> {
+        self.retry_on_assignment(|| self.get_sum(identity, key)).await
+    }
+
+    fn check_revocation(&self, identity: &Identity) -> Result<()> {
+        check_revocation(self, identity)
+    }
+
+    async fn scrub_sum(&self, stored: &StoredSum) {
+        // Boxed, so that the rare scrub's state is not in every connection's task.
+        Box::pin(scrub::scrub_sum(self, stored)).await
+    }
+}
+
 impl Server {
     async fn serve_socket(&self, socket: TcpStream, waiting_permit: OwnedSemaphorePermit) -> io::Result<()> {
         // A socket that never sends takes no handshake permit.
         timeout(REQUEST_TIMEOUT, socket.readable()).await??;
         let handshake_permit = self.handshake_permits.clone().acquire_owned().await.map_err(io::Error::other)?;
-        SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES as u32)?;
-        if let Some(byte_count) = self.node.budget.send_buffer_bytes {
-            set_send_buffer(&socket, byte_count)?;
-        }
         // The handshake's state is large, and boxed so that it does not stay in every connection's task.
         let connection = Box::pin(self.node.tls.accept(socket)).await?;
         drop(handshake_permit);
@@ -100,7 +118,7 @@ impl Server {
             Ok(permit) => permit,
             Err(error) => return send_reply(&mut writer, Err(error)).await,
         };
-        let mut request: DataRequest = timeout(REQUEST_TIMEOUT, reader.read_message(MAX_MESSAGE_BYTES)).await??;
+        let request: DataRequest = timeout(REQUEST_TIMEOUT, reader.read_message(MAX_MESSAGE_BYTES)).await??;
         if let DataRequest::Upload { round } = request {
             // Boxed, so that the tasks of readers do not reserve the memory of this future.
             return Box::pin(upload::serve_upload(&self.node, identity, round, reader, writer, waiting_permit)).await;
@@ -109,38 +127,10 @@ impl Server {
             return Box::pin(copy::serve_stage(&self.node, identity, key, reader, writer)).await;
         }
         drop(waiting_permit);
-        let is_peer = matches!(identity, Identity::Aggregator(_));
-        let peer_permit = is_peer.then(|| self.peer_permits.try_acquire().ok()).flatten();
-        let mut download_reader = (!is_peer).then(|| self.node.readers.add_reader()).flatten();
-        if peer_permit.is_none() && download_reader.is_none() {
-            return send_reply(&mut writer, Err(build_overload_error("reader connections"))).await;
+        if let DataRequest::Copy(request) = request {
+            return Box::pin(self.node.copies.serve_copy(&self.node, &identity, request, reader, writer)).await;
         }
-        loop {
-            if let Err(error) = check_revocation(&self.node, &identity) {
-                return send_reply(&mut writer, Err(error)).await;
-            }
-            match request {
-                DataRequest::Upload { .. } | DataRequest::Stage { .. } => {
-                    let error =
-                        Error::new(ErrorCode::InvalidArgument, "Upload and Stage must be a connection's first request");
-                    return send_reply(&mut writer, Err(error)).await;
-                }
-                DataRequest::Read { key, offset } => {
-                    download::serve_read(&self.node, &identity, key, offset, download_reader.as_mut(), &mut writer)
-                        .await?
-                }
-                DataRequest::Scrub { key } => {
-                    let _permit = if is_peer { None } else { self.scrub_permits.acquire().await.ok() };
-                    let stored = download::find_readable_sum(&self.node, &identity, key);
-                    if let Ok(stored) = &stored {
-                        Box::pin(scrub::scrub_sum(&self.node, stored)).await;
-                    }
-                    send_reply(&mut writer, stored.map(|_| 0)).await?;
-                }
-                DataRequest::Probe => send_reply(&mut writer, Ok(0)).await?,
-            }
-            request = timeout(REQUEST_TIMEOUT, reader.read_message(MAX_MESSAGE_BYTES)).await??;
-        }
+        Box::pin(self.node.downloads.serve_reader(&self.node, &identity, request, reader, writer)).await
     }
 
     fn admit_identity(&self, identity: &Identity) -> Result<Option<OwnedSemaphorePermit>> {

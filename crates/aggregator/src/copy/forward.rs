@@ -6,21 +6,20 @@
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use shardfold_core::chain::SumKey;
 use shardfold_core::error::Result;
 use shardfold_core::fold::BlockBuffer;
 use shardfold_core::protocol::data::DataRequest;
-use shardfold_transport::{ExpectedPeer, FrameReader, FrameWriter};
+use shardfold_transport::ExpectedPeer;
 use tokio::sync::{Mutex, OwnedSemaphorePermit};
 use tokio::time::{Instant, timeout};
 
-use super::{PERMIT_TIMEOUT, STALL_TIMEOUT};
+use super::PERMIT_TIMEOUT;
+use super::window::ContentSender;
 use crate::buffer::Block;
 use crate::node::Node;
-use crate::readers::set_send_buffer;
 use crate::server::MAX_MESSAGE_BYTES;
 use crate::store::SumWriter;
 
@@ -49,8 +48,7 @@ struct Forwarder {
 }
 
 struct ReplicaConnection {
-    reader: FrameReader,
-    writer: FrameWriter,
+    sender: ContentSender,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -116,13 +114,13 @@ impl TaskWriter {
             }
         };
         forwarder.wait_budget.record_completion(deadline, Instant::now());
-        match (forwarded, forwarder.connection.is_some()) {
-            (Ok(()), false) => {}
-            (Ok(()), true) if forwarder.unsent_bytes > 0 => *slot = Some(forwarder),
-            (Ok(()), true) => drop(forwarder.connection.map(|connection| tokio::spawn(connection.wait_for_close()))),
-            (Err(error), _) => {
-                tracing::debug!(key = ?forwarder.key, forwarder.unsent_bytes, %error, "cannot forward a sum")
-            }
+        if let Err(error) = &forwarded {
+            tracing::debug!(key = ?forwarder.key, forwarder.unsent_bytes, %error, "cannot forward a sum");
+        }
+        if forwarded.is_ok() && forwarder.connection.is_some() && forwarder.unsent_bytes > 0 {
+            *slot = Some(forwarder);
+        } else if let Some(connection) = forwarder.connection {
+            tokio::spawn(connection.wait_for_close());
         }
         written
     }
@@ -143,9 +141,9 @@ async fn forward_blocks(
     for block in blocks {
         fail::fail_point!("aggregator-forward", |_| Err(io::Error::other("failpoint aggregator-forward")));
         let length = block.get_bytes().len() as u64;
-        node.egress.acquire(length).await;
-        connection.writer.write_payload(block.get_bytes()).await?;
-        node.sent_bytes.fetch_add(length, Ordering::Relaxed);
+        node.copies.egress.acquire(length).await;
+        connection.sender.send_content(block.get_bytes()).await?;
+        node.copies.record_sent_bytes(length);
         *unsent_bytes -= length;
     }
     Ok(())
@@ -155,24 +153,22 @@ async fn connect_to_replica(node: &Node, key: SumKey) -> io::Result<Option<Repli
     let replica = {
         let state = node.state.lock();
         let is_checkpoint = state.round.as_ref().is_some_and(|round| round.engine.is_checkpoint(&key.name));
-        state.replicas.iter().find(|replica| is_checkpoint && replica.slice == key.slice).cloned()
+        node.copies.replicas.lock().iter().find(|replica| is_checkpoint && replica.slice == key.slice).cloned()
     };
     let Some(replica) = replica else { return Ok(None) };
     let permit = timeout(PERMIT_TIMEOUT, node.copies.forward_permits.clone().acquire_owned()).await?;
     let connection = node.tls.connect(&replica.address, ExpectedPeer::Aggregator(replica.node)).await?;
-    if let Some(byte_count) = node.budget.send_buffer_bytes {
-        set_send_buffer(connection.get_socket(), byte_count)?;
-    }
     let (mut reader, mut writer) = connection.split();
     writer.send_message(&DataRequest::Stage { key }).await?;
-    reader.read_message::<Result<u64>>(MAX_MESSAGE_BYTES).await?.map_err(io::Error::other)?;
-    Ok(Some(ReplicaConnection { reader, writer, _permit: permit.map_err(io::Error::other)? }))
+    let window_bytes = reader.read_message::<Result<u64>>(MAX_MESSAGE_BYTES).await?.map_err(io::Error::other)?;
+    let sender = ContentSender::new(reader, writer, window_bytes.min(node.copies.window_bytes));
+    Ok(Some(ReplicaConnection { sender, _permit: permit.map_err(io::Error::other)? }))
 }
 
 impl ReplicaConnection {
     /// Keeps the permit for the send buffer until the replica has read all bytes.
-    async fn wait_for_close(mut self) {
-        let _ = timeout(STALL_TIMEOUT, self.reader.read_payload(&mut [0])).await;
+    async fn wait_for_close(self) {
+        self.sender.close_connection().await;
     }
 }
 

@@ -4,7 +4,9 @@
 
 mod forward;
 mod receive;
+mod source;
 mod staging;
+mod window;
 
 use std::collections::HashMap;
 use std::io;
@@ -13,13 +15,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 pub use forward::TaskWriter;
+use parking_lot::Mutex;
 use shardfold_core::error::Result;
-use shardfold_core::protocol::assignment::{CopyOrder, HeldSum};
-use shardfold_core::protocol::data::DataRequest;
-use shardfold_transport::{ExpectedPeer, FrameReader, FrameWriter};
-use socket2::SockRef;
+use shardfold_core::protocol::assignment::{CopyOrder, HeldSum, Replica};
+use shardfold_core::protocol::data::{CopyRequest, DataRequest};
+use shardfold_transport::{ExpectedPeer, FrameReader, FrameWriter, RateLimiter};
 pub use staging::serve_stage;
-use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::timeout;
@@ -27,7 +28,9 @@ use tokio_util::sync::CancellationToken;
 
 use self::receive::{ReceiveError, receive_content};
 use self::staging::StagedSums;
-use crate::budget::{Budget, COPY_RECEIVE_BYTES};
+use self::window::ContentReceiver;
+use crate::budget::{Budget, COPY_CHUNK_BYTES};
+use crate::buffer::BufferPool;
 use crate::dispatch::update_state;
 use crate::node::Node;
 use crate::server::MAX_MESSAGE_BYTES;
@@ -43,21 +46,48 @@ const PERMIT_TIMEOUT: Duration = Duration::from_millis(100);
 pub struct Copies {
     /// The bytes of sealed copies that had arrived before their order.
     pub staged_bytes: AtomicU64,
+    sent_bytes: AtomicU64,
+    orders: Mutex<Vec<CopyOrder>>,
+    replicas: Mutex<Vec<Replica>>,
     staged: StagedSums,
+    egress: RateLimiter,
+    window_bytes: u64,
+    source_chunk_pool: BufferPool,
+    source_permits: Semaphore,
     chunk_permits: Arc<Semaphore>,
     forward_permits: Arc<Semaphore>,
     staging_permits: Arc<Semaphore>,
 }
 
 impl Copies {
-    pub fn new(budget: &Budget) -> Self {
+    pub fn new(budget: &Budget, egress: RateLimiter) -> Self {
         Self {
             staged_bytes: AtomicU64::new(0),
+            sent_bytes: AtomicU64::new(0),
+            orders: Mutex::default(),
+            replicas: Mutex::default(),
             staged: StagedSums::default(),
+            egress,
+            window_bytes: budget.copy_window_bytes,
+            source_chunk_pool: BufferPool::new(COPY_CHUNK_BYTES, 0),
+            source_permits: Semaphore::new(budget.copy_count),
             chunk_permits: Arc::new(Semaphore::new(2 * budget.copy_count)),
             forward_permits: Arc::new(Semaphore::new(budget.forward_count)),
             staging_permits: Arc::new(Semaphore::new(budget.forward_count)),
         }
+    }
+
+    pub fn set_orders(&self, orders: Vec<CopyOrder>, replicas: Vec<Replica>) {
+        *self.orders.lock() = orders;
+        *self.replicas.lock() = replicas;
+    }
+
+    pub fn get_sent_bytes(&self) -> u64 {
+        self.sent_bytes.load(Ordering::Relaxed)
+    }
+
+    fn record_sent_bytes(&self, byte_count: u64) {
+        self.sent_bytes.fetch_add(byte_count, Ordering::Relaxed);
     }
 }
 
@@ -110,7 +140,7 @@ fn list_missing_sums(node: &Node) -> Vec<CopyOrder> {
         |sum: &HeldSum| state.index.get_sum(&sum.key).is_some_and(|stored| stored.sum == *sum && stored.is_durable());
     let is_feasible =
         |order: &&CopyOrder| !order.sources.is_empty() && !state.retention.is_garbage(&order.sum.key.name);
-    state.copy_orders.iter().filter(is_feasible).filter(|order| !is_held(&order.sum)).cloned().collect()
+    node.copies.orders.lock().iter().filter(is_feasible).filter(|order| !is_held(&order.sum)).cloned().collect()
 }
 
 /// Copies from the order's first source, and returns whether that worked.
@@ -123,10 +153,6 @@ async fn attempt_copy(node: Arc<Node>, order: CopyOrder) -> (HeldSum, bool) {
     (order.sum, result.is_ok())
 }
 
-fn set_receive_buffer(socket: &TcpStream) -> io::Result<()> {
-    SockRef::from(socket).set_recv_buffer_size(COPY_RECEIVE_BYTES as usize / 2)
-}
-
 /// Continues the sum's staged prefix, if there is one. An attempt that fails discards it.
 async fn copy_sum(node: &Arc<Node>, order: &CopyOrder) -> io::Result<()> {
     let HeldSum { key, byte_count, .. } = order.sum;
@@ -134,11 +160,10 @@ async fn copy_sum(node: &Arc<Node>, order: &CopyOrder) -> io::Result<()> {
     let file = node.copies.staged.take_prefix(order).await.unwrap_or_else(create_file);
     let staged_bytes = file.get_missing_range().start;
     if staged_bytes < byte_count {
-        let (mut reader, mut writer) = fetch_content(node, order, &file).await?;
+        fetch_content(node, order, &file).await?;
         // A staged prefix may be from a discarded attempt, which says nothing about the source's file.
         if staged_bytes == 0 && file.describe_sum() != order.sum {
-            writer.send_message(&DataRequest::Scrub { key }).await?;
-            let _: Result<u64> = timeout(STALL_TIMEOUT, reader.read_message(MAX_MESSAGE_BYTES)).await??;
+            call_source(node, order, &DataRequest::Scrub { key }).await?;
         }
     }
     if file.describe_sum() != order.sum {
@@ -149,18 +174,13 @@ async fn copy_sum(node: &Arc<Node>, order: &CopyOrder) -> io::Result<()> {
     tokio::spawn(seal_copy(node.clone(), file)).await?
 }
 
-/// Completes `file`, and returns the last connection. One that is closed after some progress, as at its TLS key's
-/// record limit, is dialed again.
-async fn fetch_content(
-    node: &Node,
-    order: &CopyOrder,
-    file: &Arc<SumWriter>,
-) -> io::Result<(FrameReader, FrameWriter)> {
+/// Completes `file`. A connection that is closed after some progress, as at its TLS key's record limit, is dialed again.
+async fn fetch_content(node: &Node, order: &CopyOrder, file: &Arc<SumWriter>) -> io::Result<()> {
     loop {
         let offset = file.get_missing_range().start;
-        let (mut reader, writer) = request_content(node, order, offset).await?;
-        match receive_content(node, &mut reader, file, STALL_TIMEOUT, &CancellationToken::new()).await {
-            Ok(()) => return Ok((reader, writer)),
+        let mut receiver = request_content(node, order, offset).await?;
+        match receive_content(node, &mut receiver, file, STALL_TIMEOUT, &CancellationToken::new()).await {
+            Ok(()) => return Ok(()),
             Err(ReceiveError::Connection(error))
                 if error.kind() != io::ErrorKind::TimedOut && file.get_missing_range().start > offset => {}
             Err(error) => return Err(error.into()),
@@ -168,18 +188,27 @@ async fn fetch_content(
     }
 }
 
-async fn request_content(node: &Node, order: &CopyOrder, offset: u64) -> io::Result<(FrameReader, FrameWriter)> {
+/// Sends `request` to the order's first source, and returns the reply and the connection.
+async fn call_source(
+    node: &Node,
+    order: &CopyOrder,
+    request: &DataRequest,
+) -> io::Result<(u64, FrameReader, FrameWriter)> {
     let (source, address) = &order.sources[0];
-    let connection = node.tls.connect(address, ExpectedPeer::Aggregator(source.into())).await?;
-    set_receive_buffer(connection.get_socket())?;
-    let (mut reader, mut writer) = connection.split();
-    writer.send_message(&DataRequest::Read { key: order.sum.key, offset }).await?;
+    let (mut reader, mut writer) = node.tls.connect(address, ExpectedPeer::Aggregator(source.into())).await?.split();
+    writer.send_message(request).await?;
     let reply: Result<u64> = timeout(STALL_TIMEOUT, reader.read_message(MAX_MESSAGE_BYTES)).await??;
-    let (byte_count, expected_count) = (reply.map_err(io::Error::other)?, order.sum.byte_count - offset);
+    Ok((reply.map_err(io::Error::other)?, reader, writer))
+}
+
+async fn request_content(node: &Node, order: &CopyOrder, offset: u64) -> io::Result<ContentReceiver> {
+    let request = CopyRequest { key: order.sum.key, offset, window_bytes: node.copies.window_bytes };
+    let (byte_count, reader, writer) = call_source(node, order, &DataRequest::Copy(request)).await?;
+    let expected_count = order.sum.byte_count - offset;
     if byte_count != expected_count {
         return Err(io::Error::other(format!("the source has {byte_count} bytes, expected {expected_count}")));
     }
-    Ok((reader, writer))
+    Ok(ContentReceiver::new(reader, writer))
 }
 
 async fn seal_copy(node: Arc<Node>, file: Arc<SumWriter>) -> io::Result<()> {

@@ -4,11 +4,11 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardfold_transport::FrameReader;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
+use super::window::ContentReceiver;
 use crate::budget::DISK_CHUNK_BYTES;
 use crate::buffer::Buffer;
 use crate::node::Node;
@@ -45,7 +45,7 @@ impl From<ReceiveError> for io::Error {
 /// A connection that waits for bytes holds one chunk, and there are more chunks than connections.
 pub(super) async fn receive_content(
     node: &Node,
-    reader: &mut FrameReader,
+    receiver: &mut ContentReceiver,
     file: &Arc<SumWriter>,
     stall_timeout: Duration,
     cancellation: &CancellationToken,
@@ -53,7 +53,7 @@ pub(super) async fn receive_content(
     let (missing, mut previous) = (file.get_missing_range(), None);
     for offset in missing.clone().step_by(DISK_CHUNK_BYTES) {
         let length = (missing.end - offset).min(DISK_CHUNK_BYTES as u64) as usize;
-        let receive = cancellation.run_until_cancelled(receive_chunk(node, reader, length, stall_timeout));
+        let receive = cancellation.run_until_cancelled(receive_chunk(node, receiver, length, stall_timeout));
         let (written, received) = tokio::join!(write_chunk(node, file, previous.take()), receive);
         written?;
         let received = received.unwrap_or_else(|| Err(io::ErrorKind::Interrupted.into()));
@@ -70,7 +70,7 @@ async fn write_chunk(node: &Node, file: &Arc<SumWriter>, chunk: Option<Chunk>) -
 
 async fn receive_chunk(
     node: &Node,
-    reader: &mut FrameReader,
+    receiver: &mut ContentReceiver,
     length: usize,
     stall_timeout: Duration,
 ) -> io::Result<Chunk> {
@@ -78,7 +78,7 @@ async fn receive_chunk(
     let (mut buffer, mut filled_count) = (node.disk_chunk_pool.take_buffer(length), 0);
     while filled_count < length {
         let unfilled = &mut buffer.get_bytes_mut()[filled_count..];
-        let byte_count = timeout(stall_timeout, reader.read_partial_payload(unfilled)).await??;
+        let byte_count = timeout(stall_timeout, receiver.receive_some(unfilled)).await??;
         node.record_ingress(byte_count).await;
         filled_count += byte_count;
     }

@@ -19,8 +19,9 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::PERMIT_TIMEOUT;
 use super::receive::{ReceiveError, receive_content};
-use super::{PERMIT_TIMEOUT, set_receive_buffer};
+use super::window::ContentReceiver;
 use crate::node::{Node, State};
 use crate::resources::count_available_disk_bytes;
 use crate::server::{build_overload_error, send_reply};
@@ -100,21 +101,21 @@ pub async fn serve_stage(
     node: &Arc<Node>,
     identity: Identity,
     key: SumKey,
-    mut reader: FrameReader,
+    reader: FrameReader,
     mut writer: FrameWriter,
 ) -> io::Result<()> {
     let (byte_count, permit) = match admit_stream(node, identity, key).await {
         Ok(admission) => admission,
         Err(error) => return send_reply(&mut writer, Err(error)).await,
     };
-    set_receive_buffer(writer.get_socket())?;
     let file = Arc::new(SumWriter::new(&node.directory, key, byte_count, node.get_block_bytes()));
     let cancellation = CancellationToken::new();
     let (task_node, task_cancellation) = (node.clone(), cancellation.clone());
     let receive = async move {
         let _permit = permit;
-        send_reply(&mut writer, Ok(byte_count)).await.ok()?;
-        let result = receive_content(&task_node, &mut reader, &file, IDLE_TIMEOUT, &task_cancellation).await;
+        send_reply(&mut writer, Ok(task_node.copies.window_bytes)).await.ok()?;
+        let mut receiver = ContentReceiver::new(reader, writer);
+        let result = receive_content(&task_node, &mut receiver, &file, IDLE_TIMEOUT, &task_cancellation).await;
         (!matches!(result, Err(ReceiveError::Disk(_)))).then_some(file)
     };
     // The state's lock keeps an assignment from discarding unneeded sums between the check and the insertion.

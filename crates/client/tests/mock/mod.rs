@@ -205,7 +205,7 @@ impl MockCluster {
                         }
                     }
                 }
-                DataRequest::Scrub { .. } | DataRequest::Probe | DataRequest::Stage { .. } => {
+                _ => {
                     self.state.lock().scrubbed_aggregators.insert(index);
                     writer.send_message(&Result::Ok(0u64)).await?;
                 }

@@ -12,8 +12,8 @@ pub const PUBLISHER_SITE: SiteId = SiteId(0);
 /// An aggregator sends a message on each upload connection at least this often.
 pub const PING_INTERVAL_MS: u64 = 1000;
 
-/// What the dialing side asks for. The reply is a `Result<u64>`. A connection has one `Upload`, one `Stage`, or any
-/// of the others.
+/// What the dialing side asks for. The reply is a `Result<u64>`. A connection has one `Upload`, one `Stage`, one
+/// `Copy`, or any of the others.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DataRequest {
     /// After `Ok(0)` the connection carries `UploadCommand` and `UploadReply`. A retryable error asks for a backoff.
@@ -25,9 +25,20 @@ pub enum DataRequest {
     Scrub { key: SumKey },
     /// The reply is `Ok(0)`.
     Probe,
-    /// An aggregator forwards a sum that it is still folding. After `Ok(n)` it sends the `n` content bytes, or a
-    /// prefix of them, and the connection ends.
+    /// An aggregator forwards a sum that it is still folding. After `Ok(window_bytes)` it sends the content, or a
+    /// prefix of it, as for `Copy`.
     Stage { key: SumKey },
+    /// After `Ok(n)` come the sum's `n` content bytes from `offset` to its end, and the connection ends. The receiver
+    /// acknowledges them with `u32` messages, each the count of bytes since the previous one.
+    Copy(CopyRequest),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyRequest {
+    pub key: SumKey,
+    pub offset: u64,
+    /// The most content that may be unacknowledged.
+    pub window_bytes: u64,
 }
 
 /// From the aggregator. The site answers commands strictly in their order.

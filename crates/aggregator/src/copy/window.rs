@@ -1,0 +1,71 @@
+//! Flow control of a sum's bytes between aggregators.
+//!
+//! The receiver acknowledges what it has read, and the sender keeps at most a window unacknowledged. That bounds the
+//! socket buffers at both ends while the kernel still tunes them. `SO_SNDBUF` and `SO_RCVBUF` would end that tuning,
+//! and a stock kernel caps them at 416 KiB.
+
+use std::io;
+
+use shardfold_transport::{FrameReader, FrameWriter};
+use tokio::time::timeout;
+
+use super::STALL_TIMEOUT;
+use crate::budget::MIN_COPY_WINDOW_BYTES;
+use crate::server::MAX_MESSAGE_BYTES;
+
+/// The largest write, and the least that an acknowledgement covers. Every window has room for both.
+const STEP_BYTES: u64 = MIN_COPY_WINDOW_BYTES / 4;
+
+pub(super) struct ContentSender {
+    reader: FrameReader,
+    writer: FrameWriter,
+    /// The part of the window that is not in use.
+    credit_bytes: u64,
+}
+
+impl ContentSender {
+    pub fn new(reader: FrameReader, writer: FrameWriter, window_bytes: u64) -> Self {
+        Self { reader, writer, credit_bytes: window_bytes.max(MIN_COPY_WINDOW_BYTES) }
+    }
+
+    pub async fn send_content(&mut self, content: &[u8]) -> io::Result<()> {
+        for part in content.chunks(STEP_BYTES as usize) {
+            while self.credit_bytes < part.len() as u64 {
+                self.credit_bytes += u64::from(self.reader.read_message::<u32>(MAX_MESSAGE_BYTES).await?);
+            }
+            self.credit_bytes -= part.len() as u64;
+            self.writer.write_payload(part).await?;
+        }
+        Ok(())
+    }
+
+    /// Waits until the receiver has closed too. Closing with unread acknowledgements would discard the unsent bytes.
+    pub async fn close_connection(self) {
+        let Self { mut reader, writer, .. } = self;
+        drop(writer);
+        while let Ok(Ok(_)) = timeout(STALL_TIMEOUT, reader.read_message::<u32>(MAX_MESSAGE_BYTES)).await {}
+    }
+}
+
+pub(super) struct ContentReceiver {
+    reader: FrameReader,
+    writer: FrameWriter,
+    unacknowledged_bytes: u32,
+}
+
+impl ContentReceiver {
+    pub fn new(reader: FrameReader, writer: FrameWriter) -> Self {
+        Self { reader, writer, unacknowledged_bytes: 0 }
+    }
+
+    /// Fills a prefix of `buffer` and returns its length.
+    pub async fn receive_some(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if u64::from(self.unacknowledged_bytes) >= STEP_BYTES {
+            // The bytes that a sender wrote before it failed are still readable.
+            let _ = self.writer.send_message(&std::mem::take(&mut self.unacknowledged_bytes)).await;
+        }
+        let byte_count = self.reader.read_partial_payload(buffer).await?;
+        self.unacknowledged_bytes += byte_count as u32;
+        Ok(byte_count)
+    }
+}
