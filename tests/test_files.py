@@ -97,6 +97,43 @@ def test_defective_vectors_are_refused_before_upload(cluster, workload, tmp_path
     workload.check_commit(cluster, round_number, workload.start_submits(cluster, round_number))
 
 
+@pytest.mark.parametrize("container", ["NumPy", "zip", "safetensors", "pickle"])
+def test_container_named_f32_is_refused(open_model_round, tmp_path, container):
+    path, vector = tmp_path / "update.f32", np.ones(1000, np.float32)
+    with path.open("wb") as file:
+        if container in ("NumPy", "zip"):
+            (np.save if container == "NumPy" else np.savez)(file, vector)
+        else:
+            file.write(pickle.dumps(vector) if container == "pickle" else save({"vector": vector}))
+    expect_refusal_before_upload(*open_model_round, path, path.name, container)
+
+
+def test_npz_archives_average_with_safetensors(start_cluster, tmp_path):
+    generator = np.random.default_rng(1)
+    models = {
+        site: {
+            "column.major": generator.standard_normal((7, 50, 31), np.float32).T,
+            "half": generator.standard_normal(5001).astype(np.float16),
+            "empty": np.zeros((0, 3), np.float32),
+            "step": np.array(site),
+        }
+        for site in (1, 2, 3)
+    }
+    paths = {1: tmp_path / "stored.npz", 2: tmp_path / "compressed.npz"}
+    np.savez(paths[1], **models[1])
+    np.savez_compressed(paths[2], **models[2])
+    models = {site: {name: array.copy() for name, array in model.items()} for site, model in models.items()}
+    paths |= save_models(tmp_path, {3: models[3]})
+    cluster = start_cluster(paths[1], paths)
+    output_path = cluster.fetch_round(cluster.run_round(paths), ".safetensors")
+    assert_same_tensors(load_file(output_path), compute_model_mean(models, dict.fromkeys(models, 1)))
+
+    damaged = bytearray(paths[2].read_bytes())
+    damaged[20_000] ^= 1
+    paths[2].write_bytes(damaged)
+    expect_refusal_before_upload(cluster, cluster.open_round(), paths[2], "compressed.npz")
+
+
 def test_tensors_match_by_name_in_any_file_order(start_cluster, tmp_path):
     models = {
         site: {name: generate_model(site + ord(name))["layer.10.weight"] for name in "abc"}

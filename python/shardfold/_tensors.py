@@ -7,7 +7,7 @@ import json
 import math
 import os
 import sys
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeAlias, Union
 
@@ -173,7 +173,22 @@ def load_pickle_checkpoint(path: Path) -> Tensors:
     except Exception as error:  # A damaged pickle can raise an exception of any class.
         message = f"cannot load {path} with torch.load(weights_only=True): {error}"
         raise InvalidInputError(message, "invalid_file") from error
+    if isinstance(tensors, Mapping) and any(isinstance(value, Mapping) for value in tensors.values()):
+        subscripts = " or ".join(find_state_dicts(tensors))
+        advice = f"; pass torch.load({str(path)!r}, weights_only=True){subscripts}" if subscripts else ""
+        raise InvalidInputError(f"{path} holds more than a flat state dict{advice}", "invalid_file")
     return tensors
+
+
+def find_state_dicts(checkpoint: Mapping[Any, Any], max_depth: int = 3) -> Iterator[str]:
+    """Yields the subscripts, such as `['model']`, of the state dicts in a nested `checkpoint`."""
+    for key, value in checkpoint.items():
+        # An optimizer's state has integer keys.
+        if isinstance(key, str) and isinstance(value, Mapping) and value:
+            if all(is_instance(item, "torch", "Tensor") for item in value.values()):
+                yield f"[{key!r}]"
+            elif max_depth > 1:
+                yield from (f"[{key!r}]{subscript}" for subscript in find_state_dicts(value, max_depth - 1))
 
 
 def open_update(update: Update) -> Path | HostTensors:

@@ -68,8 +68,10 @@ def test_pickle_with_more_than_tensors_is_refused(operator, tmp_path):
     torch.save(build_model(4), tmp_path / "module.pt")
     with pytest.raises(shardfold.InvalidInputError, match=r"module\.pt.*weights_only=True"):
         operator.publish(tmp_path / "module.pt")
-    torch.save({"model": build_model(4).state_dict(), "epoch": 3}, tmp_path / "nested.pt")
-    with pytest.raises(shardfold.InvalidInputError, match="'model' has type OrderedDict"):
+    optimizer = {"state": {0: {"momentum_buffer": torch.zeros(3)}}, "param_groups": []}
+    nested = {"model": build_model(4).state_dict(), "optimizer": optimizer, "epoch": 3}
+    torch.save(nested, tmp_path / "nested.pt")
+    with pytest.raises(shardfold.InvalidInputError, match=r"nested\.pt', weights_only=True\)\['model'\]$"):
         operator.publish(tmp_path / "nested.pt")
 
 

@@ -16,6 +16,12 @@ use crate::source::RangeSource;
 const COMPARISON_CHUNK_BYTES: u64 = 64 << 10;
 /// Bounds the work to find the tensor that an unexpected one duplicates. Real models tie a few tensors.
 const MAX_DUPLICATE_SEARCH_COUNT: usize = 16;
+const WRAPPER_ATTRIBUTES: [&str; 2] = ["module", "_orig_mod"];
+/// Published files hold these buffers, and the state dicts of current transformers do not.
+const UNSAVED_BUFFER_SUFFIXES: [&str; 6] =
+    [".attn.bias", ".attention.bias", ".masked_bias", ".causal_mask", ".position_ids", ".inv_freq"];
+const RECREATE_ADVICE: &str = "load the model, and create the cluster from the output of \
+                               model.save_pretrained(DIR, save_original_format=False)";
 
 #[derive(Default)]
 struct Differences<'a> {
@@ -144,14 +150,19 @@ impl Differences<'_> {
         let is_flat = |tensors: &[&TensorSpec]| matches!(tensors, [tensor] if tensor.name == FLAT_TENSOR_NAME);
         let has_name_part = |tensors: &[&TensorSpec], part| tensors.iter().any(|tensor| tensor.name.contains(part));
         if let Some(prefix) = find_extra_prefix(&self.unexpected, &self.missing) {
-            return format!(
-                "the update's names have the extra prefix {prefix:?}; save the model without its wrapper, such as \
-                 DistributedDataParallel or torch.compile"
-            );
+            let advice = if prefix.split_terminator('.').all(|part| WRAPPER_ATTRIBUTES.contains(&part)) {
+                "save the model without its wrapper, such as DistributedDataParallel or torch.compile".into()
+            } else {
+                format!("submit the inner module's tensors, or {RECREATE_ADVICE}")
+            };
+            return format!("the update's names have the extra prefix {prefix:?}; {advice}");
         }
         if let Some(prefix) = find_extra_prefix(&self.missing, &self.unexpected) {
             return format!("the update's names lack the prefix {prefix:?}; save the module that the model came from");
         }
+        let are_buffers = |tensors: &[&TensorSpec]| {
+            tensors.iter().all(|tensor| UNSAVED_BUFFER_SUFFIXES.iter().any(|suffix| tensor.name.ends_with(suffix)))
+        };
         let cause = if is_flat(&self.unexpected) {
             "the update is a flat vector, and the model has named tensors"
         } else if is_flat(&self.missing) {
@@ -162,13 +173,23 @@ impl Differences<'_> {
             "a different model configuration or vocabulary size, or one rank's part of a sharded model"
         } else if !self.changed.is_empty() {
             "the update was saved in a different precision; cast it to the model's dtype"
+        } else if has_name_part(&self.missing, "experts.") && has_name_part(&self.unexpected, "experts.") {
+            "transformers fuses a layer's experts in memory, and save_pretrained splits them by default; pass \
+             save_original_format=False to save_pretrained, for the cluster's model and for each saved update"
+        } else if self.unexpected.is_empty() && are_buffers(&self.missing) {
+            return format!("the model's file has buffers that the library no longer keeps; {RECREATE_ADVICE}");
         } else if self.unexpected.is_empty() {
-            "frozen parameters, buffers or tied tensors were not saved; submit the whole state dict, or save it with \
-             safetensors.torch.save_model"
+            return format!(
+                "frozen parameters or tied tensors were not saved (safetensors.torch.save_model records ties), or the \
+                 model's file has tensors that the loaded class does not use; for the latter, {RECREATE_ADVICE}"
+            );
         } else if self.missing.is_empty() {
             "the update has extra layers or buffers, or tensors that the model ties and the update does not"
         } else {
-            "a different architecture, or a library version that names tensors differently"
+            return format!(
+                "a different architecture, or a library that renames tensors when it loads a file; for the latter, \
+                 {RECREATE_ADVICE}"
+            );
         };
         cause.into()
     }

@@ -100,11 +100,14 @@ impl InputFile {
             if !path.metadata()?.is_file() {
                 return Err(io::Error::other("not a regular file; an update is read more than once"));
             }
-            let file = File::open(path)?;
-            let metadata = file.metadata()?;
-            Ok(Self { path: path.into(), byte_count: metadata.len(), modified_at: metadata.modified()?, file })
+            Self::from_file(path, File::open(path)?)
         };
         open().map_err(|error| build_file_error(path, error))
+    }
+
+    pub fn from_file(path: &Path, file: File) -> io::Result<Self> {
+        let metadata = file.metadata()?;
+        Ok(Self { path: path.into(), byte_count: metadata.len(), modified_at: metadata.modified()?, file })
     }
 
     fn check_unchanged(&self) -> Result<()> {
@@ -116,7 +119,12 @@ impl InputFile {
     }
 
     /// Returns `false` if `flags` has `NOWAIT` and the bytes are not all in the page cache.
-    fn read_vectors(&self, mut offset: u64, mut vectors: &mut [IoSliceMut<'_>], flags: ReadWriteFlags) -> Result<bool> {
+    pub fn read_vectors(
+        &self,
+        mut offset: u64,
+        mut vectors: &mut [IoSliceMut<'_>],
+        flags: ReadWriteFlags,
+    ) -> Result<bool> {
         while !vectors.is_empty() {
             match rustix::io::preadv2(&self.file, vectors, offset, flags) {
                 Ok(byte_count) if byte_count > 0 => {
@@ -139,7 +147,7 @@ impl InputFile {
 }
 
 pub(super) enum Storage {
-    File(InputFile),
+    File(Arc<InputFile>),
     Memory(Arc<dyn RangeSource>),
 }
 
@@ -150,7 +158,11 @@ impl Storage {
             Self::Memory(bytes) => {
                 let mut offset = offset;
                 for vector in vectors {
-                    bytes.read_range(offset, vector)?;
+                    if !flags.contains(ReadWriteFlags::NOWAIT) {
+                        bytes.read_range(offset, vector)?;
+                    } else if !bytes.try_read_range(offset, vector)? {
+                        return Ok(false);
+                    }
                     offset += vector.len() as u64;
                 }
                 Ok(true)
@@ -190,8 +202,8 @@ impl RangeSource for ExtentSource {
     fn compute_fingerprint(&self) -> Option<Digest> {
         let mut hasher = blake3::Hasher::new();
         for storage in &self.storages {
-            let Storage::File(InputFile { file, .. }) = storage else { return None };
-            let status = file.metadata().ok()?;
+            let Storage::File(input) = storage else { return None };
+            let status = input.file.metadata().ok()?;
             for number in [status.ino(), status.size(), status.ctime() as u64, status.ctime_nsec() as u64] {
                 hasher.update(&number.to_le_bytes());
             }

@@ -22,6 +22,12 @@ const MAX_NPY_BRACKET_COUNT: usize = 4;
 /// The size of the integer that starts a safetensors file.
 pub const LENGTH_PREFIX_BYTES: u64 = 8;
 
+/// Enough of a file's start to recognize its format.
+pub const SIGNATURE_BYTES: u64 = 16;
+/// The entry of an index's metadata that marks the output of `fetch`.
+const WRITER_KEY: &str = "written_by";
+const WRITER_NAME: &str = "shardfold";
+
 pub type ParseResult<T> = Result<T, String>;
 
 /// One tensor of a file.
@@ -56,7 +62,9 @@ pub fn parse_safetensors_data_offset(prefix: &[u8], file_bytes: u64) -> ParseRes
     if header_bytes > MAX_HEADER_BYTES.min(file_bytes.saturating_sub(LENGTH_PREFIX_BYTES)) {
         return Err(match prefix {
             [b'P', b'K', 3, 4, ..] | [0x80, 2..=5, ..] => {
-                "this is a zip or pickle file, such as torch.save writes; convert it to safetensors".into()
+                "this is a zip or pickle file, such as torch.save writes; convert it to safetensors, or pass it to the \
+                 Python client. The name of a NumPy archive must end in .npz"
+                    .into()
             }
             [0x93, b'N', b'U', b'M', ..] => "this is a NumPy file; its name must end in .npy".into(),
             _ if prefix.starts_with(b"version ") => "this is a Git LFS pointer; run git lfs pull".into(),
@@ -133,8 +141,30 @@ pub(super) fn count_tensor_bytes(dtype: Dtype, shape: &[u64]) -> Option<u64> {
     bit_count.is_multiple_of(8).then_some(bit_count / 8)
 }
 
-/// Parses the header of a `.npy` file of `file_bytes` bytes. `prefix` is its first `MAX_NPY_HEADER_BYTES` bytes.
+/// The header of a `.npy` file with any shape.
+pub(super) struct NpyArray {
+    pub entry: TensorEntry,
+    pub is_column_major: bool,
+    descriptor: String,
+}
+
+/// Parses the header of a flat `.npy` file of `file_bytes` bytes. `prefix` is its first `MAX_NPY_HEADER_BYTES` bytes.
 pub fn parse_npy_header(prefix: &[u8], file_bytes: u64) -> ParseResult<Header> {
+    let NpyArray { entry, descriptor, .. } = parse_npy_array(prefix, file_bytes)?;
+    if !matches!(entry.dtype, Dtype::F32 | Dtype::F16) {
+        return Err(describe_unsupported_dtype(&descriptor));
+    }
+    if entry.shape.len() != 1 {
+        return Err(format!("the array has shape {:?}, not one dimension; save array.ravel()", entry.shape));
+    }
+    Ok(Header { tensors: vec![entry], metadata: BTreeMap::new() })
+}
+
+fn describe_unsupported_dtype(descriptor: &str) -> String {
+    format!("the array's dtype is {descriptor}, not little-endian float32 or float16; save array.astype('<f4')")
+}
+
+pub(super) fn parse_npy_array(prefix: &[u8], file_bytes: u64) -> ParseResult<NpyArray> {
     let data_offset = match *prefix {
         [0x93, b'N', b'U', b'M', b'P', b'Y', 1, _, a, b, ..] => 10 + u64::from(u16::from_le_bytes([a, b])),
         [0x93, b'N', b'U', b'M', b'P', b'Y', _, _, a, b, c, d, ..] => 12 + u64::from(u32::from_le_bytes([a, b, c, d])),
@@ -149,35 +179,70 @@ pub fn parse_npy_header(prefix: &[u8], file_bytes: u64) -> ParseResult<Header> {
         return Err("the array has a structured dtype; save a flat float32 vector".into());
     }
     let header = npyz::NpyHeader::from_reader(bytes).map_err(|error| format!("invalid .npy header: {error}"))?;
-    let dtype = match header.dtype().descr().as_str() {
-        "'<f4'" => Dtype::F32,
-        "'<f2'" => Dtype::F16,
-        other => {
-            return Err(format!(
-                "the array's dtype is {other}, not little-endian float32 or float16; save array.astype('<f4')"
-            ));
-        }
+    let descriptor = header.dtype().descr();
+    let dtype = match descriptor.trim_matches('\'') {
+        "<f2" => Dtype::F16,
+        "<f4" => Dtype::F32,
+        "<f8" => Dtype::F64,
+        "|b1" => Dtype::BOOL,
+        "|i1" => Dtype::I8,
+        "<i2" => Dtype::I16,
+        "<i4" => Dtype::I32,
+        "<i8" => Dtype::I64,
+        "|u1" => Dtype::U8,
+        "<u2" => Dtype::U16,
+        "<u4" => Dtype::U32,
+        "<u8" => Dtype::U64,
+        _ => return Err(describe_unsupported_dtype(&descriptor)),
     };
-    let &[element_count] = header.shape() else {
-        return Err(format!("the array has shape {:?}, not one dimension; save array.ravel()", header.shape()));
-    };
-    check_data_length(u128::from(element_count) * dtype.bitsize() as u128 / 8, file_bytes - data_offset)?;
-    Ok(build_flat_header(dtype, data_offset, file_bytes))
+    let shape = header.shape().to_vec();
+    let byte_count = count_tensor_bytes(dtype, &shape).ok_or_else(|| format!("the shape {shape:?} is too large"))?;
+    check_data_length(byte_count.into(), file_bytes - data_offset)?;
+    let entry = TensorEntry { name: FLAT_TENSOR_NAME.into(), dtype, shape, offset: data_offset, byte_count };
+    Ok(NpyArray { entry, is_column_major: header.order() == npyz::Order::Fortran, descriptor })
 }
 
-/// Describes a raw little-endian float32 file of `file_bytes` bytes.
-pub fn build_raw_header(file_bytes: u64) -> ParseResult<Header> {
+/// Describes a raw little-endian float32 file of `file_bytes` bytes. `prefix` is its first `SIGNATURE_BYTES` bytes.
+pub fn build_raw_header(prefix: &[u8], file_bytes: u64) -> ParseResult<Header> {
+    if let Some(format) = identify_container(prefix, file_bytes) {
+        return Err(format!(
+            "this is {format}, and a .f32 file holds only float32 values, as array.astype('<f4').tofile writes them"
+        ));
+    }
     if !file_bytes.is_multiple_of(4) {
         return Err(format!("the file has {file_bytes} bytes, which is not a whole number of float32 values"));
     }
-    Ok(build_flat_header(Dtype::F32, 0, file_bytes))
+    let (name, shape) = (FLAT_TENSOR_NAME.into(), vec![file_bytes / 4]);
+    let entry = TensorEntry { name, dtype: Dtype::F32, shape, offset: 0, byte_count: file_bytes };
+    Ok(Header { tensors: vec![entry], metadata: BTreeMap::new() })
 }
 
-fn build_flat_header(dtype: Dtype, offset: u64, file_bytes: u64) -> Header {
-    let byte_count = file_bytes - offset;
-    let shape = vec![byte_count / (dtype.bitsize() as u64 / 8)];
-    let tensor = TensorEntry { name: FLAT_TENSOR_NAME.into(), dtype, shape, offset, byte_count };
-    Header { tensors: vec![tensor], metadata: BTreeMap::new() }
+/// Each signature fixes about 32 bits or more, so that real values do not match it by chance.
+fn identify_container(prefix: &[u8], file_bytes: u64) -> Option<&'static str> {
+    const SIGNATURES: [(&[u8], &str); 10] = [
+        (b"\x93NUMPY", "a NumPy file, whose name must end in .npy"),
+        (b"PK\x03\x04", "a zip file, such as numpy.savez (.npz) and torch.save write"),
+        (b"\x80\x02\x8a\x0a\x6c\xfc", "a pickle file"),
+        (b"\x89HDF\r\n", "an HDF5 file"),
+        (b"GGUF", "a GGUF file"),
+        (b"\x1f\x8b\x08\x00", "a gzip file"),
+        (b"\x1f\x8b\x08\x08", "a gzip file"),
+        (b"\x28\xb5\x2f\xfd", "a Zstandard file"),
+        (b"MATLAB ", "a MATLAB file"),
+        (b"version https:", "a Git LFS pointer"),
+    ];
+    match prefix {
+        [_, _, _, _, 0, 0, 0, 0, b'{', b'"' | b' ' | b'\n', rest @ ..]
+            if parse_safetensors_data_offset(prefix, file_bytes).is_ok_and(|offset| offset > SIGNATURE_BYTES)
+                && !rest.contains(&0) =>
+        {
+            Some("a safetensors file, whose name should end in .safetensors")
+        }
+        [0x80, 4 | 5, 0x95, _, _, _, _, 0, 0, 0, 0, ..] | [0x80, 2 | 3, b'c', b'n', b'u', b'm', ..] => {
+            Some("a pickle file")
+        }
+        _ => SIGNATURES.iter().find(|(signature, _)| prefix.starts_with(signature)).map(|(_, format)| *format),
+    }
 }
 
 fn check_data_length(expected_bytes: u128, actual_bytes: u64) -> ParseResult<()> {
@@ -189,24 +254,39 @@ fn check_data_length(expected_bytes: u128, actual_bytes: u64) -> ParseResult<()>
     Err(format!("the file {defect}: its header describes {expected_bytes} data bytes, and it has {actual_bytes}"))
 }
 
-/// Parses a `*.safetensors.index.json` file into a map from tensor name to shard file name.
-pub fn parse_index(bytes: &[u8]) -> ParseResult<BTreeMap<String, String>> {
-    #[derive(Deserialize)]
-    struct Index {
-        weight_map: BTreeMap<String, String>,
+/// A `*.safetensors.index.json` file.
+#[derive(Debug, Default, Deserialize)]
+pub struct Index {
+    /// The shard's file name for each tensor name.
+    pub weight_map: BTreeMap<String, String>,
+    #[serde(default)]
+    metadata: serde_json::Value,
+}
+
+impl Index {
+    pub(super) fn is_fetched(&self) -> bool {
+        self.metadata[WRITER_KEY] == WRITER_NAME
     }
+}
+
+pub fn parse_index(bytes: &[u8]) -> ParseResult<Index> {
     let json = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
-    let index: Index = serde_json::from_slice(json).map_err(|error| format!("invalid checkpoint index: {error}"))?;
+    let mut index: Index =
+        serde_json::from_slice(json).map_err(|error| format!("invalid checkpoint index: {error}"))?;
+    for name in index.weight_map.values_mut() {
+        *name = name.trim_start_matches("./").into();
+    }
     let is_inside =
         |name: &str| Path::new(name).components().all(|part| matches!(part, Component::Normal(_) | Component::CurDir));
     match index.weight_map.values().find(|name| !is_inside(name)) {
         Some(name) => Err(format!("the index names the shard {name:?}, which is outside its directory")),
-        None => Ok(index.weight_map),
+        None => Ok(index),
     }
 }
 
 pub(super) fn encode_index(weight_map: &BTreeMap<&str, String>, total_bytes: u64) -> Vec<u8> {
-    let index = serde_json::json!({"metadata": {"total_size": total_bytes}, "weight_map": weight_map});
+    let metadata = serde_json::json!({"total_size": total_bytes, WRITER_KEY: WRITER_NAME});
+    let index = serde_json::json!({"metadata": metadata, "weight_map": weight_map});
     format!("{index:#}\n").into_bytes()
 }
 

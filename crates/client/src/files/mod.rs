@@ -1,10 +1,14 @@
 //! Models, updates and results as safetensors files, checkpoint directories, flat vectors and tensors in memory.
 
 mod binding;
+mod checkpoint;
 mod direct;
 mod extents;
 pub mod formats;
+mod npz;
 mod output;
+mod rank_files;
+pub(crate) mod region;
 mod staging;
 mod targets;
 mod tensor_set;
@@ -28,6 +32,11 @@ pub const FLAT_TENSOR_NAME: &str = "vector";
 /// Reads the layout of the model at `path`. Tensors whose names match one of `copy_globs` are copied, not averaged.
 pub fn read_model(path: &Path, copy_globs: &[String]) -> Result<Layout> {
     TensorSet::open(path)?.build_layout(copy_globs)
+}
+
+/// Fails if `path` is a directory whose latest weights are in a file that `TensorSet::open` does not read.
+pub(crate) fn check_latest_save(path: &Path) -> Result<()> {
+    checkpoint::CheckpointDirectory::scan(path)?.check_pickle_files()
 }
 
 /// Returns the layout of one flat F32 vector.

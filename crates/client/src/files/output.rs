@@ -1,14 +1,17 @@
 //! Plans the files of an output: their names, headers and sizes, and where each tensor goes.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
+use shardfold_core::error::Result;
 use shardfold_core::layout::{Layout, TensorSpec};
 
+use super::build_file_error;
+use super::checkpoint::{CheckpointDirectory, OutputNames, format_shard_name};
 use super::extents::{ExtentMap, Location};
 use super::formats::{self, ParseResult};
-use super::tensor_set::{INDEX_NAME, get_extension};
+use super::tensor_set::get_extension;
 
 /// A shard exceeds this only if it is one tensor.
 const MAX_SHARD_BYTES: u64 = 5_000_000_000;
@@ -21,39 +24,46 @@ pub(super) struct PlannedFile {
 
 #[derive(Default)]
 pub(super) struct OutputPlan {
-    pub is_directory: bool,
+    /// The stem of the checkpoint's file names, if the output is a directory.
+    pub checkpoint_stem: Option<String>,
     /// A directory's index is last.
     pub files: Vec<PlannedFile>,
     pub extents: ExtentMap,
 }
 
 impl OutputPlan {
-    /// Chooses the format by the extension of `path`. `tag` makes the names of shards unique to their content.
-    pub fn new(path: &Path, layout: &Layout, tag: &str) -> ParseResult<Self> {
-        if path.as_os_str() == "-" {
-            return Err("cannot write to standard output, because slices arrive in any order; name a file".into());
-        }
+    /// Chooses the format by the extension of `path`, and the file names in a directory by what it holds.
+    pub fn new(path: &Path, layout: &Layout) -> Result<Self> {
         let mut plan = Self::default();
         let extension = get_extension(path);
         let has_trailing_slash = path.as_os_str().as_encoded_bytes().ends_with(b"/");
-        match extension.as_str() {
-            "safetensors" if !has_trailing_slash => plan.add_safetensors("output".into(), &layout.tensors, layout)?,
-            "npy" | "f32" if !has_trailing_slash => plan.add_flat_vector(&extension, layout)?,
-            _ if extension.is_empty() || has_trailing_slash || path.is_dir() => plan.add_shards(layout, tag)?,
-            _ => {
-                return Err(format!(
-                    "cannot write .{extension} files; use .safetensors, .npy or .f32, or end the name of a checkpoint \
-                     directory with /"
-                ));
+        let is_file_name = !has_trailing_slash && matches!(extension.as_str(), "safetensors" | "npy" | "f32");
+        let planned = if path.as_os_str() == "-" {
+            Err("cannot write to standard output, because slices arrive in any order; name a file".into())
+        } else if is_file_name && path.exists() && !path.is_file() {
+            Err("it is not a regular file".into())
+        } else if is_file_name && extension == "safetensors" {
+            plan.add_safetensors("output".into(), &layout.tensors, layout)
+        } else if is_file_name {
+            plan.add_flat_vector(&extension, layout)
+        } else if !(extension.is_empty() || has_trailing_slash || path.is_dir()) {
+            Err(format!(
+                "cannot write .{extension} files; use .safetensors, .npy or .f32, or end the name of a checkpoint \
+                 directory with /"
+            ))
+        } else if path.exists() && !path.is_dir() {
+            Err("it is not a directory, and its name does not end in .safetensors, .npy or .f32".into())
+        } else {
+            let (stem, names) = CheckpointDirectory::scan(path)?.select_output(layout)?;
+            plan.checkpoint_stem = Some(stem.clone());
+            match names {
+                OutputNames::Single(name) => plan.add_safetensors(name, &layout.tensors, layout),
+                OutputNames::Sharded { index_name, listed_names } => {
+                    plan.add_shards(layout, &stem, index_name, &listed_names)
+                }
             }
-        }
-        match path.metadata() {
-            Ok(metadata) if plan.is_directory && !metadata.is_dir() => {
-                Err("it is not a directory, and its name does not end in .safetensors, .npy or .f32".into())
-            }
-            Ok(metadata) if !plan.is_directory && !metadata.is_file() => Err("it is not a regular file".into()),
-            _ => Ok(plan),
-        }
+        };
+        planned.map(|()| plan).map_err(|cause| build_file_error(path, cause))
     }
 
     /// Stores wider dtypes first, as the safetensors library does, so that every tensor is aligned.
@@ -95,17 +105,29 @@ impl OutputPlan {
         Ok(())
     }
 
-    fn add_shards(&mut self, layout: &Layout, tag: &str) -> ParseResult<()> {
-        self.is_directory = true;
-        let shards = split_shards(&layout.tensors, MAX_SHARD_BYTES);
+    /// A reader of the old index must never open a new shard, so no shard gets one of the `listed_names`. The libraries
+    /// delete old shards only under their own pattern, in which the shard count is all that can differ.
+    fn add_shards(
+        &mut self,
+        layout: &Layout,
+        stem: &str,
+        index_name: String,
+        listed_names: &BTreeSet<String>,
+    ) -> ParseResult<()> {
+        let mut shards = split_shards(&layout.tensors, MAX_SHARD_BYTES);
+        while (0..shards.len()).any(|index| listed_names.contains(&format_shard_name(stem, index, shards.len()))) {
+            let index = (0..shards.len()).max_by_key(|&index| shards[index].len()).expect("a name matched");
+            let (head, tail) = shards[index].split_at(shards[index].len().div_ceil(2));
+            shards.splice(index..=index, [head, tail]);
+        }
         let mut weight_map = BTreeMap::new();
-        for (index, tensors) in shards.iter().enumerate() {
-            let name = format!("model-{tag}-{:05}-of-{:05}.safetensors", index + 1, shards.len());
+        for (index, tensors) in shards.iter().enumerate().filter(|(_, tensors)| !tensors.is_empty()) {
+            let name = format_shard_name(stem, index, shards.len());
             weight_map.extend(tensors.iter().map(|tensor| (tensor.name.as_str(), name.clone())));
             self.add_safetensors(name, tensors, layout)?;
         }
         let header = formats::encode_index(&weight_map, layout.count_bytes());
-        self.files.push(PlannedFile { name: INDEX_NAME.into(), byte_count: header.len() as u64, header });
+        self.files.push(PlannedFile { name: index_name, byte_count: header.len() as u64, header });
         Ok(())
     }
 }

@@ -2,36 +2,41 @@
 //!
 //! The directory's `progress` file lists the finished slices, so that a later process can resume. It is only a hint,
 //! and is not synced: a resumed slice is read back and verified.
+//!
+//! A lock on that file excludes other processes. Where the file system has no locks, each process writes a data
+//! directory of its own and removes all others. It cannot resume, and the earlier of two concurrent processes fails.
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
+use rustix::io::Errno;
 use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, Result};
 use shardfold_core::ids::SliceIndex;
 use shardfold_core::layout::Layout;
 
 use super::build_file_error;
+use super::checkpoint::CheckpointDirectory;
 use super::direct::DirectFile;
 use super::output::{OutputPlan, PlannedFile};
-use super::tensor_set::{INDEX_NAME, SINGLE_FILE_NAME, read_index};
 use crate::page_buffer::PAGE_BYTES;
 use crate::source::{RangeSink, RangeSource};
 
-const PROGRESS_FORMAT_VERSION: u32 = 1;
+const PROGRESS_FORMAT_VERSION: u32 = 2;
 const PROGRESS_NAME: &str = "progress";
 const DATA_NAME: &str = "data";
 
 pub(crate) struct StagedOutput {
     path: PathBuf,
     staging_directory: PathBuf,
+    data_directory: PathBuf,
     plan: OutputPlan,
     files: Vec<DirectFile>,
-    /// Locked for as long as this value lives.
+    /// Locked for as long as this value lives, if the file system has locks.
     progress_file: File,
     /// The slices that an earlier process reported as written.
     pub resumable_slices: BTreeSet<SliceIndex>,
@@ -40,8 +45,7 @@ pub(crate) struct StagedOutput {
 impl StagedOutput {
     /// Creates the staging files for `path`, or reopens them if they are for the same `content_id`.
     pub fn open(path: &Path, layout: &Layout, content_id: Digest) -> Result<Self> {
-        let plan = OutputPlan::new(path, layout, &content_id.to_string()[..12]);
-        let plan = plan.map_err(|cause| build_file_error(path, cause))?;
+        let plan = OutputPlan::new(path, layout)?;
         let mut output = Self::lock_staging_directory(path, plan).map_err(|error| build_write_error(path, error))?;
         if let Err(error) = output.open_files(content_id) {
             output.discard();
@@ -52,7 +56,7 @@ impl StagedOutput {
 
     /// Fails, without creating anything, if `open` would refuse the name of `path` or cannot write to its directory.
     pub fn check_path(path: &Path, layout: &Layout) -> Result<()> {
-        OutputPlan::new(path, layout, "").map_err(|cause| build_file_error(path, cause))?;
+        OutputPlan::new(path, layout)?;
         let check_access = || -> io::Result<()> {
             // The empty file name leaves a trailing slash, which only a directory matches.
             let directory = locate_staging_directory(&std::path::absolute(path)?).with_file_name("");
@@ -64,27 +68,48 @@ impl StagedOutput {
     fn lock_staging_directory(path: &Path, plan: OutputPlan) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
         let staging_directory = locate_staging_directory(&path);
-        match fs::create_dir(&staging_directory) {
+        // The files get the permissions of those that they replace only at the end.
+        match DirBuilder::new().mode(0o700).create(&staging_directory) {
             Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
             _ => {}
         }
         let progress_path = staging_directory.join(PROGRESS_NAME);
         let progress_file = File::options().read(true).append(true).create(true).open(progress_path)?;
-        match progress_file.try_lock() {
+        let data_name = match progress_file.try_lock() {
             // A file without links belongs to a process that finished between the open and the lock.
-            Ok(()) if progress_file.metadata()?.nlink() > 0 => {}
+            Ok(()) if progress_file.metadata()?.nlink() > 0 => DATA_NAME.into(),
             Ok(()) | Err(TryLockError::WouldBlock) => return Err(io::Error::other("another fetch is writing it")),
+            Err(TryLockError::Error(error)) if is_unsupported(&error) => generate_data_name(),
             Err(TryLockError::Error(error)) => return Err(error),
+        };
+        let data_directory = staging_directory.join(data_name);
+        let (files, resumable_slices) = Default::default();
+        Ok(Self { path, staging_directory, data_directory, plan, files, progress_file, resumable_slices })
+    }
+
+    /// Removes the data directories of other processes. Each is renamed first, so that its process cannot commit a part.
+    fn remove_other_data(&self) -> io::Result<()> {
+        for entry in self.staging_directory.read_dir()?.collect::<io::Result<Vec<_>>>()? {
+            if entry.file_name() != PROGRESS_NAME && entry.path() != self.data_directory {
+                let renamed = self.staging_directory.join(generate_data_name());
+                if let Err(error) = fs::rename(entry.path(), &renamed).and_then(|()| fs::remove_dir_all(&renamed)) {
+                    tracing::warn!("cannot remove {}: {error}", entry.path().display());
+                }
+            }
         }
-        Ok(Self { path, staging_directory, plan, files: Vec::new(), progress_file, resumable_slices: BTreeSet::new() })
+        Ok(())
     }
 
     fn open_files(&mut self, content_id: Digest) -> io::Result<()> {
-        let data_directory = self.staging_directory.join(DATA_NAME);
-        let first_line = format!("shardfold-partial {PROGRESS_FORMAT_VERSION} {content_id}\n");
+        self.remove_other_data()?;
+        let data_directory = self.data_directory.clone();
+        let first_name = &self.plan.files[0].name;
+        let first_line = format!("shardfold-partial {PROGRESS_FORMAT_VERSION} {content_id} {first_name}\n");
         let mut progress = Vec::new();
         self.progress_file.read_to_end(&mut progress)?;
-        if let Some(lines) = String::from_utf8_lossy(&progress).strip_prefix(&first_line) {
+        if let Some(lines) = String::from_utf8_lossy(&progress).strip_prefix(&first_line)
+            && data_directory.exists()
+        {
             self.resumable_slices = lines.lines().filter_map(|line| line.parse().ok()).collect();
         } else {
             ignore_not_found(fs::remove_dir_all(&data_directory))?;
@@ -113,40 +138,54 @@ impl StagedOutput {
         Ok(())
     }
 
-    /// Removes the staging directory.
+    /// Removes the staging directory, unless it holds the data of a later process.
     pub fn discard(&self) {
-        if let Err(error) = ignore_not_found(fs::remove_dir_all(&self.staging_directory)) {
+        let removed = ignore_not_found(fs::remove_dir_all(&self.data_directory))
+            .and_then(|()| ignore_not_found(fs::remove_file(self.staging_directory.join(PROGRESS_NAME))))
+            .and_then(|()| ignore_not_found(fs::remove_dir(&self.staging_directory)));
+        if let Err(error) = removed
+            && error.kind() != io::ErrorKind::DirectoryNotEmpty
+        {
             tracing::warn!("cannot remove {}: {error}", self.staging_directory.display());
         }
     }
 
     fn move_into_position(&self) -> io::Result<()> {
         self.files.iter().try_for_each(DirectFile::finish)?;
-        let data_directory = self.staging_directory.join(DATA_NAME);
-        if !self.plan.is_directory {
-            fs::rename(data_directory.join(&self.plan.files[0].name), &self.path)?;
-        } else if self.path.is_dir() {
-            return self.replace_checkpoint(&data_directory);
-        } else {
-            sync_directory(&data_directory)?;
-            fs::rename(&data_directory, &self.path)?;
+        if !self.data_directory.exists() {
+            return Err(io::Error::other("another fetch has removed its staged files"));
+        }
+        match &self.plan.checkpoint_stem {
+            None => {
+                let staged_path = self.data_directory.join(&self.plan.files[0].name);
+                copy_permissions(&self.path, &staged_path)?;
+                fs::rename(staged_path, &self.path)?;
+            }
+            Some(stem) if self.path.is_dir() => return self.replace_checkpoint(stem),
+            Some(_) => {
+                sync_directory(&self.data_directory)?;
+                fs::rename(&self.data_directory, &self.path)?;
+            }
         }
         sync_directory(self.staging_directory.parent().expect("the staging directory's path is absolute"))
     }
 
     /// Replaces the checkpoint in an existing directory and keeps its other files, such as `config.json`.
-    /// Shard names are unique to their content, so renaming the index switches all tensors at once.
-    fn replace_checkpoint(&self, data_directory: &Path) -> io::Result<()> {
-        let mut old_names: BTreeSet<_> =
-            read_index(&self.path.join(INDEX_NAME)).unwrap_or_default().into_values().collect();
-        // `from_pretrained` prefers this file to an index.
-        old_names.insert(SINGLE_FILE_NAME.into());
+    /// The old index lists none of the new shards, so renaming the last file switches all tensors at once.
+    fn replace_checkpoint(&self, stem: &str) -> io::Result<()> {
+        let mut old_names = CheckpointDirectory::scan(&self.path).map_err(io::Error::other)?.list_replaced_files(stem);
+        let old_weights_name = old_names.iter().find(|name| name.ends_with(".safetensors"));
         for PlannedFile { name, .. } in &self.plan.files {
-            fs::rename(data_directory.join(name), self.path.join(name))?;
-            sync_directory(&self.path)?;
-            old_names.remove(name);
+            if let Some(old_name) = old_names.iter().find(|old_name| *old_name == name).or(old_weights_name) {
+                copy_permissions(&self.path.join(old_name), &self.data_directory.join(name))?;
+            }
         }
-        for name in old_names.iter().filter(|name| name.ends_with(".safetensors") && !name.contains('/')) {
+        for PlannedFile { name, .. } in &self.plan.files {
+            fs::rename(self.data_directory.join(name), self.path.join(name))?;
+            sync_directory(&self.path)?;
+            old_names.retain(|old_name| old_name != name);
+        }
+        for name in old_names {
             ignore_not_found(fs::remove_file(self.path.join(name)))?;
         }
         sync_directory(&self.path)
@@ -199,8 +238,31 @@ fn build_write_error(path: &Path, error: io::Error) -> Error {
     build_file_error(path, format!("cannot write the output: {error}"))
 }
 
+fn generate_data_name() -> String {
+    format!("{DATA_NAME}-{:016x}", rand::random::<u64>())
+}
+
+/// Gives `new_path` the owner, group and mode of `old_path`, if that exists.
+fn copy_permissions(old_path: &Path, new_path: &Path) -> io::Result<()> {
+    let Ok(old) = old_path.metadata() else { return Ok(()) };
+    let (new, mut mode) = (new_path.metadata()?, old.mode() & 0o777);
+    let change_owner = |user| std::os::unix::fs::chown(new_path, user, Some(old.gid()));
+    // Only root can keep the owner, and only a member the group. Another group gets no more access than everyone had.
+    if (old.uid(), old.gid()) != (new.uid(), new.gid())
+        && change_owner(Some(old.uid())).or_else(|_| change_owner(None)).is_err()
+    {
+        mode &= 0o707 | (mode << 3);
+    }
+    if new.mode() & 0o777 == mode { Ok(()) } else { fs::set_permissions(new_path, PermissionsExt::from_mode(mode)) }
+}
+
+/// Some Lustre, NFS, SMB and FUSE mounts refuse `flock`, or `fsync` on a directory, with one of these errors.
+fn is_unsupported(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::NOSYS | Errno::OPNOTSUPP | Errno::NOLCK | Errno::INVAL))
+}
+
 fn sync_directory(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all()
+    File::open(path)?.sync_all().or_else(|error| if is_unsupported(&error) { Ok(()) } else { Err(error) })
 }
 
 fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {

@@ -14,6 +14,7 @@ struct TargetSink {
     /// One for each tensor of the result.
     sinks: Vec<Arc<dyn RangeSink>>,
     extents: ExtentMap,
+    is_blocking: bool,
 }
 
 /// Returns the sink that overwrites `targets` with a result of `layout`. Each target comes with the sink for its bytes.
@@ -24,7 +25,8 @@ pub fn bind_targets(targets: Vec<(MemoryTensor, Arc<dyn RangeSink>)>, layout: &L
         targets.iter().map(|(tensor, sink)| (tensor.name.clone(), sink.clone())).collect();
     let mut set = TensorSet::from_memory(targets.into_iter().map(|(tensor, _)| tensor).collect())?;
     set.origin = "the target".into();
-    let mut target_sink = TargetSink { sinks: Vec::new(), extents: ExtentMap::default() };
+    let is_blocking = sink_by_name.values().any(|sink| sink.is_blocking());
+    let mut target_sink = TargetSink { sinks: Vec::new(), extents: ExtentMap::default(), is_blocking };
     let mut written_locations = HashSet::new();
     for (storage_index, tensor) in set.match_tensors(layout, false)?.into_iter().enumerate() {
         // Memory that two of the result's tensors share is written once.
@@ -42,5 +44,9 @@ impl RangeSink for TargetSink {
             self.sinks[location.storage_index].write_range(location.offset, piece)?;
         }
         Ok(())
+    }
+
+    fn is_blocking(&self) -> bool {
+        self.is_blocking
     }
 }

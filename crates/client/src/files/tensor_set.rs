@@ -2,20 +2,19 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use safetensors::Dtype;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::layout::{LaneType, Layout, TensorSpec};
 
+use super::checkpoint::{CheckpointDirectory, InputFiles};
 use super::extents::{InputFile, Location, Storage};
-use super::formats::{self, Header, TensorEntry};
+use super::formats::{self, Header, Index, TensorEntry};
+use super::rank_files::SHARDING_KEY;
 use super::{build_file_error, format_list};
 use crate::source::MemoryTensor;
-
-pub(super) const INDEX_NAME: &str = "model.safetensors.index.json";
-pub(super) const SINGLE_FILE_NAME: &str = "model.safetensors";
 
 pub(super) struct StoredTensor {
     /// `lane_type` follows from the dtype alone.
@@ -34,19 +33,21 @@ pub struct TensorSet {
 }
 
 impl TensorSet {
-    /// Opens a safetensors file, a checkpoint directory or its index, or a flat `.npy` or `.f32` vector.
+    /// Opens a safetensors file, a checkpoint directory or its index, an `.npz` archive, or a flat `.npy` or `.f32` vector.
     pub fn open(path: &Path) -> Result<Self> {
         let mut set = Self::new(path.display().to_string());
-        let entry_path = if path.is_dir() { find_checkpoint(path)? } else { path.into() };
-        if get_extension(&entry_path) == "json" {
-            set.add_shards(&entry_path)?;
-            if path.is_dir() {
-                set.check_single_checkpoint(path, &entry_path)?;
-            }
-        } else {
-            let (file, header) = read_header(&entry_path)?;
-            set.add_file(file, header);
+        let files = match get_extension(path).as_str() {
+            _ if path.is_dir() => CheckpointDirectory::scan(path)?.select_input()?,
+            "json" => InputFiles::Index(path.into()),
+            _ => InputFiles::Single(path.into()),
+        };
+        match files {
+            InputFiles::Single(path) if get_extension(&path) == "npz" => set.add_archive(&path)?,
+            InputFiles::Single(path) => read_header(&path).map(|(file, header)| set.add_file(file, header))?,
+            InputFiles::Index(path) => set.add_shards(&path)?,
+            InputFiles::RankFiles(paths) => set.add_rank_files(&paths)?,
         }
+        set.metadata.remove(SHARDING_KEY);
         set.sort_tensors()
     }
 
@@ -120,7 +121,7 @@ impl TensorSet {
         Self { origin, tensors: Vec::new(), storages: Vec::new(), metadata: BTreeMap::new() }
     }
 
-    fn add_tensor(&mut self, storage_index: usize, entry: TensorEntry) {
+    pub(super) fn add_tensor(&mut self, storage_index: usize, entry: TensorEntry) {
         let TensorEntry { name, dtype, shape, offset, byte_count } = entry;
         let lane_type = match dtype {
             Dtype::F32 => LaneType::F32,
@@ -132,7 +133,7 @@ impl TensorSet {
         self.tensors.push(StoredTensor { spec, location: Location { storage_index, offset } });
     }
 
-    fn add_file(&mut self, file: InputFile, header: Header) {
+    fn add_file(&mut self, file: Arc<InputFile>, header: Header) {
         for entry in header.tensors {
             self.add_tensor(self.storages.len(), entry);
         }
@@ -142,7 +143,7 @@ impl TensorSet {
 
     /// The index decides: a tensor that it does not assign to a shard is not part of the checkpoint.
     fn add_shards(&mut self, index_path: &Path) -> Result<()> {
-        let weight_map = read_index(index_path)?;
+        let weight_map = read_index(index_path)?.weight_map;
         let mut shards: BTreeMap<&str, Vec<&str>> = BTreeMap::new();
         for (tensor_name, shard_name) in &weight_map {
             shards.entry(shard_name).or_default().push(tensor_name);
@@ -169,19 +170,6 @@ impl TensorSet {
         Ok(())
     }
 
-    /// Saving `model.safetensors` into a fetched directory leaves its index, and the reverse happens too. Either can be
-    /// the stale one, and a wrong guess would submit old weights without any error.
-    fn check_single_checkpoint(&self, directory: &Path, index_path: &Path) -> Result<()> {
-        let single_path = directory.join(SINGLE_FILE_NAME);
-        let is_single_file = |storage: &Storage| matches!(storage, Storage::File(file) if file.path == single_path);
-        if !single_path.exists() || self.storages.iter().any(is_single_file) {
-            return Ok(());
-        }
-        let (single_path, index_path) = (single_path.display(), index_path.display());
-        let cause = format!("the directory has two checkpoints; name {single_path} or {index_path}, or delete one");
-        Err(build_file_error(directory, cause))
-    }
-
     fn sort_tensors(mut self) -> Result<Self> {
         self.tensors.sort_by(|left, right| left.spec.name.cmp(&right.spec.name));
         match self.tensors.windows(2).find(|pair| pair[0].spec.name == pair[1].spec.name) {
@@ -199,29 +187,7 @@ pub(super) fn get_extension(path: &Path) -> String {
     path.extension().unwrap_or_default().to_string_lossy().to_lowercase()
 }
 
-/// Returns the index of the checkpoint in `directory` or, without an index, its only safetensors file.
-fn find_checkpoint(directory: &Path) -> Result<PathBuf> {
-    let names: Vec<String> = directory
-        .read_dir()
-        .and_then(|entries| entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect())
-        .map_err(|error| build_file_error(directory, error))?;
-    for (default_name, suffix) in [(INDEX_NAME, ".safetensors.index.json"), (SINGLE_FILE_NAME, ".safetensors")] {
-        let mut candidates: Vec<_> =
-            names.iter().filter(|name| name.ends_with(suffix) && !name.starts_with('.')).cloned().collect();
-        candidates.sort();
-        let cause = match candidates.as_slice() {
-            [] => continue,
-            _ if candidates.iter().any(|name| name == default_name) => return Ok(directory.join(default_name)),
-            [name, ..] if name.contains("-of-") => format!("it has the shard {name} but no {INDEX_NAME}"),
-            [name] => return Ok(directory.join(name)),
-            _ => format!("it has no {INDEX_NAME}, and several candidates: {}; name one", format_list(&candidates)),
-        };
-        return Err(build_file_error(directory, cause));
-    }
-    Err(build_file_error(directory, format!("the directory has neither {INDEX_NAME} nor a .safetensors file")))
-}
-
-pub(super) fn read_index(path: &Path) -> Result<BTreeMap<String, String>> {
+pub(super) fn read_index(path: &Path) -> Result<Index> {
     let file = InputFile::open(path)?;
     if file.byte_count > formats::MAX_HEADER_BYTES {
         let cause = format!("the index has {} bytes; the limit is {}", file.byte_count, formats::MAX_HEADER_BYTES);
@@ -231,10 +197,10 @@ pub(super) fn read_index(path: &Path) -> Result<BTreeMap<String, String>> {
     bytes.and_then(|bytes| formats::parse_index(&bytes)).map_err(|cause| build_file_error(path, cause))
 }
 
-fn read_header(path: &Path) -> Result<(InputFile, Header)> {
+pub(super) fn read_header(path: &Path) -> Result<(Arc<InputFile>, Header)> {
     let file = InputFile::open(path)?;
     let parse = || match get_extension(path).as_str() {
-        "f32" => formats::build_raw_header(file.byte_count),
+        "f32" => formats::build_raw_header(&read_prefix(&file, formats::SIGNATURE_BYTES)?, file.byte_count),
         "npy" => formats::parse_npy_header(&read_prefix(&file, formats::MAX_NPY_HEADER_BYTES)?, file.byte_count),
         _ => {
             let prefix = read_prefix(&file, formats::LENGTH_PREFIX_BYTES)?;
@@ -243,7 +209,7 @@ fn read_header(path: &Path) -> Result<(InputFile, Header)> {
         }
     };
     let header = parse().map_err(|cause| build_file_error(path, cause))?;
-    Ok((file, header))
+    Ok((Arc::new(file), header))
 }
 
 /// Reads the first `byte_count` bytes, or the whole file if it is shorter.

@@ -185,8 +185,7 @@ fn replace_a_checkpoint_and_keep_other_files() {
         let bytes = vec![fill; concatenate_bytes(&tensors).len()];
         write_output(directory.path(), &layout, &bytes).unwrap();
         assert_eq!(read_update(directory.path(), &layout).unwrap(), bytes);
-        let shard = format!("model-{}-00001-of-00001.safetensors", &Digest::hash_parts(&[&bytes]).to_string()[..12]);
-        assert_eq!(list_names(directory.path()), ["config.json", &shard, "model.safetensors.index.json"]);
+        assert_eq!(list_names(directory.path()), ["config.json", "model.safetensors"]);
     }
 }
 
@@ -198,6 +197,7 @@ fn refuse_a_directory_with_an_index_and_an_unlisted_single_file() {
     let (layout, trained) =
         (read_model(&save_tensors(&single_path, &tensors, &[]), &[]).unwrap(), concatenate_bytes(&tensors));
     let fetched = vec![1; trained.len()];
+    fs::remove_file(&single_path).unwrap();
     write_output(directory.path(), &layout, &fetched).unwrap();
     save_tensors(&single_path, &tensors, &[]);
     let error = read_update(directory.path(), &layout).unwrap_err();
@@ -208,6 +208,131 @@ fn refuse_a_directory_with_an_index_and_an_unlisted_single_file() {
     let weight_map = tensors.iter().map(|tensor| (tensor.name.as_str(), "./model.safetensors".into())).collect();
     fs::write(index_path, formats::encode_index(&weight_map, 0)).unwrap();
     assert_eq!(read_update(directory.path(), &layout).unwrap(), trained);
+}
+
+/// Creates `names` in a new directory. `INDEX>SHARD` is an index that assigns all tensors to that shard.
+fn create_directory(names: &str, tensors: &[Tensor]) -> tempfile::TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    for name in names.split_whitespace() {
+        let (name, shard) = name.split_once('>').unwrap_or((name, ""));
+        let weight_map: HashMap<_, _> = tensors.iter().map(|tensor| (&tensor.name, shard)).collect();
+        match directory.path().join(name) {
+            path if name.ends_with(".safetensors") => drop(save_tensors(&path, tensors, &[])),
+            path => fs::write(path, serde_json::json!({"weight_map": weight_map}).to_string()).unwrap(),
+        }
+    }
+    directory
+}
+
+fn build_layout(tensors: &[Tensor]) -> Layout {
+    read_model(create_directory("model.safetensors", tensors).path(), &[]).unwrap()
+}
+
+#[test]
+fn keep_the_file_names_of_a_directory() {
+    let tensors = build_mixed_tensors(10);
+    let (layout, fetched) = (build_layout(&tensors), vec![1; concatenate_bytes(&tensors).len()]);
+    let expand = |names: &str| {
+        let names = names.replace("TAGGED", "model-0123456789ab-00001-of-00001.ST");
+        names.replace("INDEX", "ST.index.json").replace("ST", "safetensors")
+    };
+    for (before, after) in [
+        ("", "model-00001-of-00001.ST model.INDEX"),
+        ("adapter_config.json", "adapter_config.json adapter_model.ST"),
+        ("adapter_model.ST model.INDEX>TAGGED TAGGED", "adapter_model.ST"),
+        ("diffusion_pytorch_model.fp16.ST", "diffusion_pytorch_model.fp16.ST"),
+        ("model.INDEX>TAGGED TAGGED", "model-00001-of-00001.ST model.INDEX"),
+        ("model.INDEX>TAGGED model.ST", "model.ST"),
+        ("model.INDEX>model.ST model.ST", "model.ST"),
+        ("model.ST update.ST", "model.ST update.ST"),
+        ("config.json weights.ST", "config.json weights.ST"),
+        ("own.INDEX>part.ST part.ST", "own-00001-of-00001.ST own.INDEX"),
+        ("model.ST.index.ema.json>a.ST a.ST", "model.ema-00001-of-00001.ST model.ST.index.ema.json"),
+        (
+            "model.INDEX>model-00001-of-00001.ST model-00001-of-00001.ST model-00007-of-00009.ST model.ST",
+            "model-00001-of-00002.ST model-00002-of-00002.ST model.INDEX",
+        ),
+    ] {
+        let directory = create_directory(&expand(before), &tensors);
+        write_output(directory.path(), &layout, &fetched).unwrap();
+        assert_eq!(list_names(directory.path()).join(" "), expand(after), "{before}");
+        assert_eq!(read_update(directory.path(), &layout).unwrap(), fetched, "{before}");
+    }
+}
+
+#[test]
+fn give_new_shards_names_that_the_old_index_does_not_list() {
+    let (directory, layout) = (tempfile::tempdir().unwrap(), build_flat_layout(3));
+    let mut old_names = Vec::new();
+    for fill in 0..4 {
+        write_output(directory.path(), &layout, &[fill; 12]).unwrap();
+        assert_eq!(read_update(directory.path(), &layout).unwrap(), [fill; 12]);
+        let names = list_names(directory.path());
+        assert!(names.len() == 2 && !old_names.contains(&names[0]), "{names:?}");
+        old_names = names;
+    }
+}
+
+#[test]
+fn refuse_ambiguous_directories_and_change_nothing() {
+    let tensors = build_mixed_tensors(10);
+    let (layout, bytes) = (build_layout(&tensors), concatenate_bytes(&tensors));
+    for (names, cause) in [
+        ("adapter_model.safetensors model.safetensors", "several checkpoints"),
+        ("model.fp16.safetensors model.safetensors", "several checkpoints"),
+        ("a.safetensors b.safetensors", "several checkpoints"),
+        ("model_index.json", "pipeline"),
+    ] {
+        let directory = create_directory(names, &tensors);
+        let (read, written) = (read_update(directory.path(), &layout), write_output(directory.path(), &layout, &bytes));
+        for error in [read.unwrap_err(), written.unwrap_err()] {
+            assert!(error.code == ErrorCode::InvalidFile && error.message.contains(cause), "{error}");
+        }
+        assert_eq!(list_names(directory.path()).join(" "), names);
+    }
+}
+
+#[test]
+fn refuse_to_replace_an_update_or_a_base_model() {
+    let (tensors, adapter) = (build_mixed_tensors(10), [build_tensor("base_model.model.lora_A", Dtype::F32, &[2], 1)]);
+    for (name, result, cause) in
+        [("update.safetensors", &tensors[..], "name that file"), ("model.safetensors", &adapter, "PEFT adapter")]
+    {
+        let directory = create_directory(name, &tensors);
+        let error = StagedOutput::check_path(directory.path(), &build_layout(result)).unwrap_err();
+        assert!(error.message.contains(cause), "{error}");
+    }
+}
+
+#[test]
+fn refuse_a_result_with_trained_weights_beside_it() {
+    let (directory, tensors) = (tempfile::tempdir().unwrap(), build_mixed_tensors(10));
+    let layout = build_layout(&tensors);
+    write_output(directory.path(), &layout, &concatenate_bytes(&tensors)).unwrap();
+    save_tensors(&directory.path().join("optimizer.safetensors"), &[build_tensor("step", Dtype::I64, &[], 1)], &[]);
+    read_update(directory.path(), &layout).unwrap();
+    save_tensors(&directory.path().join("trained.safetensors"), &tensors, &[]);
+    assert!(read_update(directory.path(), &layout).unwrap_err().message.contains("trained.safetensors"));
+}
+
+#[test]
+fn keep_the_mode_of_replaced_files() {
+    use std::os::unix::fs::PermissionsExt;
+    let tensors = build_mixed_tensors(10);
+    for (names, output) in [
+        ("a.safetensors", "a.safetensors"),
+        ("model.safetensors", ""),
+        ("model.safetensors.index.json>a.safetensors a.safetensors", ""),
+    ] {
+        let directory = create_directory(names, &tensors);
+        let list_paths = || list_names(directory.path()).into_iter().map(|name| directory.path().join(name));
+        for mode in [0o600, 0o440, 0o666] {
+            list_paths().for_each(|path| fs::set_permissions(path, PermissionsExt::from_mode(mode)).unwrap());
+            write_output(&directory.path().join(output), &build_layout(&tensors), &concatenate_bytes(&tensors))
+                .unwrap();
+            list_paths().for_each(|path| assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, mode));
+        }
+    }
 }
 
 #[test]

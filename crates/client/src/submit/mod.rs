@@ -20,6 +20,8 @@ use shardfold_core::protocol::view::RoundState;
 pub use self::prepare::PreparedUpdate;
 use self::prepare::{check_weight, count_update_bytes};
 use crate::client::Client;
+use crate::files::check_latest_save;
+use crate::parallel::run_blocking;
 use crate::progress::Progress;
 use crate::source::{RangeSource, Update};
 
@@ -86,6 +88,10 @@ impl Client {
     /// Submits `update` to `round`. Repeating the call resumes the upload, or reports the outcome.
     pub async fn submit(&self, round: RoundId, update: Update, options: &SubmitOptions) -> Result<Receipt> {
         check_weight(options.weight)?;
+        if let Update::Path(path) = &update {
+            let path = path.clone();
+            run_blocking(move || check_latest_save(&path)).await?;
+        }
         let source = self.open_update(update).await?;
         let has_offered = self.check_admission(round, options).await?;
         let resumed_bytes = if has_offered { self.resume_from_cache(round, source.clone(), options).await? } else { 0 };

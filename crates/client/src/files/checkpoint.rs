@@ -1,0 +1,335 @@
+//! Decides which files of a directory are its checkpoint, for reading and for replacing.
+//!
+//! A wrong choice discards training without any error, so a directory is refused unless the choice is the one that
+//! transformers, PEFT and diffusers make. journal/checkpoint-directories.md lists what each library leaves behind.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+
+use shardfold_core::error::{Error, Result};
+use shardfold_core::layout::Layout;
+
+use super::tensor_set::{read_header, read_index};
+use super::{build_file_error, format_list};
+
+const TRANSFORMERS_STEM: &str = "model";
+const PEFT_STEM: &str = "adapter_model";
+const DIFFUSERS_STEM: &str = "diffusion_pytorch_model";
+/// Stands for the stems of the files that `torch.distributed.checkpoint` writes, one set for each rank.
+const RANK_FILES_STEM: &str = "shard-*-model";
+const PICKLE_NAMES: [&str; 3] = ["pytorch_model.bin", "adapter_model.bin", "diffusion_pytorch_model.bin"];
+const PEFT_TENSOR_PREFIX: &str = "base_model.model.";
+
+pub(super) enum InputFiles {
+    Single(PathBuf),
+    Index(PathBuf),
+    RankFiles(Vec<PathBuf>),
+}
+
+/// The file names under which a result goes into a directory.
+pub(super) enum OutputNames {
+    Single(String),
+    /// A shard must have none of the `listed_names`, which readers of the current index open.
+    Sharded {
+        index_name: String,
+        listed_names: BTreeSet<String>,
+    },
+}
+
+/// The files that share a stem: `STEM.safetensors`, `STEM.safetensors.index.json` and `STEM-N-of-N.safetensors`.
+#[derive(Default)]
+struct Checkpoint {
+    stem: String,
+    single_name: Option<String>,
+    index_name: Option<String>,
+    /// Empty if the index is unreadable.
+    weight_map: BTreeMap<String, String>,
+    /// `fetch` wrote the index, and no library has saved over it.
+    is_index_fetched: bool,
+    /// transformers keeps the old index when it saves one file, and deletes only the shards.
+    is_index_stale: bool,
+    shard_names: Vec<String>,
+}
+
+impl Checkpoint {
+    fn get_current_index(&self) -> Option<&String> {
+        self.index_name.as_ref().filter(|_| !self.is_index_stale)
+    }
+
+    /// Returns `None` for shards without an index, which no library loads.
+    fn get_entry_name(&self) -> Option<&String> {
+        let first_rank_file = self.shard_names.first().filter(|_| self.stem == RANK_FILES_STEM);
+        self.get_current_index().or(self.single_name.as_ref()).or(first_rank_file)
+    }
+
+    /// A variant such as `model.fp16` counts.
+    fn has_library_stem(&self) -> bool {
+        let base = self.stem.split('.').next().unwrap_or_default();
+        [TRANSFORMERS_STEM, PEFT_STEM, DIFFUSERS_STEM, RANK_FILES_STEM].contains(&base)
+    }
+
+    /// Version 0.1.0 wrote its index under the name that transformers uses, whichever library owned the directory.
+    fn has_tagged_index(&self) -> bool {
+        self.weight_map.values().next().and_then(|name| parse_shard_name(name)).is_some_and(is_tagged_stem)
+    }
+
+    /// Returns whether the index assigns tensors to files other than the single one.
+    fn is_sharded(&self) -> bool {
+        let is_single = |name: &String| Some(name) == self.single_name.as_ref();
+        self.get_current_index().is_some() && (self.weight_map.is_empty() || !self.weight_map.values().all(is_single))
+    }
+}
+
+pub(super) struct CheckpointDirectory {
+    path: PathBuf,
+    file_names: BTreeSet<String>,
+    checkpoints: Vec<Checkpoint>,
+}
+
+impl CheckpointDirectory {
+    /// A `path` that is no directory counts as an empty one.
+    pub fn scan(path: &Path) -> Result<Self> {
+        let mut directory = Self { path: path.into(), file_names: BTreeSet::new(), checkpoints: Vec::new() };
+        if path.is_dir() {
+            directory.file_names = path
+                .read_dir()
+                .and_then(|entries| entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect())
+                .map_err(|error| build_file_error(path, error))?;
+        }
+        if directory.file_names.contains("model_index.json") {
+            let cause = "it is a diffusers pipeline; name the directory of one component, such as unet or transformer";
+            return Err(build_file_error(path, cause));
+        }
+        let mut by_stem: BTreeMap<String, Checkpoint> = BTreeMap::new();
+        let visible_names = || directory.file_names.iter().filter(|name| !name.starts_with('.'));
+        let mut stem_by_listed_name = BTreeMap::new();
+        for (name, stem) in visible_names().filter_map(|name| Some((name, parse_index_name(name)?))) {
+            let index = read_index(&path.join(name)).unwrap_or_default();
+            stem_by_listed_name.extend(index.weight_map.values().map(|listed| (listed.clone(), stem.clone())));
+            let (is_index_fetched, index_name) = (index.is_fetched(), Some(name.clone()));
+            let weight_map = index.weight_map;
+            by_stem.insert(stem, Checkpoint { index_name, weight_map, is_index_fetched, ..Checkpoint::default() });
+        }
+        for (name, file_stem) in visible_names().filter_map(|name| Some((name, name.strip_suffix(".safetensors")?))) {
+            let shard_stem = match (stem_by_listed_name.get(name), parse_shard_name(name)) {
+                (Some(stem), _) => Some(stem.as_str()).filter(|stem| *stem != file_stem),
+                (None, Some(stem)) if is_tagged_stem(stem) => Some(TRANSFORMERS_STEM),
+                (None, Some(stem)) if is_rank_stem(stem) => Some(RANK_FILES_STEM),
+                (None, stem) => stem,
+            };
+            let checkpoint = by_stem.entry(shard_stem.unwrap_or(file_stem).into()).or_default();
+            match shard_stem {
+                Some(_) => checkpoint.shard_names.push(name.clone()),
+                None => checkpoint.single_name = Some(name.clone()),
+            }
+        }
+        for (stem, checkpoint) in by_stem {
+            let is_index_stale = checkpoint.single_name.is_some()
+                && !checkpoint.weight_map.is_empty()
+                && !checkpoint.weight_map.values().any(|name| path.join(name).symlink_metadata().is_ok());
+            directory.checkpoints.push(Checkpoint { stem, is_index_stale, ..checkpoint });
+        }
+        Ok(directory)
+    }
+
+    pub fn select_input(&self) -> Result<InputFiles> {
+        let (library, others): (Vec<_>, Vec<_>) = self.iterate_loadable().partition(|found| found.has_library_stem());
+        let checkpoint = match (library.as_slice(), others.as_slice()) {
+            ([checkpoint], _) | ([], [checkpoint]) => *checkpoint,
+            ([], []) => {
+                let cause = match self.checkpoints.first() {
+                    Some(Checkpoint { stem, shard_names, .. }) => {
+                        format!("it has the shard {} but no {stem}.safetensors.index.json", shard_names[0])
+                    }
+                    None => "the directory has neither model.safetensors.index.json nor a .safetensors file".into(),
+                };
+                return Err(build_file_error(&self.path, cause));
+            }
+            ([], candidates) | (candidates, _) => return Err(self.build_ambiguity_error(candidates)),
+        };
+        if checkpoint.is_sharded() && (checkpoint.is_index_fetched || checkpoint.has_tagged_index()) {
+            // The same tensors beside an unchanged result are the trained ones, under a name of the caller's choice.
+            let copies = self.find_holders(|name| checkpoint.weight_map.contains_key(name));
+            if copies.len() > 1 {
+                return Err(self.build_ambiguity_error(&copies));
+            }
+        }
+        match (checkpoint.get_current_index(), &checkpoint.single_name) {
+            (Some(index), Some(single)) if !checkpoint.weight_map.values().any(|name| name == single) => {
+                let (single, index) = (self.path.join(single), self.path.join(index));
+                let (single, index) = (single.display(), index.display());
+                let cause = format!("the directory has two checkpoints; name {single} or {index}, or delete one");
+                Err(build_file_error(&self.path, cause))
+            }
+            (Some(index), _) => Ok(InputFiles::Index(self.path.join(index))),
+            (None, Some(single)) => Ok(InputFiles::Single(self.path.join(single))),
+            (None, None) => {
+                Ok(InputFiles::RankFiles(checkpoint.shard_names.iter().map(|name| self.path.join(name)).collect()))
+            }
+        }
+    }
+
+    /// Fails if a library saved a pickle file after the safetensors files, which then hold older weights.
+    pub fn check_pickle_files(&self) -> Result<()> {
+        let get_modified_at = |name: &String| self.path.join(name).metadata().and_then(|status| status.modified()).ok();
+        let saved_at = self.iterate_loadable().filter_map(|found| get_modified_at(found.get_entry_name()?)).max();
+        let is_pickle = |name: &&String| PICKLE_NAMES.contains(&name.trim_end_matches(".index.json"));
+        match self.file_names.iter().filter(is_pickle).find(|name| get_modified_at(name) > saved_at) {
+            Some(name) if saved_at.is_some() => {
+                let cause = format!(
+                    "{name} is newer than the safetensors files; save with safe_serialization=True, or name the \
+                     .safetensors file or index to submit"
+                );
+                Err(build_file_error(&self.path, cause))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the stem of the checkpoint that a result of `layout` replaces, and the names for the result.
+    pub fn select_output(&self, layout: &Layout) -> Result<(String, OutputNames)> {
+        let is_adapter = is_adapter(layout.tensors.iter().map(|tensor| &tensor.name));
+        let absent = Checkpoint::default();
+        let (stem, current) = match self.find_replaced(layout)? {
+            Some(checkpoint) => (checkpoint.stem.as_str(), checkpoint),
+            None => {
+                let stem = self.infer_stem(is_adapter);
+                (stem, self.checkpoints.iter().find(|checkpoint| checkpoint.stem == stem).unwrap_or(&absent))
+            }
+        };
+        let has_own_shards = current.is_sharded() && !current.has_tagged_index();
+        // PEFT loads no index. For the others, an index is the form after which any kind of save leaves one checkpoint.
+        let names = if stem == PEFT_STEM || (current.single_name.is_some() && !has_own_shards) {
+            OutputNames::Single(format!("{stem}.safetensors"))
+        } else {
+            OutputNames::Sharded {
+                index_name: current.index_name.clone().unwrap_or_else(|| format!("{stem}.safetensors.index.json")),
+                listed_names: current.weight_map.values().cloned().collect(),
+            }
+        };
+        Ok((stem.into(), names))
+    }
+
+    /// Returns the files of the checkpoint `stem`, and those of a result that version 0.1.0 wrote. Indexes come first.
+    pub fn list_replaced_files(&self, stem: &str) -> Vec<String> {
+        let is_replaced =
+            |found: &&Checkpoint| found.stem == stem || (found.has_tagged_index() && found.single_name.is_none());
+        let replaced = self.checkpoints.iter().filter(is_replaced);
+        let names = replaced.flat_map(|old| old.index_name.iter().chain(&old.single_name).chain(&old.shard_names));
+        names.cloned().collect()
+    }
+
+    fn find_replaced(&self, layout: &Layout) -> Result<Option<&Checkpoint>> {
+        let is_own = |found: &&Checkpoint| found.single_name.is_some() || !found.has_tagged_index();
+        let library: Vec<_> = self.iterate_loadable().filter(is_own).filter(|found| found.has_library_stem()).collect();
+        let cause = match *library {
+            [] => {
+                let has_tensor = |name: &String| layout.tensors.binary_search_by(|spec| spec.name.cmp(name)).is_ok();
+                let holders: Vec<_> = self.find_holders(has_tensor).into_iter().filter(is_own).collect();
+                let has_config = self.file_names.iter().any(|name| name.ends_with("config.json"));
+                match *holders {
+                    [] => return Ok(None),
+                    // Without a configuration file, the one file may as well be an update that the caller keeps.
+                    [Checkpoint { single_name: Some(name), index_name: None, .. }] if !has_config => {
+                        format!("{name} holds the model's tensors; name that file to replace it, or another directory")
+                    }
+                    [checkpoint] => return Ok(Some(checkpoint)),
+                    _ => return Err(self.build_ambiguity_error(&holders)),
+                }
+            }
+            [checkpoint] if checkpoint.stem == RANK_FILES_STEM => {
+                "it has one file for each rank; fetch into another directory, and load that with \
+                 HuggingFaceStorageReader"
+                    .into()
+            }
+            [checkpoint] => {
+                let names = self.read_tensor_names(checkpoint);
+                let is_result_adapter = is_adapter(layout.tensors.iter().map(|tensor| &tensor.name));
+                if names.is_empty() || is_adapter(&names) == is_result_adapter {
+                    return Ok(Some(checkpoint));
+                }
+                let kinds = ["a whole model", "a PEFT adapter"];
+                let (held, fetched) = (kinds[usize::from(!is_result_adapter)], kinds[usize::from(is_result_adapter)]);
+                format!("it holds {held}, and the cluster's model is {fetched}; fetch into another directory")
+            }
+            _ => return Err(self.build_ambiguity_error(&library)),
+        };
+        Err(build_file_error(&self.path, cause))
+    }
+
+    /// Returns the stem for a directory that has no checkpoint yet.
+    fn infer_stem(&self, is_adapter: bool) -> &'static str {
+        let config = std::fs::read(self.path.join("config.json")).unwrap_or_default();
+        let config: serde_json::Value = serde_json::from_slice(&config).unwrap_or_default();
+        if is_adapter || self.file_names.contains("adapter_config.json") {
+            PEFT_STEM
+        } else if config.get("_diffusers_version").is_some() {
+            DIFFUSERS_STEM
+        } else {
+            TRANSFORMERS_STEM
+        }
+    }
+
+    fn iterate_loadable(&self) -> impl Iterator<Item = &Checkpoint> {
+        self.checkpoints.iter().filter(|checkpoint| checkpoint.get_entry_name().is_some())
+    }
+
+    /// Returns the checkpoints that have a tensor whose name satisfies `is_match`.
+    fn find_holders(&self, is_match: impl Fn(&String) -> bool) -> Vec<&Checkpoint> {
+        self.iterate_loadable().filter(|checkpoint| self.read_tensor_names(checkpoint).iter().any(&is_match)).collect()
+    }
+
+    /// Returns no names for an unreadable file.
+    fn read_tensor_names(&self, checkpoint: &Checkpoint) -> Vec<String> {
+        match checkpoint.single_name.as_ref().and_then(|name| read_header(&self.path.join(name)).ok()) {
+            Some((_, header)) => header.tensors.into_iter().map(|entry| entry.name).collect(),
+            None => checkpoint.weight_map.keys().cloned().collect(),
+        }
+    }
+
+    fn build_ambiguity_error(&self, candidates: &[&Checkpoint]) -> Error {
+        let names: Vec<_> = candidates.iter().filter_map(|checkpoint| checkpoint.get_entry_name().cloned()).collect();
+        let mut cause = format!(
+            "the directory has several checkpoints: {}; name one file, or move the others",
+            format_list(&names)
+        );
+        if candidates.iter().any(|checkpoint| checkpoint.is_sharded() && checkpoint.has_tagged_index()) {
+            cause += ". shardfold 0.1.0 wrote the index, and the library did not load it; the next fetch removes it";
+        }
+        build_file_error(&self.path, cause)
+    }
+}
+
+fn is_adapter<'a>(tensor_names: impl IntoIterator<Item = &'a String>) -> bool {
+    tensor_names.into_iter().all(|name| name.starts_with(PEFT_TENSOR_PREFIX))
+}
+
+/// Returns `model.fp16` for `model.safetensors.index.fp16.json`.
+fn parse_index_name(name: &str) -> Option<String> {
+    let (base, variant) = name.strip_suffix(".json")?.split_once(".safetensors.index")?;
+    (variant.is_empty() || variant.starts_with('.')).then(|| format!("{base}{variant}"))
+}
+
+pub(super) fn format_shard_name(stem: &str, index: usize, count: usize) -> String {
+    format!("{stem}-{:05}-of-{count:05}.safetensors", index + 1)
+}
+
+/// Returns the stem of `STEM-N-of-N.safetensors`.
+fn parse_shard_name(name: &str) -> Option<&str> {
+    let (rest, count) = name.strip_suffix(".safetensors")?.rsplit_once("-of-")?;
+    let (stem, number) = rest.rsplit_once('-')?;
+    (is_number(number) && is_number(count)).then_some(stem)
+}
+
+fn is_number(text: &str) -> bool {
+    text.parse::<u32>().is_ok()
+}
+
+/// Version 0.1.0 put 12 hexadecimal digits of the content's digest into the names of its shards.
+fn is_tagged_stem(stem: &str) -> bool {
+    stem.strip_prefix("model-").is_some_and(|tag| tag.len() == 12 && u64::from_str_radix(tag, 16).is_ok())
+}
+
+fn is_rank_stem(stem: &str) -> bool {
+    stem.strip_prefix("shard-").and_then(|rest| rest.strip_suffix("-model")).is_some_and(is_number)
+}

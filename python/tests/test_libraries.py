@@ -1,0 +1,166 @@
+"""Fetch, load, train, save and submit in one directory, with the libraries that own its file names."""
+
+import json
+import os
+
+import diffusers
+import peft
+import pytest
+import safetensors.torch
+import torch
+import transformers
+from support import assert_same_tensors, compute_mean, run_round
+
+import shardfold
+
+SHARDED = {"max_shard_size": "10KB"}
+LANGUAGE_MODEL = {
+    "vocab_size": 64,
+    "hidden_size": 32,
+    "intermediate_size": 32,
+    "num_hidden_layers": 1,
+    "num_attention_heads": 2,
+    "num_key_value_heads": 2,
+}
+
+
+def build_transformer(model_type="llama", **options):
+    config = transformers.AutoConfig.for_model(model_type, **LANGUAGE_MODEL, **options)
+    return transformers.AutoModelForCausalLM.from_config(config)
+
+
+# For each library, the functions that create a model and that load one.
+LIBRARIES = {
+    "transformers": (build_transformer, transformers.AutoModelForCausalLM.from_pretrained),
+    "peft": (
+        lambda: peft.get_peft_model(build_transformer(), peft.LoraConfig()),
+        lambda directory: peft.PeftModel.from_pretrained(build_transformer(), directory, is_trainable=True),
+    ),
+    "diffusers": (
+        lambda: diffusers.AutoencoderKL(block_out_channels=(8,), norm_num_groups=4),
+        diffusers.AutoencoderKL.from_pretrained,
+    ),
+}
+
+
+def copy_weights(model):
+    is_adapter = isinstance(model, peft.PeftModel)
+    state = peft.get_peft_model_state_dict(model) if is_adapter else model.state_dict()
+    return {name: tensor.clone() for name, tensor in state.items()}
+
+
+def train_model(model):
+    parameters = [parameter for parameter in model.parameters() if parameter.requires_grad]
+    sum((parameter - torch.rand_like(parameter)).square().sum() for parameter in parameters).backward()
+    torch.optim.SGD(parameters, lr=0.1).step()
+
+
+def start_cluster(model):
+    return shardfold.LocalCluster(model, [1, 2], aggregators=2, coordinators=1)
+
+
+@pytest.fixture(scope="module", params=LIBRARIES)
+def library(request, tmp_path_factory):
+    build_model, load_model = LIBRARIES[request.param]
+    directory = tmp_path_factory.mktemp("initial")
+    build_model().save_pretrained(directory)
+    with start_cluster(directory) as cluster:
+        cluster.connect_operator().publish(directory)
+        yield cluster, build_model, load_model
+
+
+def check_training_rounds(library, directories, save_options):
+    """Runs three rounds, and checks that each site loads the mean of the weights that were trained before."""
+    cluster, _, load_model = library
+    expected = cluster.connect_operator().fetch_state_dict()[1]
+    for _ in range(3):
+        trained = {}
+        for site, directory in directories.items():
+            cluster.connect_site(site).fetch(directory)
+            model = load_model(directory)
+            assert_same_tensors(copy_weights(model), expected)
+            train_model(model)
+            model.save_pretrained(directory, **save_options)
+            trained[site] = copy_weights(model)
+            stored = [safetensors.torch.load_file(path) for path in directory.glob("*.safetensors")]
+            assert sum(map(len, stored)) == len(expected), os.listdir(directory)
+        run_round(cluster, directories)
+        expected = compute_mean(trained)
+
+
+@pytest.mark.parametrize("save_options", [{}, SHARDED], ids=["single", "sharded"])
+def test_training_loop_keeps_the_training(library, tmp_path, save_options):
+    """Site 1 starts with a saved model, and site 2 with only its configuration."""
+    directories = {site: tmp_path / str(site) for site in (1, 2)}
+    for directory in directories.values():
+        library[1]().save_pretrained(directory, **save_options)
+    for path in list(directories[2].glob("*.safetensors*")):
+        path.unlink()
+    check_training_rounds(library, directories, save_options)
+
+
+def test_fetch_repairs_a_directory_of_version_0_1_0(library, tmp_path):
+    """At site 2, the library has saved the model after that version's fetch."""
+    model = library[1]()
+    directories = {site: tmp_path / str(site) for site in (1, 2)}
+    for directory in directories.values():
+        model.save_pretrained(directory)
+        (directory / "model.safetensors").unlink(missing_ok=True)
+        shard_name = "model-0123456789ab-00001-of-00001.safetensors"
+        safetensors.torch.save_file(copy_weights(model), directory / shard_name, {"format": "pt"})
+        index = {"metadata": {}, "weight_map": dict.fromkeys(copy_weights(model), shard_name)}
+        (directory / "model.safetensors.index.json").write_text(json.dumps(index))
+    model.save_pretrained(directories[2])
+    operator = library[0].connect_operator()
+    if isinstance(model, transformers.PreTrainedModel):
+        operator.publish(directories[2])
+    else:
+        with pytest.raises(shardfold.InvalidInputError, match=r"several checkpoints.*next fetch"):
+            operator.publish(directories[2])
+    check_training_rounds(library, directories, {})
+
+
+@pytest.mark.parametrize("library", ["peft", "diffusers"], indirect=True)
+def test_later_pickle_file_is_refused(library, tmp_path):
+    cluster, build_model, _ = library
+    build_model().save_pretrained(tmp_path)
+    for path in tmp_path.iterdir():
+        os.utime(path, (0, path.stat().st_mtime - 1))
+    build_model().save_pretrained(tmp_path, safe_serialization=False)
+    with pytest.raises(shardfold.InvalidInputError, match=r"model\.bin is newer"):
+        cluster.connect_site(1).submit(tmp_path, 1)
+
+
+@pytest.mark.parametrize(
+    ("model_type", "options"),
+    [
+        ("mixtral", {"num_local_experts": 2}),
+        ("qwen3_moe", {"num_experts": 2, "num_experts_per_tok": 1, "moe_intermediate_size": 8}),
+    ],
+)
+def test_advice_for_fused_experts_works(tmp_path, model_type, options):
+    model = build_transformer(model_type, **options)
+    model.save_pretrained(tmp_path / "split")
+    model.save_pretrained(tmp_path / "fused", save_original_format=False)
+    with start_cluster(tmp_path / "fused") as cluster:
+        operator = cluster.connect_operator()
+        with pytest.raises(shardfold.LayoutMismatchError, match=r"experts.*save_original_format=False"):
+            operator.publish(tmp_path / "split")
+        train_model(model)
+        operator.publish(model.state_dict())
+        operator.fetch(tmp_path / "split")
+    loaded = transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "split")
+    assert_same_tensors(loaded.state_dict(), model.state_dict())
+
+
+def test_advice_for_a_published_file_with_extra_buffers_works(tmp_path):
+    model = build_transformer()
+    published = {**model.state_dict(), "model.layers.0.self_attn.rotary_emb.inv_freq": torch.ones(8)}
+    with (
+        start_cluster(published) as cluster,
+        pytest.raises(shardfold.LayoutMismatchError, match=r"buffers.*save_original_format=False"),
+    ):
+        cluster.connect_operator().publish(model.state_dict())
+    model.save_pretrained(tmp_path, save_original_format=False)
+    with start_cluster(tmp_path) as cluster:
+        assert cluster.connect_operator().publish(model.state_dict())["is_committed"]
