@@ -142,6 +142,7 @@ impl ClusterState {
             abort_reason: None,
             is_pinned: false,
             is_deleted: false,
+            is_hidden_from_sites: false,
         }
     }
 
@@ -257,6 +258,7 @@ impl ClusterState {
             match change {
                 RoundChange::Cutoff => round.close(now_ms),
                 RoundChange::Abort => round.abort("an operator aborted it".into())?,
+                RoundChange::HideFromSites => round.is_hidden_from_sites = true,
                 _ => round.is_pinned = change == RoundChange::Pin,
             }
             Ok(())

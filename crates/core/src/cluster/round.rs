@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::Acceptance;
 use crate::chain::{Member, Members, Offer, RoundShape, SumKind, build_chain};
 use crate::error::{Error, ErrorCode, Result};
+use crate::identity::Identity;
 use crate::ids::{RoundId, SiteId, UnixMillis, Version};
 use crate::protocol::view::{RoundState, SiteOutcome};
 
@@ -41,11 +42,17 @@ pub struct Round {
     pub abort_reason: Option<String>,
     pub is_pinned: bool,
     pub is_deleted: bool,
+    #[serde(default)]
+    pub is_hidden_from_sites: bool,
 }
 
 impl Round {
     pub fn is_live(&self) -> bool {
         matches!(self.state, RoundState::Open | RoundState::Closed)
+    }
+
+    pub fn is_readable_by(&self, reader: &Identity) -> bool {
+        !self.is_hidden_from_sites || *reader == Identity::Operator
     }
 
     pub fn is_invited(&self, site: SiteId) -> bool {

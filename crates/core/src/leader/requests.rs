@@ -275,7 +275,8 @@ impl Leader {
         reader: ReaderId,
         may_wait: bool,
     ) -> Result<Step> {
-        let id = match (selector, state.get_latest_kept_round()) {
+        let latest = state.iterate_kept_rounds().rfind(|(round, _)| round.is_readable_by(identity));
+        let id = match (selector, latest.map(|(round, _)| round.shape.round)) {
             (RoundSelector::Exactly(id), _) | (RoundSelector::Latest, Some(id)) => id,
             (RoundSelector::Latest, None) => return Err(Error::new(ErrorCode::NotFound, "no committed round exists")),
             (RoundSelector::After(after), Some(id)) if id > after => id,

@@ -98,6 +98,10 @@ impl Leader {
 
     pub(super) fn build_download(&self, state: &ClusterState, round: &Round, reader: &Identity) -> Result<Download> {
         let id = round.shape.round;
+        // Aggregators serve a sum only by its name, which hashes the other sites' offers and so cannot be guessed.
+        if !round.is_readable_by(reader) {
+            return Err(Error::new(ErrorCode::Unauthorized, format!("only an operator may download round {id}")));
+        }
         let manifest = round.get_manifest().ok_or_else(|| match round.state {
             RoundState::Aborted => round.build_abort_error(),
             RoundState::Committed => Error::new(ErrorCode::Expired, format!("round {id} is deleted")),

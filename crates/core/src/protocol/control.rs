@@ -166,6 +166,8 @@ pub enum RoundChange {
     Pin,
     Unpin,
     Delete,
+    /// Only operators may download the result, for example to add noise and publish that.
+    HideFromSites,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

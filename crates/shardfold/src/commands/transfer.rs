@@ -90,7 +90,12 @@ pub struct VerifyArguments {
 
 pub fn parse_weight(text: &str) -> std::result::Result<u64, String> {
     let weight = text.parse().ok().filter(|weight| (1..=MAX_WEIGHT).contains(weight));
-    weight.ok_or_else(|| format!("the weight must be an integer from 1 to 2^40 ({MAX_WEIGHT})"))
+    weight.ok_or_else(|| {
+        format!(
+            "the weight must be an integer from 1 to 2^40 ({MAX_WEIGHT}), such as the count of training examples; \
+             the mean is divided by the sum of the weights, so only their ratios matter"
+        )
+    })
 }
 
 fn parse_site_update(text: &str) -> std::result::Result<(SiteId, PathBuf), &'static str> {
