@@ -95,20 +95,28 @@ class SiteInfo(TypedDict):
 class NodeStatus(TypedDict):
     name: str
     role: Literal["coordinator", "aggregator"]
-    state: Literal["up", "down", "catching_up", "draining", "drained"]
+    state: Literal["up", "down", "unknown", "disk_failing", "catching_up", "draining", "drained"]
     public_address: str
     failure_domain: str
     slice_count: int
+    site_ingress_rate: float
     resources: dict[str, Any] | None
 
 
 class ClusterStatus(TypedDict):
     leader: str | None
+    health: Literal["healthy", "degraded", "unknown"]
     healthy: bool
+    now_ms: int | None
     settings: dict[str, Any] | None
     schedule: dict[str, Any] | None
     nodes: list[NodeStatus]
     live_round: dict[str, Any] | None
     latest_committed_round: int | None
-    under_replicated_slice_count: int
+    latest_commit: RoundSummary | None
+    consecutive_abort_count: int
+    next_round_at_ms: int | None
+    opening_error: dict[str, str] | None
+    rounds_until_disk_full: int | None
+    under_replicated_slice_count: int | None
     warnings: list[str]

@@ -80,7 +80,7 @@ async fn send_reports(node: &Arc<Node>, holder: &Holder) -> Result<Infallible> {
         }
         sequence += 1;
         let report = update_state(node, |state| {
-            let disk_bytes = count_available_disk_bytes(state);
+            let disk_bytes = count_available_disk_bytes(state).saturating_sub(state.surplus_replica_bytes);
             if let Some(round) = &mut state.round {
                 round.engine.handle_disk_space(disk_bytes);
             }
@@ -146,6 +146,7 @@ fn apply_assignment(node: &Node, state: &mut State, assignment: Assignment) {
     state.retention.apply_assignment(&assignment, live_names);
     state.index.delete_garbage(|name| state.retention.is_garbage(name));
     state.cursor = assignment.cursor;
+    state.surplus_replica_bytes = assignment.surplus_replica_bytes;
     node.copies.set_orders(assignment.copies, assignment.replicas);
     if let Some(revocations) = assignment.revocations {
         state.revocations = revocations;

@@ -68,6 +68,8 @@ pub struct State {
     pub index: SumIndex,
     pub round: Option<LiveRound>,
     pub usage: Usage,
+    /// The fold leaves this much disk space for copies, besides one for each of its own checkpoints.
+    pub surplus_replica_bytes: u64,
     pub reported_at: Option<Instant>,
     pub has_unreadable_sum: bool,
     disk_failed_at: Option<Instant>,

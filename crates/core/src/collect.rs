@@ -57,6 +57,7 @@ mod tests {
                 round: None,
                 copies: vec![],
                 replicas: vec![],
+                surplus_replica_bytes: 0,
             };
             retention.apply_assignment(&assignment, [live].into());
             assert_eq!(

@@ -2,11 +2,15 @@
 
 use crate::settings::NodeSpec;
 
+pub fn get_failure_domain(spec: &NodeSpec) -> &str {
+    fail::fail_point!("bug-one-domain", |_| spec.name.as_str());
+    &spec.failure_domain
+}
+
 /// Returns whether the loss of one failure domain spares at least one of the two nodes.
 pub fn are_independent(first: &NodeSpec, second: &NodeSpec) -> bool {
     fail::fail_point!("bug-one-copy", |_| true);
-    fail::fail_point!("bug-one-domain", |_| first.name != second.name);
-    first.failure_domain != second.failure_domain
+    get_failure_domain(first) != get_failure_domain(second)
 }
 
 /// Returns the first item, and the first one that is independent of it.

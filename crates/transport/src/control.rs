@@ -265,7 +265,7 @@ fn merge_statuses(mut merged: ClusterStatus, mut other: ClusterStatus) -> Cluste
     if other.nodes.len() > merged.nodes.len() {
         std::mem::swap(&mut merged, &mut other);
     }
-    for node in other.nodes.into_iter().filter(|node| node.state != NodeState::Down) {
+    for node in other.nodes.into_iter().filter(|node| !matches!(node.state, NodeState::Down | NodeState::Unknown)) {
         if let Some(merged_node) = merged.nodes.iter_mut().find(|merged_node| merged_node.name == node.name) {
             *merged_node = node;
         }

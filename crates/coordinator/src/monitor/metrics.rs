@@ -11,7 +11,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-use shardfold_core::protocol::view::{ClusterStatus, NodeState};
+use shardfold_core::protocol::view::{ClusterStatus, Health, NodeState};
 use shardfold_core::settings::NodeRole;
 
 use crate::consensus::get_metrics;
@@ -85,36 +85,94 @@ impl StateCollector {
     }
 }
 
+/// Leaves out the values that are unknown.
 fn list_cluster_samples(status: &ClusterStatus) -> Vec<Sample> {
-    let count_down = |role| {
-        let nodes = status.nodes.iter().filter(|node| node.role == role);
-        nodes.filter(|node| matches!(node.state, NodeState::Down | NodeState::CatchingUp)).count() as f64
+    let count_nodes = |role, states: &[NodeState]| {
+        status.nodes.iter().filter(|node| node.role == role && states.contains(&node.state)).count() as f64
     };
-    let committed_round = status.latest_committed_round.map_or(0, |round| round.0);
-    let mut samples = vec![
-        ("cluster_healthy", "1 when every node is up and every slice has two copies.", status.healthy.into()),
-        ("cluster_warnings", "Conditions that need an operator.", status.warnings.len() as f64),
-        ("cluster_coordinators_down", "Coordinators that do not vote.", count_down(NodeRole::Coordinator)),
-        ("cluster_aggregators_down", "Aggregators that do not report.", count_down(NodeRole::Aggregator)),
+    let coordinator_count =
+        count_nodes(NodeRole::Coordinator, &[NodeState::Down, NodeState::CatchingUp, NodeState::DiskFailing]);
+    let aggregator_count = count_nodes(NodeRole::Aggregator, &[NodeState::Down]);
+    let convert_to_seconds = |milliseconds: u64| milliseconds as f64 / 1e3;
+    let (commit, live) = (status.latest_commit.as_ref(), status.live_round.as_ref());
+    let is_known = status.health != Health::Unknown;
+    let samples = [
+        ("cluster_healthy", "1 when `status` reports healthy.", Some(status.healthy.into())),
+        ("cluster_warnings", "Conditions that need an operator.", Some(status.warnings.len() as f64)),
+        ("cluster_coordinators_down", "Coordinators that do not vote.", Some(coordinator_count)),
+        ("cluster_aggregators_down", "Aggregators that do not report.", Some(aggregator_count)),
         (
             "cluster_under_replicated_slices",
-            "Slices of kept rounds with fewer than two responsive holders.",
-            status.under_replicated_slice_count as f64,
+            "Slices of kept rounds without copies in two failure domains.",
+            status.under_replicated_slice_count.map(|count| count as f64),
         ),
-        ("cluster_committed_round", "The latest committed round.", committed_round as f64),
+        (
+            "cluster_can_open_round",
+            "0 while the next round would be refused.",
+            is_known.then(|| status.opening_error.is_none().into()),
+        ),
+        (
+            "cluster_rounds_until_disk_full",
+            "Rounds that still fit on the disks.",
+            status.rounds_until_disk_full.map(|count| count as f64),
+        ),
+        (
+            "cluster_consecutive_aborted_rounds",
+            "Rounds aborted since the last commit.",
+            Some(status.consecutive_abort_count.into()),
+        ),
+        (
+            "cluster_schedule_interval_seconds",
+            "The schedule's interval.",
+            status.schedule.as_ref().map(|schedule| convert_to_seconds(schedule.every_ms)),
+        ),
+        (
+            "cluster_committed_round",
+            "The latest committed round.",
+            Some(status.latest_committed_round.map_or(0, |round| round.0) as f64),
+        ),
+        (
+            "cluster_committed_sites",
+            "Sites in the latest committed round.",
+            commit.map(|round| round.accepted_count.into()),
+        ),
+        (
+            "cluster_seconds_since_commit",
+            "The age of the latest committed round.",
+            commit.and_then(|round| Some(status.now_ms?.saturating_sub(round.ended_at_ms?))).map(convert_to_seconds),
+        ),
+        (
+            "cluster_round_duration_seconds",
+            "From the opening to the commit of the latest committed round.",
+            commit
+                .and_then(|round| Some(round.ended_at_ms?.saturating_sub(round.opened_at_ms)))
+                .map(convert_to_seconds),
+        ),
+        ("round_number", "The live round.", live.map(|round| round.summary.round.0 as f64)),
+        (
+            "round_opened_timestamp_seconds",
+            "When the live round opened.",
+            live.map(|round| convert_to_seconds(round.summary.opened_at_ms)),
+        ),
+        (
+            "round_done_ratio",
+            "The folded fraction of the updates that are offered or can still be.",
+            live.and_then(|round| round.done_fraction).map(f64::from),
+        ),
+        ("round_offered_sites", "Sites that have offered.", live.map(|round| round.summary.offered_count.into())),
+        ("round_accepted_sites", "Sites that are accepted.", live.map(|round| round.summary.accepted_count.into())),
+        (
+            "round_refused_sites",
+            "Sites that were refused or dropped.",
+            live.map(|round| round.summary.refused_count.into()),
+        ),
+        (
+            "round_undecided_sites",
+            "Invited sites that can still offer.",
+            live.map(|round| round.undecided_count.into()),
+        ),
     ];
-    if let Some(round) = &status.live_round {
-        let summary = &round.summary;
-        samples.extend([
-            ("round_number", "The live round.", summary.round.0 as f64),
-            ("round_opened_timestamp_seconds", "When the live round opened.", summary.opened_at_ms as f64 / 1e3),
-            ("round_done_ratio", "The folded fraction of the offered bytes.", round.done_fraction.into()),
-            ("round_offered_sites", "Sites that have offered.", summary.offered_count.into()),
-            ("round_accepted_sites", "Sites that are accepted.", summary.accepted_count.into()),
-            ("round_refused_sites", "Sites that were refused or dropped.", summary.refused_count.into()),
-        ]);
-    }
-    samples
+    samples.into_iter().filter_map(|(name, help, value)| Some((name, help, value?))).collect()
 }
 
 impl Collector for StateCollector {

@@ -21,7 +21,8 @@ impl Leader {
             revocations: is_unknown(state.revocations_changed_at).then(|| state.revocations.clone()),
             round: state.get_live_round().map(|round| self.build_round_assignment(round, aggregator, known.version)),
             copies: aggregator.copies.clone(),
-            replicas: self.live.iter().flat_map(|_| self.aggregators.predict_replicas(aggregator)).collect(),
+            replicas: self.aggregators.list_replicas(aggregator),
+            surplus_replica_bytes: self.aggregators.count_surplus_replica_bytes(aggregator),
         }
     }
 

@@ -1,24 +1,60 @@
-//! Whether the aggregators' disks can hold a new round.
+//! Whether the aggregators' disks can hold a new round, and how many more.
+
+use std::collections::BTreeMap;
 
 use super::Leader;
-use super::aggregators::Liveness;
-use crate::chain::RoundShape;
+use super::aggregators::{Aggregator, Liveness};
+use super::placement::Shares;
+use crate::chain::{RoundShape, SumKind};
 use crate::cluster::ClusterState;
 use crate::error::{Error, ErrorCode, Result};
+use crate::failure_domain::get_failure_domain;
 use crate::geometry::Geometry;
+use crate::protocol::control::RoundOptions;
 use crate::protocol::report::SUM_FILE_OVERHEAD_BYTES;
 
-/// Besides the passes up to its next checkpoint, an aggregator holds its base and a replica of the base and of that
-/// checkpoint.
-const EXTRA_PARTIAL_SUM_COUNT: usize = 3;
-/// It holds its share of the result, and as much again in replicas.
-const RESULT_SHARE_COUNT: u64 = 2;
+/// The disk space that one slice takes in one round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct SliceCosts {
+    /// The most on its owner: the result, the base and the passes up to the next checkpoint.
+    pub owner_bytes: u64,
+    /// The most on its replica: the result, the base and the next checkpoint.
+    pub replica_bytes: u64,
+    /// What the average slice keeps on each of the two after the commit.
+    result_bytes: u64,
+}
 
-/// Returns the most partial sums of its share that an aggregator needs at once.
-fn count_partial_sums(shape: &RoundShape) -> usize {
-    let spans = shape.groups.split_inclusive(|group| group.is_checkpoint).map(<[_]>::len);
-    let longest_span = spans.clone().max().unwrap_or(1);
-    if spans.count() > 1 { longest_span + EXTRA_PARTIAL_SUM_COUNT } else { longest_span - 1 }
+impl SliceCosts {
+    pub fn new(state: &ClusterState, shape: &RoundShape) -> Self {
+        let geometry = Geometry::new(&state.get_model().vector, shape.kind);
+        let slice_count = u64::from(geometry.slice_count);
+        let ranges = geometry.iterate_slices().map(|slice| geometry.get_output_range(geometry.get_slice_lanes(slice)));
+        let largest_bytes = ranges.map(|range| range.end - range.start).max().unwrap_or(0) + SUM_FILE_OVERHEAD_BYTES;
+        let partial_bytes = 4 * geometry.lane_count.div_ceil(slice_count) + SUM_FILE_OVERHEAD_BYTES;
+        let spans = shape.groups.split_inclusive(|group| group.is_checkpoint).map(|span| span.len() as u64);
+        let longest_span = spans.clone().max().unwrap_or(1);
+        let (owner_count, replica_count) =
+            if spans.count() > 1 { (longest_span + 1, 2) } else { (longest_span - 1, 0) };
+        Self {
+            owner_bytes: largest_bytes + owner_count * partial_bytes,
+            replica_bytes: largest_bytes + replica_count * partial_bytes,
+            result_bytes: geometry.get_output_range(0..geometry.lane_count).end / slice_count + SUM_FILE_OVERHEAD_BYTES,
+        }
+    }
+}
+
+impl Aggregator {
+    /// Returns the disk space for a round, after the repairs that it is ordered to receive. It is unlimited until a
+    /// report says otherwise.
+    pub(super) fn get_available_bytes(&self) -> u64 {
+        let live_round = self.progress.as_ref().map(|progress| progress.round);
+        let sums = self.copies.iter().map(|order| order.sum);
+        let repairs = sums.filter(|sum| sum.key.name.kind == SumKind::Final && Some(sum.key.name.round) != live_round);
+        let repair_bytes = repairs.map(|sum| sum.byte_count + SUM_FILE_OVERHEAD_BYTES).sum();
+        self.resources
+            .as_ref()
+            .map_or(u64::MAX, |resources| resources.disk_available_bytes.saturating_sub(repair_bytes))
+    }
 }
 
 impl Leader {
@@ -31,29 +67,69 @@ impl Leader {
         })
     }
 
+    /// Fails unless some placement of the slices and their replicas fits on the disks.
     pub(super) fn check_capacity(&self, state: &ClusterState, shape: &RoundShape) -> Result<()> {
         state.check_failure_domains(None)?;
-        let geometry = Geometry::new(&state.get_model().vector, shape.kind);
-        let partial_sum_count = count_partial_sums(shape) as u64;
-        let overhead_bytes = u64::from(geometry.slice_count) * SUM_FILE_OVERHEAD_BYTES;
-        let bytes_per_vector = partial_sum_count * (4 * geometry.lane_count + overhead_bytes)
-            + RESULT_SHARE_COUNT * (geometry.get_output_range(0..geometry.lane_count).end + overhead_bytes);
-        let slice_count = geometry.slice_count as usize;
-        let working = self.aggregators.iterate_entries().filter(|(_, aggregator)| aggregator.can_store());
-        let average_slice_count = slice_count.div_ceil(working.clone().count().max(1));
-        for (_, aggregator) in working {
-            let share = aggregator.slices.len().max(average_slice_count) as f64 / slice_count as f64;
-            let required_bytes = (bytes_per_vector as f64 * share) as u64;
-            let available_bytes = aggregator.resources.as_ref().map_or(0, |resources| resources.disk_available_bytes);
-            if available_bytes < required_bytes {
-                let message = format!(
-                    "{} has {available_bytes} bytes of disk for a new round, which needs {required_bytes}; delete \
-                     rounds with `round delete`, lower keep_rounds, or add disk space or aggregators",
-                    aggregator.spec.name
-                );
-                return Err(Error::new(ErrorCode::DiskFull, message));
-            }
+        let (costs, slice_count) = (SliceCosts::new(state, shape), state.shards.len());
+        // Without two working failure domains, the round opens and waits for aggregators to return.
+        let can_replicate = self.aggregators.can_replicate();
+        let is_included = |entry: &Aggregator| if can_replicate { entry.can_store() } else { !entry.is_draining };
+        let shares = Shares::new(&self.aggregators, costs, is_included);
+        if shares.balance_durations(slice_count).and_then(Shares::fit_replicas).is_some() {
+            return Ok(());
         }
-        Ok(())
+        let [owner_bytes, replica_bytes] =
+            [costs.owner_bytes, costs.replica_bytes].map(|bytes| bytes * slice_count as u64);
+        let included = self.aggregators.iterate_entries().filter(|(_, entry)| is_included(entry));
+        let sizes = included.map(|(_, entry)| entry.get_available_bytes());
+        let slot_count = sizes.map(|bytes| bytes / costs.replica_bytes).fold(0, u64::saturating_add);
+        let (shortage, domains) = match slot_count >= slice_count as u64 {
+            true => ("one copy only", "a new failure domain"),
+            false => ("neither copy", "two failure domains"),
+        };
+        let message = format!(
+            "a round needs {owner_bytes} bytes of disk for its slices and {replica_bytes} for their copies in other \
+             failure domains, and the working aggregators have space for {shortage}; delete rounds with `round delete`, \
+             lower keep_rounds, or add aggregators in {domains} with `node add`"
+        );
+        Err(Error::new(ErrorCode::DiskFull, message))
+    }
+
+    /// Returns how many more rounds of `shape` fit on the disks if none is deleted, a live one included.
+    pub(super) fn count_storable_rounds(&self, state: &ClusterState, shape: &RoundShape) -> u64 {
+        let mut domain_bytes: BTreeMap<&str, u128> = BTreeMap::new();
+        for (_, aggregator) in self.aggregators.iterate_entries().filter(|(_, entry)| entry.can_store()) {
+            *domain_bytes.entry(get_failure_domain(&aggregator.spec)).or_default() +=
+                u128::from(aggregator.get_available_bytes());
+        }
+        let costs = SliceCosts::new(state, shape);
+        let [owner_bytes, replica_bytes, result_bytes] = [costs.owner_bytes, costs.replica_bytes, costs.result_bytes]
+            .map(|bytes| u128::from(bytes) * state.shards.len() as u128);
+        let count_rounds = |bytes: u128, peak_bytes, kept_bytes| {
+            bytes.checked_sub(peak_bytes).map_or(0, |spare_bytes: u128| 1 + spare_bytes / kept_bytes)
+        };
+        let total_bytes: u128 = domain_bytes.values().sum();
+        // One copy of every slice is outside the largest domain.
+        let other_bytes = total_bytes - domain_bytes.values().max().unwrap_or(&0);
+        let count: u128 = count_rounds(total_bytes, owner_bytes + replica_bytes, 2 * result_bytes);
+        count.min(count_rounds(other_bytes, replica_bytes, result_bytes)).min(u32::MAX.into()) as u64
+    }
+}
+
+impl ClusterState {
+    /// Returns the shape of the schedule's next round, or else of a round of all sites.
+    pub(super) fn predict_round_shape(&self) -> RoundShape {
+        let round = match &self.schedule {
+            Some(schedule) => self.build_scheduled_round(schedule),
+            None => self.build_round(&RoundOptions {
+                sites: None,
+                cutoff_ms: 1,
+                deadline_ms: 1,
+                min_sites: 1,
+                base: None,
+                pass_size: None,
+            }),
+        };
+        round.unwrap_or_else(|_| self.build_publish_round()).shape
     }
 }

@@ -2,14 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::Leader;
-use super::aggregators::{AggregatorIndex, Aggregators, SumCopy, get_key_range};
+use super::aggregators::{Aggregator, AggregatorIndex, Aggregators, SumCopy, get_key_range};
+use super::capacity::SliceCosts;
 use super::live::LiveState;
+use super::{Leader, TICK_INTERVAL_MS};
 use crate::chain::{Pass, SumKey};
 use crate::cluster::{Acceptance, ClusterState};
 use crate::digest::Digest;
 use crate::ids::{RoundId, SliceIndex};
 use crate::protocol::assignment::{CopyOrder, HeldSum};
+use crate::protocol::report::SUM_FILE_OVERHEAD_BYTES;
 
 /// How many repairs one aggregator is ordered to receive, between rounds and during one.
 const IDLE_REPAIR_LIMIT: usize = 8;
@@ -17,6 +19,9 @@ const BUSY_REPAIR_LIMIT: usize = 1;
 /// No further checkpoint gets orders while this many sums are being copied. Each tick and each assignment costs time in
 /// proportion to the orders, so an unlimited backlog would slow down the copies that reduce it.
 const MAX_CHECKPOINT_TRANSFER_COUNT: usize = 2048;
+/// A plan, and each assignment that carries it, costs time in proportion to the slices. Planning at most once per tick
+/// interval for each this many slices keeps the cost per second constant, and delays nothing with fewer.
+const SLICES_PER_PLAN_INTERVAL: u64 = 2048;
 /// A second destination is added after this long, plus `COPY_TIMEOUT_FACTOR` times the expected transfer time, in
 /// which neither the source nor the destination has completed any copy.
 const MIN_COPY_TIMEOUT_MS: u64 = 3000;
@@ -42,6 +47,7 @@ pub(super) struct Replication {
     /// The slices of kept rounds that lack a copy, or may.
     pub repair_keys: BTreeSet<SumKey>,
     last_checked_round: RoundId,
+    next_plan_at: u64,
 }
 
 pub(super) fn iterate_digests(sum: &Acceptance) -> impl Iterator<Item = (SumKey, Digest)> {
@@ -93,6 +99,7 @@ impl Planner<'_> {
     }
 
     /// Orders one more copy of a sum that has too few. A destination gets at most `order_limit` orders in all.
+    /// `preferred` has disk space reserved for the copy.
     fn replicate_sum(&mut self, key: SumKey, digest: Digest, preferred: Option<AggregatorIndex>, order_limit: usize) {
         let aggregators = self.aggregators;
         let copies = aggregators.iterate_valid_copies(key, digest);
@@ -120,21 +127,22 @@ impl Planner<'_> {
         }
         if is_overdue || transfer.destinations.is_empty() {
             let is_candidate = |index: AggregatorIndex| {
-                let has_room =
-                    aggregators[index].resources.as_ref().map(|r| r.disk_available_bytes >= source.byte_count);
-                self.orders.get(&index).map_or(0, Vec::len) < order_limit
-                    && has_room == Some(true)
+                let order_count = self.orders.get(&index).map_or(0, Vec::len);
+                let ordered_bytes = (order_count as u64 + 1) * (source.byte_count + SUM_FILE_OVERHEAD_BYTES);
+                order_count < order_limit
+                    && (Some(index) == preferred || aggregators.count_spare_bytes(&aggregators[index]) >= ordered_bytes)
                     && self.can_receive(index, key, digest)
                     && !transfer.destinations.contains(&index)
             };
-            let chosen = aggregators.choose_destination(
-                &self.ring,
-                source.holder,
-                key.slice,
-                preferred,
-                transfer.timeout_count,
-                is_candidate,
-            );
+            let chosen = preferred.filter(|&index| is_candidate(index)).or_else(|| {
+                aggregators.choose_destination(
+                    &self.ring,
+                    source.holder,
+                    key.slice,
+                    transfer.timeout_count,
+                    is_candidate,
+                )
+            });
             if let Some(destination) = chosen {
                 // The first destination stays, because its transfer may only be slow.
                 transfer.destinations.truncate(1);
@@ -162,13 +170,20 @@ impl Planner<'_> {
         self.aggregators.owners[slice.0 as usize]
     }
 
+    /// Orders a copy of a sum of the live round, to the slice's owner or its planned replica if possible.
+    fn replicate_live_sum(&mut self, key: SumKey, digest: Digest) {
+        let planned = [self.get_owner(key.slice), self.aggregators.replica_plan.get_destination(key.slice)];
+        let preferred = planned.into_iter().flatten().find(|&index| self.can_receive(index, key, digest));
+        self.replicate_sum(key, digest, preferred, usize::MAX);
+    }
+
     fn plan_base(&mut self, base: &Acceptance) {
         for (key, digest) in iterate_digests(base) {
             let owner = self.get_owner(key.slice).filter(|&owner| self.aggregators[owner].can_store());
             let copies = self.aggregators.iterate_valid_copies(key, digest);
             match owner.filter(|&owner| copies.clone().all(|copy| copy.holder != owner)) {
                 Some(owner) => self.add_order(owner, key, digest),
-                None => self.replicate_sum(key, digest, None, usize::MAX),
+                None => self.replicate_live_sum(key, digest),
             }
         }
     }
@@ -179,18 +194,24 @@ impl Planner<'_> {
         let Self { aggregators, previous, .. } = *self;
         let (superseded, current) = live.checkpoints.split_at(live.find_last_sealed_index(aggregators));
         let is_started = |pass: &&Pass| previous.range(get_key_range(pass.name)).next().is_some();
-        for pass in superseded.iter().find(is_started).into_iter().chain(current) {
+        for (earlier_count, pass) in superseded.iter().find(is_started).into_iter().chain(current).enumerate() {
             if self.transfers.len() >= MAX_CHECKPOINT_TRANSFER_COUNT {
                 break;
             }
-            aggregators.iterate_reported_keys(pass.name).for_each(|key| self.plan_checkpoint(key));
+            aggregators.iterate_reported_keys(pass.name).for_each(|key| self.plan_checkpoint(key, earlier_count));
         }
     }
 
-    fn plan_checkpoint(&mut self, key: SumKey) {
-        let owner = self.get_owner(key.slice);
-        if let Some(copy) = self.aggregators.iterate_copies(key).min_by_key(|copy| Some(copy.holder) != owner) {
-            self.replicate_sum(key, copy.digest, owner, usize::MAX);
+    /// A replica has space reserved for one unaccepted checkpoint, so those after it must fit in its spare space.
+    fn plan_checkpoint(&mut self, key: SumKey, earlier_count: usize) {
+        let (aggregators, owner) = (self.aggregators, self.get_owner(key.slice));
+        let Some(copy) = aggregators.iterate_copies(key).min_by_key(|copy| Some(copy.holder) != owner) else { return };
+        let has_space = |replica: &Aggregator| {
+            let sum_count = (earlier_count * replica.replica_count) as u64;
+            aggregators.count_spare_bytes(replica) >= sum_count * (copy.byte_count + SUM_FILE_OVERHEAD_BYTES)
+        };
+        if aggregators.replica_plan.get_destination(key.slice).is_none_or(|index| has_space(&aggregators[index])) {
+            self.replicate_live_sum(key, copy.digest);
         }
     }
 }
@@ -213,8 +234,17 @@ impl Leader {
     }
 
     pub(super) fn order_copies(&mut self, state: &ClusterState) {
+        if self.clock.get_now() < self.replication.next_plan_at {
+            return self.aggregators.mark_inventory_changed();
+        }
+        self.replication.next_plan_at =
+            self.clock.get_now() + state.shards.len() as u64 / SLICES_PER_PLAN_INTERVAL * TICK_INTERVAL_MS;
         self.update_repair_keys(state);
         let Self { aggregators, replication, .. } = self;
+        if let Some(round) = state.get_live_round() {
+            let costs = *aggregators.replica_plan.costs.get_or_insert_with(|| SliceCosts::new(state, &round.shape));
+            aggregators.plan_replicas(costs);
+        }
         let base = state.get_live_round().and_then(|round| round.acceptance.as_ref());
         let mut planner = Planner {
             aggregators,

@@ -15,13 +15,18 @@ fn format_seconds(duration_ms: u64) -> String {
     format!("{:.1} s", duration_ms as f64 / 1000.0)
 }
 
-fn format_sites(sites: &[SiteId]) -> String {
-    let listed: Vec<String> = sites.iter().take(LISTED_COUNT).map(SiteId::to_string).collect();
-    match sites.len() {
-        1 => format!("site {}", listed[0]),
-        count if count <= LISTED_COUNT => format!("sites {}", listed.join(", ")),
-        count => format!("sites {} and {} more", listed.join(", "), count - LISTED_COUNT),
+/// Returns the first items and the number of the others, or `None` if there is no item.
+pub(super) fn format_list<T: ToString>(items: impl IntoIterator<Item = T>) -> Option<String> {
+    let mut items = items.into_iter();
+    let listed: Vec<_> = items.by_ref().take(LISTED_COUNT).map(|item| item.to_string()).collect();
+    match items.count() {
+        0 => (!listed.is_empty()).then(|| listed.join(", ")),
+        count => Some(format!("{} and {count} more", listed.join(", "))),
     }
+}
+
+fn format_sites(sites: &[SiteId]) -> String {
+    format!("{} {}", if sites.len() == 1 { "site" } else { "sites" }, format_list(sites).unwrap_or_default())
 }
 
 fn get_busy_ms(times: &TimeBreakdown) -> u64 {
@@ -38,7 +43,7 @@ fn describe_times((name, times): &(NodeName, TimeBreakdown)) -> String {
 }
 
 /// Returns what the replicated state alone tells.
-fn list_logged_findings(round: &Round) -> Vec<String> {
+pub(super) fn list_logged_findings(round: &Round) -> Vec<String> {
     let mut findings = Vec::new();
     findings.extend(round.abort_reason.iter().map(|reason| format!("The round was aborted: {reason}.")));
     let undecided: Vec<SiteId> = round.iterate_undecided_sites().collect();
@@ -116,7 +121,7 @@ impl Leader {
         explanation
     }
 
-    fn list_current_waits(&self, live: &LiveState, round: &Round) -> Vec<String> {
+    pub(super) fn list_current_waits(&self, live: &LiveState, round: &Round) -> Vec<String> {
         let mut findings = Vec::new();
         if live.sites.is_network_down {
             findings.push("Most sites reach no aggregator, so none is dropped before the deadline.".into());
@@ -129,13 +134,22 @@ impl Leader {
         } else if !live.sites.awaited_sites.is_empty() {
             findings.push(format!("The round is waiting for bytes from {}.", format_sites(&live.sites.awaited_sites)));
         }
+        if self.aggregators.is_any_unknown() {
+            findings.push("The leader is waiting for the reports of aggregators.".into());
+            return findings;
+        }
         let failed =
             self.aggregators.iterate_entries().filter(|(_, entry)| !entry.can_own() && !entry.slices.is_empty());
-        findings.extend(failed.take(LISTED_COUNT).map(|(_, aggregator)| {
-            format!("{} is not working, and its {} slices are waiting.", aggregator.spec.name, aggregator.slices.len())
-        }));
+        let slice_count: usize = failed.clone().map(|(_, aggregator)| aggregator.slices.len()).sum();
+        findings
+            .extend(format_list(failed.map(|(_, aggregator)| &aggregator.spec.name)).map(|names| {
+                format!("{slice_count} slices are waiting, because their owner is not working: {names}.")
+            }));
         if !self.aggregators.can_replicate() {
             findings.push("The round is waiting for a working aggregator in a second failure domain.".into());
+        }
+        if self.is_round_waiting_for_space() {
+            findings.push("The round is waiting for disk space: no aggregator can take a slice or its copy.".into());
         }
         let mut base = round.acceptance.iter().flat_map(iterate_digests);
         if let Some((key, _)) =

@@ -21,6 +21,7 @@ mod targets;
 #[cfg(test)]
 mod tests;
 mod views;
+mod warnings;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -35,7 +36,6 @@ use retention::ReaderPins;
 pub use status::build_leaderless_status;
 
 use crate::cluster::{ClusterState, Command, Round};
-use crate::error::Error;
 use crate::identity::Identity;
 use crate::ids::{NodeName, RoundId, SiteId, UnixMillis, Version};
 use crate::protocol::control::{Response, RoundChange};
@@ -116,8 +116,6 @@ pub struct Leader {
     reader_pins: ReaderPins,
     explanations: BTreeMap<RoundId, Explanation>,
     coordinator_states: BTreeMap<NodeName, NodeState>,
-    /// Why the schedule cannot open its next round.
-    schedule_error: Option<Error>,
     proposals_in_flight: BTreeSet<ProposalId>,
     proposals: Vec<(ProposalId, Command)>,
     changed_topics: BTreeSet<Topic>,
@@ -142,7 +140,6 @@ impl Leader {
             reader_pins: ReaderPins::new(state),
             explanations: BTreeMap::new(),
             coordinator_states: BTreeMap::new(),
-            schedule_error: None,
             proposals_in_flight: BTreeSet::new(),
             proposals: Vec::new(),
             changed_topics: BTreeSet::new(),
@@ -326,15 +323,14 @@ impl Leader {
     }
 
     fn propose_scheduled_round(&mut self, state: &ClusterState) {
-        self.schedule_error = None;
         let Some(schedule) = state.schedule.as_ref().filter(|_| self.live.is_none()) else { return };
         let due_at_ms = state.scheduled_at_ms.map_or(0, |at_ms| at_ms.saturating_add(schedule.every_ms));
         if self.clock.get_wall_time() < due_at_ms || !self.has_current_reports(state) {
             return;
         }
-        match state.build_scheduled_round(schedule).and_then(|round| self.check_capacity(state, &round.shape)) {
-            Ok(()) => self.propose(ProposalId::Open, Command::OpenScheduled { last_round: state.last_round }),
-            Err(error) => self.schedule_error = Some(error),
+        // `status` shows the error.
+        if state.build_scheduled_round(schedule).and_then(|round| self.check_capacity(state, &round.shape)).is_ok() {
+            self.propose(ProposalId::Open, Command::OpenScheduled { last_round: state.last_round });
         }
     }
 }

@@ -1,11 +1,10 @@
 //! Whether a sum has enough copies, and which aggregator gets the next one.
 
-use super::aggregators::{Aggregator, AggregatorIndex, Aggregators};
+use super::aggregators::{AggregatorIndex, Aggregators};
 use crate::chain::SumKey;
 use crate::digest::Digest;
 use crate::failure_domain::{are_independent, has_independent_pair};
 use crate::ids::SliceIndex;
-use crate::protocol::assignment::Replica;
 use crate::settings::NodeSpec;
 
 /// An aggregator's replicas spread over this many others.
@@ -38,40 +37,26 @@ impl Aggregators {
         self.iterate_entries().filter(|(_, entry)| entry.can_store()).map(|(index, _)| index).collect()
     }
 
-    /// Chooses among the aggregators that follow `source`, so that every aggregator receives about as many replicas
-    /// as it sends.
+    /// Returns the first candidate from a start that depends on `slice`. The starts of one source are among its next
+    /// `REPLICA_FANOUT` aggregators in other failure domains, which keeps the number of pairs that share a slice low.
     pub(super) fn choose_destination(
         &self,
         ring: &[AggregatorIndex],
         source: AggregatorIndex,
         slice: SliceIndex,
-        preferred: Option<AggregatorIndex>,
         attempt: usize,
         is_candidate: impl Fn(AggregatorIndex) -> bool,
     ) -> Option<AggregatorIndex> {
         let holder = &self[source];
+        let is_remote = |index: &AggregatorIndex| are_independent(&self[*index].spec, &holder.spec);
         let (before, after) = ring.split_at(ring.partition_point(|&index| index < source));
+        // A copy that is about to be given up does not constrain the failure domain.
+        let successors = after.iter().chain(before).copied().filter(|index| !holder.can_store() || is_remote(index));
         // Neighbors in one failure domain have the same successors, and start at different ones.
-        let offset =
-            before.iter().rev().take_while(|&&index| !are_independent(&self[index].spec, &holder.spec)).count();
-        preferred.filter(|&index| is_candidate(index)).or_else(|| {
-            let successors = after.iter().chain(before).copied().filter(|&index| is_candidate(index));
-            let candidates: Vec<_> = successors.take(offset + REPLICA_FANOUT).collect();
-            let rank = holder.slices.binary_search(&slice).unwrap_or(slice.0 as usize);
-            let index = (offset + (rank + attempt) % REPLICA_FANOUT).checked_rem(candidates.len())?;
-            Some(candidates[index])
-        })
-    }
-
-    /// Returns the first destination that a copy order would name now for each slice of `owner`.
-    pub(super) fn predict_replicas(&self, owner: &Aggregator) -> Vec<Replica> {
-        let ring = self.build_ring();
-        let predict_replica = |&slice: &SliceIndex| {
-            let source = self.owners[slice.0 as usize]?;
-            let is_candidate = |index| index != source && are_independent(&self[index].spec, &owner.spec);
-            let spec = &self[self.choose_destination(&ring, source, slice, None, 0, is_candidate)?].spec;
-            Some(Replica { slice, node: spec.name.clone(), address: spec.private_address.clone() })
-        };
-        owner.slices.iter().filter_map(predict_replica).collect()
+        let offset = before.iter().rev().take_while(|index| !is_remote(index)).count();
+        let rank = holder.slices.binary_search(&slice).unwrap_or(slice.0 as usize);
+        let successor_count = successors.clone().take(offset + REPLICA_FANOUT).count();
+        let start = (offset + (rank + attempt) % REPLICA_FANOUT).checked_rem(successor_count)?;
+        successors.clone().skip(start).chain(successors.take(start)).find(|&index| is_candidate(index))
     }
 }

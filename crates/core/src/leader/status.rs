@@ -3,38 +3,73 @@
 use std::collections::BTreeMap;
 
 use super::Leader;
-use super::aggregators::{Aggregator, AggregatorIndex};
-use super::copies::{find_kept_digest, iterate_digests};
-use super::explain::LISTED_COUNT;
+use super::aggregators::{Aggregator, AggregatorIndex, Liveness};
+use super::copies::iterate_digests;
+use super::explain::{LISTED_COUNT, list_logged_findings};
 use super::live::LiveState;
 use super::views::build_round_summary;
-use crate::chain::SumKey;
+use super::warnings::STOPPED_ABORT_COUNT;
+use crate::chain::{RoundShape, SumKey};
 use crate::cluster::{ClusterState, Node, Round};
 use crate::digest::Digest;
 use crate::error::{Error, ErrorCode, Result};
-use crate::ids::SliceIndex;
 use crate::protocol::report::PassProgress;
-use crate::protocol::view::{ClusterStatus, LiveRound, NodeState, NodeStatus, SliceStatus};
+use crate::protocol::view::{ClusterStatus, Health, LiveRound, NodeState, NodeStatus, RoundState, SliceStatus};
 
-/// Returns the status that a coordinator without a leader can give.
+/// Returns what the replicated state alone tells, which is all that a coordinator without a leader knows.
 pub fn build_leaderless_status(state: &ClusterState) -> ClusterStatus {
+    let latest_committed_round = state.get_latest_kept_round();
+    let ended_rounds = state.rounds.values().rev().filter(|round| !round.is_live());
     ClusterStatus {
         settings: state.is_initialized().then(|| state.settings.clone()),
         schedule: state.schedule.clone(),
-        nodes: state.nodes.values().map(describe_silent_node).collect(),
-        latest_committed_round: state.get_latest_kept_round(),
+        nodes: list_logged_nodes(state),
+        live_round: state.get_live_round().map(describe_logged_round),
+        latest_committed_round,
+        latest_commit: latest_committed_round.and_then(|id| Some(build_round_summary(state.rounds.get(&id)?))),
+        consecutive_abort_count: ended_rounds.take_while(|round| round.state == RoundState::Aborted).count() as u32,
+        next_round_at_ms: (state.schedule.as_ref().zip(state.scheduled_at_ms))
+            .map(|(schedule, at_ms)| at_ms.saturating_add(schedule.every_ms)),
         ..ClusterStatus::default()
     }
 }
 
-fn describe_silent_node(node: &Node) -> NodeStatus {
+/// Returns the nodes in natural order, in which `aggregator-2` precedes `aggregator-10`.
+fn list_logged_nodes(state: &ClusterState) -> Vec<NodeStatus> {
+    let mut nodes: BTreeMap<_, _> = state.nodes.iter().map(|(name, node)| (name, describe_logged_node(node))).collect();
+    for shard in &state.shards {
+        nodes.entry(&shard.owner).and_modify(|node| node.slice_count += 1);
+    }
+    let mut nodes: Vec<_> = nodes.into_values().collect();
+    nodes.sort_by(|left, right| alphanumeric_sort::compare_str(&left.name, &right.name));
+    nodes
+}
+
+fn describe_logged_round(round: &Round) -> LiveRound {
+    LiveRound {
+        summary: build_round_summary(round),
+        cutoff_at_ms: round.cutoff_at_ms,
+        deadline_at_ms: round.deadline_at_ms,
+        invited_count: round.invited.len() as u32,
+        undecided_count: round.iterate_undecided_sites().count() as u32,
+        done_fraction: None,
+        remaining_ms: None,
+        findings: Vec::new(),
+        passes: Vec::new(),
+        slices: Vec::new(),
+        stragglers: Vec::new(),
+    }
+}
+
+fn describe_logged_node(node: &Node) -> NodeStatus {
     NodeStatus {
         name: node.spec.name.clone(),
         role: node.spec.role,
-        state: NodeState::Down,
+        state: NodeState::Unknown,
         public_address: node.spec.public_address.clone(),
         failure_domain: node.spec.failure_domain.clone(),
         slice_count: 0,
+        site_ingress_rate: 0.0,
         resources: None,
     }
 }
@@ -46,26 +81,28 @@ fn iterate_required_sums(state: &ClusterState) -> impl Iterator<Item = (SumKey, 
 
 impl Leader {
     pub(super) fn list_nodes(&self, state: &ClusterState) -> Vec<NodeStatus> {
-        let describe_node = |node: &Node| {
-            let name = &node.spec.name;
-            let mut status = describe_silent_node(node);
-            if let Some(aggregator) = self.aggregators.find_index(name).map(|index| &self.aggregators[index]) {
-                status.state = self.get_aggregator_state(state, aggregator);
-                status.slice_count = aggregator.slices.len() as u32;
-                status.resources.clone_from(&aggregator.resources);
-            } else if *name == self.name {
-                status.state = NodeState::Up;
-            } else if let Some(&reported) = self.coordinator_states.get(name) {
-                status.state = reported;
+        let mut nodes = list_logged_nodes(state);
+        for node in &mut nodes {
+            if let Some(aggregator) = self.aggregators.find_index(&node.name).map(|index| &self.aggregators[index]) {
+                node.state = self.get_aggregator_state(state, aggregator);
+                node.resources.clone_from(&aggregator.resources);
+                node.site_ingress_rate = if aggregator.is_up() { aggregator.site_ingress_rate } else { 0.0 };
+            } else {
+                let default = if node.name == self.name { NodeState::Up } else { NodeState::Down };
+                node.state = self.coordinator_states.get(&node.name).copied().unwrap_or(default);
             }
-            status
-        };
-        state.nodes.values().map(describe_node).collect()
+        }
+        nodes
     }
 
     fn get_aggregator_state(&self, state: &ClusterState, aggregator: &Aggregator) -> NodeState {
         if !aggregator.is_draining {
-            return if aggregator.is_up() { NodeState::Up } else { NodeState::Down };
+            return match aggregator.liveness {
+                Liveness::Up if aggregator.is_disk_failing() => NodeState::DiskFailing,
+                Liveness::Up => NodeState::Up,
+                Liveness::Unknown => NodeState::Unknown,
+                Liveness::Down => NodeState::Down,
+            };
         }
         // The sums of an aggregator that is not up are unknown.
         let is_replaced = |(key, digest)| {
@@ -92,82 +129,118 @@ impl Leader {
 
     pub(super) fn build_status(&mut self, state: &ClusterState) -> ClusterStatus {
         self.update_repair_keys(state);
-        let nodes = self.list_nodes(state);
-        let under_replicated_slice_count = self.replication.repair_keys.len() as u64;
-        let base = state.get_live_round().and_then(|round| round.acceptance.as_ref());
-        let healthy = under_replicated_slice_count == 0
-            && self.aggregators.can_replicate()
-            && base
-                .into_iter()
-                .flat_map(iterate_digests)
-                .all(|(key, digest)| self.aggregators.is_replicated(key, digest))
-            && nodes.iter().all(|node| matches!(node.state, NodeState::Up | NodeState::Drained))
-            && !self.aggregators.iterate_entries().any(|(_, aggregator)| aggregator.is_disk_failing());
+        let is_known = !self.aggregators.is_any_unknown();
         let live_round = self.live.as_ref().zip(state.get_live_round());
-        ClusterStatus {
+        let mut status = ClusterStatus {
             leader: Some(self.name.clone()),
-            healthy,
-            warnings: self.list_warnings(state, &nodes),
-            nodes,
+            now_ms: Some(self.clock.get_wall_time()),
+            nodes: self.list_nodes(state),
             live_round: live_round.map(|(live, round)| self.describe_live_round(state, live, round)),
-            under_replicated_slice_count,
+            under_replicated_slice_count: is_known.then_some(self.replication.repair_keys.len() as u64),
             ..build_leaderless_status(state)
+        };
+        if is_known {
+            let shape = state.predict_round_shape();
+            status.opening_error = self.check_opening(state, &shape).err();
+            status.rounds_until_disk_full = self.count_rounds_until_disk_full(state, &shape, &status.opening_error);
         }
+        status.health = self.assess_health(state, &status);
+        status.healthy = status.health == Health::Healthy;
+        status.warnings = self.list_warnings(state, &status);
+        status
     }
 
-    fn list_warnings(&self, state: &ClusterState, nodes: &[NodeStatus]) -> Vec<String> {
-        let down_nodes = nodes.iter().filter(|node| node.state == NodeState::Down);
-        let mut warnings: Vec<String> = down_nodes
-            .map(|node| format!("{} is down; start it, or replace it with `node add` and `node remove`", node.name))
-            .collect();
-        for (_, aggregator) in self.aggregators.iterate_entries() {
-            let (name, address) = (&aggregator.spec.name, &aggregator.spec.public_address);
-            if aggregator.is_disk_failing() {
-                warnings.push(format!("{name} cannot write to its disk; free space or replace the disk"));
-            }
-            if aggregator.is_unreachable {
-                warnings.push(format!("sites or other aggregators cannot reach {name} ({address}); check its network"));
-            }
+    fn check_opening(&self, state: &ClusterState, shape: &RoundShape) -> Result<()> {
+        state.schedule.as_ref().map(|schedule| state.build_scheduled_round(schedule)).transpose()?;
+        if self.live.is_some() { state.check_failure_domains(None) } else { self.check_capacity(state, shape) }
+    }
+
+    fn count_rounds_until_disk_full(
+        &self,
+        state: &ClusterState,
+        shape: &RoundShape,
+        error: &Option<Error>,
+    ) -> Option<u64> {
+        if error.as_ref().is_some_and(|error| error.code == ErrorCode::DiskFull) {
+            return Some(0);
         }
-        warnings.extend(state.check_failure_domains(None).err().map(|error| error.message));
-        let mut unreadable_counts = BTreeMap::new();
-        for &key in &self.replication.repair_keys {
-            let digest = find_kept_digest(state, key);
-            if digest.is_some_and(|digest| self.aggregators.iterate_valid_copies(key, digest).next().is_none()) {
-                *unreadable_counts.entry(key.name.round).or_insert(0) += 1;
-            }
+        let count = self.aggregators.can_replicate().then(|| self.count_storable_rounds(state, shape))?;
+        // A round is deleted only after its successor has committed.
+        let total_count = state.iterate_kept_rounds().count() as u64 + count;
+        let is_limited = count > 0 && state.settings.keep_rounds.is_some_and(|limit| total_count > limit.into());
+        (!is_limited).then_some(count)
+    }
+
+    fn assess_health(&self, state: &ClusterState, status: &ClusterStatus) -> Health {
+        let is_faulty =
+            |node: &NodeStatus| !matches!(node.state, NodeState::Up | NodeState::Drained | NodeState::Unknown);
+        // Without a schedule, an operator who waits for a healthy cluster could never end a series of aborts.
+        let has_stopped = status.schedule.is_some() && status.consecutive_abort_count >= STOPPED_ABORT_COUNT;
+        if status.nodes.iter().any(is_faulty) || has_stopped {
+            return Health::Degraded;
         }
-        warnings.extend(unreadable_counts.iter().rev().take(LISTED_COUNT).map(|(round, count)| {
-            format!("{count} slices of round {round} have no readable copy; start their holders, or delete the round")
-        }));
-        warnings.extend(self.schedule_error.iter().map(|error| format!("the schedule cannot open a round: {error}")));
-        warnings
+        if self.aggregators.is_any_unknown() || status.nodes.iter().any(|node| node.state == NodeState::Unknown) {
+            return Health::Unknown;
+        }
+        let mut base = state.get_live_round().into_iter().flat_map(|round| &round.acceptance).flat_map(iterate_digests);
+        let is_healthy = status.under_replicated_slice_count == Some(0)
+            && base.all(|(key, digest)| self.aggregators.is_replicated(key, digest))
+            && status.opening_error.is_none()
+            && !self.is_round_waiting_for_space();
+        if is_healthy { Health::Healthy } else { Health::Degraded }
     }
 
     fn describe_live_round(&self, state: &ClusterState, live: &LiveState, round: &Round) -> LiveRound {
-        let reports: Vec<_> =
-            self.aggregators.iterate_entries().filter_map(|(_, entry)| entry.get_active_progress()).collect();
-        let done_fractions: BTreeMap<_, _> = reports.iter().flat_map(|progress| progress.slices.clone()).collect();
-        let slices: Vec<SliceStatus> = (live.geometry.iterate_slices().zip(&state.shards))
-            .map(|(slice, shard): (SliceIndex, _)| SliceStatus {
+        let logged = describe_logged_round(round);
+        let offered_count = round.members.len() - round.dropped_count as usize;
+        let expected_count = (offered_count + logged.undecided_count as usize).max(1) as f32;
+        let accepted_fraction = round.accepted_count as f32 / expected_count;
+        let mut slices: Vec<SliceStatus> = (live.geometry.iterate_slices().zip(&state.shards))
+            .map(|(slice, shard)| SliceStatus {
                 slice,
                 owner: shard.owner.clone(),
                 epoch: shard.epoch,
-                done_fraction: done_fractions.get(&slice).copied().unwrap_or(0.0),
+                done_fraction: accepted_fraction,
             })
             .collect();
-        let mut passes = BTreeMap::new();
-        for pass in reports.iter().flat_map(|progress| &progress.passes) {
-            let initial = PassProgress { done_fraction: 0.0, ..*pass };
-            let entry = passes.entry((pass.group_index, pass.is_speculative)).or_insert(initial);
-            entry.done_fraction += pass.done_fraction / reports.len() as f32;
+        let owners =
+            self.aggregators.iterate_entries().filter_map(|(_, entry)| Some((entry, entry.get_active_progress()?)));
+        let owner_count = owners.clone().count() as f32;
+        let (mut passes, mut remaining_bytes, mut rate) = (BTreeMap::new(), 0.0, 0.0);
+        for (owner, progress) in owners {
+            // A report's fractions are of the offers that the aggregator knew.
+            let changes = round.get_member_changes(owner.applied_version).iter();
+            let unknown_count = changes.filter(|(_, site)| !round.members[site].is_dropped).count();
+            let known_fraction = offered_count.saturating_sub(unknown_count) as f32 / expected_count;
+            for &(slice, fraction) in &progress.slices {
+                if let Some(status) = slices.get_mut(slice.0 as usize).filter(|status| status.owner == owner.spec.name)
+                {
+                    status.done_fraction = accepted_fraction.max(fraction * known_fraction);
+                }
+            }
+            for pass in &progress.passes {
+                let initial = PassProgress { done_fraction: 0.0, ..*pass };
+                let entry = passes.entry((pass.group_index, pass.is_speculative)).or_insert(initial);
+                entry.done_fraction += pass.done_fraction / owner_count;
+            }
+            remaining_bytes += progress.remaining_bytes as f64;
+            rate += owner.site_ingress_rate;
         }
+        let mut stragglers = live.sites.list_stragglers(usize::MAX);
+        stragglers.retain(|straggler| live.sites.awaited_sites.binary_search(&straggler.site).is_ok());
+        stragglers.truncate(LISTED_COUNT);
+        let is_known = !self.aggregators.is_any_unknown();
         LiveRound {
-            summary: build_round_summary(round),
-            done_fraction: slices.iter().map(|slice| slice.done_fraction).sum::<f32>() / slices.len() as f32,
+            deadline_at_ms: live.deadline_at_ms,
+            done_fraction: is_known
+                .then(|| slices.iter().map(|slice| slice.done_fraction).sum::<f32>() / slices.len() as f32),
+            remaining_ms: (is_known && remaining_bytes > 0.0 && rate > 0.0)
+                .then(|| (1000.0 * remaining_bytes / rate) as u64),
+            findings: [list_logged_findings(round), self.list_current_waits(live, round)].concat(),
             passes: passes.into_values().collect(),
             slices,
-            stragglers: live.sites.list_stragglers(LISTED_COUNT),
+            stragglers,
+            ..logged
         }
     }
 }

@@ -30,6 +30,8 @@ pub struct Assignment {
     pub copies: Vec<CopyOrder>,
     /// Where the live round's sums of each owned slice will be ordered to, unless an aggregator fails meanwhile.
     pub replicas: Vec<Replica>,
+    /// The disk space for the replicas that this aggregator receives beyond one for each slice that it owns.
+    pub surplus_replica_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -146,10 +146,14 @@ pub struct SiteInfo {
 pub enum NodeState {
     Up,
     Down,
+    /// There is no leader, or the node has neither reported to a new one nor timed out.
+    Unknown,
+    /// It runs, but its writes fail or do not finish.
+    DiskFailing,
     /// A coordinator that does not vote yet.
     CatchingUp,
     Draining,
-    /// Every sum of this aggregator has two copies elsewhere.
+    /// Every sum of this aggregator has copies elsewhere in two failure domains.
     Drained,
 }
 
@@ -161,22 +165,48 @@ pub struct NodeStatus {
     pub public_address: String,
     pub failure_domain: String,
     pub slice_count: u32,
+    /// Payload bytes per second from sites.
+    pub site_ingress_rate: f64,
     /// An aggregator's last report.
     pub resources: Option<Resources>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Health {
+    /// Every node is up, every kept slice is in two failure domains, and rounds can open and commit.
+    Healthy,
+    Degraded,
+    /// There is no leader, or it knows no fault and lacks the report of a node.
+    #[default]
+    Unknown,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterStatus {
     pub leader: Option<NodeName>,
-    /// Every node is up and every slice of a kept round has two responsive holders.
+    pub health: Health,
+    /// `health` is `Healthy`.
     pub healthy: bool,
+    /// The leader's time, with which the other times compare.
+    pub now_ms: Option<UnixMillis>,
     pub settings: Option<ClusterSettings>,
     pub schedule: Option<Schedule>,
     pub nodes: Vec<NodeStatus>,
     pub live_round: Option<LiveRound>,
     pub latest_committed_round: Option<RoundId>,
-    /// The slices of kept rounds with fewer than two responsive holders.
-    pub under_replicated_slice_count: u64,
+    /// The summary of that round.
+    pub latest_commit: Option<RoundSummary>,
+    /// The rounds that were aborted since the last commit.
+    pub consecutive_abort_count: u32,
+    /// When the schedule opens its next round, unless one is live then.
+    pub next_round_at_ms: Option<UnixMillis>,
+    /// Why the schedule's next round, or else a round of all sites, cannot open.
+    pub opening_error: Option<Error>,
+    /// `None` when unknown, or when `keep_rounds` deletes rounds before the disks fill.
+    pub rounds_until_disk_full: Option<u64>,
+    /// The slices of kept rounds that working aggregators hold in fewer than two failure domains. `None` when unknown.
+    pub under_replicated_slice_count: Option<u64>,
     /// Conditions that need an operator, each with its remedy.
     pub warnings: Vec<String>,
 }
@@ -184,10 +214,21 @@ pub struct ClusterStatus {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LiveRound {
     pub summary: RoundSummary,
-    pub done_fraction: f32,
+    pub cutoff_at_ms: UnixMillis,
+    pub deadline_at_ms: UnixMillis,
+    pub invited_count: u32,
+    /// The invited sites that can still offer.
+    pub undecided_count: u32,
+    /// The folded fraction of the updates that are offered or can still be. `None` when unknown.
+    pub done_fraction: Option<f32>,
+    /// The time that the offered updates still need at the current rate.
+    pub remaining_ms: Option<u64>,
+    /// What the round is waiting for, as in `Explanation::findings`.
+    pub findings: Vec<String>,
     /// Averaged over the aggregators.
     pub passes: Vec<PassProgress>,
     pub slices: Vec<SliceStatus>,
+    /// The sites that hold up the round now.
     pub stragglers: Vec<Straggler>,
 }
 

@@ -2,7 +2,8 @@
 
 use shardfold_config::format_size;
 use shardfold_core::error::{Error, ErrorCode};
-use shardfold_core::protocol::view::{ClusterStatus, NodeStatus};
+use shardfold_core::protocol::view::{ClusterStatus, NodeState, NodeStatus};
+use shardfold_core::settings::NodeRole;
 
 use super::round_text::{format_schedule, format_stragglers};
 use super::settings::format_settings;
@@ -17,7 +18,7 @@ pub async fn show_status(context: &Context) -> CommandResult {
 }
 
 fn format_status(status: &ClusterStatus) -> String {
-    let health = if status.healthy { "healthy" } else { "degraded" };
+    let health = format_variant(&status.health);
     let mut lines = vec![format!("Cluster: {health}, leader {}", status.leader.as_deref().unwrap_or("none"))];
     if let Some(settings) = &status.settings {
         lines.extend([format_settings(settings), format_schedule(status.schedule.as_ref())]);
@@ -25,19 +26,23 @@ fn format_status(status: &ClusterStatus) -> String {
     lines.extend(status.latest_committed_round.map(|round| format!("Latest committed round: {round}")));
     if let Some(live) = &status.live_round {
         lines.push(format!(
-            "Live round: {}, {}, {:.0}% folded, {} offered, {} accepted, {} refused",
+            "Live round: {}, {}, {}, {} offered, {} accepted, {} refused",
             live.summary.round,
             format_variant(&live.summary.state),
-            live.done_fraction * 100.0,
+            live.done_fraction
+                .map_or("progress unknown".into(), |fraction| format!("{}% folded", (fraction * 100.0).floor())),
             live.summary.offered_count,
             live.summary.accepted_count,
             live.summary.refused_count,
         ));
+        lines.extend(live.findings.iter().map(|finding| format!("- {}", sanitize_text(finding))));
         lines.extend(format_stragglers(&live.stragglers));
     }
-    if status.under_replicated_slice_count > 0 {
-        lines.push(format!("Slices with fewer than two copies: {}", status.under_replicated_slice_count));
+    if status.under_replicated_slice_count != Some(0) {
+        let count = status.under_replicated_slice_count.map_or("unknown".into(), |count| count.to_string());
+        lines.push(format!("Slices without copies in two failure domains: {count}"));
     }
+    lines.extend(status.rounds_until_disk_full.map(|count| format!("Rounds until the disks are full: {count}")));
     lines.extend(status.warnings.iter().map(|warning| format!("Warning: {}", sanitize_text(warning))));
     let headers = ["NODE", "STATE", "ADDRESS", "SLICES", "INGRESS", "MEMORY", "DISK AVAILABLE"];
     lines.extend([String::new(), format_table(headers, status.nodes.iter().map(format_node))]);
@@ -45,13 +50,14 @@ fn format_status(status: &ClusterStatus) -> String {
 }
 
 fn format_node(node: &NodeStatus) -> [String; 7] {
-    let [slices, ingress, memory, disk] = node.resources.as_ref().map_or_else(Default::default, |resources| {
+    let resources = node.resources.as_ref().filter(|_| node.state != NodeState::Down);
+    let [ingress, memory, disk] = resources.map_or_else(Default::default, |resources| {
         [
-            node.slice_count.to_string(),
-            format!("{}/s", format_size(resources.ingress_rate as u64)),
+            format!("{}/s", format_size(node.site_ingress_rate as u64)),
             format!("{} of {}", format_size(resources.memory_bytes), format_size(resources.memory_limit_bytes)),
             format_size(resources.disk_available_bytes),
         ]
     });
+    let slices = if node.role == NodeRole::Aggregator { node.slice_count.to_string() } else { String::new() };
     [node.name.clone(), format_variant(&node.state), node.public_address.clone(), slices, ingress, memory, disk]
 }

@@ -9,6 +9,7 @@ use std::ops::{Index, IndexMut, RangeInclusive};
 use self::reports::MIN_REPORT_TIMEOUT_MS;
 use self::speed::RateMeter;
 use super::Topic;
+use super::placement::ReplicaPlan;
 use crate::chain::{SumKey, SumName};
 use crate::cluster::ClusterState;
 use crate::digest::Digest;
@@ -51,6 +52,10 @@ pub(super) struct Aggregator {
     pub sums: BTreeSet<SumKey>,
     pub applied_version: Version,
     pub resources: Option<Resources>,
+    /// Payload bytes per second from sites. Unlike `Resources::ingress_rate`, it excludes copies.
+    pub site_ingress_rate: f64,
+    /// The time and the `Resources::received_bytes` from which the next such rate is measured.
+    received_sample: Option<(u64, u64)>,
     /// Since when it has had no connection to this leader, after it had one.
     pub disconnected_at: Option<u64>,
     /// Its ingress rate relative to the median aggregator's: exactly 1.0 unless it differs by more than noise.
@@ -68,6 +73,8 @@ pub(super) struct Aggregator {
     pub rate_meter: RateMeter,
     /// How many slices were taken from it.
     pub moved_slice_count: usize,
+    /// For how many slices it is the planned replica.
+    pub replica_count: usize,
 
     pub copies: Vec<CopyOrder>,
     pub serial: u64,
@@ -91,6 +98,8 @@ impl Aggregator {
             sums: BTreeSet::new(),
             applied_version: Version::default(),
             resources: None,
+            site_ingress_rate: 0.0,
+            received_sample: None,
             disconnected_at: None,
             speed: 1.0,
             previous_speed: 1.0,
@@ -100,6 +109,7 @@ impl Aggregator {
             is_unreachable: false,
             rate_meter: RateMeter::default(),
             moved_slice_count: 0,
+            replica_count: 0,
             copies: Vec::new(),
             serial,
             is_assignment_changed: false,
@@ -141,8 +151,10 @@ impl Aggregator {
         self.progress.as_ref().filter(|_| self.can_own() && !self.slices.is_empty())
     }
 
+    /// An order that the aggregator has carried out needs no new assignment to end it.
     pub fn set_copies(&mut self, copies: Vec<CopyOrder>) {
-        self.is_assignment_changed |= self.copies != copies;
+        let pending = self.copies.iter().filter(|order| copies.is_empty() || !self.sums.contains(&order.sum.key));
+        self.is_assignment_changed |= self.copies != copies && pending.ne(&copies);
         self.copies = copies;
     }
 }
@@ -164,6 +176,7 @@ pub(super) struct Aggregators {
     indexes: BTreeMap<NodeName, AggregatorIndex>,
     /// The owner of each slice. `None` when it is removed.
     pub owners: Vec<Option<AggregatorIndex>>,
+    pub replica_plan: ReplicaPlan,
     inventory: BTreeMap<SumKey, Vec<SumCopy>>,
     /// The sums that lost a usable copy since repair last looked.
     pub degraded_keys: BTreeSet<SumKey>,
@@ -196,6 +209,7 @@ impl Aggregators {
             entries: Vec::new(),
             indexes: BTreeMap::new(),
             owners: Vec::new(),
+            replica_plan: ReplicaPlan::default(),
             inventory: BTreeMap::new(),
             degraded_keys: BTreeSet::new(),
             is_inventory_changed: true,
@@ -292,10 +306,11 @@ impl Aggregators {
         }
         for (entry, slices) in self.entries.iter_mut().zip(slices) {
             entry.is_assignment_changed |= entry.slices != slices;
-            entry.moved_slice_count += entry.slices.iter().filter(|slice| !slices.contains(slice)).count();
+            entry.moved_slice_count += entry.slices.iter().filter(|slice| slices.binary_search(slice).is_err()).count();
             entry.slices = slices;
         }
         (self.owners, self.moved_at, self.is_inventory_changed) = (owners, now, true);
+        self.replica_plan.is_outdated = true;
     }
 
     fn mark_degraded(&mut self, index: AggregatorIndex) {
@@ -334,10 +349,11 @@ impl Aggregators {
 
     pub fn clear_round(&mut self) {
         self.carry_over_speeds();
+        self.replica_plan = ReplicaPlan::default();
         for entry in &mut self.entries {
             (entry.progress, entry.window) = (None, None);
             (entry.first_needed_site, entry.is_unreachable) = (SiteId::default(), false);
-            entry.moved_slice_count = 0;
+            (entry.moved_slice_count, entry.replica_count) = (0, 0);
         }
     }
 }

@@ -16,6 +16,7 @@ const RECONNECTION_PERIOD_MS: u64 = 20_000;
 const RECONNECTION_MS_PER_SITE: u64 = 4;
 /// A gap is forgotten by a millisecond in this many.
 const REPORT_GAP_DECAY_DIVISOR: u64 = 20;
+const RATE_WINDOW_MS: u64 = 2000;
 
 impl Aggregators {
     pub(super) fn clear_reports(&mut self, index: AggregatorIndex) {
@@ -51,6 +52,13 @@ impl Aggregators {
         let elapsed_ms = now - entry.reported_at;
         (entry.sequence, entry.reported_at) = (Some(report.sequence), now);
         entry.resources = Some(report.resources.clone());
+        let sample @ (_, received_bytes) = (now, report.resources.received_bytes);
+        let (sampled_at, sampled_bytes) = *entry.received_sample.get_or_insert(sample);
+        if now - sampled_at >= RATE_WINDOW_MS {
+            entry.site_ingress_rate =
+                1000.0 * received_bytes.saturating_sub(sampled_bytes) as f64 / (now - sampled_at) as f64;
+            entry.received_sample = Some(sample);
+        }
         if let Some(progress) = report.progress.as_ref().filter(|progress| Some(progress.round) == live_round) {
             entry.first_needed_site = progress.first_needed_site.unwrap_or(entry.first_needed_site);
             entry.progress = Some(progress.clone());

@@ -1,6 +1,7 @@
 //! Moves slices during a round, from the aggregators that would finish last to those that would finish first.
 
-use super::{Load, Moves, find_minimum};
+use super::Moves;
+use super::shares::{Shares, find_minimum};
 use crate::geometry::get_length;
 use crate::ids::SliceIndex;
 use crate::leader::aggregators::{Aggregator, Aggregators};
@@ -15,7 +16,8 @@ const SATURATION_TIMEOUT_MS: u64 = 2000;
 
 /// An aggregator's remaining work after the planned moves.
 struct Backlog {
-    load: Load,
+    /// In `Shares::entries`.
+    position: usize,
     bytes: f64,
     rate: f64,
     is_saturated: bool,
@@ -24,18 +26,18 @@ struct Backlog {
 }
 
 impl Backlog {
-    fn new(load: Load, aggregator: &Aggregator, median_rate: f64, now: u64) -> Self {
+    fn new(position: usize, aggregator: &Aggregator, median_rate: f64, now: u64) -> Self {
         let progress = aggregator.get_active_progress();
         let bytes = progress.map_or(0.0, |progress| progress.remaining_bytes as f64);
         let slices = progress.map_or(&[][..], |progress| &progress.slices);
         let total_fraction: f32 = slices.iter().map(|(_, done_fraction)| 1.0 - done_fraction).sum();
         let mut movable_slices: Vec<_> = (slices.iter())
-            .filter(|(slice, done_fraction)| *done_fraction < 1.0 && aggregator.slices.contains(slice))
+            .filter(|(slice, done_fraction)| *done_fraction < 1.0 && aggregator.slices.binary_search(slice).is_ok())
             .map(|&(slice, done_fraction)| (slice, bytes * f64::from((1.0 - done_fraction) / total_fraction)))
             .collect();
         movable_slices.sort_by(|left, right| left.1.total_cmp(&right.1));
         let is_saturated = aggregator.rate_meter.saturated_at.is_some_and(|at| now - at < SATURATION_TIMEOUT_MS);
-        Self { rate: median_rate * load.speed, load, bytes, is_saturated, movable_slices }
+        Self { rate: median_rate * aggregator.speed, position, bytes, is_saturated, movable_slices }
     }
 
     fn get_seconds(&self, added_bytes: f64) -> f64 {
@@ -47,19 +49,20 @@ impl Backlog {
 /// from the base.
 pub(super) fn plan_live_balance(
     aggregators: &Aggregators,
-    loads: Vec<Load>,
+    mut shares: Shares,
     live: &LiveState,
     median_rate: f64,
     now: u64,
 ) -> Option<(Moves, f64)> {
-    let build_backlog = |load: Load| {
-        let aggregator = &aggregators[load.index];
-        Backlog::new(load, aggregator, median_rate, now)
-    };
-    let mut backlogs: Vec<_> =
-        loads.into_iter().map(build_backlog).filter(|backlog| backlog.is_saturated || backlog.bytes == 0.0).collect();
+    let build_backlog =
+        |position: usize| Backlog::new(position, &aggregators[shares.entries[position].index], median_rate, now);
+    let mut backlogs: Vec<_> = (0..shares.entries.len())
+        .map(build_backlog)
+        .filter(|backlog| backlog.is_saturated || backlog.bytes == 0.0)
+        .collect();
     let total_rate: f64 = backlogs.iter().map(|backlog| backlog.rate).sum();
-    let find_last = |backlogs: &[Backlog]| find_minimum(backlogs.len(), |index| -backlogs[index].get_seconds(0.0));
+    let find_last =
+        |backlogs: &[Backlog]| find_minimum(backlogs.len(), |index| Some(-backlogs[index].get_seconds(0.0)));
     let mut donor = find_last(&backlogs)?;
     let initial_seconds = backlogs[donor].get_seconds(0.0);
 
@@ -69,20 +72,22 @@ pub(super) fn plan_live_balance(
         let slice_bytes = get_length(&live.geometry.get_input_range(live.geometry.get_slice_lanes(slice)));
         let restart_bytes = remaining_bytes.max(slice_bytes as f64 * live.uploading_sites.len() as f64);
         let get_cost = |index: usize| {
-            let Backlog { load, bytes, .. } = &backlogs[index];
+            let Backlog { position, bytes, .. } = backlogs[index];
+            let share = &shares.entries[position];
             // Equal loads drift apart and together again, so between them only an idle aggregator takes a slice.
-            let is_less_loaded = *bytes == 0.0 || load.get_duration(0) < backlogs[donor].load.get_duration(0);
-            if is_less_loaded && load.has_room() { backlogs[index].get_seconds(restart_bytes) } else { f64::INFINITY }
+            let is_less_loaded =
+                bytes == 0.0 || share.get_duration(0) < shares.entries[backlogs[donor].position].get_duration(0);
+            let has_space = shares.count_replica_slots(position, 1) >= Some(aggregators[share.index].replica_count);
+            (is_less_loaded && has_space).then(|| backlogs[index].get_seconds(restart_bytes))
         };
-        let recipient = find_minimum(backlogs.len(), get_cost)?;
-        if get_cost(recipient) >= backlogs[donor].get_seconds(0.0) {
+        let Some(recipient) = find_minimum(backlogs.len(), get_cost) else { break };
+        if get_cost(recipient)? >= backlogs[donor].get_seconds(0.0) {
             break;
         }
         backlogs[donor].bytes -= remaining_bytes;
-        backlogs[donor].load.slices.retain(|&owned| owned != slice);
+        shares.move_slice(backlogs[donor].position, backlogs[recipient].position);
         backlogs[recipient].bytes += restart_bytes;
-        backlogs[recipient].load.slices.push(slice);
-        moves.push((slice, backlogs[recipient].load.index));
+        moves.push((slice, shares.entries[backlogs[recipient].position].index));
 
         discarded_bytes += restart_bytes - remaining_bytes;
         donor = find_last(&backlogs)?;

@@ -1,10 +1,16 @@
 //! Moving slices: away from lost aggregators, and into proportion with the aggregators' speeds.
 
 mod live_balance;
+mod replica_plan;
+mod shares;
 
 use std::collections::BTreeMap;
 
+pub(super) use self::replica_plan::ReplicaPlan;
+pub(super) use self::shares::Shares;
+use self::shares::find_minimum;
 use super::aggregators::{Aggregator, AggregatorIndex, Aggregators, Liveness};
+use super::capacity::SliceCosts;
 use super::live::LiveState;
 use super::{Leader, ProposalId};
 use crate::chain::SumKey;
@@ -20,8 +26,6 @@ const MAX_LATE_REPORT_TIMEOUT_MS: u64 = 15_000;
 const LIVE_BALANCE_INTERVAL_MS: u64 = 500;
 /// Moves during a round must promise a gain for this long without a pause, and after the last move.
 const LIVE_BALANCE_CONFIRMATION_MS: u64 = 3000;
-/// An aggregator gets more than the average number of slices only if its disk holds this many sums of each.
-const SUMS_PER_SLICE: u64 = 8;
 
 type Moves = Vec<(SliceIndex, AggregatorIndex)>;
 
@@ -31,43 +35,10 @@ pub(super) struct PlacementTimers {
     next_live_balance_at: u64,
     /// Since when moves have promised a gain.
     gain_since: Option<u64>,
-}
-
-/// The slices that an aggregator would own after the planned moves.
-struct Load {
-    index: AggregatorIndex,
-    slices: Vec<SliceIndex>,
-    /// How many slices its disk has room for.
-    slice_limit: usize,
-    speed: f64,
-}
-
-impl Load {
-    fn get_duration(&self, added_count: usize) -> f64 {
-        (self.slices.len() + added_count) as f64 / self.speed
-    }
-
-    fn has_room(&self) -> bool {
-        self.slices.len() < self.slice_limit
-    }
-}
-
-fn list_loads(aggregators: &Aggregators, state: &ClusterState) -> Vec<Load> {
-    let owners = aggregators.iterate_entries().filter(|(_, aggregator)| aggregator.can_own());
-    let slice_count = aggregators.owners.len();
-    let average_count = slice_count.div_ceil(owners.clone().count().max(1));
-    let lane_count: u64 = state.get_model().vector.segments.iter().map(|segment| segment.lane_count).sum();
-    let slice_disk_bytes = SUMS_PER_SLICE * 4 * lane_count.div_ceil(slice_count as u64).max(1);
-    let build_load = |(index, owner): (AggregatorIndex, &Aggregator)| {
-        let disk_bytes = owner.resources.as_ref().map_or(0, |resources| resources.disk_available_bytes);
-        let slice_limit = average_count.max((disk_bytes / slice_disk_bytes) as usize);
-        Load { index, slices: owner.slices.clone(), slice_limit, speed: owner.speed }
-    };
-    owners.map(build_load).collect()
-}
-
-fn find_minimum(count: usize, get_cost: impl Fn(usize) -> f64) -> Option<usize> {
-    (0..count).map(|index| (index, get_cost(index))).min_by(|left, right| left.1.total_cmp(&right.1)).map(|min| min.0)
+    /// The disk space that a slice needs in the next round, while none is live.
+    expected_costs: Option<SliceCosts>,
+    /// No disk has space for a slice of a lost aggregator.
+    pub is_evacuation_blocked: bool,
 }
 
 /// Returns why an owner that `plan_evacuation` chose cannot fold.
@@ -91,13 +62,26 @@ impl Leader {
         }
         let now = self.clock.get_now();
         let live = self.live.as_ref().zip(state.get_live_round());
-        let moves = plan_evacuation(&self.aggregators, state, live, self.compute_late_timeout_ms(state), now);
+        let costs = match (live, self.aggregators.replica_plan.costs) {
+            (_, Some(costs)) => costs,
+            (Some((_, round)), None) => SliceCosts::new(state, &round.shape),
+            (None, None) => *(self.placement_timers.expected_costs)
+                .get_or_insert_with(|| SliceCosts::new(state, &state.predict_round_shape())),
+        };
+        let shares = Shares::new(&self.aggregators, costs, Aggregator::can_store);
+        let lost_slices = list_lost_slices(&self.aggregators, live.is_some(), self.compute_late_timeout_ms(state), now);
+        let moves = plan_evacuation(&self.aggregators, shares.clone(), live, &lost_slices);
+        self.placement_timers.is_evacuation_blocked = moves.len() < lost_slices.len();
+        let lacks_space = self.aggregators.can_replicate() && !shares.has_disk_space();
         if !moves.is_empty() {
             self.propose_planned_moves(state, moves, |owner| describe_loss(owner, now));
+        } else if lacks_space && !self.aggregators.is_any_unknown() {
+            let moves = plan_balance(&self.aggregators, &shares).unwrap_or_default();
+            self.propose_planned_moves(state, moves, |_| "the round does not fit on the disks otherwise".into());
         } else if live.is_none_or(|(_, round)| round.members.is_empty()) {
-            let moves = plan_balance(list_loads(&self.aggregators, state));
+            let moves = plan_balance(&self.aggregators, &shares).unwrap_or_default();
             self.propose_planned_moves(state, moves, |owner| format!("its relative speed is {:.2}", owner.speed));
-        } else if let Some((moves, gain_seconds)) = self.confirm_live_balance(state) {
+        } else if let Some((moves, gain_seconds)) = self.confirm_live_balance(shares) {
             self.propose_planned_moves(state, moves, |owner| {
                 format!("its relative speed is {:.2}, and the moves should gain {gain_seconds:.1} s", owner.speed)
             });
@@ -125,7 +109,7 @@ impl Leader {
     }
 
     /// Measures the speeds, and returns the moves that shorten the live round once their gain has lasted.
-    fn confirm_live_balance(&mut self, state: &ClusterState) -> Option<(Moves, f64)> {
+    fn confirm_live_balance(&mut self, shares: Shares) -> Option<(Moves, f64)> {
         let (now, timers, aggregators) = (self.clock.get_now(), &mut self.placement_timers, &mut self.aggregators);
         if now < timers.next_live_balance_at {
             return None;
@@ -133,7 +117,7 @@ impl Leader {
         timers.next_live_balance_at = now + LIVE_BALANCE_INTERVAL_MS;
         let plan = aggregators.update_speeds().and_then(|median_rate| {
             let live = self.live.as_ref().filter(|live| !live.sites.is_overloaded)?;
-            live_balance::plan_live_balance(aggregators, list_loads(aggregators, state), live, median_rate, now)
+            live_balance::plan_live_balance(aggregators, shares, live, median_rate, now)
         });
         timers.gain_since = plan.as_ref().map(|_| timers.gain_since.unwrap_or(now).max(aggregators.moved_at));
         plan.filter(|_| timers.gain_since.is_some_and(|since| now - since >= LIVE_BALANCE_CONFIRMATION_MS))
@@ -155,14 +139,8 @@ impl Leader {
     }
 }
 
-/// Moves the slices whose owner cannot fold them. A silent owner keeps its slices until a round needs them.
-fn plan_evacuation(
-    aggregators: &Aggregators,
-    state: &ClusterState,
-    live: Option<(&LiveState, &Round)>,
-    late_timeout_ms: u64,
-    now: u64,
-) -> Moves {
+/// Returns the slices whose owner cannot fold them. A silent owner keeps its slices until a round needs them.
+fn list_lost_slices(aggregators: &Aggregators, is_round_live: bool, late_timeout_ms: u64, now: u64) -> Vec<SliceIndex> {
     let count_aggregators =
         |liveness| aggregators.iterate_entries().filter(|(_, entry)| entry.liveness == liveness).count();
     let is_majority_down = count_aggregators(Liveness::Down) > count_aggregators(Liveness::Up);
@@ -176,53 +154,56 @@ fn plan_evacuation(
         _ if owner.is_draining => true,
         Liveness::Down => {
             let timeout_ms = if owner.has_exited() { timeout_ms } else { timeout_ms.max(late_timeout_ms) };
-            live.is_some() && now - owner.reported_at.max(observed_since) >= timeout_ms
+            is_round_live && now - owner.reported_at.max(observed_since) >= timeout_ms
         }
         Liveness::Up => !owner.can_own(),
         Liveness::Unknown => false,
     };
     let owners = aggregators.owners.iter().enumerate();
     let lost = owners.filter(|(_, owner)| owner.is_none_or(|owner| is_lost(&aggregators[owner])));
-    let lost_slices: Vec<_> = lost.map(|(slice, _)| SliceIndex(slice as u32)).collect();
-    if lost_slices.is_empty() || aggregators.is_any_unknown() {
-        return Vec::new();
-    }
-
-    let final_name = live.and_then(|(live, _)| live.get_final_name());
-    let base_name = live.and_then(|(_, round)| Some(round.acceptance.as_ref()?.name));
-    let mut loads = list_loads(aggregators, state);
-    let choose_owner = |slice| {
-        let get_cost = |position: usize| {
-            let load: &Load = &loads[position];
-            let is_held = |name: Option<_>| {
-                name.is_some_and(|name| aggregators[load.index].sums.contains(&SumKey { name, slice }))
-            };
-            // The holder of the result has nothing left to do, and the holder of the base wins a tie.
-            match () {
-                () if is_held(final_name) => 0.0,
-                () if !load.has_room() => f64::INFINITY,
-                () => load.get_duration(1) - if is_held(base_name) { 0.5 } else { 0.0 },
-            }
-        };
-        let position = find_minimum(loads.len(), get_cost).expect("a candidate exists");
-        loads[position].slices.push(slice);
-        (slice, loads[position].index)
-    };
-    lost_slices.into_iter().map(choose_owner).collect()
+    if aggregators.is_any_unknown() { Vec::new() } else { lost.map(|(slice, _)| SliceIndex(slice as u32)).collect() }
 }
 
-/// Evens out the durations of the working aggregators, while no round has work to lose.
-fn plan_balance(mut loads: Vec<Load>) -> Moves {
-    let get_excess = |load: &Load| if load.slices.len() > load.slice_limit { f64::MAX } else { load.get_duration(0) };
-    let get_cost = |load: &Load| if load.has_room() { load.get_duration(1) } else { f64::INFINITY };
-    let mut moves = Moves::new();
-    while let Some(donor) = find_minimum(loads.len(), |position| -get_excess(&loads[position]))
-        && let Some(recipient) = find_minimum(loads.len(), |position| get_cost(&loads[position]))
-        && get_cost(&loads[recipient]) < get_excess(&loads[donor])
-    {
-        let slice = loads[donor].slices.pop().expect("a donor has a slice");
-        loads[recipient].slices.push(slice);
-        moves.push((slice, loads[recipient].index));
+/// Gives each lost slice to the aggregator that would then finish first, so that the work spreads over all of them.
+fn plan_evacuation(
+    aggregators: &Aggregators,
+    mut shares: Shares,
+    live: Option<(&LiveState, &Round)>,
+    lost_slices: &[SliceIndex],
+) -> Moves {
+    let final_name = live.and_then(|(live, _)| live.get_final_name());
+    let base_name = live.and_then(|(_, round)| Some(round.acceptance.as_ref()?.name));
+    let choose_owner = |&slice: &SliceIndex| {
+        let get_cost = |position: usize| {
+            let share = &shares.entries[position];
+            let aggregator = Some(&aggregators[share.index]).filter(|aggregator| aggregator.can_own())?;
+            let is_held = |name: Option<_>| name.is_some_and(|name| aggregator.sums.contains(&SumKey { name, slice }));
+            // The holder of the result has nothing left to do, and the holder of the base wins a tie.
+            match () {
+                () if is_held(final_name) => Some(0.0),
+                // A slice takes no space between rounds.
+                () if shares.count_replica_slots(position, 1).is_none() => live.is_none().then_some(f64::INFINITY),
+                () => Some(share.get_duration(1) - if is_held(base_name) { 0.5 } else { 0.0 }),
+            }
+        };
+        let position = find_minimum(shares.entries.len(), get_cost)?;
+        shares.entries[position].owned_count += 1;
+        Some((slice, shares.entries[position].index))
+    };
+    lost_slices.iter().filter_map(choose_owner).collect()
+}
+
+/// Evens out the durations of the working aggregators, as far as their disks allow.
+fn plan_balance(aggregators: &Aggregators, current: &Shares) -> Option<Moves> {
+    let target = current.clone().balance_durations(current.count_slices())?.fit_replicas()?;
+    if current.has_disk_space() && target.compute_imbalance() >= current.compute_imbalance() {
+        return None;
     }
-    moves
+    let (mut slices, mut recipients) = (Vec::new(), Vec::new());
+    for share in &target.entries {
+        let owned = &aggregators[share.index].slices;
+        slices.extend(owned.iter().skip(share.owned_count));
+        recipients.extend(std::iter::repeat_n(share.index, share.owned_count.saturating_sub(owned.len())));
+    }
+    Some(slices.into_iter().zip(recipients).collect())
 }

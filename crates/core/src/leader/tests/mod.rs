@@ -1,9 +1,11 @@
 //! Tests of the leader against scripted aggregators. The simulator tests it against real fold engines.
 
+mod capacity;
 mod placement;
 mod requests;
 mod rounds;
 mod sites;
+mod status;
 
 use std::collections::BTreeSet;
 

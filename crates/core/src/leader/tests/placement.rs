@@ -2,7 +2,9 @@
 
 use super::*;
 use crate::cluster::ClusterState;
+use crate::cluster::tests::LANE_COUNT;
 use crate::geometry::{Geometry, RoundKind};
+use crate::protocol::report::SUM_FILE_OVERHEAD_BYTES;
 use crate::protocol::view::NodeState;
 
 #[test]
@@ -64,7 +66,7 @@ fn repair_kept_rounds_with_bounded_concurrency() {
     harness.run_round();
     harness.scripts[0].sums.clear();
     harness.start_round(None);
-    assert_eq!(harness.get_status().under_replicated_slice_count, 32);
+    assert_eq!(harness.get_status().under_replicated_slice_count, Some(32));
     assert!(harness.execute_copies().iter().all(|&count| count <= 1));
     harness.finish_pass(0);
     for _ in 0..8 {
@@ -258,7 +260,7 @@ fn keep_shares_whose_mean_rates_differ_while_their_peaks_do_not() {
 #[test]
 fn give_no_larger_share_to_an_aggregator_without_the_disk_space() {
     let mut harness = start_timed_round([1.0, 1.0, 1.0, 2.0]);
-    harness.scripts[3].resources.disk_available_bytes = get_share_bytes(&harness.fixture.state) as u64;
+    harness.scripts[3].resources.disk_available_bytes = LANE_COUNT + 8 * SUM_FILE_OVERHEAD_BYTES;
     advance_timed_round(&mut harness, 40);
     harness.finish_pass(0);
     assert_eq!(harness.count_slices(), [8; 4]);

@@ -149,11 +149,11 @@ fn keep_old_round_while_a_reader_pins_it() {
 }
 
 #[test]
-fn refuse_round_that_a_disk_cannot_hold() {
+fn refuse_round_that_the_disks_cannot_hold() {
     let mut harness = Harness::new(8, 4, 8);
     let share_bytes = LANE_COUNT + 2 * SUM_FILE_OVERHEAD_BYTES;
     let mut open_round = |available_bytes, pass_size| {
-        harness.scripts[3].resources.disk_available_bytes = available_bytes;
+        harness.scripts.iter_mut().for_each(|script| script.resources.disk_available_bytes = available_bytes);
         harness.run_for(REPORT_INTERVAL_MS);
         let request = Request::OpenRound { request_id: harness.sequence, options: build_options(pass_size) };
         let code = harness.get_error_code(&Identity::Operator, request);

@@ -73,7 +73,8 @@ pub async fn start_until_ready(
                 None if needs_leader && !is_election_overdue => false,
                 _ if !is_running => return Err(node.build_exit_error()),
                 Some(Some(member)) => {
-                    !matches!(member.state, NodeState::Down | NodeState::CatchingUp) && node.is_serving(&tls).await?
+                    !matches!(member.state, NodeState::Down | NodeState::Unknown | NodeState::CatchingUp)
+                        && node.is_serving(&tls).await?
                 }
                 None if needs_leader => false,
                 None if node.role == NodeRole::Coordinator => node.is_serving(&tls).await?,

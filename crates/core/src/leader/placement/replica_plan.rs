@@ -1,0 +1,113 @@
+//! Which aggregator gets the second copy of each slice's sums in the live round.
+
+use super::Shares;
+use crate::ids::SliceIndex;
+use crate::leader::aggregators::{Aggregator, AggregatorIndex, Aggregators};
+use crate::leader::capacity::SliceCosts;
+use crate::protocol::assignment::Replica;
+
+#[derive(Default)]
+pub(in crate::leader) struct ReplicaPlan {
+    /// `None` between rounds.
+    pub costs: Option<SliceCosts>,
+    /// By slice. Empty until every aggregator has reported to this leader or has timed out.
+    destinations: Vec<Option<AggregatorIndex>>,
+    /// The aggregators that could store when the plan was made.
+    ring: Vec<AggregatorIndex>,
+    pub is_outdated: bool,
+    /// A slice with a working owner has no replica.
+    pub is_incomplete: bool,
+}
+
+impl ReplicaPlan {
+    pub fn get_destination(&self, slice: SliceIndex) -> Option<AggregatorIndex> {
+        self.destinations.get(slice.0 as usize).copied().flatten()
+    }
+}
+
+impl Aggregators {
+    /// Follows the changes of owners and of working aggregators. A replica stays where it is unless it must move, or
+    /// an aggregator has joined.
+    pub(in crate::leader) fn plan_replicas(&mut self, costs: SliceCosts) {
+        let (ring, plan) = (self.build_ring(), &self.replica_plan);
+        if self.is_any_unknown() || (ring == plan.ring && !plan.is_outdated && !plan.is_incomplete) {
+            return;
+        }
+        let shares = Shares::new(self, costs, Aggregator::can_store);
+        let find_position = |index: Option<AggregatorIndex>| ring.binary_search(&index?).ok();
+        let get_domain = |position: usize| shares.entries[position].domain_index;
+        let owners: Vec<_> = self.owners.iter().copied().map(find_position).collect();
+        let has_joined = ring.iter().any(|index| plan.ring.binary_search(index).is_err());
+
+        let mut replicas = vec![None; owners.len()];
+        let mut counts = vec![0; ring.len()];
+        for (slice, &previous) in plan.destinations.iter().enumerate().filter(|_| !has_joined) {
+            if let (Some(owner), Some(replica)) = (owners[slice], find_position(previous))
+                && get_domain(owner) != get_domain(replica)
+                && Some(counts[replica]) < shares.count_replica_slots(replica, 0)
+            {
+                replicas[slice] = Some(replica);
+                counts[replica] += 1;
+            }
+        }
+        let mut quotas = counts.clone();
+        shares.distribute_replicas(&mut quotas);
+
+        let mut is_incomplete = false;
+        // Only one failure domain can be left with both slices and quota, so a rejected partner stays unsuitable.
+        let mut partners = 0..owners.len();
+        for (slice, &owner) in owners.iter().enumerate() {
+            let Some(owner) = owner.filter(|_| replicas[slice].is_none()) else { continue };
+            let is_remote = |position| get_domain(position) != get_domain(owner);
+            let has_quota = |&position: &usize| counts[position] < quotas[position];
+            let is_candidate = |index| find_position(Some(index)).filter(has_quota).is_some_and(is_remote);
+            let chosen = self.choose_destination(&ring, ring[owner], SliceIndex(slice as u32), 0, is_candidate);
+            if let Some(position) = find_position(chosen) {
+                replicas[slice] = Some(position);
+                counts[position] += 1;
+            } else if let Some(local) = (0..ring.len()).find(has_quota)
+                && let Some(partner) = partners
+                    .find(|&other| owners[other].is_some_and(is_remote) && replicas[other].is_some_and(is_remote))
+            {
+                replicas[slice] = replicas[partner].replace(local);
+                counts[local] += 1;
+            } else {
+                is_incomplete = true;
+            }
+        }
+
+        let destinations: Vec<_> = replicas.into_iter().map(|position| Some(ring[position?])).collect();
+        if destinations != plan.destinations {
+            self.mark_all_assignments_changed();
+        }
+        for (index, aggregator) in self.iterate_entries_mut() {
+            aggregator.replica_count = find_position(Some(index)).map_or(0, |position| counts[position]);
+        }
+        self.replica_plan = ReplicaPlan { costs: Some(costs), destinations, ring, is_outdated: false, is_incomplete };
+    }
+
+    pub(in crate::leader) fn list_replicas(&self, owner: &Aggregator) -> Vec<Replica> {
+        let describe_replica = |&slice: &SliceIndex| {
+            let spec = &self[self.replica_plan.get_destination(slice)?].spec;
+            Some(Replica { slice, node: spec.name.clone(), address: spec.private_address.clone() })
+        };
+        owner.slices.iter().filter_map(describe_replica).collect()
+    }
+
+    /// Returns the disk space that neither the slices nor the replicas of `aggregator` need in the live round.
+    pub(in crate::leader) fn count_spare_bytes(&self, aggregator: &Aggregator) -> u64 {
+        let reserved_bytes = self.replica_plan.costs.map_or(0, |costs| {
+            aggregator.slices.len() as u64 * costs.owner_bytes + aggregator.replica_count as u64 * costs.replica_bytes
+        });
+        aggregator
+            .resources
+            .as_ref()
+            .map_or(0, |resources| resources.disk_available_bytes.saturating_sub(reserved_bytes))
+    }
+
+    /// Returns the disk space for the replicas of `aggregator` beyond one for each slice that it owns.
+    pub(in crate::leader) fn count_surplus_replica_bytes(&self, aggregator: &Aggregator) -> u64 {
+        let surplus_count = aggregator.replica_count.saturating_sub(aggregator.slices.len());
+        self.replica_plan.costs.map_or(0, |costs| surplus_count as u64 * costs.replica_bytes)
+    }
+}

@@ -1,0 +1,170 @@
+//! How many slices each aggregator owns and replicates: in proportion to its speed, as far as the disks allow.
+
+use std::collections::BTreeMap;
+
+use crate::failure_domain::get_failure_domain;
+use crate::leader::aggregators::{Aggregator, AggregatorIndex, Aggregators};
+use crate::leader::capacity::SliceCosts;
+
+#[derive(Clone)]
+pub(in crate::leader) struct Share {
+    pub index: AggregatorIndex,
+    pub domain_index: usize,
+    pub owned_count: usize,
+    pub speed: f64,
+    can_own: bool,
+    available_bytes: u64,
+}
+
+impl Share {
+    /// Returns the relative time to fold its slices and `added_count` more.
+    pub fn get_duration(&self, added_count: usize) -> f64 {
+        (self.owned_count + added_count) as f64 / self.speed
+    }
+}
+
+#[derive(Clone)]
+pub(in crate::leader) struct Shares {
+    /// In the order of the aggregators' indexes.
+    pub entries: Vec<Share>,
+    domain_count: usize,
+    costs: SliceCosts,
+}
+
+/// Returns the position below `count` with the lowest cost. A position without a cost is not eligible.
+pub(super) fn find_minimum(count: usize, get_cost: impl Fn(usize) -> Option<f64>) -> Option<usize> {
+    let costs = (0..count).filter_map(|position| Some((position, get_cost(position)?)));
+    costs.min_by(|left, right| left.1.total_cmp(&right.1)).map(|(position, _)| position)
+}
+
+impl Shares {
+    /// Returns the current shares of the aggregators for which `is_included` holds.
+    pub fn new(aggregators: &Aggregators, costs: SliceCosts, is_included: impl Fn(&Aggregator) -> bool) -> Self {
+        let mut domain_indexes = BTreeMap::new();
+        let mut entries = Vec::new();
+        for (index, aggregator) in aggregators.iterate_entries().filter(|(_, entry)| is_included(entry)) {
+            let domain_count = domain_indexes.len();
+            entries.push(Share {
+                index,
+                domain_index: *domain_indexes.entry(get_failure_domain(&aggregator.spec)).or_insert(domain_count),
+                owned_count: aggregator.slices.len(),
+                speed: aggregator.speed,
+                can_own: !aggregator.is_unreachable,
+                available_bytes: aggregator.get_available_bytes(),
+            });
+        }
+        Self { entries, domain_count: domain_indexes.len(), costs }
+    }
+
+    pub fn count_slices(&self) -> usize {
+        self.entries.iter().map(|share| share.owned_count).sum()
+    }
+
+    /// Returns how many replicas fit on a disk beside its slices and `added_count` more, if those fit.
+    pub fn count_replica_slots(&self, position: usize, added_count: usize) -> Option<usize> {
+        let share = &self.entries[position];
+        let owned_count = share.owned_count + added_count;
+        let spare_bytes = share.available_bytes.checked_sub(owned_count as u64 * self.costs.owner_bytes)?;
+        (share.can_own || added_count == 0)
+            .then(|| (spare_bytes / self.costs.replica_bytes).min(u32::MAX.into()) as usize)
+    }
+
+    fn sum_by_domain(&self, get_count: impl Fn(usize) -> usize) -> Vec<usize> {
+        let mut sums = vec![0; self.domain_count];
+        for (position, share) in self.entries.iter().enumerate() {
+            sums[share.domain_index] += get_count(position);
+        }
+        sums
+    }
+
+    /// Returns for how many slices each failure domain can hold a copy, the owned ones included.
+    fn list_domain_capacities(&self) -> Vec<usize> {
+        self.sum_by_domain(|position| {
+            self.entries[position].owned_count + self.count_replica_slots(position, 0).unwrap_or(0)
+        })
+    }
+
+    /// Returns whether every slice fits on its owner's disk and on one in another failure domain.
+    pub fn has_disk_space(&self) -> bool {
+        let slice_count = self.count_slices();
+        let copy_count: usize = self.list_domain_capacities().into_iter().map(|count| count.min(slice_count)).sum();
+        copy_count >= 2 * slice_count
+            && (0..self.entries.len()).all(|position| self.count_replica_slots(position, 0).is_some())
+    }
+
+    fn find_recipient(&self, is_eligible: impl Fn(usize) -> bool) -> Option<usize> {
+        find_minimum(self.entries.len(), |position| {
+            self.count_replica_slots(position, 1)?;
+            is_eligible(position).then(|| self.entries[position].get_duration(1))
+        })
+    }
+
+    fn find_donor(&self, is_eligible: impl Fn(&Share) -> bool) -> Option<usize> {
+        find_minimum(self.entries.len(), |position| {
+            let share = &self.entries[position];
+            (share.owned_count > 0 && is_eligible(share)).then(|| -share.get_duration(0))
+        })
+    }
+
+    pub fn move_slice(&mut self, donor: usize, recipient: usize) {
+        self.entries[donor].owned_count -= 1;
+        self.entries[recipient].owned_count += 1;
+    }
+
+    /// Returns shares of `slice_count` slices with even durations, if the owners' disks hold them.
+    pub fn balance_durations(mut self, slice_count: usize) -> Option<Self> {
+        for share in &mut self.entries {
+            share.owned_count = (share.owned_count as u64).min(share.available_bytes / self.costs.owner_bytes) as usize;
+        }
+        for _ in self.count_slices()..slice_count {
+            let recipient = self.find_recipient(|_| true)?;
+            self.entries[recipient].owned_count += 1;
+        }
+        while let (Some(donor), Some(recipient)) = (self.find_donor(|_| true), self.find_recipient(|_| true))
+            && self.entries[recipient].get_duration(1) < self.entries[donor].get_duration(0)
+        {
+            self.move_slice(donor, recipient);
+        }
+        Some(self)
+    }
+
+    /// Returns shares that also leave space for the replicas, if any do. Owning a slice takes more space than
+    /// replicating it, so slices move to the failure domains that can hold a copy of every slice anyway.
+    pub fn fit_replicas(mut self) -> Option<Self> {
+        let slice_count = self.count_slices();
+        while !self.has_disk_space() {
+            let capacities = self.list_domain_capacities();
+            let donor = self.find_donor(|share| capacities[share.domain_index] < slice_count)?;
+            let recipient = self.find_recipient(|position| {
+                let [before, after] = [0, 1].map(|count| self.count_replica_slots(position, count).unwrap_or(0));
+                capacities[self.entries[position].domain_index] + 1 + after >= slice_count + before
+            })?;
+            self.move_slice(donor, recipient);
+        }
+        Some(self)
+    }
+
+    /// Returns a measure that each move of `balance_durations` lowers. Moving only to a lower value excludes cycles.
+    pub fn compute_imbalance(&self) -> f64 {
+        self.entries.iter().map(|share| share.owned_count as f64 * share.get_duration(1)).sum()
+    }
+
+    /// Adds to `replica_counts` until there is one replica for each slice, or no disk can take another.
+    pub fn distribute_replicas(&self, replica_counts: &mut [usize]) {
+        let slice_count = self.count_slices();
+        let slot_counts: Vec<_> =
+            (0..self.entries.len()).map(|position| self.count_replica_slots(position, 0).unwrap_or(0)).collect();
+        let mut copy_counts =
+            self.sum_by_domain(|position| self.entries[position].owned_count + replica_counts[position]);
+        for _ in replica_counts.iter().sum()..slice_count {
+            let get_cost = |position: usize| {
+                let (share, count) = (&self.entries[position], replica_counts[position]);
+                (count < slot_counts[position] && copy_counts[share.domain_index] < slice_count)
+                    .then(|| (count + 1) as f64 / share.speed)
+            };
+            let Some(position) = find_minimum(self.entries.len(), get_cost) else { return };
+            replica_counts[position] += 1;
+            copy_counts[self.entries[position].domain_index] += 1;
+        }
+    }
+}

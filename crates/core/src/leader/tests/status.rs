@@ -1,0 +1,76 @@
+//! What `status` says when the leader knows little, and when rounds do not commit.
+
+use super::*;
+use crate::leader::build_leaderless_status;
+use crate::protocol::control::{RoundChange, Schedule};
+use crate::protocol::view::{Health, NodeState};
+
+#[test]
+fn show_unknown_without_a_leader_and_before_the_first_reports() {
+    let mut harness = Harness::new(2, 4, 8);
+    harness.run_round();
+    harness.start_round(None);
+    harness.replace_leader();
+    for status in [build_leaderless_status(&harness.fixture.state), harness.get_status()] {
+        assert_eq!((status.health, status.under_replicated_slice_count), (Health::Unknown, None));
+        assert!(status.nodes.iter().all(|node| node.state == NodeState::Unknown && node.slice_count == 2));
+        assert_eq!(status.live_round.unwrap().done_fraction, None);
+        assert_eq!(status.warnings, [""; 0]);
+    }
+}
+
+#[test]
+fn mention_deletion_only_when_every_aggregator_has_reported_without_a_copy() {
+    let mut harness = Harness::new(2, 4, 8);
+    harness.run_round();
+    harness.scripts.iter_mut().for_each(|script| script.sums.clear());
+    for (is_silent, has_unreadable_sum, is_expected) in
+        [(true, false, false), (false, true, false), (false, false, true)]
+    {
+        harness.scripts[0].is_silent = is_silent;
+        harness.scripts[0].resources.has_unreadable_sum = has_unreadable_sum;
+        harness.run_for(3000);
+        let warnings = harness.get_status().warnings.join("\n");
+        assert!(warnings.contains("no readable copy"));
+        assert_eq!(warnings.contains("delete"), is_expected, "{warnings}");
+    }
+}
+
+#[test]
+fn give_one_warning_for_all_silent_aggregators() {
+    let mut harness = Harness::new(2, 12, 12);
+    harness.scripts[..8].iter_mut().for_each(|script| script.is_silent = true);
+    harness.run_for(3000);
+    let status = harness.get_status();
+    assert_eq!((status.health, status.warnings.len()), (Health::Degraded, 1));
+}
+
+#[test]
+fn report_degraded_while_the_scheduled_rounds_keep_aborting() {
+    let mut harness = Harness::new(2, 4, 8);
+    let schedule = Schedule { every_ms: 1, options: build_options(None), is_base_latest: false };
+    harness.call(&Identity::Operator, Request::SetSchedule(Some(schedule)));
+    for expected in [Health::Healthy, Health::Healthy, Health::Degraded] {
+        harness.run_for(REPORT_INTERVAL_MS);
+        harness.fixture.change_round(RoundChange::Abort);
+        assert_eq!(harness.get_status().health, expected);
+    }
+    harness.run_for(REPORT_INTERVAL_MS);
+    harness.fixture.offer_updates([1, 2]);
+    harness.finish_pass(0);
+    assert_eq!(harness.get_status().health, Health::Healthy);
+}
+
+#[test]
+fn count_the_sites_that_can_still_offer_toward_the_progress() {
+    let mut harness = Harness::new(4, 2, 1);
+    harness.fixture.open_round(build_options(None));
+    harness.fixture.offer_updates([1]);
+    harness.scripts[0].progress.slices = vec![(SliceIndex(0), 1.0)];
+    harness.run_for(REPORT_INTERVAL_MS);
+    assert_eq!(harness.get_status().live_round.unwrap().done_fraction, Some(0.25));
+    harness.fixture.offer_updates([2, 3]);
+    let live = harness.get_status().live_round.unwrap();
+    assert_eq!(live.done_fraction, Some(0.25));
+    assert!(live.findings[0].contains("an offer from site 4"));
+}

@@ -1,0 +1,92 @@
+//! The conditions that need an operator, each with its remedy. One warning covers all nodes or rounds in a condition.
+
+use std::collections::BTreeSet;
+
+use super::Leader;
+use super::copies::find_kept_digest;
+use super::explain::format_list;
+use crate::cluster::ClusterState;
+use crate::protocol::view::{ClusterStatus, NodeState};
+
+/// Fewer storable rounds than this cause a warning. At one round in 20 minutes, they last 33 hours.
+const MIN_STORABLE_ROUND_COUNT: u64 = 100;
+/// This many aborted rounds in a row mean that training has stopped.
+pub(super) const STOPPED_ABORT_COUNT: u32 = 3;
+
+/// `predicates` has the sentence's continuation for one node and for several.
+fn describe_nodes<'a>(names: impl Iterator<Item = &'a String>, predicates: [&str; 2]) -> Option<String> {
+    let names: Vec<_> = names.collect();
+    Some(format!("{} {}", format_list(&names)?, predicates[usize::from(names.len() > 1)]))
+}
+
+impl Leader {
+    pub(super) fn list_warnings(&self, state: &ClusterState, status: &ClusterStatus) -> Vec<String> {
+        let select_nodes = |state| status.nodes.iter().filter(move |node| node.state == state).map(|node| &node.name);
+        let mut warnings = Vec::new();
+        warnings.extend(status.opening_error.iter().map(|error| format!("no round can open: {error}")));
+        if status.consecutive_abort_count >= STOPPED_ABORT_COUNT {
+            let count = status.consecutive_abort_count;
+            warnings.push(format!("the last {count} rounds were aborted; `round show` gives the reasons"));
+        }
+        warnings.extend(describe_nodes(
+            select_nodes(NodeState::Down),
+            [
+                "is down; start it, or replace it with `node add` and `node remove`",
+                "are down; start them, or replace them with `node add` and `node remove`",
+            ],
+        ));
+        let aggregators = self.aggregators.iterate_entries().map(|(_, aggregator)| aggregator);
+        warnings.extend(describe_nodes(
+            aggregators.clone().filter(|entry| entry.is_up() && entry.is_disk_failing()).map(|entry| &entry.spec.name),
+            [
+                "cannot write to its disk; free space or replace the disk",
+                "cannot write to their disks; free space or replace the disks",
+            ],
+        ));
+        let unreachable = aggregators.filter(|entry| entry.is_up() && entry.is_unreachable);
+        warnings.extend(
+            format_list(unreachable.map(|entry| format!("{} ({})", entry.spec.name, entry.spec.public_address)))
+                .map(|names| format!("sites or other aggregators cannot reach {names}; check the network")),
+        );
+        if self.is_round_waiting_for_space() {
+            warnings
+                .push("the live round is waiting for disk space; free some, or add aggregators with `node add`".into());
+        }
+        warnings.extend(self.describe_unreadable_rounds(state));
+        if let Some(count @ 1..MIN_STORABLE_ROUND_COUNT) = status.rounds_until_disk_full {
+            warnings.push(format!(
+                "rounds left before the disks are full: {count}; limit the kept rounds with `settings set \
+                 --keep-rounds`, or add aggregators with `node add`"
+            ));
+        }
+        warnings
+    }
+
+    /// Returns whether a slice of the live round has no disk with space for its owner or its replica.
+    pub(super) fn is_round_waiting_for_space(&self) -> bool {
+        let is_blocked = self.aggregators.replica_plan.is_incomplete || self.placement_timers.is_evacuation_blocked;
+        is_blocked && self.aggregators.can_replicate()
+    }
+
+    /// Mentions deletion only when every aggregator has reported all that it holds.
+    fn describe_unreadable_rounds(&self, state: &ClusterState) -> Option<String> {
+        if self.aggregators.is_any_unknown() {
+            return None;
+        }
+        let unreadable_keys = self.replication.repair_keys.iter().filter(|&&key| {
+            find_kept_digest(state, key)
+                .is_some_and(|digest| self.aggregators.iterate_valid_copies(key, digest).next().is_none())
+        });
+        let rounds: BTreeSet<_> = unreadable_keys.map(|key| key.name.round).collect();
+        let noun = if rounds.len() > 1 { "rounds" } else { "round" };
+        let subject = format!("slices of {noun} {} have no readable copy", format_list(rounds.iter().rev())?);
+        let holders = self.aggregators.iterate_entries().filter(|(_, entry)| entry.may_have_unreported_sum());
+        Some(match format_list(holders.map(|(_, entry)| &entry.spec.name)) {
+            Some(names) => format!("{subject} now; start or restart {names}, which may hold them"),
+            None => format!(
+                "{subject} on any aggregator; check that each runs on its own data directory, and only if both \
+                 disks are lost, use `round delete`"
+            ),
+        })
+    }
+}

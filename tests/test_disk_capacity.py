@@ -1,0 +1,75 @@
+"""Aggregators with a `--disk-limit`: where slices go, when rounds are refused, and what resolves that."""
+
+import pytest
+
+from tests.support.command import EXIT_REFUSED, run_shardfold, wait_until
+from tests.support.monitor import fetch_metrics
+from tests.support.resources import list_files
+from tests.support.workload import Workload
+
+SLICE_COUNT = 12
+ELEMENT_COUNT = 120_000
+FILE_OVERHEAD_BYTES = 8192
+RESULT_BYTES = 4 * ELEMENT_COUNT + SLICE_COUNT * FILE_OVERHEAD_BYTES
+
+
+@pytest.fixture
+def workload(tmp_path):
+    return Workload(tmp_path / "updates", [1, 2], ELEMENT_COUNT)
+
+
+def measure_stored_bytes(cluster, node):
+    return sum(list_files(cluster.get_data_directory(node)).values())
+
+
+def run_rounds_until_full(cluster, workload, expected_count):
+    for remaining_count in range(expected_count, -1, -1):
+        wait_until(
+            lambda: cluster.get_status()["rounds_until_disk_full"],
+            f"space for {remaining_count} rounds",
+            lambda count, expected=remaining_count: count == expected,
+        )
+        if remaining_count:
+            workload.run_round(cluster)
+
+
+def test_added_nodes_resolve_full_disks(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, slices=SLICE_COUNT, disk_limit=RESULT_BYTES)
+    run_rounds_until_full(cluster, workload, expected_count=2)
+    cluster.run_command("round", "open").expect_error(EXIT_REFUSED, "two failure domains", "node add")
+    status = cluster.get_status()
+    assert (status["health"], status["opening_error"]["code"]) == ("degraded", "disk_full")
+    wait_until(
+        lambda: fetch_metrics(cluster, cluster.get_leader()).get("shardfold_cluster_can_open_round") == 0,
+        "metric of the refusal",
+    )
+
+    run_shardfold("node", "add", cluster.directory).expect_success()
+    assert "a new failure domain" in cluster.get_status()["opening_error"]["message"]
+    run_shardfold("node", "add", cluster.directory).expect_success()
+    run_rounds_until_full(cluster, workload, expected_count=1)
+    assert (
+        max(measure_stored_bytes(cluster, node) for node in cluster.list_nodes("aggregator")) <= RESULT_BYTES
+    )
+
+
+def test_one_full_disk_blocks_no_round(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, aggregators=2, slices=SLICE_COUNT)
+    run_shardfold("node", "add", cluster.directory, "--disk-limit", RESULT_BYTES).expect_success()
+    for _ in range(4):
+        workload.run_round(cluster)
+    assert 0 < measure_stored_bytes(cluster, "aggregator-2") <= RESULT_BYTES
+    cluster.wait_until_healthy()
+
+
+def test_lone_aggregator_of_a_failure_domain_stays_within_its_limit(start_cluster, workload):
+    disk_limit = int(2.9 * RESULT_BYTES)
+    options = {"aggregators": 4, "aggregators_per_domain": 3, "slices": SLICE_COUNT, "disk_limit": disk_limit}
+    cluster = start_cluster(workload.model_path, workload.sites, **options)
+    run_rounds_until_full(cluster, workload, expected_count=2)
+    assert cluster.run_command("round", "open").expect_error(EXIT_REFUSED)["error"] == "disk_full"
+    assert measure_stored_bytes(cluster, "aggregator-3") <= disk_limit
+
+    run_shardfold("node", "add", cluster.directory).expect_success()
+    workload.run_round(cluster)
+    assert measure_stored_bytes(cluster, "aggregator-3") <= disk_limit
