@@ -2,13 +2,16 @@
 //!
 //! A writer sends a `Hello` before its first message, and a reader takes it before it returns one.
 
+use std::future::poll_fn;
 use std::io;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use shardfold_core::protocol::hello::Hello;
+use tokio::sync::mpsc;
 
 use crate::stream::{StreamReader, StreamWriter};
+use crate::stripe::{StripeReader, StripeWriter};
 
 const HEADER_BYTES: usize = size_of::<u32>();
 /// A frame buffer starts at this size at most, and keeps at most this capacity between frames.
@@ -68,16 +71,44 @@ impl FrameDecoder {
     }
 }
 
+struct Input {
+    stream: StreamReader,
+    stripes: Option<Box<StripeReader>>,
+}
+
+impl Input {
+    /// Cancel safe.
+    async fn read_some(&mut self, output: &mut [u8]) -> io::Result<usize> {
+        poll_fn(|context| match &mut self.stripes {
+            Some(stripes) => stripes.poll_read_some(context, &mut self.stream, output),
+            None => self.stream.poll_read_some(context, output),
+        })
+        .await
+    }
+}
+
 /// The receiving half of a connection. The end of the stream is an `UnexpectedEof` error.
 pub struct FrameReader {
-    stream: StreamReader,
+    input: Input,
     decoder: FrameDecoder,
     peer_hello: Option<Hello>,
 }
 
 impl FrameReader {
     pub(crate) fn new(stream: StreamReader) -> Self {
-        Self { stream, decoder: FrameDecoder::default(), peer_hello: None }
+        Self { input: Input { stream, stripes: None }, decoder: FrameDecoder::default(), peer_hello: None }
+    }
+
+    /// Continues the stream on the readers that are sent to the returned channel. The peer calls
+    /// `FrameWriter::add_stripe` at this position of the stream.
+    pub fn accept_stripes(&mut self) -> mpsc::UnboundedSender<FrameReader> {
+        let (sender, arrivals) = mpsc::unbounded_channel();
+        self.input.stripes = Some(Box::new(StripeReader::new(arrivals)));
+        sender
+    }
+
+    pub(crate) fn into_stream(self) -> StreamReader {
+        self.input.stream
     }
 
     /// Returns `None` until a message has been read.
@@ -97,7 +128,7 @@ impl FrameReader {
     /// Reads some bytes of a frame, and returns the message if they complete it.
     pub(crate) async fn read_fragment<T: DeserializeOwned>(&mut self, max_bytes: usize) -> io::Result<Option<T>> {
         let max_bytes = if self.peer_hello.is_some() { max_bytes } else { MAX_HELLO_BYTES };
-        let byte_count = self.stream.read_some(self.decoder.get_unfilled(max_bytes)?).await?;
+        let byte_count = self.input.read_some(self.decoder.get_unfilled(max_bytes)?).await?;
         self.decoder.mark_filled(byte_count);
         let is_complete = self.decoder.get_unfilled(max_bytes)?.is_empty();
         if is_complete && self.peer_hello.is_none() {
@@ -111,7 +142,7 @@ impl FrameReader {
     pub async fn read_payload(&mut self, payload: &mut [u8]) -> io::Result<()> {
         let mut filled_count = 0;
         while filled_count < payload.len() {
-            filled_count += self.stream.read_some(&mut payload[filled_count..]).await?;
+            filled_count += self.input.read_some(&mut payload[filled_count..]).await?;
         }
         Ok(())
     }
@@ -119,13 +150,14 @@ impl FrameReader {
     /// Fills a prefix of `payload` and returns its length, which is 0 only for an empty `payload`. The rest of
     /// `payload` may be overwritten. Cancel safe.
     pub async fn read_partial_payload(&mut self, payload: &mut [u8]) -> io::Result<usize> {
-        if payload.is_empty() { Ok(0) } else { self.stream.read_some(payload).await }
+        if payload.is_empty() { Ok(0) } else { self.input.read_some(payload).await }
     }
 }
 
 /// The sending half of a connection.
 pub struct FrameWriter {
     stream: StreamWriter,
+    stripes: Option<Box<StripeWriter>>,
     queue: Vec<u8>,
     /// How many bytes of `queue` the stream has taken.
     sent_count: usize,
@@ -134,7 +166,13 @@ pub struct FrameWriter {
 
 impl FrameWriter {
     pub(crate) fn new(stream: StreamWriter) -> Self {
-        Self { stream, queue: Vec::new(), sent_count: 0, has_queued_hello: false }
+        Self { stream, stripes: None, queue: Vec::new(), sent_count: 0, has_queued_hello: false }
+    }
+
+    /// Spreads the stream over one more connection, if `dialer` succeeds. Background tasks then finish each write, and
+    /// dropping the writer discards what they have not sent.
+    pub fn add_stripe(&mut self, dialer: impl Future<Output = io::Result<Self>> + Send + 'static) {
+        self.stripes.get_or_insert_with(|| Box::new(StripeWriter::new())).add_stripe(dialer);
     }
 
     /// Returns the socket, for its options.
@@ -182,18 +220,38 @@ impl FrameWriter {
     pub async fn write_payload_part(&mut self, mut payload: &[u8], has_more: bool) -> io::Result<()> {
         loop {
             self.stream.flush().await?;
-            let queued = &self.queue[self.sent_count..];
-            if queued.is_empty() && payload.is_empty() {
+            if let Some(stripes) = &mut self.stripes {
+                stripes.flush().await?;
+            }
+            if self.sent_count == self.queue.len() && payload.is_empty() {
                 break;
             }
-            let byte_count = self.stream.write_some([queued, payload], has_more)?;
-            let queued_count = byte_count.min(queued.len());
-            self.sent_count += queued_count;
-            payload = &payload[byte_count - queued_count..];
+            payload = self.write_some(payload, has_more)?;
         }
         self.sent_count = 0;
         self.queue.clear();
         self.queue.shrink_to(IDLE_BUFFER_BYTES);
         Ok(())
+    }
+
+    /// Sends or copies the queued frames and `payload`, so that the caller can free it. A completed `flush` must
+    /// precede this call, and another must follow.
+    pub fn start_payload(&mut self, payload: &[u8]) -> io::Result<()> {
+        let rest = self.write_some(payload, false)?;
+        self.queue.extend_from_slice(rest);
+        Ok(())
+    }
+
+    /// Returns the part of `payload` that the stream did not take.
+    fn write_some<'a>(&mut self, payload: &'a [u8], has_more: bool) -> io::Result<&'a [u8]> {
+        let parts = [&self.queue[self.sent_count..], payload];
+        let mut write_primary = || self.stream.write_some(parts, has_more);
+        let byte_count = match &mut self.stripes {
+            Some(stripes) => stripes.write_some(parts, write_primary),
+            None => write_primary(),
+        }?;
+        let queued_count = byte_count.min(parts[0].len());
+        self.sent_count += queued_count;
+        Ok(&payload[byte_count - queued_count..])
     }
 }

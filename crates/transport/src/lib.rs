@@ -2,14 +2,16 @@
 
 mod compression;
 mod control;
+mod dial;
 mod frame;
 mod gcm;
 pub mod monitor;
 pub mod pki;
 mod rate_limiter;
 mod record;
+mod socket;
 mod stream;
-mod tcp_info;
+mod stripe;
 mod tls;
 mod upgrade_notice;
 
@@ -18,5 +20,5 @@ pub use control::{ControlClient, MAX_CONTROL_MESSAGE_BYTES};
 pub use frame::{FrameDecoder, FrameReader, FrameWriter};
 pub use gcm::GcmKey;
 pub use rate_limiter::RateLimiter;
-pub use tcp_info::read_tcp_info;
+pub use socket::{read_round_trip, read_send_memory, read_tcp_info, wait_until_writable};
 pub use tls::{Connection, ExpectedPeer, TlsContext, bind_listener};

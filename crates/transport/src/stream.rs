@@ -1,7 +1,6 @@
 //! The two directions of a TLS session, with large socket operations but no large buffer for each connection.
 
 use std::cell::RefCell;
-use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
@@ -109,9 +108,9 @@ impl StreamReader {
         Self { socket, cipher, surplus: Backlog::default(), partial_record: Backlog::default(), failure: None }
     }
 
-    /// Reads at least one byte into `output`, which must not be empty, and may overwrite the rest. Cancel safe.
-    pub async fn read_some(&mut self, output: &mut [u8]) -> io::Result<usize> {
-        poll_fn(|context| CIPHERTEXT_BUFFER.with_borrow_mut(|buffer| self.poll_read(context, buffer, output))).await
+    /// Reads at least one byte into `output`, which must not be empty, and may overwrite the rest.
+    pub fn poll_read_some(&mut self, context: &mut Context, output: &mut [u8]) -> Poll<io::Result<usize>> {
+        CIPHERTEXT_BUFFER.with_borrow_mut(|buffer| self.poll_read(context, buffer, output))
     }
 
     fn poll_read(&mut self, context: &mut Context, buffer: &mut [u8], output: &mut [u8]) -> Poll<io::Result<usize>> {

@@ -18,6 +18,7 @@ use shardfold_core::ids::NodeName;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
+use crate::dial::connect_socket;
 use crate::frame::{FrameReader, FrameWriter};
 use crate::pki::{self, CertificateInfo, build_credential_error};
 use crate::record::{RecordCipher, convert_tls_error, extract_ciphers};
@@ -138,7 +139,7 @@ impl Dialer {
         };
         let server_name = ServerName::try_from(server_name).expect("the server names are valid DNS names");
         let connection = run_with_timeout(HANDSHAKE_TIMEOUT, "the handshake", async {
-            let socket = TcpStream::connect(address).await?;
+            let socket = connect_socket(address).await?;
             let session = ClientConnection::new(self.0.clone(), server_name).map_err(convert_tls_error)?;
             Connection::complete_handshake(socket, Box::new(session.into())).await
         })

@@ -105,3 +105,47 @@ fn allocate_for_received_bytes_not_the_declared_length() {
     decoder.mark_filled(4);
     assert!(decoder.get_unfilled(usize::MAX).unwrap().len() <= 4096);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_the_order_while_stripes_join() {
+    let [(_, mut writer), (mut reader, _)] = connect_pair().await;
+    let arrivals = reader.accept_stripes();
+    writer.add_stripe(async { Err(io::ErrorKind::ConnectionRefused.into()) });
+    let sending = async {
+        let mut reverse_writers = Vec::new();
+        for (index, payload) in generate_payloads(3).enumerate() {
+            if index % 200 == 100 {
+                let [(_, mut stripe_writer), (mut stripe_reader, reverse_writer)] = connect_pair().await;
+                stripe_writer.send_message(&()).await.unwrap();
+                stripe_reader.read_message::<()>(8).await.unwrap();
+                arrivals.send(stripe_reader).unwrap();
+                writer.add_stripe(async { Ok(stripe_writer) });
+                reverse_writers.push(reverse_writer);
+            }
+            writer.queue_message(&index).unwrap();
+            writer.write_payload(&payload).await.unwrap();
+        }
+        reverse_writers
+    };
+    let receiving = async {
+        for (index, expected) in generate_payloads(3).enumerate() {
+            assert_eq!(reader.read_message::<usize>(8).await.unwrap(), index);
+            let mut payload = vec![0; expected.len()];
+            reader.read_payload(&mut payload).await.unwrap();
+            assert!(payload == expected, "index={index}");
+        }
+    };
+    let (reverse_writers, ()) = tokio::join!(sending, receiving);
+    for stripe in reverse_writers {
+        assert!(shardfold_transport::read_tcp_info(stripe.get_socket()).unwrap().tcpi_bytes_received > 100_000);
+    }
+}
+
+#[tokio::test]
+async fn fail_the_stream_when_a_stripe_closes() {
+    let [(_, _writer), (mut reader, _)] = connect_pair().await;
+    let [peer, (stripe_reader, _)] = connect_pair().await;
+    reader.accept_stripes().send(stripe_reader).unwrap();
+    drop(peer);
+    assert_eq!(reader.read_message::<()>(8).await.unwrap_err().kind(), io::ErrorKind::UnexpectedEof);
+}

@@ -1,0 +1,54 @@
+//! What the kernel knows about a TCP connection.
+
+use std::io;
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use tokio::io::Interest;
+use tokio::net::TcpStream;
+
+/// # Safety
+/// Every bit pattern must be a valid `T`.
+unsafe fn read_option<T>(socket: &TcpStream, level: i32, name: i32) -> io::Result<T> {
+    let (mut value, mut length) = (std::mem::MaybeUninit::<T>::zeroed(), size_of::<T>() as libc::socklen_t);
+    // SAFETY: the kernel writes at most `length` bytes to `value`, and the rest stay zero.
+    unsafe {
+        match libc::getsockopt(socket.as_raw_fd(), level, name, value.as_mut_ptr().cast(), &mut length) {
+            0 => Ok(value.assume_init()),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+}
+
+/// The fields that the kernel lacks are 0.
+pub fn read_tcp_info(socket: &TcpStream) -> io::Result<libc::tcp_info> {
+    // SAFETY: `tcp_info` consists of integers.
+    unsafe { read_option(socket, libc::IPPROTO_TCP, libc::TCP_INFO) }
+}
+
+/// Returns the shortest recent round trip.
+pub fn read_round_trip(socket: &TcpStream) -> io::Result<Duration> {
+    read_tcp_info(socket).map(|info| Duration::from_micros(info.tcpi_min_rtt.min(info.tcpi_rtt).into()))
+}
+
+/// Returns the kernel memory of the bytes that are unsent or unacknowledged.
+pub fn read_send_memory(socket: &TcpStream) -> io::Result<u64> {
+    const INDEX: usize = libc::SK_MEMINFO_WMEM_QUEUED as usize;
+    // SAFETY: the array consists of integers.
+    let counters: [u32; INDEX + 1] = unsafe { read_option(socket, libc::SOL_SOCKET, libc::SO_MEMINFO) }?;
+    Ok(counters[INDEX].into())
+}
+
+/// Unlike `TcpStream::writable`, this asks the kernel, so it follows `TCP_NOTSENT_LOWAT` without a failed write.
+/// Cancel safe.
+pub async fn wait_until_writable(socket: &TcpStream) -> io::Result<()> {
+    let check_socket = || {
+        let descriptors = &mut [PollFd::new(socket, PollFlags::OUT)];
+        match rustix::io::retry_on_intr(|| poll(descriptors, Some(&Timespec::default())))? {
+            0 => Err(io::ErrorKind::WouldBlock.into()),
+            _ => Ok(()),
+        }
+    };
+    socket.async_io(Interest::WRITABLE, check_socket).await
+}
