@@ -6,6 +6,7 @@ mod service;
 mod storage;
 mod types;
 
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
@@ -49,7 +50,7 @@ pub async fn run_coordinator(config: CoordinatorConfig, trust_disk: bool) -> any
         loop {
             let replica = service.get_replica();
             tokio::select! {
-                result = run_replica(&service, &replica, trust_disk) => result.context("Raft has stopped")?,
+                result = run_replica(&service, &replica, &config.data_directory, trust_disk) => result.context("Raft has stopped")?,
                 result = replica.wait_until_retired() => result?,
             }
             tracing::warn!("this disk was replaced earlier, so its Raft state is discarded and fetched again");
@@ -63,17 +64,26 @@ pub async fn run_coordinator(config: CoordinatorConfig, trust_disk: bool) -> any
     server.spawn(serve_connections(listener, tls, service.clone()));
     tokio::select! {
         result = run_replicas => result,
+        () = peers.replaced.cancelled() => {
+            bail!("another process has run as {} at its address since this one started", config.name)
+        }
         result = monitor::run_monitor(&config, &service) => result,
         result = server.join_next() => bail!("the listener has stopped: {result:?}"),
     }
 }
 
-async fn run_replica(service: &Service, replica: &Replica, trust_disk: bool) -> anyhow::Result<()> {
+async fn run_replica(
+    service: &Service,
+    replica: &Replica,
+    data_directory: &Path,
+    trust_disk: bool,
+) -> anyhow::Result<()> {
     let raft = replica.start_raft(trust_disk).await?;
     let result = tokio::select! {
         result = replica.control_elections(raft) => result,
         result = service.lead_when_elected(raft) => result,
         () = replica.ping_voters(raft) => Ok(()),
+        () = replica.probe_disk(raft, data_directory) => Ok(()),
         () = replica.request_handovers() => Ok(()),
     };
     consensus::get_metrics(raft).running_state?;

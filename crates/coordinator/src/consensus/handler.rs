@@ -9,7 +9,7 @@ use shardfold_core::identity::Identity;
 use shardfold_core::ids::NodeName;
 
 use super::Replica;
-use super::peer::{PeerRequest, PeerResponse, RaftRequest};
+use super::peer::{Envelope, PeerRequest, PeerResponse, RaftRequest};
 use crate::storage::{decode_record, encode_record, verify_record};
 use crate::types::{self, NO_RAFT_ID, RaftId, Snapshot, Types, Vote};
 
@@ -28,13 +28,22 @@ impl PeerSession {
     /// Returns the encoded response to an encoded request.
     pub async fn handle_frame(&mut self, replica: &Replica, frame: &[u8]) -> Vec<u8> {
         let result = self.handle_request(replica, frame).await;
-        encode_record(&result.unwrap_or_else(|error| PeerResponse::Refused(error.to_string())))
+        let message = result.unwrap_or_else(|error| PeerResponse::Refused(error.to_string()));
+        encode_record(&Envelope { boot_id: replica.peers.boot_id, message })
     }
 
     async fn handle_request(&mut self, replica: &Replica, frame: &[u8]) -> anyhow::Result<PeerResponse> {
-        match decode_record(frame)? {
-            PeerRequest::Raft { target, request } => {
+        let Envelope { boot_id, message: request } = decode_record(frame)?;
+        if replica.peers.boot_ids.lock().is_replaced(boot_id) {
+            return Ok(PeerResponse::Replaced);
+        }
+        if !matches!(request, PeerRequest::Ping) {
+            replica.check_caller(&self.peer, boot_id).await?;
+        }
+        match request {
+            PeerRequest::Raft { target, caller_address, request } => {
                 self.check_revocation(replica)?;
+                *replica.leader_address.lock() = caller_address;
                 let is_ignored = replica.reachability.lock().is_ignored(&self.peer, Instant::now());
                 ensure!(!is_ignored, "{} cannot connect to {}. Check its firewall.", replica.name, self.peer);
                 self.handle_raft_request(replica, target, *request).await
@@ -78,6 +87,9 @@ impl PeerSession {
             let warning = replica.get_warning();
             bail!(warning.unwrap_or_else(|| format!("{} has restarted and does not vote yet.", replica.name)));
         };
+        if let Some(warning) = replica.get_disk_warning() {
+            bail!(warning);
+        }
         Ok(match request {
             RaftRequest::Append(request) => {
                 PeerResponse::Appended(raft.append_entries(request).await?.map_err(Into::into))

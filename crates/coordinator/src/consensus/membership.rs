@@ -9,7 +9,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use openraft::{ChangeMembers, LogIdOptionExt, RaftMetrics, ReadPolicy};
+use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::NodeName;
+use shardfold_core::protocol::control::LONG_POLL_MS;
 use shardfold_core::protocol::view::NodeState;
 use shardfold_core::settings::NodeRole;
 
@@ -18,10 +20,21 @@ use super::{LEADER_TIMEOUT, Replica, get_metrics};
 use crate::types::{Member, Raft, RaftId, Types};
 
 const JOIN_INTERVAL: Duration = Duration::from_millis(200);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A member has caught up when it lacks at most this many applied entries.
 const MAX_LAG_ENTRIES: u64 = 256;
 
 type Change = ChangeMembers<RaftId, Member>;
+
+/// Returns whether `condition` holds within the time of a long poll.
+async fn wait_for_condition(condition: impl Fn() -> bool) -> bool {
+    let poll = async {
+        while !condition() {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_millis(LONG_POLL_MS), poll).await.is_ok()
+}
 
 impl Replica {
     /// Asks for this coordinator's membership whenever no leader replicates to it. Returns once its Raft ID is retired.
@@ -50,7 +63,7 @@ impl Replica {
                     "{} is not a coordinator of this cluster. Stop it, or add it with `shardfold node add`.",
                     self.name
                 ))),
-                JoinOutcome::Member | JoinOutcome::Undecided => {}
+                JoinOutcome::Member | JoinOutcome::Undecided | JoinOutcome::Redirect(_) => {}
             }
             tokio::time::sleep(JOIN_INTERVAL).await;
         }
@@ -59,12 +72,18 @@ impl Replica {
     async fn request_join(&self, is_new: bool) -> anyhow::Result<JoinOutcome> {
         let request = &PeerRequest::Join { raft_id: self.storage.log.get_raft_id(), is_new };
         let member_addresses = self.storage.build_report().await?.1.into_iter().map(|member| member.address);
-        let addresses: BTreeSet<_> = member_addresses.chain(self.peers.configured_addresses.clone()).collect();
+        let mut addresses: BTreeSet<_> = member_addresses.chain(self.peers.configured_addresses.clone()).collect();
+        addresses.extend(self.leader_address.lock().clone());
         let call = |address| async move { PeerClient::new(self.peers.clone(), address).call_peer(request).await };
         let mut calls: FuturesUnordered<_> = addresses.into_iter().map(call).collect();
         while let Some(reply) = calls.next().await {
             match reply {
-                Ok((_, PeerResponse::Joined(outcome))) if outcome != JoinOutcome::Undecided => return Ok(outcome),
+                Ok((_, PeerResponse::Joined(JoinOutcome::Undecided))) => {}
+                Ok((_, PeerResponse::Joined(JoinOutcome::Redirect(address)))) => {
+                    *self.leader_address.lock() = Some(address);
+                }
+                Ok((_, PeerResponse::Joined(outcome))) => return Ok(outcome),
+                Ok((name, PeerResponse::Refused(reason))) => self.peers.log_refusal(&name, reason),
                 Ok(_) => {}
                 Err(error) => tracing::debug!("join request failed: {error:#}"),
             }
@@ -73,9 +92,13 @@ impl Replica {
     }
 
     pub(super) async fn handle_join(&self, name: &str, raft_id: RaftId, is_new: bool) -> JoinOutcome {
-        let Some(raft) = self.get_raft().filter(|raft| raft.is_leader()) else { return JoinOutcome::Undecided };
+        let Some(raft) = self.get_raft().filter(|raft| raft.is_leader()) else {
+            return self
+                .find_remote_leader()
+                .map_or(JoinOutcome::Undecided, |leader| JoinOutcome::Redirect(leader.address));
+        };
         let decided = tokio::time::timeout(LEADER_TIMEOUT, self.decide_join(raft, name, raft_id, is_new)).await;
-        decided.ok().and_then(Result::ok).unwrap_or(JoinOutcome::Undecided)
+        decided.ok().and_then(anyhow::Result::ok).unwrap_or(JoinOutcome::Undecided)
     }
 
     async fn decide_join(&self, raft: &Raft, name: &str, raft_id: RaftId, is_new: bool) -> anyhow::Result<JoinOutcome> {
@@ -138,17 +161,49 @@ impl Replica {
             target.retain(|voter| get_name(voter) != get_name(&learner));
             target.insert(learner);
         }
-        // A membership without a responsive majority could not commit anything, its own correction included.
-        let has_quorum = target.iter().copied().filter(is_current).count() > target.len() / 2;
-        (target != *voters && has_quorum).then_some(Change::ReplaceAllVoters(target))
+        (target != *voters && self.has_quorum(metrics, &target)).then_some(Change::ReplaceAllVoters(target))
+    }
+
+    /// A membership without a responsive majority could not commit anything, its own correction included.
+    fn has_quorum(&self, metrics: &RaftMetrics<Types>, voters: &BTreeSet<RaftId>) -> bool {
+        voters.iter().filter(|&&voter| self.is_current(metrics, voter)).count() > voters.len() / 2
+    }
+
+    /// Refuses to remove a voter if the others lack a responsive majority.
+    pub async fn check_removal(&self, raft: &Raft, name: &str) -> Result<()> {
+        let is_removable = || {
+            let metrics = get_metrics(raft);
+            let membership = &metrics.membership_config;
+            let is_named = |voter: &RaftId| membership.get_node(voter).is_some_and(|member| member.name == name);
+            let (removed, remaining): (BTreeSet<_>, _) = membership.voter_ids().partition(is_named);
+            // The log refuses the removal of the last coordinator.
+            removed.is_empty() || remaining.is_empty() || self.has_quorum(&metrics, &remaining)
+        };
+        let message = format!(
+            "without {name}, the coordinators that are up are no majority; start the others, or remove a lost one first"
+        );
+        let is_refused = !wait_for_condition(is_removable).await;
+        let code = if raft.is_leader() { ErrorCode::Conflict } else { ErrorCode::Unavailable };
+        if is_refused { Err(Error::new(code, message)) } else { Ok(()) }
+    }
+
+    /// Returns once a committed membership excludes `name`, so that its process can be stopped.
+    pub async fn wait_for_removal(&self, name: &str) -> Result<()> {
+        if wait_for_condition(|| !self.storage.machine.has_member(name)).await {
+            return Ok(());
+        }
+        let message = format!("{name} is still a voter; keep it running, and repeat the command");
+        Err(Error::new(ErrorCode::Unavailable, message))
     }
 
     /// Returns whether the member `raft_id` answers this leader and has its membership and nearly all of its log.
     pub(super) fn is_current(&self, metrics: &RaftMetrics<Types>, raft_id: RaftId) -> bool {
         let matched = metrics.replication.as_ref().and_then(|replication| *replication.get(&raft_id)?);
         let acknowledged_at = metrics.heartbeat.as_ref().and_then(|heartbeat| *heartbeat.get(&raft_id)?);
+        let member = metrics.membership_config.get_node(&raft_id);
         raft_id == metrics.id
-            || acknowledged_at.is_some_and(|time| openraft::Instant::elapsed(&*time) < LEADER_TIMEOUT)
+            || member.is_some_and(|member| self.peers.get_state(&member.name) == NodeState::Up)
+                && acknowledged_at.is_some_and(|time| openraft::Instant::elapsed(&*time) < LEADER_TIMEOUT)
                 && matched >= *metrics.membership_config.log_id()
                 && matched.next_index() + MAX_LAG_ENTRIES >= metrics.last_applied.next_index()
     }
@@ -164,6 +219,7 @@ impl Replica {
                 membership.voter_ids().any(|voter| voter == *raft_id) && self.is_current(&metrics, *raft_id)
             };
             match self.peers.get_state(name) {
+                _ if name == self.name && self.get_disk_warning().is_some() => NodeState::CatchingUp,
                 _ if name == self.name => NodeState::Up,
                 NodeState::Up if !members.all(is_settled) => NodeState::CatchingUp,
                 state => state,
@@ -173,7 +229,7 @@ impl Replica {
     }
 
     /// Returns the private address of each coordinator that the cluster should have.
-    fn list_coordinators(&self) -> BTreeMap<NodeName, String> {
+    pub(super) fn list_coordinators(&self) -> BTreeMap<NodeName, String> {
         let state = self.storage.machine.read_state();
         let coordinators = state.iterate_nodes().filter(|node| node.role == NodeRole::Coordinator);
         coordinators.map(|node| (node.name.clone(), node.private_address.clone())).collect()

@@ -1,5 +1,7 @@
 //! One coordinator's part in Raft: the restart gate, the calls between coordinators, and membership.
 
+mod disk;
+mod duplicates;
 mod elections;
 mod handler;
 mod handover;
@@ -9,6 +11,7 @@ mod peer;
 mod reachability;
 mod startup;
 
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -45,6 +48,9 @@ pub struct Replica {
     membership_lock: tokio::sync::Mutex<()>,
     /// Why this coordinator does not vote, and the remedy.
     warning: Mutex<Option<String>>,
+    is_disk_hung: AtomicBool,
+    /// The address of the last leader that this coordinator has heard of. Its own files may not list that one.
+    leader_address: Mutex<Option<String>>,
     reachability: Mutex<reachability::Reachability>,
 }
 
@@ -59,6 +65,8 @@ impl Replica {
             vote_lock: Default::default(),
             membership_lock: Default::default(),
             warning: Mutex::default(),
+            is_disk_hung: AtomicBool::new(false),
+            leader_address: Mutex::default(),
             reachability: Mutex::default(),
         }
     }
@@ -77,14 +85,15 @@ impl Replica {
         (metrics.state != ServerState::Leader).then(|| leader.clone())
     }
 
-    /// Returns whether this coordinator is a voter that has passed the restart gate.
+    /// Returns whether this coordinator is a voter that has passed the restart gate and can write.
     pub fn is_voting(&self) -> bool {
-        self.get_raft().is_some_and(|raft| raft.voter_ids().any(|raft_id| raft_id == *raft.node_id()))
+        self.get_disk_warning().is_none()
+            && self.get_raft().is_some_and(|raft| raft.voter_ids().any(|raft_id| raft_id == *raft.node_id()))
     }
 
     /// Returns why this coordinator does not vote, and the remedy.
     pub fn get_warning(&self) -> Option<String> {
-        self.warning.lock().clone()
+        self.get_disk_warning().or_else(|| self.warning.lock().clone())
     }
 
     /// Returns why this coordinator and those that it has called do not vote.

@@ -11,20 +11,24 @@ use openraft::raft::{
 use openraft::{AnyError, RaftNetworkFactory, RaftNetworkV2};
 
 use super::peer::{PeerClient, PeerRequest, PeerResponse, Peers, RaftRequest};
+use crate::storage::Storage;
 use crate::types::{Member, RaftId, Snapshot, Types, Vote};
 
 const SNAPSHOT_CHUNK_BYTES: usize = 1 << 20;
 
 type CallResult<T> = Result<T, RPCError<Types>>;
 
-pub struct Network(pub Arc<Peers>);
+pub struct Network {
+    pub peers: Arc<Peers>,
+    pub storage: Storage,
+}
 
 impl RaftNetworkFactory<Types> for Network {
     type Network = RaftClient;
 
     async fn new_client(&mut self, target: RaftId, member: &Member) -> RaftClient {
-        let client = PeerClient::new(self.0.clone(), member.address.clone());
-        RaftClient { target, name: member.name.clone(), client }
+        let client = PeerClient::new(self.peers.clone(), member.address.clone());
+        RaftClient { target, name: member.name.clone(), client, storage: self.storage.clone() }
     }
 }
 
@@ -32,12 +36,13 @@ pub struct RaftClient {
     target: RaftId,
     name: String,
     client: PeerClient,
+    storage: Storage,
 }
 
 /// Sends a `RaftRequest`, and evaluates to the payload of the expected `PeerResponse` variant.
 macro_rules! call_raft {
-    ($client:expr, $request:expr, $pattern:pat => $payload:expr) => {
-        match $client.send_request($request).await? {
+    ($client:expr, $option:expr, $request:expr, $pattern:pat => $payload:expr) => {
+        match $client.send_request($request, &$option).await? {
             $pattern => $payload,
             PeerResponse::Refused(reason) => return Err(build_unreachable(reason).into()),
             _ => return Err(build_unreachable("the response does not match the request").into()),
@@ -50,9 +55,16 @@ fn build_unreachable(reason: impl ToString) -> Unreachable<Types> {
 }
 
 impl RaftClient {
-    async fn send_request(&mut self, request: RaftRequest) -> Result<PeerResponse, Unreachable<Types>> {
-        let request = PeerRequest::Raft { target: self.target, request: Box::new(request) };
-        let result = self.client.call_peer(&request).await.map(|(_, response)| response);
+    /// A snapshot's `soft_ttl` is above the timeout of a call, so its chunks stay on one connection.
+    async fn send_request(
+        &mut self,
+        request: RaftRequest,
+        option: &RPCOption,
+    ) -> Result<PeerResponse, Unreachable<Types>> {
+        let membership = self.storage.machine.get_membership();
+        let caller_address = membership.get_node(&self.storage.log.get_raft_id()).map(|member| member.address.clone());
+        let request = PeerRequest::Raft { target: self.target, caller_address, request: Box::new(request) };
+        let result = self.client.call_with_hedging(&request, option.soft_ttl()).await.map(|(_, response)| response);
         self.client.peers.record_response(&self.name, result.as_ref().ok());
         result.map_err(|error| {
             tracing::debug!(peer = self.name, "Raft call failed: {error:#}");
@@ -67,25 +79,29 @@ impl RaftNetworkV2<Types> for RaftClient {
     async fn append_entries(
         &mut self,
         request: AppendEntriesRequest<Types>,
-        _: RPCOption,
+        option: RPCOption,
     ) -> CallResult<AppendResult<Types>> {
-        Ok(call_raft!(self, RaftRequest::Append(request), PeerResponse::Appended(result) => result.map_err(Into::into)))
+        Ok(
+            call_raft!(self, option, RaftRequest::Append(request), PeerResponse::Appended(result) => result.map_err(Into::into)),
+        )
     }
 
-    async fn vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> CallResult<VoteResponse<Types>> {
-        Ok(call_raft!(self, RaftRequest::Vote(request), PeerResponse::Voted(response) => response))
+    async fn vote(&mut self, request: VoteRequest<Types>, option: RPCOption) -> CallResult<VoteResponse<Types>> {
+        Ok(call_raft!(self, option, RaftRequest::Vote(request), PeerResponse::Voted(response) => response))
     }
 
-    async fn pre_vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> CallResult<VoteResponse<Types>> {
-        Ok(call_raft!(self, RaftRequest::PreVote(request), PeerResponse::Voted(response) => response))
+    async fn pre_vote(&mut self, request: VoteRequest<Types>, option: RPCOption) -> CallResult<VoteResponse<Types>> {
+        Ok(call_raft!(self, option, RaftRequest::PreVote(request), PeerResponse::Voted(response) => response))
     }
 
     async fn transfer_leader(
         &mut self,
         request: TransferLeaderRequest<Types>,
-        _: RPCOption,
+        option: RPCOption,
     ) -> CallResult<TransferLeaderResponse<Types>> {
-        Ok(call_raft!(self, RaftRequest::TransferLeader(request), PeerResponse::LeaderTransferred(result) => result))
+        Ok(
+            call_raft!(self, option, RaftRequest::TransferLeader(request), PeerResponse::LeaderTransferred(result) => result),
+        )
     }
 
     async fn full_snapshot(
@@ -93,15 +109,15 @@ impl RaftNetworkV2<Types> for RaftClient {
         vote: Vote,
         snapshot: Snapshot,
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
-        _: RPCOption,
+        option: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         let transfer = async {
             for (index, chunk) in snapshot.snapshot.chunks(SNAPSHOT_CHUNK_BYTES).enumerate() {
                 let (offset, bytes) = (index * SNAPSHOT_CHUNK_BYTES, chunk.to_vec().into());
-                call_raft!(self, RaftRequest::SnapshotChunk { offset, bytes }, PeerResponse::ChunkReceived => ());
+                call_raft!(self, option, RaftRequest::SnapshotChunk { offset, bytes }, PeerResponse::ChunkReceived => ());
             }
             let request = RaftRequest::InstallSnapshot { vote, meta: snapshot.meta };
-            Ok(call_raft!(self, request, PeerResponse::SnapshotInstalled(response) => response))
+            Ok(call_raft!(self, option, request, PeerResponse::SnapshotInstalled(response) => response))
         };
         tokio::select! {
             result = transfer => result,

@@ -1,10 +1,12 @@
 //! The calls between coordinators. They are encoded like stored records, so that adjacent releases can exchange them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use openraft::raft::{
     AppendEntriesRequest, SnapshotResponse, StreamAppendResult, TransferLeaderRequest, TransferLeaderResponse,
     VoteRequest, VoteResponse,
@@ -17,8 +19,11 @@ use shardfold_core::identity::Identity;
 use shardfold_core::ids::NodeName;
 use shardfold_core::protocol::view::NodeState;
 use shardfold_transport::{ExpectedPeer, FrameReader, FrameWriter, MAX_CONTROL_MESSAGE_BYTES, TlsContext};
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 use super::ClientKind;
+use super::duplicates::{BootId, BootIds};
 use crate::storage::{decode_record, encode_record};
 use crate::types::{Member, RaftId, SnapshotMeta, Types, Vote};
 
@@ -28,11 +33,20 @@ const MIN_BYTES_PER_SECOND: f64 = 250e3;
 /// A peer is down once its last reply is this old.
 const REPLY_LIFETIME: Duration = Duration::from_millis(2500);
 
+/// A request or a response, and the process that sends it.
+#[derive(Serialize, Deserialize)]
+pub struct Envelope<Message> {
+    pub boot_id: BootId,
+    pub message: Message,
+}
+
 #[derive(Serialize, Deserialize)]
 pub enum PeerRequest {
     /// Refused unless the receiver has the Raft ID `target` and has passed its restart gate.
     Raft {
         target: RaftId,
+        /// Lets a receiver with an empty disk find a leader that its configuration does not list.
+        caller_address: Option<String>,
         request: Box<RaftRequest>,
     },
     /// For the caller's restart gate. The receiver first raises its term to `fence_term`.
@@ -75,6 +89,8 @@ pub enum RaftRequest {
 pub enum PeerResponse {
     /// Holds the reason, as a sentence for `status`.
     Refused(String),
+    /// Another process has answered at the caller's address since the caller did.
+    Replaced,
     Appended(StreamAppendResult<Types>),
     Voted(VoteResponse<Types>),
     LeaderTransferred(TransferLeaderResponse<Types>),
@@ -88,10 +104,12 @@ pub enum PeerResponse {
     Pong,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub enum JoinOutcome {
-    /// The receiver is not the leader, or could not commit the change.
+    /// The receiver knows no leader, or could not commit the change.
     Undecided,
+    /// Holds the leader's address.
+    Redirect(String),
     Member,
     /// The Raft ID was replaced. The caller needs a new one.
     Retired,
@@ -106,15 +124,35 @@ struct Reply {
 
 /// How to reach the other coordinators, and how each answered its last Raft request.
 pub struct Peers {
-    tls: TlsContext,
+    pub tls: TlsContext,
+    pub(super) boot_id: BootId,
+    pub(super) boot_ids: Mutex<BootIds>,
+    /// Cancelled by the response `Replaced`.
+    pub replaced: CancellationToken,
     /// From the configuration file, which may be older than the membership.
     pub configured_addresses: Vec<String>,
     replies: Mutex<BTreeMap<NodeName, Reply>>,
+    logged_refusals: Mutex<BTreeSet<String>>,
 }
 
 impl Peers {
     pub fn new(tls: TlsContext, configured_addresses: Vec<String>) -> Self {
-        Self { tls, configured_addresses, replies: Mutex::default() }
+        Self {
+            tls,
+            boot_id: rand::random(),
+            boot_ids: Mutex::default(),
+            replaced: CancellationToken::new(),
+            configured_addresses,
+            replies: Mutex::default(),
+            logged_refusals: Mutex::default(),
+        }
+    }
+
+    /// Logs each reason once.
+    pub(super) fn log_refusal(&self, name: &str, reason: String) {
+        if self.logged_refusals.lock().insert(reason.clone()) {
+            tracing::warn!("{name} refuses this coordinator: {reason}");
+        }
     }
 
     pub(super) fn record_response(&self, name: &str, response: Option<&PeerResponse>) {
@@ -143,11 +181,20 @@ impl Peers {
     }
 }
 
+struct PeerConnection {
+    /// From the certificate.
+    name: NodeName,
+    connected_at: Instant,
+    channel: (FrameReader, FrameWriter),
+    /// How long the last exchange took.
+    response_time: Duration,
+}
+
 /// Calls whichever coordinator listens at one address.
 pub struct PeerClient {
     pub peers: Arc<Peers>,
-    address: String,
-    connection: Option<(NodeName, (FrameReader, FrameWriter))>,
+    pub address: String,
+    connection: Option<PeerConnection>,
 }
 
 impl PeerClient {
@@ -157,27 +204,75 @@ impl PeerClient {
 
     /// Returns the name in the peer's certificate, and its response.
     pub async fn call_peer(&mut self, request: &PeerRequest) -> anyhow::Result<(NodeName, PeerResponse)> {
-        let request = ByteBuf::from(encode_record(request));
-        let timeout = CALL_TIMEOUT + Duration::from_secs_f64(request.len() as f64 / MIN_BYTES_PER_SECOND);
-        let result = tokio::time::timeout(timeout, self.exchange_frames(&request)).await;
-        result.unwrap_or_else(|_| bail!("no response in {timeout:?}")).with_context(|| self.address.clone())
+        self.call_with_hedging(request, CALL_TIMEOUT).await
     }
 
-    async fn exchange_frames(&mut self, request: &ByteBuf) -> anyhow::Result<(NodeName, PeerResponse)> {
+    /// Like `call_peer`. If an established connection stalls, the request is also sent on a new one each time that a
+    /// response is overdue by `hedge_delay`, and the first to end decides.
+    ///
+    /// TCP doubles its retransmission timeout, so a connection can stay silent for twice as long as an outage. Failing
+    /// the call after `hedge_delay` instead would cut off every peer with a longer round trip.
+    pub async fn call_with_hedging(
+        &mut self,
+        request: &PeerRequest,
+        hedge_delay: Duration,
+    ) -> anyhow::Result<(NodeName, PeerResponse)> {
+        let request = ByteBuf::from(encode_record(&Envelope { boot_id: self.peers.boot_id, message: request }));
+        let transfer_time = Duration::from_secs_f64(request.len() as f64 / MIN_BYTES_PER_SECOND);
+        let call_timeout = CALL_TIMEOUT + transfer_time;
         // The connection is put back only after a whole exchange, so a cancelled call cannot leave a response behind.
-        let (name, (mut reader, mut writer)) = match self.connection.take() {
-            Some(connection) => connection,
-            None => {
-                let connection = self.peers.tls.connect(&self.address, ExpectedPeer::AnyCoordinator).await?;
-                let Some(Identity::Coordinator(name)) = connection.get_peer_identity().cloned() else {
-                    bail!("the peer is not a coordinator");
-                };
-                (name, connection.split())
-            }
+        let connection = self.connection.take();
+        let hedge_interval = match &connection {
+            Some(connection) => hedge_delay + transfer_time + 2 * connection.response_time,
+            None => call_timeout,
         };
+        let result = timeout(call_timeout, async {
+            let mut attempts = FuturesUnordered::from_iter([self.exchange_frames(connection, &request)]);
+            loop {
+                match timeout(hedge_interval, attempts.select_next_some()).await {
+                    Ok(result) => return result,
+                    Err(_) => attempts.push(self.exchange_frames(None, &request)),
+                }
+            }
+        });
+        let result = result.await.unwrap_or_else(|_| bail!("no response in {call_timeout:?}"));
+        let (connection, response) = result.with_context(|| self.address.clone())?;
+        if matches!(response, PeerResponse::Replaced) {
+            self.peers.replaced.cancel();
+        }
+        Ok((self.connection.insert(connection).name.clone(), response))
+    }
+
+    async fn exchange_frames(
+        &self,
+        connection: Option<PeerConnection>,
+        request: &ByteBuf,
+    ) -> anyhow::Result<(PeerConnection, PeerResponse)> {
+        let mut connection = match connection {
+            Some(connection) => connection,
+            None => self.connect_peer().await?,
+        };
+        let PeerConnection { name, connected_at, channel: (reader, writer), response_time } = &mut connection;
+        let sent_at = Instant::now();
         writer.send_message(request).await?;
-        let response = decode_record(&reader.read_message::<ByteBuf>(MAX_CONTROL_MESSAGE_BYTES).await?)?;
-        self.connection = Some((name.clone(), (reader, writer)));
-        Ok((name, response))
+        let Envelope { boot_id, message } =
+            decode_record(&reader.read_message::<ByteBuf>(MAX_CONTROL_MESSAGE_BYTES).await?)?;
+        *response_time = sent_at.elapsed();
+        let is_current = self.peers.boot_ids.lock().record_response(name, &self.address, boot_id, *connected_at);
+        ensure!(is_current, "another process has replaced this one as {name}");
+        Ok((connection, message))
+    }
+
+    async fn connect_peer(&self) -> anyhow::Result<PeerConnection> {
+        let connection = self.peers.tls.connect(&self.address, ExpectedPeer::AnyCoordinator).await?;
+        let Some(Identity::Coordinator(name)) = connection.get_peer_identity().cloned() else {
+            bail!("the peer is not a coordinator");
+        };
+        Ok(PeerConnection {
+            name,
+            connected_at: Instant::now(),
+            channel: connection.split(),
+            response_time: Duration::ZERO,
+        })
     }
 }

@@ -68,7 +68,7 @@ impl Replica {
     async fn ping_voter(&self, name: NodeName, address: String) -> NodeName {
         let mut client = PeerClient::new(self.peers.clone(), address);
         loop {
-            let has_answered = client.call_peer(&PeerRequest::Ping).await.is_ok();
+            let has_answered = client.call_with_hedging(&PeerRequest::Ping, PING_INTERVAL).await.is_ok();
             match self.reachability.lock().0.get_mut(&name) {
                 None => return name,
                 Some(answered_at) if has_answered => *answered_at = Instant::now(),

@@ -27,7 +27,8 @@ impl Replica {
         let (log, machine) = (self.storage.log.clone(), self.storage.machine.clone());
         log.raise_vote(Vote::new(floor.ballot.term, floor.ballot.raft_id)).await?;
         let (raft_id, config) = (log.get_raft_id(), Arc::new(build_config().validate()?));
-        let raft = Raft::new(raft_id, config, Network(self.peers.clone()), log, machine).await?;
+        let network = Network { peers: self.peers.clone(), storage: self.storage.clone() };
+        let raft = Raft::new(raft_id, config, network, log, machine).await?;
         tracing::info!(raft_id, term = floor.ballot.term, "Raft started");
         Ok(&self.running.get_or_init(|| (raft, floor)).0)
     }
@@ -65,11 +66,13 @@ impl Replica {
                 }
             }
             let (client, delay, reply) = calls.next().await.expect("a closed gate has a voter to call");
-            if let Some((name, PeerResponse::Report { report, members: reported_members })) = reply
-                && name != self.name
-            {
-                gate.record_report(name, report);
-                members = reported_members;
+            match reply {
+                Some((name, PeerResponse::Report { report, members: reported_members })) if name != self.name => {
+                    gate.record_report(name, report);
+                    members = reported_members;
+                }
+                Some((name, PeerResponse::Refused(reason))) => self.peers.log_refusal(&name, reason),
+                _ => {}
             }
             let delay = (delay * 2).clamp(REPORT_INTERVAL.start, REPORT_INTERVAL.end);
             calls.push(request_report(client, delay, gate.get_fence_term()));

@@ -11,6 +11,7 @@ use leadership::Leadership;
 use parking_lot::RwLock;
 use rustix::process::{Resource, getrlimit};
 pub use server::serve_connections;
+use shardfold_core::error::Result;
 use shardfold_core::identity::Identity;
 use shardfold_core::leader::{Step, build_leaderless_status};
 use shardfold_core::protocol::control::{Request, Response};
@@ -67,10 +68,7 @@ impl Service {
     pub async fn handle_request(&self, identity: Option<&Identity>, request: &Request) -> Response {
         let leadership = self.leadership.read().clone();
         let Some(leadership) = leadership else { return self.redirect_request(identity, request) };
-        // A malformed certificate request must not use up the invitation.
-        if let Request::Enroll { request_pem, .. } = request
-            && let Err(error) = shardfold_transport::pki::check_request(request_pem)
-        {
+        if let Err(error) = self.check_request(identity, request).await {
             return Response::Error(error);
         }
         match leadership.handle_request(identity, request).await {
@@ -78,6 +76,9 @@ impl Service {
             Some(Step::Respond(Response::Status(mut status))) => {
                 status.warnings.extend(self.get_replica().list_warnings());
                 Response::Status(status)
+            }
+            Some(Step::Respond(Response::Done)) if let Request::RemoveNode { node, .. } = request => {
+                self.get_replica().wait_for_removal(node).await.map_or_else(Response::Error, |()| Response::Done)
             }
             Some(Step::Respond(response)) => response,
             Some(Step::Sign { identity, request_pem }) => match self.authority.sign_request(&request_pem, &identity) {
@@ -88,6 +89,19 @@ impl Service {
                 Err(error) => Response::Error(error),
             },
             Some(Step::Propose(_) | Step::Wait(_)) => unreachable!("the leadership runs these steps"),
+        }
+    }
+
+    /// Makes the checks that need more than the replicated state.
+    async fn check_request(&self, identity: Option<&Identity>, request: &Request) -> Result<()> {
+        let replica = self.get_replica();
+        match (identity, request, replica.get_raft()) {
+            // A malformed certificate request must not use up the invitation.
+            (_, Request::Enroll { request_pem, .. }, _) => shardfold_transport::pki::check_request(request_pem),
+            (Some(Identity::Operator), Request::RemoveNode { node, .. }, Some(raft)) => {
+                replica.check_removal(raft, node).await
+            }
+            _ => Ok(()),
         }
     }
 

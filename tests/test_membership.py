@@ -1,0 +1,109 @@
+"""Coordinators that are added, removed, duplicated or cut off for a moment."""
+
+import time
+
+import pytest
+
+from tests.support.command import EXIT_REFUSED, wait_until
+from tests.support.disks import save_disk
+from tests.support.duplicates import start_duplicate
+
+# Longer than two elections take.
+ELECTION_SECONDS = 5
+
+
+def list_followers(cluster):
+    leader = cluster.get_leader()
+    return [node for node in cluster.list_nodes("coordinator") if node != leader and cluster.get_pid(node)]
+
+
+def count_leaderships(cluster):
+    return sum(
+        path.read_text().count(": leading") for path in cluster.directory.glob("nodes/coordinator*/log")
+    )
+
+
+def add_coordinator(cluster):
+    return cluster.run_command("node", "add", cluster.directory, role="coordinator").expect_success()[
+        "nodes"
+    ][0]
+
+
+def cut_links(cluster, first, second):
+    cluster.network.cut_link(first, cluster.get_listen_ports(second))
+    cluster.network.cut_link(second, cluster.get_listen_ports(first))
+
+
+def test_duplicate_of_a_follower_forms_no_second_majority(start_cluster, workload):
+    """The leader commits with `original`, while `isolated` reaches only the duplicate of `original`."""
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True)
+    leader, (original, isolated) = cluster.get_leader(), list_followers(cluster)
+    cluster.kill_nodes(*cluster.list_nodes("aggregator"))
+    time.sleep(1)
+    duplicate = start_duplicate(cluster, original, save_disk(cluster, original))
+    time.sleep(2)
+    for node in (leader, original):
+        cut_links(cluster, node, isolated)
+        cluster.network.cut_link(f"{original}-duplicate", cluster.get_listen_ports(node))
+    time.sleep(ELECTION_SECONDS)
+    cluster.start_nodes(*cluster.list_nodes("aggregator"))
+    round_number = workload.run_round(cluster)
+
+    cluster.network.heal_partitions()
+    time.sleep(2)
+    workload.check_output(cluster.fetch_round(round_number))
+    assert "Stop the duplicate" in duplicate.kill().stderr
+    cluster.wait_until_healthy()
+    assert workload.run_round(cluster) == round_number + 1
+
+
+def test_duplicate_with_an_empty_disk_does_not_join(cluster, workload):
+    duplicate = start_duplicate(cluster, list_followers(cluster)[0], None)
+    time.sleep(2)
+    workload.run_round(cluster)
+    assert "Stop the duplicate" in duplicate.kill().stderr
+    assert "adding a learner" not in (cluster.directory / "nodes" / cluster.get_leader() / "log").read_text()
+    cluster.wait_until_healthy()
+
+
+def test_wiped_coordinator_rejoins_when_its_configuration_lists_no_other_member(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, coordinators=1)
+    round_number = workload.run_round(cluster)
+    added_nodes = [add_coordinator(cluster) for _ in range(2)]
+    cluster.wait_until_healthy()
+    cluster.wipe_disk("coordinator-0")
+    cluster.start_nodes("coordinator-0")
+    cluster.wait_until_healthy()
+    cluster.kill_nodes(added_nodes[0])
+    workload.check_output(cluster.fetch_round(round_number))
+
+
+@pytest.mark.parametrize("role", ["leader", "follower"])
+def test_removed_coordinator_can_be_stopped_at_once(cluster, workload, role):
+    leader, (follower, rebooting) = cluster.get_leader(), list_followers(cluster)
+    removed = leader if role == "leader" else follower
+    cluster.kill_nodes(rebooting)
+    wait_until(cluster.get_status, "degraded cluster", lambda status: not status["healthy"])
+    cluster.run_command("node", "remove", removed).expect_error(EXIT_REFUSED, "no majority")
+
+    cluster.start_nodes(rebooting)
+    cluster.wait_until_healthy()
+    cluster.run_command("node", "remove", removed).expect_success()
+    cluster.kill_nodes(leader, follower, rebooting)
+    cluster.start_nodes(*{leader, follower, rebooting} - {removed})
+    workload.run_round(cluster)
+
+
+@pytest.mark.large
+def test_outage_of_one_second_keeps_the_leader(start_cluster, workload):
+    """The margin is a few hundred milliseconds, so this needs an idle machine."""
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True)
+    cluster.wait_until_healthy()
+    leader, leadership_count = cluster.get_leader(), count_leaderships(cluster)
+    assert leadership_count > 0
+    for _ in range(5):
+        cluster.cut_off(leader)
+        time.sleep(1)
+        cluster.network.heal_partitions()
+        time.sleep(3)
+    assert count_leaderships(cluster) == leadership_count
