@@ -35,8 +35,6 @@ WORKLOADS = {
     "aggregator-loss": f"{WIDE} --kill-aggregator-at 0.5",
     "leader-loss": f"{WIDE} --kill-leader-at 0.5",
 }
-# `plan` has no coordinators, and spells the loss of an aggregator differently.
-PLAN_WORKLOADS = WORKLOADS | {"aggregator-loss": f"{WIDE} --lose-aggregator", "leader-loss": WIDE}
 POLICIES = ["none", "adaptive", "all"]
 
 
@@ -59,7 +57,7 @@ def run_shardfold(binary: Path, options: str) -> dict[str, Any]:
 
 def run_round(arguments: argparse.Namespace, workload: str, policy: str, seed: int) -> Result:
     options = f"{SITES} --spool-policy {policy} --seed {seed}"
-    plan_options = f"plan {options} {PLAN_WORKLOADS[workload]} {arguments.plan_options}"
+    plan_options = f"plan {options} {WORKLOADS[workload]} {arguments.plan_options}"
     report = prediction = run_shardfold(arguments.binary, plan_options)
     if not arguments.model:
         bench_options = f"bench {options} {WORKLOADS[workload]} {arguments.bench_options}"

@@ -9,6 +9,7 @@ import pytest
 
 from tests.support.cluster import format_options
 from tests.support.command import BINARY, EXIT_USAGE, FAILPOINTS_BINARY, Process, Result, wait_until
+from tests.support.network import can_isolate_network
 
 EXIT_VERIFICATION_FAILED = 1
 
@@ -75,7 +76,7 @@ def test_bench_reports_the_contract_keys(tmp_path, dtype):
     ("options", "expected_bound"),
     [
         ({"uplink": "1MB/s", "uplink_spread": 20}, 2.0),
-        ({"uplink": "2MB/s", "ready_spread": "1s", "round_trip": "20ms"}, 2.0),
+        ({"uplink": "2MB/s", "ready_spread": "1s"}, 2.0),
         ({"max_ingress": "2MB/s", "slow_aggregator": 0.5}, 16 / 7),
     ],
 )
@@ -116,6 +117,36 @@ def test_all_sites_download_the_result(tmp_path, mode, expected_rounds):
     assert summary["download_bytes"] >= 10_000_000
     assert summary["download_lower_bound_seconds"] == pytest.approx(0.5)
     assert (summary["concurrent_download_slowdown"] is not None) == (mode == "concurrent")
+
+
+def test_periods_time_the_download_the_training_and_the_upload(tmp_path):
+    options = {"sites": 6, "update_size": "2MB", "uplink": "4MB/s", "training_time": "500ms", "rounds": 2}
+    result = run_bench(tmp_path, values="weights", **options)
+    result.expect_success()
+    reports = [line for line in result.lines if line.get("event") == "round"]
+    assert [(report["download_round"], report["round"]) for report in reports] == [(1, 2), (2, 3)]
+    for report in reports:
+        assert report["verified"] and report["download_bytes"] >= 12_000_000
+        assert report["period_lower_bound_seconds"] == pytest.approx(1.5)
+        assert report["period_seconds"] > report["download_seconds"] + 0.5 > 0.8
+
+
+@pytest.mark.skipif(not can_isolate_network(), reason="needs network namespaces")
+@pytest.mark.parametrize("packet_loss", [0, 0.001])
+def test_round_trips_delay_packets(tmp_path, packet_loss):
+    options = {"sites": 4, "update_size": "1MB", "round_trip": "10ms,100ms", "packet_loss": packet_loss}
+    report = run_bench(tmp_path, "--download", **options).expect_success()
+    assert report["verified"] is True
+    # Each direction needs a call to the leader, two handshakes and a request before its first byte.
+    assert min(report["round_seconds"], report["download_seconds"]) > 0.4
+
+
+@pytest.mark.skipif(not can_isolate_network(), reason="needs network namespaces")
+def test_reference_workload_survives_its_faults(tmp_path):
+    size = {"sites": 14, "update_size": "2MB", "aggregators": 4}
+    times = {"ready_spread": "1s", "stall_time": "500ms", "site_timeout": "5s"}
+    report = run_bench(tmp_path, "--faults", workload="many-slow", **size, **times).expect_success()
+    assert (report["verified"], len(report["killed_nodes"])) == (True, 2)
 
 
 def test_shares_drive_an_existing_cluster(cluster, workload):

@@ -1,8 +1,11 @@
 """`shardfold plan` through the command line."""
 
+import signal
+
+import psutil
 import pytest
 
-from tests.support.command import run_shardfold
+from tests.support.command import BINARY, Process, run_shardfold, wait_until
 
 HARDWARE = "--sites 128 --update-size 8MB --aggregators 4 --max-ingress 10MB/s"
 
@@ -21,11 +24,11 @@ def test_names_the_ingress_when_sites_fill_it():
 
 
 def test_names_a_remedy_when_the_round_does_not_close():
-    exit_code, plan = run_plan(f"{HARDWARE} --uplink 100KB/s --round-time 1m")
+    exit_code, plan = run_plan(f"{HARDWARE} --uplink 100KB/s --period 2m")
     assert exit_code == 0
     assert (plan["bottleneck"], plan["closes_in_time"]) == ("site uplinks", False)
     assert plan["remedies"][0]["change"] == "twice the site uplinks"
-    assert plan["remedies"][0]["round_seconds"] < 60
+    assert plan["remedies"][0]["period_seconds"] < 120
 
 
 @pytest.mark.parametrize(
@@ -35,7 +38,7 @@ def test_names_a_remedy_when_the_round_does_not_close():
         (f"{HARDWARE} --uplink 2MB/s --lose-aggregator", "the lost aggregator's slices"),
         (
             f"{HARDWARE} --uplink 2MB/s --dropout-fraction 0.1 --site-timeout 5s",
-            "resends after dropouts or late offers",
+            "dropouts",
         ),
         (
             "--sites 32 --update-size 200MB --aggregators 2 --max-ingress 200MB/s --uplink 50MB/s "
@@ -47,6 +50,29 @@ def test_names_a_remedy_when_the_round_does_not_close():
 def test_names_what_keeps_the_round_from_its_lower_bound(options, expected):
     exit_code, plan = run_plan(f"{options} --spool-limit 0")
     assert (exit_code, plan["bottleneck"]) == (0, expected)
+
+
+def test_states_how_much_training_fits_the_period():
+    exit_code, plan = run_plan(f"{HARDWARE} --uplink 2MB/s --period 2m --training-time 10s")
+    assert (exit_code, plan["closes_in_time"]) == (0, True)
+    assert plan["period_lower_bound_seconds"] == pytest.approx(10 + 4 + 25.6)
+    assert plan["period_lower_bound_seconds"] < plan["period_seconds"] < 10 + 2.2 * 25.6
+    assert plan["max_training_seconds"] == pytest.approx(120 - plan["period_seconds"] + 10)
+
+
+def test_explicit_options_override_a_reference_workload():
+    exit_code, plan = run_plan("--sites 100 --workload many-slow --faults --update-size 20MB --round-only")
+    assert (exit_code, plan["accepted_count"], plan["dropped_healthy_count"]) == (0, 99, 0)
+    assert 60 < plan["lower_bound_seconds"] <= 60 + 16
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
+def test_signal_ends_the_simulation(signal_number):
+    plan = Process([BINARY, "plan", "--json", "--workload", "production-slow", "--sites", "8000"])
+    wait_until(lambda: psutil.Process(plan.child.pid).cpu_times().user > 0.2, "the start of the simulation")
+    plan.send_signal(signal_number)
+    result = plan.wait_for_exit()
+    assert (result.exit_code, result.lines) == (-signal_number, [])
 
 
 def test_gives_faster_aggregators_more_slices():

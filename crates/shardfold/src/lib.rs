@@ -11,7 +11,7 @@ use std::ffi::OsString;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use shardfold_config::parse_duration;
 use shardfold_core::error::{Error, ErrorCode};
@@ -76,13 +76,16 @@ enum Command {
     Coordinator(server::CoordinatorArguments),
     /// Run an aggregator node
     Aggregator(server::AggregatorArguments),
-    /// Predict the round time of given hardware, and what to add if it is too long
+    /// Predict the round time and the period of given hardware, and what to add if they are too long
     Plan(Box<bench::PlanArguments>),
     /// Time and verify rounds of synthetic sites
     Bench(Box<bench::BenchArguments>),
     /// Run some of the sites of `bench`, which controls this process through standard input
     #[command(hide = true)]
     BenchWorker(bench::WorkerArguments),
+    /// Run a command in a private network or, from inside one, behind a link with packet delay and loss
+    #[command(hide = true)]
+    BenchLink(bench::LinkArguments),
 }
 
 /// Runs one command and returns its exit code. `arguments` does not include the program name.
@@ -91,6 +94,7 @@ enum Command {
 pub fn run_command_line(arguments: impl IntoIterator<Item = impl Into<OsString>>) -> u8 {
     let mut arguments: Vec<OsString> = arguments.into_iter().map(Into::into).collect();
     arguments.insert(0, "shardfold".into());
+    bench::expand_workload(CommandLine::command, &mut arguments);
     let is_json = arguments.iter().take_while(|argument| *argument != "--").any(|argument| argument == "--json");
     let output = Output { is_json };
     let result = match CommandLine::try_parse_from(arguments) {
@@ -119,6 +123,8 @@ fn run_until_signal(command_line: CommandLine) -> CommandResult {
     match &command_line.command {
         Command::Aggregator(arguments) => arguments.configure_runtime(&mut builder)?,
         Command::BenchWorker(arguments) => arguments.configure_runtime(&mut builder)?,
+        Command::Bench(arguments) => arguments.enter_network()?,
+        Command::BenchLink(arguments) => arguments.enter_network()?,
         _ => {}
     }
     let runtime = builder.enable_all().build().expect("the runtime starts");
@@ -152,9 +158,10 @@ async fn run_command(command: Command, context: &Context) -> CommandResult {
         Command::Deploy(command) => deploy::run_deploy_command(command, context).await,
         Command::Coordinator(arguments) => server::serve_coordinator(arguments, context).await,
         Command::Aggregator(arguments) => server::serve_aggregator(arguments, context).await,
-        Command::Plan(arguments) => bench::run_plan(&arguments, context),
+        Command::Plan(arguments) => bench::run_plan(*arguments, context).await,
         Command::Bench(arguments) => bench::run_bench(*arguments, context).await,
         Command::BenchWorker(_) => bench::run_worker().await,
+        Command::BenchLink(arguments) => arguments.run_command().await,
     }
 }
 

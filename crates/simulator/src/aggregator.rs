@@ -16,11 +16,14 @@ use shardfold_core::protocol::report::{AggregatorReport, REPORT_INTERVAL_MS, Res
 use crate::Simulation;
 use crate::config::{get_aggregator_name, parse_aggregator_index};
 use crate::disk::{Disk, StoredSum};
-use crate::events::{MILLISECOND, Process, SECOND, reserve_bandwidth};
+use crate::events::{MILLISECOND, Process, SECOND};
 use crate::fold::Fold;
+use crate::ingress::{Flow, Ingress};
 use crate::upload::Connection;
 
 const COPY_RETRY_DELAY: u64 = 200 * MILLISECOND;
+/// A copy passes the ingress and the disk in chunks of this many blocks.
+const COPY_CHUNK_BLOCK_COUNT: usize = 4;
 const SCRUB_INTERVAL: u64 = 5 * SECOND;
 
 pub(crate) struct Aggregator {
@@ -37,9 +40,11 @@ pub(crate) struct Memory {
     pub fold: Option<Fold>,
     pub waiting_connections: BTreeMap<SiteId, Connection>,
     pub buffer_pool: Rc<()>,
-    pub ingress_busy_until: u64,
+    pub ingress: Ingress,
     /// Since the engine's last tick.
     pub ingress_bytes: u64,
+    pub disk_busy_until: u64,
+    pub disk_busy_time: u64,
     pub disk_failing_until: u64,
     started_at: u64,
     holder: Option<Holder>,
@@ -217,17 +222,27 @@ impl Simulation {
             let source =
                 parse_aggregator_index(&order.sources.choose(&mut self.random).expect("an order has a source").0);
             let copy = self.read_remote_sum(index, source, key).filter(|sum| sum.digest == order.sum.digest);
-            let mut delay = COPY_RETRY_DELAY;
-            if let Some(copy) = &copy {
-                let (busy_until, rate) =
-                    (&mut self.aggregators[index].memory.ingress_busy_until, self.config.ingress_rates[index]);
-                delay = reserve_bandwidth(busy_until, self.events.now, copy.bytes.len(), rate);
-                delay += self.draw_latency() + self.draw_disk_latency();
-            }
-            self.events.schedule(Process::Aggregator(index), delay, move |simulation| {
-                simulation.finish_copy(index, key, copy)
+            let delay = if copy.is_some() { self.draw_latency() } else { COPY_RETRY_DELAY };
+            self.events.schedule(Process::Aggregator(index), delay, move |simulation| match copy {
+                Some(copy) => simulation.receive_copy(index, key, copy, 0),
+                None => simulation.finish_copy(index, key, None),
             });
         }
+    }
+
+    fn receive_copy(&mut self, index: usize, key: SumKey, copy: StoredSum, offset: usize) {
+        let chunk_bytes = COPY_CHUNK_BLOCK_COUNT * self.config.block_lane_count as usize * 4;
+        let byte_count = chunk_bytes.min(copy.bytes.len() - offset);
+        self.pass_ingress(index, Flow::Copy(key), byte_count, move |simulation| {
+            if offset + byte_count < copy.bytes.len() {
+                simulation.schedule_write(index, byte_count, |_| {});
+                simulation.receive_copy(index, key, copy, offset + byte_count);
+            } else {
+                simulation.schedule_write(index, byte_count, move |simulation| {
+                    simulation.finish_copy(index, key, Some(copy))
+                });
+            }
+        });
     }
 
     /// A reader that gets corrupt bytes makes the source scrub.

@@ -1,8 +1,11 @@
 //! Virtual time, processes and the network between them.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 
+use foldhash::HashMap;
 use rand::Rng;
+use slab::Slab;
 
 use crate::Simulation;
 
@@ -10,7 +13,7 @@ use crate::Simulation;
 pub const MILLISECOND: u64 = 1000;
 pub const SECOND: u64 = 1000 * MILLISECOND;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Process {
     /// The operator and the source of faults. It never fails.
     Operator,
@@ -20,10 +23,12 @@ pub enum Process {
     Site(usize),
 }
 
+pub(crate) type Handler = Box<dyn FnOnce(&mut Simulation)>;
+
 struct Event {
     process: Process,
     crash_count: u64,
-    run: Box<dyn FnOnce(&mut Simulation)>,
+    run: Handler,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -44,9 +49,11 @@ struct Link {
 pub(crate) struct EventQueue {
     pub now: u64,
     next_id: u64,
-    queue: BTreeMap<(u64, u64), Event>,
-    processes: BTreeMap<Process, ProcessState>,
-    links: BTreeMap<(Process, Process), Link>,
+    /// The time, the ID and the key in `events` of each event.
+    queue: BinaryHeap<Reverse<(u64, u64, usize)>>,
+    events: Slab<Event>,
+    processes: HashMap<Process, ProcessState>,
+    links: HashMap<(Process, Process), Link>,
 }
 
 impl EventQueue {
@@ -63,7 +70,8 @@ impl EventQueue {
     pub fn schedule(&mut self, process: Process, delay: u64, run: impl FnOnce(&mut Simulation) + 'static) {
         let crash_count = self.processes.entry(process).or_default().crash_count;
         let id = self.create_id();
-        self.queue.insert((self.now + delay, id), Event { process, crash_count, run: Box::new(run) });
+        let key = self.events.insert(Event { process, crash_count, run: Box::new(run) });
+        self.queue.push(Reverse((self.now + delay, id, key)));
     }
 
     pub fn crash_process(&mut self, process: Process) {
@@ -87,13 +95,25 @@ impl EventQueue {
     }
 }
 
-/// Queues `byte_count` bytes behind the transfers that end at `busy_until`, and returns the time until they are through.
-pub(crate) fn reserve_bandwidth(busy_until: &mut u64, now: u64, byte_count: usize, rate: u64) -> u64 {
-    *busy_until = now.max(*busy_until) + byte_count as u64 * SECOND / rate;
+/// Queues `duration` of work behind the work that ends at `busy_until`, and returns the time until it is done.
+pub(crate) fn reserve_time(busy_until: &mut u64, now: u64, duration: u64) -> u64 {
+    *busy_until = now.max(*busy_until) + duration;
     *busy_until - now
 }
 
 impl Simulation {
+    pub(crate) fn get_byte_scale(&self) -> u64 {
+        self.workload.as_ref().map_or(1, |workload| workload.byte_scale)
+    }
+
+    pub(crate) fn compute_transfer_time(&self, byte_count: usize, rate: u64) -> u64 {
+        (byte_count as f64 * (self.get_byte_scale() * SECOND) as f64 / rate as f64).round() as u64
+    }
+
+    fn draw_path_latency(&mut self, source: Process, destination: Process) -> u64 {
+        self.draw_latency() + (self.get_round_trip(source) + self.get_round_trip(destination)) / 2
+    }
+
     pub(crate) fn draw_latency(&mut self) -> u64 {
         self.random.random_range(self.config.max_latency / 10..=self.config.max_latency)
     }
@@ -114,7 +134,7 @@ impl Simulation {
             [source, destination].into_iter().for_each(|process| self.record_lost_message(process));
         } else if !self.events.is_blocked(source, destination) {
             self.record_delivered_message(destination);
-            let latency = self.draw_latency();
+            let latency = self.draw_path_latency(source, destination);
             self.events.schedule(destination, latency, deliver);
         }
     }
@@ -126,7 +146,7 @@ impl Simulation {
         destination: Process,
         deliver: impl FnOnce(&mut Simulation) + 'static,
     ) {
-        let (latency, now) = (self.draw_latency(), self.events.now);
+        let (latency, now) = (self.draw_path_latency(source, destination), self.events.now);
         let link = self.events.links.entry((source, destination)).or_default();
         link.last_arrival = link.last_arrival.max(link.blocked_until.max(now) + latency);
         let delay = link.last_arrival - now;
@@ -141,15 +161,16 @@ impl Simulation {
 
     pub fn run_for(&mut self, duration: u64) {
         let end = self.events.now + duration;
-        while let Some(entry) = self.events.queue.first_entry().filter(|entry| entry.key().0 <= end) {
-            let ((time, id), event) = entry.remove_entry();
+        while let Some(&Reverse((time, id, key))) = self.events.queue.peek().filter(|next| next.0.0 <= end) {
+            self.events.queue.pop();
+            let event = self.events.events.remove(key);
             self.events.now = time;
             let state = self.events.processes[&event.process];
             if state.crash_count != event.crash_count {
                 continue;
             }
             if time < state.paused_until {
-                self.events.queue.insert((state.paused_until, id), event);
+                self.events.queue.push(Reverse((state.paused_until, id, self.events.events.insert(event))));
             } else {
                 self.statistics.event_count += 1;
                 (event.run)(self);

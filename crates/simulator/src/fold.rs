@@ -15,7 +15,7 @@ use shardfold_core::protocol::assignment::RoundAssignment;
 
 use crate::Simulation;
 use crate::disk::{Buffer, StoredSum, compute_content_digest};
-use crate::events::{Process, SECOND};
+use crate::events::{Process, SECOND, reserve_time};
 
 const DISK_FAILURE_DURATION: u64 = 3 * SECOND;
 
@@ -54,13 +54,14 @@ impl Simulation {
 
     pub(crate) fn assign_fold(&mut self, index: usize, assignment: Option<&RoundAssignment>) {
         let now = self.get_engine_time();
+        let max_ingress = Some((self.config.ingress_rates[index] / self.get_byte_scale()).max(1));
         let aggregator = &mut self.aggregators[index];
         let fold = &mut aggregator.memory.fold;
         fold.take_if(|fold| Some(fold.engine.get_round()) != assignment.map(|assignment| assignment.shape.round));
         let Some(assignment) = assignment else { return };
         let fold = fold.get_or_insert_with(|| {
             let geometry = Arc::new(Geometry::new(&self.vector, assignment.shape.kind));
-            let limits = Limits { max_ingress: Some(self.config.ingress_rates[index]), ..self.config.limits };
+            let limits = Limits { max_ingress, ..self.config.limits };
             let sealed = aggregator.disk.sums.iter().map(|(&key, sum)| (key, sum.digest));
             let engine = Engine::new(geometry, assignment.shape.clone(), limits, sealed, now);
             Fold { engine, connections: BTreeMap::new(), outputs: HashMap::new(), spool_files: BTreeMap::new() }
@@ -97,12 +98,38 @@ impl Simulation {
         for action in fold.engine.poll_actions(now) {
             self.start_action(index, round, action);
         }
-        self.check_memory(index);
+        if self.workload.is_none() {
+            self.check_memory(index);
+        }
     }
 
-    fn schedule_disk_operation(&mut self, index: usize, finish: impl FnOnce(&mut Simulation) + 'static) {
-        let delay = self.draw_disk_latency();
+    fn schedule_disk_operation(
+        &mut self,
+        index: usize,
+        byte_count: usize,
+        finish: impl FnOnce(&mut Simulation) + 'static,
+    ) {
+        let rate = self.workload.as_ref().map_or(u64::MAX, |workload| workload.disk_rate);
+        let delay =
+            self.reserve_disk_time(index, self.compute_transfer_time(byte_count, rate)) + self.draw_disk_latency();
         self.events.schedule(Process::Aggregator(index), delay, finish);
+    }
+
+    pub(crate) fn schedule_write(
+        &mut self,
+        index: usize,
+        byte_count: usize,
+        finish: impl FnOnce(&mut Simulation) + 'static,
+    ) {
+        self.statistics.written_bytes += byte_count as u64;
+        self.schedule_disk_operation(index, byte_count, finish);
+    }
+
+    /// Returns the time until the disk has done its queued work and `duration` more.
+    pub(crate) fn reserve_disk_time(&mut self, index: usize, duration: u64) -> u64 {
+        let memory = &mut self.aggregators[index].memory;
+        memory.disk_busy_time += duration;
+        reserve_time(&mut memory.disk_busy_until, self.events.now, duration)
     }
 
     /// Returns the bytes that a read gives, which can fail or have a flipped bit.
@@ -136,7 +163,8 @@ impl Simulation {
             Action::ReadUpstream { task, block, source } => self.start_upstream_read(index, task, block, source),
             Action::Write { task, blocks } => {
                 let output = fold.outputs.entry(task).or_default().clone();
-                self.schedule_disk_operation(index, move |simulation| {
+                let byte_count = blocks.iter().map(|block| block.get_bytes().len()).sum();
+                self.schedule_write(index, byte_count, move |simulation| {
                     let (block_count, is_written) = (blocks.len(), !simulation.draw_disk_error(index));
                     for block in blocks.into_iter().filter(|_| is_written) {
                         output.borrow_mut().extend_from_slice(block.get_bytes());
@@ -147,7 +175,7 @@ impl Simulation {
             }
             Action::Seal { task, is_durable } => {
                 let bytes = fold.outputs[&task].borrow().clone();
-                self.schedule_disk_operation(index, move |simulation| {
+                self.schedule_disk_operation(index, 0, move |simulation| {
                     simulation.finish_seal(index, task, bytes, is_durable)
                 });
             }
@@ -160,10 +188,12 @@ impl Simulation {
                     "P1: aggregator {index} discarded an intact {key:?}"
                 );
             }
-            Action::VerifySum(_) => self.schedule_disk_operation(index, move |simulation| simulation.scrub_sums(index)),
+            Action::VerifySum(_) => {
+                self.schedule_disk_operation(index, 0, move |simulation| simulation.scrub_sums(index))
+            }
             Action::WriteSpool { address, buffer } => {
                 let file = fold.spool_files.entry(address.site).or_default().clone();
-                self.schedule_disk_operation(index, move |simulation| {
+                self.schedule_write(index, buffer.get_bytes().len(), move |simulation| {
                     let is_written = !simulation.draw_fault(simulation.config.disk_error_probability);
                     if is_written {
                         file.borrow_mut().insert((address.slice, address.block), buffer.get_bytes().to_vec());
@@ -174,7 +204,8 @@ impl Simulation {
             }
             Action::ReadSpool { address, unwritten } => {
                 let file = fold.spool_files.get(&address.site).cloned();
-                self.schedule_disk_operation(index, move |simulation| {
+                let byte_count = if unwritten.is_some() { 0 } else { fold.engine.get_geometry().get_max_block_bytes() };
+                self.schedule_disk_operation(index, byte_count, move |simulation| {
                     simulation.finish_spool_read(index, round, address, file, unwritten);
                 });
             }
@@ -192,7 +223,7 @@ impl Simulation {
             UpstreamSource::Task(upstream) => fold.outputs.get(&upstream).map(|file| file.borrow()[range].to_vec()),
             UpstreamSource::Sealed(key) => aggregator.disk.sums.get(&key).map(|sum| sum.bytes[range].to_vec()),
         };
-        self.schedule_disk_operation(index, move |simulation| {
+        self.schedule_disk_operation(index, bytes.as_ref().map_or(0, Vec::len), move |simulation| {
             let buffer = simulation.draw_read_result(index, bytes);
             simulation
                 .update_engine(index, task.key.name.round, |engine| engine.handle_upstream_read(task, block, buffer));

@@ -2,6 +2,7 @@
 //!
 //! It runs the production `ClusterState`, `Leader`, fold `Engine` and `Retention` on small real vectors. Raft, sockets,
 //! disks and the client are models. A run depends only on its `Config`, and a violated promise panics.
+//! `run_seed` draws a cluster and its faults, and `predict` runs a given workload on given hardware.
 
 mod aggregator;
 mod checker;
@@ -11,10 +12,14 @@ mod disk;
 mod events;
 mod faults;
 mod fold;
+mod ingress;
 mod operator;
+pub mod predict;
 pub mod reference;
 mod site;
 mod upload;
+pub mod values;
+pub mod workload;
 
 use std::panic::catch_unwind;
 use std::sync::Arc;
@@ -46,6 +51,7 @@ pub struct Statistics {
     pub spool_read_count: u64,
     pub discarded_sum_count: u64,
     pub sent_bytes: u64,
+    pub written_bytes: u64,
 }
 
 impl std::iter::Sum for Statistics {
@@ -65,6 +71,7 @@ impl std::iter::Sum for Statistics {
             spool_read_count: total.spool_read_count + run.spool_read_count,
             discarded_sum_count: total.discarded_sum_count + run.discarded_sum_count,
             sent_bytes: total.sent_bytes + run.sent_bytes,
+            written_bytes: total.written_bytes + run.written_bytes,
         })
     }
 }
@@ -72,6 +79,8 @@ impl std::iter::Sum for Statistics {
 pub struct Simulation {
     pub statistics: Statistics,
     config: Config,
+    /// Present in a prediction.
+    workload: Option<workload::Workload>,
     vector: Arc<VectorSpec>,
     random: Pcg64Mcg,
     /// Whether random faults occur.
@@ -96,6 +105,7 @@ impl Simulation {
             aggregators: (0..config.ingress_rates.len()).map(aggregator::Aggregator::new).collect(),
             sites: (0..config.uplink_rates.len()).map(|_| site::Site::default()).collect(),
             history: checker::History::default(),
+            workload: None,
             config,
         };
         simulation.elect_leader();

@@ -79,6 +79,9 @@ impl Simulation {
     /// Gives each invited site a new update, and decides how it behaves.
     pub(crate) fn start_submissions(&mut self, round: &Round) {
         let (id, geometry) = (round.shape.round, Geometry::new(&self.vector, round.shape.kind));
+        if self.workload.is_some() {
+            return self.start_planned_submissions(id, &geometry);
+        }
         for &site in &round.invited {
             let index = get_site_index(site);
             let has_nan = self.draw_fault(0.01);

@@ -60,6 +60,14 @@ impl Simulation {
         self.sites[index] = Site { submission: self.sites[index].submission.take(), ..Site::default() };
     }
 
+    /// Does what the kernel does for a process that exits.
+    pub(crate) fn close_site_connections(&mut self, index: usize) {
+        for connection in std::mem::take(&mut self.sites[index].targets).values().filter_map(|target| target.connection)
+        {
+            self.transmit_message(connection, Message::Disconnect);
+        }
+    }
+
     pub(crate) fn start_site(&mut self, index: usize, delay: u64) {
         self.crash_site(index);
         let Some(submission) = self.sites[index].submission.clone() else { return };
@@ -110,6 +118,10 @@ impl Simulation {
         if !matches!(view.outcome, SiteOutcome::Committed | SiteOutcome::Failed(_)) {
             self.poll_site(index, submission.clone(), view.serial);
         }
+        // An accepted site's heartbeats cost a prediction time and do not change it.
+        if view.outcome == SiteOutcome::Accepted && self.workload.is_some() {
+            self.crash_site(index);
+        }
         self.check_told_outcome(submission.round, get_site_id(index), view.outcome);
     }
 
@@ -133,7 +145,13 @@ impl Simulation {
                 connections.push(connection);
             }
         }
-        connections.into_iter().for_each(|connection| self.send_to_aggregator(connection, Message::Connect));
+        for connection in connections {
+            // TCP and TLS take a round trip each before the request.
+            let (process, handshake_time) = (Process::Site(site), 2 * self.get_round_trip(Process::Site(site)));
+            self.events.schedule(process, handshake_time, move |simulation| {
+                simulation.send_to_aggregator(connection, Message::Connect)
+            });
+        }
     }
 
     /// `None` is a reset or a refusal.
@@ -157,7 +175,7 @@ impl Simulation {
             }
             Some(UploadCommand::Pull { slice, first_block, block_count }) => {
                 for block in first_block..first_block + block_count {
-                    let mut bytes = submission.update.get_block(&submission.geometry, slice, block).to_vec();
+                    let mut bytes = submission.update.get_block(&submission.geometry, slice, block);
                     if self.random.random_bool(submission.corruption_probability) {
                         self.flip_random_bit(&mut bytes);
                     }

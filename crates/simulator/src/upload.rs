@@ -10,7 +10,8 @@ use shardfold_core::protocol::data::{PING_INTERVAL_MS, UploadCommand};
 use crate::Simulation;
 use crate::config::{get_site_id, get_site_index};
 use crate::disk::Buffer;
-use crate::events::{MILLISECOND, Process, SECOND, reserve_bandwidth};
+use crate::events::{MILLISECOND, Process, SECOND, reserve_time};
+use crate::ingress::Flow;
 
 const ADMISSION_TIMEOUT: u64 = SECOND;
 
@@ -39,20 +40,24 @@ impl Message {
 impl Simulation {
     /// The message passes the site's uplink, the network and the aggregator's ingress, each in order.
     pub(crate) fn send_to_aggregator(&mut self, connection: Connection, message: Message) {
-        let Connection { site, aggregator, .. } = connection;
-        let (source, destination) = (Process::Site(site), Process::Aggregator(aggregator));
-        let (byte_count, rate) = (message.get_byte_count(), self.config.uplink_rates[site]);
-        let delay = reserve_bandwidth(&mut self.sites[site].uplink_busy_until, self.events.now, byte_count, rate);
-        self.events.schedule(source, delay, move |simulation| {
+        let site = connection.site;
+        let byte_count = message.get_byte_count();
+        let duration = self.compute_transfer_time(byte_count, self.config.uplink_rates[site]);
+        let delay = reserve_time(&mut self.sites[site].uplink_busy_until, self.events.now, duration);
+        self.events.schedule(Process::Site(site), delay, move |simulation| {
             simulation.sites[site].bytes_sent += byte_count as u64;
             simulation.statistics.sent_bytes += byte_count as u64;
-            simulation.send_in_order(source, destination, move |simulation| {
-                let busy_until = &mut simulation.aggregators[aggregator].memory.ingress_busy_until;
-                let rate = simulation.config.ingress_rates[aggregator];
-                let delay = reserve_bandwidth(busy_until, simulation.events.now, byte_count, rate);
-                simulation
-                    .events
-                    .schedule(destination, delay, move |simulation| simulation.receive_upload(connection, message));
+            simulation.transmit_message(connection, message);
+            simulation.inject_planned_fault(site);
+        });
+    }
+
+    /// Carries a message that has left its site.
+    pub(crate) fn transmit_message(&mut self, connection: Connection, message: Message) {
+        let Connection { site, aggregator, .. } = connection;
+        self.send_in_order(Process::Site(site), Process::Aggregator(aggregator), move |simulation| {
+            simulation.pass_ingress(aggregator, Flow::Site(site), message.get_byte_count(), move |simulation| {
+                simulation.receive_upload(connection, message)
             });
         });
     }
@@ -93,7 +98,8 @@ impl Simulation {
     /// A site can be ahead of the aggregator's assignment, so its connection waits for one before it is refused.
     pub(crate) fn admit_connection(&mut self, connection: Connection) {
         let Connection { id, round, aggregator: index, .. } = connection;
-        let (site, round_trip) = (get_site_id(connection.site), Duration::from_micros(2 * self.draw_latency()));
+        let round_trip = 2 * self.draw_latency() + self.get_round_trip(Process::Site(connection.site));
+        let (site, round_trip) = (get_site_id(connection.site), Duration::from_micros(round_trip));
         let connection_limit = 2 * self.config.limits.upload_connection_limit;
         if let Some(fold) = self.get_fold(index, round)
             && (fold.connections.len() < connection_limit || fold.connections.contains_key(&site))
@@ -120,9 +126,6 @@ impl Simulation {
         let Connection { round, aggregator: index, .. } = connection;
         let (site, now) = (get_site_id(connection.site), self.get_engine_time());
         let is_current = self.is_connection_current(connection);
-
-        self.aggregators[index].memory.ingress_bytes += message.get_byte_count() as u64;
-
         if matches!(message, Message::Connect) {
             return self.admit_connection(connection);
         }

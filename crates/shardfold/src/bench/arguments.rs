@@ -7,8 +7,11 @@ use clap::{Args, ValueEnum};
 use shardfold_config::parse_duration;
 use shardfold_core::error::{Error, ErrorCode, Result};
 
+use super::bound::Capacity;
 use super::local::{CoreList, LocalArguments, parse_core_list};
-use super::plan::{Capacity, Workload, parse_fraction};
+use super::network::{Link, enter_private_network};
+use super::reference::ReferenceArguments;
+use super::workload::{NodeFaults, Workload, parse_fraction};
 use crate::deploy::LocalClusterOptions;
 
 /// The default cutoff is this long after the last ready time if some sites never offer.
@@ -20,7 +23,12 @@ pub const UNREACHED_TIME: Duration = Duration::from_secs(12 * 3600);
 #[command(mut_arg("keep_rounds", |argument| argument.help("How many committed rounds to keep [default: 2]")))]
 pub struct BenchArguments {
     #[command(flatten)]
+    reference: ReferenceArguments,
+    #[command(flatten)]
     pub workload: Workload,
+    /// The fraction of packets that are lost in each direction between a site and the cluster
+    #[arg(long, value_name = "FRACTION", default_value_t = 0.0, value_parser = parse_fraction)]
+    packet_loss: f64,
     /// How many processes run the sites [default: as many as the descriptor limit requires]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
     pub site_processes: Option<u16>,
@@ -29,6 +37,8 @@ pub struct BenchArguments {
     pub site_cores: Option<CoreList>,
     #[command(flatten)]
     pub rounds: RoundArguments,
+    #[command(flatten)]
+    pub node_faults: NodeFaults,
     #[command(flatten)]
     pub local: LocalArguments,
     #[command(flatten)]
@@ -56,12 +66,9 @@ pub struct RoundArguments {
     /// Time a download of each result by all sites
     #[arg(long, value_name = "WHEN", num_args = 0..=1, default_missing_value = "after")]
     pub download: Option<DownloadMode>,
-    /// Kill one aggregator once this fraction of the round's bytes is sent; it returns after the round
-    #[arg(long, value_name = "FRACTION", value_parser = parse_fraction, conflicts_with = "site_profiles")]
-    pub kill_aggregator_at: Option<f64>,
-    /// Kill the leader once this fraction of the round's bytes is sent; it returns after the round
-    #[arg(long, value_name = "FRACTION", value_parser = parse_fraction, conflicts_with = "site_profiles")]
-    pub kill_leader_at: Option<f64>,
+    /// Time whole periods: each site downloads the previous result, trains for this long, checksums and uploads
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, conflicts_with = "download")]
+    pub training_time: Option<Duration>,
     /// Write what this share's sites and operator were told, for the fault harness's checker
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,
@@ -104,12 +111,37 @@ fn parse_share(text: &str) -> std::result::Result<Share, &'static str> {
 }
 
 impl BenchArguments {
-    pub fn check_consistency(&self) -> Result<()> {
+    /// Checks the options, and enters the network in which delayed links start. The runtime's threads inherit it.
+    pub fn enter_network(&self) -> Result<()> {
+        self.check_consistency()?;
+        if self.has_emulated_link() { enter_private_network() } else { Ok(()) }
+    }
+
+    /// Returns the links that the sites take in turn.
+    pub fn list_links(&self) -> Vec<Link> {
+        let round_trips = self.workload.list_round_trips().into_iter();
+        round_trips.map(|round_trip| Link { round_trip, packet_loss: self.packet_loss }).collect()
+    }
+
+    fn has_emulated_link(&self) -> bool {
+        self.list_links().iter().any(|link| *link != Link::default())
+    }
+
+    fn check_consistency(&self) -> Result<()> {
         let (share_count, site_count) = (self.existing.share.count, self.workload.site_count);
         let message = if share_count > site_count {
             format!("--share has {share_count} shares, more than --sites {site_count}")
         } else if self.existing.site_profiles.is_some() && self.local.options != LocalClusterOptions::default() {
             "--site-profiles uses an existing cluster, so the options of a local cluster do not apply".to_owned()
+        } else if self.existing.site_profiles.is_some() && self.has_emulated_link() {
+            "--site-profiles uses the real network, so --round-trip and --packet-loss do not apply".to_owned()
+        } else if self.existing.site_profiles.is_some() && !self.node_faults.list_faults().is_empty() {
+            "--site-profiles uses an existing cluster, whose nodes bench cannot kill".to_owned()
+        } else if self.rounds.training_time.is_some()
+            && self.workload.absent_fraction > 0.0
+            && self.rounds.cutoff.is_none()
+        {
+            "--training-time with --absent-fraction needs a --cutoff that allows for the download".to_owned()
         } else if self.is_download_concurrent() && self.rounds.round_count < 2 {
             "--download concurrent needs --rounds 2 or more".to_owned()
         } else if self.get_cutoff() <= self.workload.ready_spread {

@@ -5,8 +5,8 @@ use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::SiteId;
 use shardfold_core::protocol::control::RoundSelector;
 use shardfold_core::protocol::view::RoundView;
+use shardfold_simulator::workload::SitePlan;
 
-use super::plan::SitePlan;
 use super::usage::Usage;
 use crate::output::format_sites;
 

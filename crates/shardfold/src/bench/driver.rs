@@ -4,24 +4,27 @@ use std::cell::Cell;
 use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
-use shardfold_client::Client;
+use rustix::process::Signal;
+use shardfold_client::{Client, SubmitOptions};
 use shardfold_core::error::{Error, Result};
 use shardfold_core::geometry::{Geometry, RoundKind};
 use shardfold_core::ids::{NodeName, RoundId, SiteId};
 use shardfold_core::protocol::control::RoundOptions;
 use shardfold_core::protocol::view::RoundView;
 use shardfold_core::settings::NodeRole;
+use shardfold_simulator::workload::{NodeFault, SitePlan};
 
 use super::arguments::{BenchArguments, DownloadMode, UNREACHED_TIME};
+use super::bound::Capacity;
 use super::check::{check_memory, check_outcomes, check_result};
 use super::history::{HistoryFile, RoundHistory};
 use super::local::TemporaryCluster;
-use super::plan::{Capacity, SitePlan};
 use super::pool::{WorkerPool, compute_process_count};
-use super::report::{DownloadReport, RoundReport};
+use super::report::{DownloadReport, PeriodReport, RoundReport};
+use super::site::{Period, SiteResult};
 use super::synthetic::UpdateGenerator;
 use super::usage::Counters;
-use super::worker::create_site_client;
+use super::worker::{Preparation, load_site_profile};
 use crate::commands::round::get_abort_error;
 use crate::context::Context;
 use crate::progress::{ProgressDisplay, ProgressSample};
@@ -46,6 +49,8 @@ pub struct Driver<'a> {
     history_file: Option<HistoryFile>,
     /// The last round that this share took part in.
     last_round: RoundId,
+    /// The last round that this share committed or published.
+    last_result: Option<RoundId>,
 }
 
 /// The end of a round, as this share saw it.
@@ -64,7 +69,7 @@ impl<'a> Driver<'a> {
     ) -> Result<Self> {
         let share = arguments.existing.share;
         let operator = (share.index == 0 || arguments.existing.verify).then(|| context.create_client()).transpose()?;
-        let first_site = create_site_client(&profile_directory, SiteId(share.index + 1))?;
+        let first_site = Client::new(&load_site_profile(&profile_directory, SiteId(share.index + 1))?)?;
         let vector = first_site.get_vector().await?;
         let geometry = Geometry::new(&vector, RoundKind::Average);
         let nodes = first_site.get_directory().await?.0.into_iter();
@@ -79,8 +84,12 @@ impl<'a> Driver<'a> {
             profile_directory,
             operator,
             first_site,
-            pool: WorkerPool::start(process_count, arguments.site_cores.as_deref().unwrap_or_default())?,
-            generator: UpdateGenerator::new(&vector.segments),
+            pool: WorkerPool::start(
+                process_count,
+                arguments.site_cores.as_deref().unwrap_or_default(),
+                &arguments.list_links(),
+            )?,
+            generator: UpdateGenerator::new(&vector.segments, arguments.workload.distribution),
             result_bytes: geometry.get_output_range(0..geometry.lane_count).end,
             aggregators,
             capacity: arguments.local.complete_capacity(arguments.capacity),
@@ -91,6 +100,7 @@ impl<'a> Driver<'a> {
             },
             history_file: arguments.rounds.history.as_deref().map(HistoryFile::create).transpose()?,
             last_round: RoundId(0),
+            last_result: None,
         })
     }
 
@@ -106,21 +116,32 @@ impl<'a> Driver<'a> {
             cluster.restore_nodes(self.get_operator()).await?;
         }
         let started_at = Instant::now();
-        self.show_phase("preparing", self.pool.prepare_updates(&self.profile_directory, data_seed, &own_plans)).await?;
+        let is_period = self.arguments.rounds.training_time.is_some();
+        let preparation = Preparation {
+            profile_directory: self.profile_directory.clone(),
+            data_seed,
+            distribution: workload.distribution,
+            is_checksum_timed: is_period,
+        };
+        self.show_phase("preparing", self.pool.prepare_sites(&preparation, &own_plans)).await?;
+        if is_period && round_index == 0 && share.index == 0 {
+            let (model, options) = (self.generator.build_update(!data_seed, SiteId(0)), SubmitOptions::default());
+            let receipt = self.show_phase("publishing", self.get_operator().publish(model, &options)).await?;
+            self.last_result = Some(receipt.round);
+        }
         report.preparation_seconds = started_at.elapsed().as_secs_f64();
-        let previous_round = self.last_round;
         if share.count > 1 {
             self.last_round = self.show_phase("joining", self.wait_at_barrier()).await?;
         }
 
-        let download_round = (self.arguments.is_download_concurrent() && round_index > 0).then_some(previous_round);
+        let download_round = self.last_result.filter(|_| self.arguments.is_download_concurrent());
         let started_at = SystemTime::now();
         let (view, outcomes) = self.time_round(&plans, &own_plans, download_round, &mut report).await?;
         let accepted_own_count = outcomes.iter().filter(|(_, error)| error.is_none()).count() as u64;
         let history = RoundHistory { view, data_seed, outcomes, started_at, ended_at: SystemTime::now() };
         self.history_file.iter().try_for_each(|file| file.record_sites(&history, &plans))?;
         let view = &history.view;
-        self.last_round = view.round;
+        (self.last_round, self.last_result) = (view.round, Some(view.round));
         if self.arguments.rounds.download == Some(DownloadMode::After) {
             report.download = Some(self.show_phase("downloading", self.time_download(view.round, &plans)).await?);
         }
@@ -164,27 +185,34 @@ impl<'a> Driver<'a> {
         self.display.show_during(work, || ProgressSample { label, done_bytes: 0, total_bytes: 0 }).await
     }
 
-    async fn open_or_join_round(&self, site_count: u64, cutoff: Duration, deadline: Duration) -> Result<RoundId> {
+    async fn open_or_join_round(
+        &self,
+        site_count: u64,
+        cutoff: Duration,
+        deadline: Duration,
+        base: Option<RoundId>,
+    ) -> Result<RoundView> {
         let options = RoundOptions {
             sites: Some((1..=site_count).map(SiteId).collect()),
             cutoff_ms: cutoff.as_millis() as u64,
             deadline_ms: deadline.as_millis() as u64,
             min_sites: 1,
-            base: None,
+            base,
             pass_size: self.arguments.rounds.pass_size,
         };
-        let view = match self.arguments.existing.share.index {
-            0 => self.get_operator().open_round(options).await?,
-            _ => self.first_site.wait_next_round(self.last_round).await?,
-        };
-        Ok(view.round)
+        match self.arguments.existing.share.index {
+            0 => self.get_operator().open_round(options).await,
+            _ => self.first_site.wait_next_round(self.last_round).await,
+        }
     }
 
     /// Waits until every share has prepared its updates, with the cluster as the only channel between them: a round
     /// invites each share's first site, and aborts when the last of them declines.
     async fn wait_at_barrier(&self) -> Result<RoundId> {
-        let round =
-            self.open_or_join_round(self.arguments.existing.share.count, UNREACHED_TIME, UNREACHED_TIME).await?;
+        let round = self
+            .open_or_join_round(self.arguments.existing.share.count, UNREACHED_TIME, UNREACHED_TIME, None)
+            .await?
+            .round;
         self.first_site.decline_round(round).await?;
         self.first_site.wait_round(round).await.map(|view| view.round)
     }
@@ -205,25 +233,31 @@ impl<'a> Driver<'a> {
         let start_counters = counters.clone();
 
         let requested_at = Instant::now();
-        let round =
-            self.open_or_join_round(report.site_count, arguments.get_cutoff(), arguments.get_deadline()).await?;
+        let base = arguments.rounds.training_time.and(self.last_result);
+        let RoundView { round, base, .. } =
+            self.open_or_join_round(report.site_count, arguments.get_cutoff(), arguments.get_deadline(), base).await?;
+        let period =
+            base.zip(arguments.rounds.training_time).map(|(base, training_time)| Period { base, training_time });
         let opened_at = if arguments.existing.share.index == 0 { requested_at } else { Instant::now() };
         let download = async {
             let Some(round) = download_round else { return Ok(None) };
             self.time_download(round, plans).await.map(Some)
         };
         let transfers = async {
-            tokio::try_join!(self.pool.upload_updates(round), self.wait_for_commit(round, opened_at), download)
+            tokio::try_join!(self.pool.upload_updates(round, period), self.wait_for_commit(round, opened_at), download)
         };
         let total_bytes = own_plans.iter().filter(|plan| plan.is_healthy()).count() as u64 * report.update_bytes;
         let sent_bytes = Cell::new(0);
         let take_sample = || ProgressSample { label: "uploading", done_bytes: sent_bytes.get(), total_bytes };
-        let (upload, end, download) = tokio::select! {
-            results = self.display.show_during(transfers, take_sample) => results?,
-            Err(error) = self.watch_upload(&sent_bytes, total_bytes, &mut counters, &mut report.killed_nodes) => {
-                return Err(error);
-            }
+        let results = tokio::select! {
+            results = self.display.show_during(transfers, take_sample) => results,
+            Err(error) = self.watch_upload(&sent_bytes, total_bytes, &mut counters, &mut report.killed_nodes) => Err(error),
         };
+        if let Some(cluster) = self.cluster {
+            // A lost aggregator is only stopped so far.
+            report.killed_nodes.iter().try_for_each(|node| cluster.signal_node(node, Signal::KILL))?;
+        }
+        let (upload, end, download) = results?;
 
         if let Some(operator) = &self.operator {
             counters.update_after_reports(operator, self.cluster).await?;
@@ -235,8 +269,39 @@ impl<'a> Driver<'a> {
             end.time.duration_since(upload.last_byte_at).unwrap_or_default().as_secs_f64();
         report.usage = counters.compute_usage_since(&start_counters);
         report.download = download;
-        report.problems = check_outcomes(plans, &upload.outcomes);
-        Ok((end.view, upload.outcomes))
+        if let Some(period) = period {
+            self.record_period(period, plans, &upload.sites, &end, report);
+        }
+        let outcomes: Vec<_> = upload.sites.into_iter().map(|result| (result.site, result.error)).collect();
+        report.problems = check_outcomes(plans, &outcomes);
+        Ok((end.view, outcomes))
+    }
+
+    fn record_period(
+        &self,
+        period: Period,
+        plans: &[SitePlan],
+        sites: &[SiteResult],
+        end: &RoundEnd,
+        report: &mut RoundReport,
+    ) {
+        let (period_seconds, training_seconds) = (end.elapsed.as_secs_f64(), period.training_time.as_secs_f64());
+        let get_seconds_to_commit = |time: Option<SystemTime>| {
+            end.time.duration_since(time.unwrap_or(end.time)).unwrap_or_default().as_secs_f64()
+        };
+        report.round_seconds = get_seconds_to_commit(sites.iter().map(|site| site.offered_at).min());
+        let download_seconds =
+            period_seconds - get_seconds_to_commit(sites.iter().map(|site| site.downloaded_at).max());
+        let download_bytes = sites.iter().map(|site| site.download_bytes).sum();
+        report.download = Some(self.build_download_report(period.base, plans, download_seconds, download_bytes));
+        let bound = self.capacity.compute_period_bound(plans, report.update_bytes, self.result_bytes);
+        let bound = bound.map(|seconds| seconds + training_seconds);
+        report.period = Some(PeriodReport {
+            period_seconds,
+            training_seconds,
+            period_lower_bound_seconds: bound,
+            period_lower_bound_ratio: bound.map(|bound| period_seconds / bound),
+        });
     }
 
     async fn wait_for_commit(&self, round: RoundId, opened_at: Instant) -> Result<RoundEnd> {
@@ -252,27 +317,24 @@ impl<'a> Driver<'a> {
         counters: &mut Counters,
         killed_nodes: &mut Vec<NodeName>,
     ) -> Result<()> {
-        let rounds = &self.arguments.rounds;
-        let mut kills =
-            [(rounds.kill_aggregator_at, NodeRole::Aggregator), (rounds.kill_leader_at, NodeRole::Coordinator)];
+        let mut faults = self.arguments.node_faults.list_faults();
         loop {
             tokio::time::sleep(SENT_BYTES_POLL_INTERVAL).await;
             sent_bytes.set(self.pool.get_sent_bytes().await?);
-            for (fraction, role) in &mut kills {
-                if let Some(cluster) = self.cluster
-                    && fraction.take_if(|fraction| sent_bytes.get() as f64 >= *fraction * total_bytes as f64).is_some()
-                {
-                    counters.update_counters(self.get_operator(), self.cluster).await?;
-                    let node = self.choose_victim(*role).await?;
-                    cluster.kill_node(&node)?;
-                    killed_nodes.push(node);
-                }
+            let Some(cluster) = self.cluster else { continue };
+            let sent_fraction = sent_bytes.get() as f64 / total_bytes as f64;
+            for (_, fault) in faults.extract_if(.., |(fraction, _)| *fraction <= sent_fraction) {
+                counters.update_counters(self.get_operator(), self.cluster).await?;
+                let node = self.choose_victim(fault).await?;
+                cluster
+                    .signal_node(&node, if fault == NodeFault::LoseAggregator { Signal::STOP } else { Signal::KILL })?;
+                killed_nodes.push(node);
             }
         }
     }
 
-    async fn choose_victim(&self, role: NodeRole) -> Result<NodeName> {
-        if role == NodeRole::Aggregator {
+    async fn choose_victim(&self, fault: NodeFault) -> Result<NodeName> {
+        if fault != NodeFault::KillLeader {
             let index = self.arguments.workload.get_data_seed(self.last_round.0) % self.aggregators.len() as u64;
             return Ok(self.aggregators[index as usize].clone());
         }
@@ -287,14 +349,23 @@ impl<'a> Driver<'a> {
     async fn time_download(&self, round: RoundId, plans: &[SitePlan]) -> Result<DownloadReport> {
         let started_at = Instant::now();
         let download_bytes = self.pool.download_result(round).await?;
-        let download_seconds = started_at.elapsed().as_secs_f64();
+        Ok(self.build_download_report(round, plans, started_at.elapsed().as_secs_f64(), download_bytes))
+    }
+
+    fn build_download_report(
+        &self,
+        round: RoundId,
+        plans: &[SitePlan],
+        download_seconds: f64,
+        download_bytes: u64,
+    ) -> DownloadReport {
         let bound = self.capacity.compute_download_bound(plans, self.result_bytes);
-        Ok(DownloadReport {
+        DownloadReport {
             download_round: round,
             download_seconds,
             download_bytes,
             download_lower_bound_seconds: bound,
             download_lower_bound_ratio: bound.map(|bound| download_seconds / bound),
-        })
+        }
     }
 }

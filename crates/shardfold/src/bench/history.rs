@@ -11,8 +11,8 @@ use shardfold_config::build_file_error;
 use shardfold_core::error::{Error, Result};
 use shardfold_core::ids::SiteId;
 use shardfold_core::protocol::view::RoundView;
+use shardfold_simulator::workload::{SiteFault, SitePlan};
 
-use super::plan::{Fault, SitePlan};
 use crate::output::format_variant;
 
 /// One timed round, as one share saw it.
@@ -62,7 +62,7 @@ impl HistoryFile {
                 "type": "Submit", "round": round, "site": site, "update_seed": history.data_seed, "weight": plan.weight,
                 "until": "committed", "exit_code": exit_code, "message": message.unwrap_or_default(),
             })))?;
-            if matches!(plan.fault, Some(Fault::Dropout { .. })) {
+            if matches!(plan.fault, Some(SiteFault::Dropout { .. })) {
                 let mut fault =
                     history.add_times(json!({"type": "SiteFault", "kind": "freeze", "round": round, "site": site}));
                 fault["end"] = Value::Null;

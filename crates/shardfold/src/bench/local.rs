@@ -15,7 +15,8 @@ use shardfold_core::ids::{NodeName, SiteId};
 use shardfold_core::layout::{LaneType, Layout, TensorSpec};
 use tempfile::TempDir;
 
-use super::plan::{AggregatorSpeeds, Capacity};
+use super::bound::Capacity;
+use super::workload::AggregatorSpeeds;
 use crate::deploy::{AggregatorOptions, LocalCluster, LocalClusterOptions};
 use crate::output::{Output, format_variant};
 
@@ -170,10 +171,10 @@ impl TemporaryCluster {
         Ok(())
     }
 
-    pub fn kill_node(&self, name: &str) -> Result<()> {
+    pub fn signal_node(&self, name: &str, signal: Signal) -> Result<()> {
         let Some(pid) = self.local.get_pid(name)?.and_then(|pid| Pid::from_raw(pid as i32)) else { return Ok(()) };
-        kill_process(pid, Signal::KILL)
-            .map_err(|error| Error::new(ErrorCode::Unavailable, format!("cannot kill {name}: {error}")))
+        kill_process(pid, signal)
+            .map_err(|error| Error::new(ErrorCode::Unavailable, format!("cannot signal {name}: {error}")))
     }
 
     /// Describes each node that has exited and is not in `killed_nodes`. Recovery would otherwise hide a crash.

@@ -1,17 +1,21 @@
 //! `bench` and `demo`: timed and verified rounds of synthetic sites that use the real client.
 
 mod arguments;
+mod bound;
 mod check;
 mod driver;
 mod history;
 mod local;
-mod plan;
+mod network;
 mod pool;
 mod predict;
+mod reference;
 mod report;
+mod site;
 mod synthetic;
 mod usage;
 mod worker;
+mod workload;
 
 use std::ffi::OsString;
 use std::path::PathBuf;
@@ -23,7 +27,9 @@ use shardfold_core::error::{Error, ErrorCode};
 pub use self::arguments::BenchArguments;
 use self::driver::Driver;
 use self::local::{DEFAULT_PARENT_DIRECTORY, TemporaryCluster};
+pub use self::network::LinkArguments;
 pub use self::predict::{PlanArguments, run_plan};
+pub use self::reference::expand_workload;
 use self::report::Summary;
 pub use self::worker::{WorkerArguments, run_worker};
 use crate::context::Context;
@@ -47,7 +53,6 @@ pub async fn run_demo(arguments: DemoArguments, context: &Context) -> CommandRes
 }
 
 pub async fn run_bench(arguments: BenchArguments, context: &Context) -> CommandResult {
-    arguments.check_consistency()?;
     let output = context.output;
     let summary = match &arguments.existing.site_profiles {
         Some(directory) => {

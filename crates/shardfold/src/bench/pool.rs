@@ -1,7 +1,6 @@
 //! The worker processes of one share, as the benchmark sees them.
 
 use std::collections::HashMap;
-use std::path::Path;
 use std::process::Stdio;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -13,12 +12,14 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::RoundId;
+use shardfold_simulator::workload::SitePlan;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
 use tokio::sync::oneshot;
 
-use super::plan::SitePlan;
-use super::worker::{UploadResult, WorkerRequest};
+use super::network::Link;
+use super::site::Period;
+use super::worker::{Preparation, UploadResult, WorkerRequest};
 use crate::context::build_self_command;
 
 /// Each site can have one upload and a few download connections for each aggregator.
@@ -53,28 +54,31 @@ fn build_worker_error(cause: impl std::fmt::Display) -> Error {
 }
 
 impl WorkerPool {
-    /// Empty `cores` leaves the processes unpinned.
-    pub fn start(process_count: usize, cores: &[usize]) -> Result<Self> {
-        let workers = (0..process_count).map(|_| WorkerProcess::start(process_count, cores));
+    /// The processes take `links` in turn, and their count is rounded up to a multiple. Empty `cores` leaves them unpinned.
+    pub fn start(process_count: usize, cores: &[usize], links: &[Link]) -> Result<Self> {
+        let process_count = process_count.next_multiple_of(links.len());
+        let workers =
+            links.iter().cycle().take(process_count).map(|&link| WorkerProcess::start(process_count, cores, link));
         Ok(Self { workers: workers.collect::<Result<_>>()? })
     }
 
     /// Deals `plans` out in turn, because the sites that upload at the same time have consecutive IDs.
-    pub async fn prepare_updates(&self, profile_directory: &Path, data_seed: u64, plans: &[SitePlan]) -> Result<()> {
-        let build_request = |index: usize| WorkerRequest::Prepare {
-            profile_directory: profile_directory.to_owned(),
-            data_seed,
-            plans: plans.iter().skip(index).step_by(self.workers.len()).cloned().collect(),
+    pub async fn prepare_sites(&self, preparation: &Preparation, plans: &[SitePlan]) -> Result<()> {
+        let build_request = |index: usize| {
+            WorkerRequest::Prepare(
+                preparation.clone(),
+                plans.iter().skip(index).step_by(self.workers.len()).cloned().collect(),
+            )
         };
         self.call_all::<()>(build_request).await.map(drop)
     }
 
-    pub async fn upload_updates(&self, round: RoundId) -> Result<UploadResult> {
-        let results = self.call_all::<UploadResult>(|_| WorkerRequest::Upload(round)).await?;
+    pub async fn upload_updates(&self, round: RoundId, period: Option<Period>) -> Result<UploadResult> {
+        let results = self.call_all::<UploadResult>(|_| WorkerRequest::Upload(round, period)).await?;
         let merged = results.into_iter().reduce(|mut merged, result| {
             merged.sent_bytes += result.sent_bytes;
             merged.last_byte_at = merged.last_byte_at.max(result.last_byte_at);
-            merged.outcomes.extend(result.outcomes);
+            merged.sites.extend(result.sites);
             merged
         });
         Ok(merged.expect("the pool has a process"))
@@ -95,10 +99,12 @@ impl WorkerPool {
 }
 
 impl WorkerProcess {
-    fn start(process_count: usize, cores: &[usize]) -> Result<Self> {
+    fn start(process_count: usize, cores: &[usize], link: Link) -> Result<Self> {
         let mut child = Command::from(build_self_command()?)
             .args(["bench-worker".to_owned(), format!("--process-count={process_count}")])
             .args(cores.iter().map(|core| format!("--cores={core}")))
+            .arg(format!("--round-trip={}ms", link.round_trip.as_millis()))
+            .arg(format!("--packet-loss={}", link.packet_loss))
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .kill_on_drop(true)

@@ -14,7 +14,7 @@ pub struct RoundReport {
     pub site_count: u64,
     pub update_bytes: u64,
     pub preparation_seconds: f64,
-    /// From the request to open the round until the commit is known.
+    /// From the request to open the round, or in a period from the first offer, until the commit is known.
     pub round_seconds: f64,
     pub lower_bound_seconds: Option<f64>,
     pub lower_bound_ratio: Option<f64>,
@@ -30,11 +30,22 @@ pub struct RoundReport {
     pub usage: Usage,
     #[serde(flatten)]
     pub download: Option<DownloadReport>,
+    #[serde(flatten)]
+    pub period: Option<PeriodReport>,
     pub explanation: Option<Explanation>,
     pub verification_seconds: Option<f64>,
     /// `None` on a share that does not compare the result with the reference, and found no other problem.
     pub verified: Option<bool>,
     pub problems: Vec<String>,
+}
+
+#[derive(Clone, Copy, Serialize)]
+pub struct PeriodReport {
+    /// From the request to open the round, at which the downloads start, until the commit is known.
+    pub period_seconds: f64,
+    pub training_seconds: f64,
+    pub period_lower_bound_seconds: Option<f64>,
+    pub period_lower_bound_ratio: Option<f64>,
 }
 
 #[derive(Clone, Serialize)]
@@ -54,6 +65,7 @@ pub struct Summary {
     pub round_count: usize,
     pub worst_round_seconds: f64,
     pub worst_lower_bound_ratio: Option<f64>,
+    pub worst_period_seconds: Option<f64>,
     /// The median time of the rounds with a concurrent download, over that of the first round, which has none.
     pub concurrent_download_slowdown: Option<f64>,
 }
@@ -64,12 +76,13 @@ impl Summary {
         let (first, last) = (&reports[0], &reports[reports.len() - 1]);
         let has_baseline = is_download_concurrent && reports.len() > 1;
         let mut timed: Vec<_> = reports[usize::from(has_baseline)..].iter().collect();
-        timed.sort_by(|left, right| left.round_seconds.total_cmp(&right.round_seconds));
+        timed.sort_by(|left, right| left.get_total_seconds().total_cmp(&right.get_total_seconds()));
         let mut median = if last.problems.is_empty() { timed[timed.len() / 2] } else { last }.clone();
         reports.iter().for_each(|report| median.usage.raise_peaks(&report.usage));
         Self {
             round_count: reports.len(),
-            worst_round_seconds: timed[timed.len() - 1].round_seconds,
+            worst_round_seconds: timed.iter().map(|report| report.round_seconds).fold(0.0, f64::max),
+            worst_period_seconds: timed[timed.len() - 1].period.map(|period| period.period_seconds),
             worst_lower_bound_ratio: timed.iter().filter_map(|report| report.lower_bound_ratio).reduce(f64::max),
             concurrent_download_slowdown: has_baseline.then(|| median.round_seconds / first.round_seconds),
             median,
@@ -79,8 +92,8 @@ impl Summary {
     pub fn format_text(&self) -> String {
         let mut text = self.median.format_text();
         if self.round_count > 1 {
-            text +=
-                &format!("\nMedian of {} rounds; the worst took {:.3} s.", self.round_count, self.worst_round_seconds);
+            let worst_seconds = self.worst_period_seconds.unwrap_or(self.worst_round_seconds);
+            text += &format!("\nMedian of {} rounds; the worst took {worst_seconds:.3} s.", self.round_count);
         }
         if let Some(slowdown) = self.concurrent_download_slowdown {
             text += &format!("\nThe concurrent download made the round {slowdown:.2}x as long.");
@@ -95,15 +108,24 @@ fn format_bound(bound_seconds: Option<f64>, ratio: Option<f64>) -> String {
 }
 
 impl RoundReport {
+    fn get_total_seconds(&self) -> f64 {
+        self.period.map_or(self.round_seconds, |period| period.period_seconds)
+    }
+
     pub fn format_headline(&self) -> String {
+        let (prefix, bound) = match self.period {
+            Some(period) => {
+                ("a period of ", format_bound(period.period_lower_bound_seconds, period.period_lower_bound_ratio))
+            }
+            None => ("", format_bound(self.lower_bound_seconds, self.lower_bound_ratio)),
+        };
         format!(
-            "Round {} committed {} of {} updates of {} in {:.3} s{}",
+            "Round {} committed {} of {} updates of {} in {prefix}{:.3} s{bound}",
             self.round,
             self.accepted_count,
             self.site_count,
             format_size(self.update_bytes),
-            self.round_seconds,
-            format_bound(self.lower_bound_seconds, self.lower_bound_ratio),
+            self.get_total_seconds(),
         )
     }
 

@@ -15,20 +15,24 @@ use parking_lot::Mutex;
 use rustix::thread::{CpuSet, sched_setaffinity};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use shardfold_client::{Client, DiscardSink, FetchOptions, Pause, PreparedUpdate, Progress, SubmitOptions};
+use shardfold_client::Client;
 use shardfold_config::Profile;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::{RoundId, SiteId};
-use shardfold_core::protocol::control::RoundSelector;
+use shardfold_simulator::values::Distribution;
+use shardfold_simulator::workload::{SiteFault, SitePlan};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::plan::{Fault, SitePlan};
+use super::network::Link;
+use super::site::{Period, SiteResult, SyntheticSite, build_site_error};
 use super::synthetic::UpdateGenerator;
 use crate::output::{CommandResult, print_json};
 
 /// The resolution of `UploadResult::last_byte_at`.
 const LAST_BYTE_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// How many sites connect to the coordinators at once.
+const PREPARATION_CONCURRENCY: usize = 64;
 
 #[derive(Args)]
 pub struct WorkerArguments {
@@ -37,10 +41,12 @@ pub struct WorkerArguments {
     process_count: usize,
     #[arg(long, value_delimiter = ',')]
     cores: Vec<usize>,
+    #[command(flatten)]
+    link: Link,
 }
 
 impl WorkerArguments {
-    /// Pins the calling thread, whose affinity the runtime's threads inherit.
+    /// Pins the calling thread and moves it behind the link, both of which the runtime's threads inherit.
     pub fn configure_runtime(&self, builder: &mut tokio::runtime::Builder) -> Result<()> {
         // Linux's autogroup scheduler shares the CPU among sessions, and each local node has its own. In one session,
         // all sites together would get as much CPU time as one aggregator.
@@ -55,16 +61,25 @@ impl WorkerArguments {
         }
         builder
             .worker_threads(std::thread::available_parallelism().map_or(1, usize::from).div_ceil(self.process_count));
-        Ok(())
+        self.link.enter_network()
     }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Preparation {
+    pub profile_directory: PathBuf,
+    pub data_seed: u64,
+    pub distribution: Distribution,
+    /// Whether the sites checksum their updates in the round, instead of now.
+    pub is_checksum_timed: bool,
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum WorkerRequest {
-    /// Checksums the sites' next updates. Replies `()`.
-    Prepare { profile_directory: PathBuf, data_seed: u64, plans: Vec<SitePlan> },
-    /// Submits the prepared updates and waits for the round's end. Replies `UploadResult`.
-    Upload(RoundId),
+    /// Creates the sites of the next round. Replies `()`.
+    Prepare(Preparation, Vec<SitePlan>),
+    /// Runs the sites and waits for the round's end. Replies `UploadResult`.
+    Upload(RoundId, Option<Period>),
     /// Replies the payload bytes that the current upload has sent, as `u64`.
     GetSentBytes,
     /// Every site downloads and verifies the round. Replies the received bytes, as `u64`.
@@ -76,16 +91,8 @@ pub struct UploadResult {
     pub sent_bytes: u64,
     /// When the last payload byte was handed to a socket.
     pub last_byte_at: SystemTime,
-    /// What each site that offered was told. `None` is a commit.
-    pub outcomes: Vec<(SiteId, Option<Error>)>,
-}
-
-struct SyntheticSite {
-    plan: SitePlan,
-    client: Client,
-    update: PreparedUpdate,
-    /// The counters before and after a restart.
-    progress: [Progress; 2],
+    /// One for each site that offered.
+    pub sites: Vec<SiteResult>,
 }
 
 #[derive(Default)]
@@ -105,29 +112,29 @@ pub async fn run_worker() -> CommandResult {
     Ok(())
 }
 
-pub fn create_site_client(profile_directory: &Path, site: SiteId) -> Result<Client> {
-    Client::new(&Profile::load(&profile_directory.join(format!("{site}.toml")))?)
+pub fn load_site_profile(profile_directory: &Path, site: SiteId) -> Result<Profile> {
+    Profile::load(&profile_directory.join(format!("{site}.toml")))
 }
 
 /// Runs `work` as its own task, so that sites use all of the runtime's threads.
 async fn run_task<T: Send + 'static>(work: impl Future<Output = Result<T>> + Send + 'static) -> Result<T> {
-    let result = AbortOnDropHandle::new(tokio::spawn(work)).await;
-    result.map_err(|error| Error::new(ErrorCode::Unavailable, format!("a synthetic site failed: {error}")))?
+    AbortOnDropHandle::new(tokio::spawn(work)).await.map_err(build_site_error)?
 }
 
 impl Worker {
     async fn handle_request(&self, request: WorkerRequest) -> Result<Value> {
         let sites = self.sites.lock().clone();
         Ok(match request {
-            WorkerRequest::Prepare { profile_directory, data_seed, plans } => {
-                let prepared = prepare_sites(&sites, &profile_directory, data_seed, plans).await?;
+            WorkerRequest::Prepare(preparation, plans) => {
+                let prepared = prepare_sites(&sites, &preparation, plans).await?;
                 *self.sites.lock() = Arc::new(prepared);
                 Value::Null
             }
-            WorkerRequest::Upload(round) => json!(upload_updates(&sites, round).await?),
+            WorkerRequest::Upload(round, period) => json!(upload_updates(&sites, round, period).await?),
             WorkerRequest::GetSentBytes => json!(count_sent_bytes(&sites)),
             WorkerRequest::Download(round) => {
-                let downloads = sites.iter().map(|site| run_task(site.clone().download_result(round)));
+                let downloads =
+                    sites.iter().cloned().map(|site| run_task(async move { site.download_result(round).await }));
                 json!(try_join_all(downloads).await?.into_iter().sum::<u64>())
             }
         })
@@ -136,34 +143,34 @@ impl Worker {
 
 async fn prepare_sites(
     previous_sites: &[Arc<SyntheticSite>],
-    profile_directory: &Path,
-    data_seed: u64,
+    preparation: &Preparation,
     plans: Vec<SitePlan>,
 ) -> Result<Vec<Arc<SyntheticSite>>> {
-    let clients: BTreeMap<_, _> = previous_sites.iter().map(|site| (site.plan.site, site.client.clone())).collect();
+    let previous_sites: BTreeMap<_, _> = previous_sites.iter().map(|site| (site.plan.site, site.clone())).collect();
     let prepare_site = |plan: SitePlan| {
-        let (client, profile_directory) = (clients.get(&plan.site).cloned(), profile_directory.to_owned());
+        let (previous, preparation) = (previous_sites.get(&plan.site).cloned(), preparation.clone());
         run_task(async move {
-            let client = client.map_or_else(|| create_site_client(&profile_directory, plan.site), Ok)?;
-            let update = UpdateGenerator::new(&client.get_vector().await?.segments).build_update(data_seed, plan.site);
-            let update = client.prepare_update(update, plan.weight).await?;
-            Ok(Arc::new(SyntheticSite { plan, client, update, progress: Default::default() }))
+            let profile = load_site_profile(&preparation.profile_directory, plan.site)?;
+            let client = previous.map_or_else(|| Client::new(&profile), |site| Ok(site.client.clone()))?;
+            let generator = UpdateGenerator::new(&client.get_vector().await?.segments, preparation.distribution);
+            let source = generator.build_source(preparation.data_seed, plan.site);
+            let site = SyntheticSite::new(plan, profile, client, source);
+            if !preparation.is_checksum_timed {
+                site.prepare_update().await?;
+            }
+            Ok(Arc::new(site))
         })
     };
-    let concurrency = tokio::runtime::Handle::current().metrics().num_workers() + 1;
-    futures::stream::iter(plans).map(prepare_site).buffer_unordered(concurrency).try_collect().await
+    futures::stream::iter(plans).map(prepare_site).buffer_unordered(PREPARATION_CONCURRENCY).try_collect().await
 }
 
 fn count_sent_bytes(sites: &[Arc<SyntheticSite>]) -> u64 {
-    sites.iter().flat_map(|site| &site.progress).map(Progress::get_transferred_bytes).sum()
+    sites.iter().map(|site| site.count_sent_bytes()).sum()
 }
 
-async fn upload_updates(sites: &[Arc<SyntheticSite>], round: RoundId) -> Result<UploadResult> {
-    let uploads = sites
-        .iter()
-        .filter(|site| site.plan.fault != Some(Fault::Absent))
-        .cloned()
-        .map(|site| run_task(async move { Ok((site.plan.site, site.upload_update(round).await.err())) }));
+async fn upload_updates(sites: &[Arc<SyntheticSite>], round: RoundId, period: Option<Period>) -> Result<UploadResult> {
+    let present_sites = sites.iter().filter(|site| site.plan.fault != Some(SiteFault::Absent));
+    let uploads = present_sites.map(|site| run_task(site.clone().run_round(round, period)));
     let mut uploads = std::pin::pin!(try_join_all(uploads));
     let (mut sent_bytes, mut last_byte_at) = (0, SystemTime::now());
     loop {
@@ -175,52 +182,7 @@ async fn upload_updates(sites: &[Arc<SyntheticSite>], round: RoundId) -> Result<
             (sent_bytes, last_byte_at) = (current_bytes, polled_at);
         }
         if let Ok(outcomes) = outcomes {
-            return Ok(UploadResult { sent_bytes, last_byte_at, outcomes: outcomes? });
+            return Ok(UploadResult { sent_bytes, last_byte_at, sites: outcomes? });
         }
-    }
-}
-
-impl SyntheticSite {
-    async fn upload_update(&self, round: RoundId) -> Result<()> {
-        if !self.plan.ready_after.is_zero() {
-            tokio::time::sleep(self.plan.ready_after).await;
-        }
-        let mut options = SubmitOptions {
-            max_rate: self.plan.uplink,
-            added_round_trip: self.plan.round_trip,
-            progress: self.progress[0].clone(),
-            ..Default::default()
-        };
-        match self.plan.fault {
-            Some(Fault::Stall { after_bytes, duration }) => {
-                options.pause = Some(Pause { after_bytes, duration: Some(duration) });
-            }
-            Some(Fault::Restart { after_bytes, duration }) => {
-                let first_options = SubmitOptions { stop_after_bytes: Some(after_bytes), ..options.clone() };
-                match self.client.submit_prepared(round, &self.update, &first_options).await {
-                    Err(error) if error.code == ErrorCode::Unavailable => tokio::time::sleep(duration).await,
-                    outcome => return outcome.map(drop),
-                }
-                options.progress = self.progress[1].clone();
-            }
-            Some(Fault::Dropout { after_bytes }) => {
-                options.pause = Some(Pause { after_bytes, duration: None });
-                return tokio::select! {
-                    outcome = self.client.submit_prepared(round, &self.update, &options) => outcome.map(drop),
-                    view = self.client.wait_round(round) => {
-                        view.and(Err(Error::new(ErrorCode::DroppedSilent, "the site hung until the round ended")))
-                    }
-                };
-            }
-            Some(Fault::Absent) | None => {}
-        }
-        self.client.submit_prepared(round, &self.update, &options).await.map(drop)
-    }
-
-    async fn download_result(self: Arc<Self>, round: RoundId) -> Result<u64> {
-        let result = self.client.find_result(RoundSelector::Exactly(round)).await?;
-        let options = FetchOptions { max_rate: self.plan.uplink, ..Default::default() };
-        self.client.fetch_to_sink(&result, Arc::new(DiscardSink), &options).await?;
-        Ok(options.progress.get_transferred_bytes())
     }
 }

@@ -1,4 +1,4 @@
-//! What each synthetic site does in a round, as a function of the options and the seed, and the round's lower bound.
+//! What each synthetic site does in a round, as a function of the options and the seed.
 //!
 //! Every share of a benchmark computes the same plans.
 
@@ -8,16 +8,19 @@ use clap::Args;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
-use serde::{Deserialize, Serialize};
 use shardfold_config::{MAX_SITE_COUNT, parse_duration, parse_rate};
 use shardfold_core::arithmetic::MAX_WEIGHT;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::SiteId;
+use shardfold_simulator::values::{Distribution, mix_seeds};
+use shardfold_simulator::workload::{NodeFault, SiteFault, SitePlan};
 
-use super::synthetic::mix_seeds;
+/// `--round-trip-spread` gives this many round trips, because the sites of a process or a machine share one.
+const ROUND_TRIP_COUNT: u32 = 7;
 
 #[derive(Args)]
 #[command(next_help_heading = "Sites")]
+#[group(id = "site_options")]
 pub struct Workload {
     /// How many sites take part; their IDs count from 1
     #[arg(long = "sites", value_name = "COUNT", default_value_t = 32)]
@@ -26,6 +29,9 @@ pub struct Workload {
     /// Decides the data, the weights, the uplinks, the ready times and the faults
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
+    /// What the updates look like
+    #[arg(long = "values", value_name = "KIND", default_value = "wide-noise")]
+    pub distribution: Distribution,
     /// Weights are log-uniform from 1 to this
     #[arg(long, value_name = "W", default_value_t = 1000, value_parser = clap::value_parser!(u64).range(1..=MAX_WEIGHT))]
     max_weight: u64,
@@ -35,13 +41,14 @@ pub struct Workload {
     /// Rates are log-uniform from --uplink to this multiple of it
     #[arg(long, value_name = "FACTOR", default_value_t = 1.0, value_parser = parse_factor, requires = "uplink")]
     uplink_spread: f64,
-    /// Sites offer at uniform times up to this long after the opening, the lowest ID last
+    /// Sites offer at uniform times up to this long after the opening or their training, the lowest ID last
     #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = parse_duration)]
     pub ready_spread: Duration,
-    /// The shortest round trip that is added between a credit and its block
-    #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = parse_duration)]
-    round_trip: Duration,
-    /// Round trips are log-uniform from --round-trip to this multiple of it
+    /// The packet round trip between a site and the cluster. The sites take the values of a list in turn
+    #[arg(long = "round-trip", value_name = "DURATIONS", default_value = "0s", value_delimiter = ',')]
+    #[arg(value_parser = parse_duration)]
+    round_trips: Vec<Duration>,
+    /// Use 7 log-uniform round trips from --round-trip to this multiple of it
     #[arg(long, value_name = "FACTOR", default_value_t = 1.0, value_parser = parse_factor)]
     round_trip_spread: f64,
     /// The fraction of sites that hang once, for --stall-time
@@ -72,32 +79,6 @@ fn parse_factor(text: &str) -> std::result::Result<f64, &'static str> {
     text.parse().ok().filter(|value| (1.0..=1e6).contains(value)).ok_or("expected a number from 1 to 1000000")
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Fault {
-    Stall { after_bytes: u64, duration: Duration },
-    Restart { after_bytes: u64, duration: Duration },
-    Dropout { after_bytes: u64 },
-    Absent,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct SitePlan {
-    pub site: SiteId,
-    pub weight: u64,
-    /// Bytes per second.
-    pub uplink: Option<u64>,
-    pub ready_after: Duration,
-    pub round_trip: Duration,
-    pub fault: Option<Fault>,
-}
-
-impl SitePlan {
-    /// A healthy site must be accepted.
-    pub fn is_healthy(&self) -> bool {
-        !matches!(self.fault, Some(Fault::Dropout { .. } | Fault::Absent))
-    }
-}
-
 impl Workload {
     pub fn check_fault_counts(&self) -> Result<()> {
         let [stall_count, restart_count, dropout_count, absent_count] = self.get_fault_counts();
@@ -123,11 +104,20 @@ impl Workload {
         mix_seeds(self.seed, round_index)
     }
 
+    /// Returns the round trips that the sites take in turn.
+    pub fn list_round_trips(&self) -> Vec<Duration> {
+        let step_count = if self.round_trip_spread > 1.0 { ROUND_TRIP_COUNT } else { 1 };
+        let factors =
+            (0..step_count).map(|step| self.round_trip_spread.powf(f64::from(step) / f64::from(ROUND_TRIP_COUNT - 1)));
+        factors.flat_map(|factor| self.round_trips.iter().map(move |round_trip| round_trip.mul_f64(factor))).collect()
+    }
+
     /// Weights, uplinks and round trips are the same in every round.
     pub fn build_plans(&self, round_index: u64, update_bytes: u64) -> Vec<SitePlan> {
         let mut site_random = StdRng::seed_from_u64(self.seed);
         let mut round_random = StdRng::seed_from_u64(self.get_data_seed(round_index));
-        let [weights, uplinks, round_trips] = [(); 3].map(|()| self.draw_quantiles(&mut site_random));
+        let [weights, uplinks] = [(); 2].map(|()| self.draw_quantiles(&mut site_random));
+        let round_trips = self.list_round_trips();
         let mut ready_times = self.draw_quantiles(&mut round_random);
         let last_index = ready_times.iter().position(|&quantile| quantile == 1.0).unwrap_or(0);
         ready_times.swap(0, last_index);
@@ -138,7 +128,7 @@ impl Workload {
             weight: ((self.max_weight as f64).powf(weights[index]).round() as u64).min(self.max_weight),
             uplink: self.uplink.map(|rate| (rate as f64 * self.uplink_spread.powf(uplinks[index])) as u64),
             ready_after: self.ready_spread.mul_f64(ready_times[index]),
-            round_trip: self.round_trip.mul_f64(self.round_trip_spread.powf(round_trips[index])),
+            round_trip: round_trips[index % round_trips.len()],
             fault: faults[index],
         };
         (0..self.site_count as usize).map(build_plan).collect()
@@ -152,17 +142,17 @@ impl Workload {
         quantiles
     }
 
-    fn draw_faults(&self, random: &mut StdRng, update_bytes: u64) -> Vec<Option<Fault>> {
+    fn draw_faults(&self, random: &mut StdRng, update_bytes: u64) -> Vec<Option<SiteFault>> {
         let mut faults = Vec::new();
         let duration = self.stall_time;
         for (kind_index, count) in self.get_fault_counts().into_iter().enumerate() {
             for _ in 0..count {
                 let after_bytes = (update_bytes as f64 * random.random_range(0.05..0.95)) as u64;
                 let kinds = [
-                    Fault::Stall { after_bytes, duration },
-                    Fault::Restart { after_bytes, duration },
-                    Fault::Dropout { after_bytes },
-                    Fault::Absent,
+                    SiteFault::Stall { after_bytes, duration },
+                    SiteFault::Restart { after_bytes, duration },
+                    SiteFault::Dropout { after_bytes },
+                    SiteFault::Absent,
                 ];
                 faults.push(Some(kinds[kind_index]));
             }
@@ -193,53 +183,35 @@ impl AggregatorSpeeds {
     }
 }
 
-/// The rates of all aggregators together, in bytes per second. An unknown rate does not enter a bound.
-#[derive(Args, Clone, Copy, Default)]
-#[command(next_help_heading = "Lower bound")]
-pub struct Capacity {
-    /// The aggregators' total ingress rate [default: the sum of the local cluster's limits]
-    #[arg(long, value_name = "RATE", value_parser = parse_rate)]
-    pub total_ingress: Option<u64>,
-    /// The aggregators' total egress rate [default: the sum of the local cluster's limits]
-    #[arg(long, value_name = "RATE", value_parser = parse_rate)]
-    pub total_egress: Option<u64>,
-    /// The aggregators' total disk write rate
-    #[arg(long, value_name = "RATE", value_parser = parse_rate)]
-    pub total_disk_rate: Option<u64>,
+#[derive(Args)]
+#[command(next_help_heading = "Node faults")]
+pub struct NodeFaults {
+    /// Kill one aggregator once this fraction of the round's bytes is sent; it returns after the round
+    #[arg(long, value_name = "FRACTION", value_parser = parse_fraction)]
+    kill_aggregator_at: Option<f64>,
+    /// Stop one aggregator halfway with its connections open, as when its machine is lost; --kill-aggregator-at overrides it
+    #[arg(long)]
+    lose_aggregator: bool,
+    /// Kill the leader once this fraction of the round's bytes is sent; it returns after the round
+    #[arg(long, value_name = "FRACTION", value_parser = parse_fraction)]
+    kill_leader_at: Option<f64>,
 }
 
-fn compute_seconds(byte_count: f64, rate: Option<u64>) -> Option<f64> {
-    rate.map(|rate| byte_count / rate as f64)
-}
-
-impl Capacity {
-    /// Returns the least time for a round of the healthy sites, or `None` if no rate is known.
-    pub fn compute_round_bound(self, plans: &[SitePlan], update_bytes: u64, result_bytes: u64) -> Option<f64> {
-        let mut healthy: Vec<_> = plans.iter().filter(|plan| plan.is_healthy()).collect();
-        healthy.sort_by_key(|plan| std::cmp::Reverse(plan.ready_after));
-        let site_bounds = healthy.iter().enumerate().flat_map(|(later_count, plan)| {
-            let own_seconds = compute_seconds(update_bytes as f64, plan.uplink);
-            let ingress_seconds = compute_seconds((later_count + 1) as f64 * update_bytes as f64, self.total_ingress);
-            own_seconds.into_iter().chain(ingress_seconds).map(|seconds| plan.ready_after.as_secs_f64() + seconds)
-        });
-        site_bounds.chain(compute_seconds(2.0 * result_bytes as f64, self.total_disk_rate)).reduce(f64::max)
-    }
-
-    /// Returns the least time for every site to download a result, or `None` if no rate is known.
-    pub fn compute_download_bound(self, plans: &[SitePlan], result_bytes: u64) -> Option<f64> {
-        let egress_seconds = compute_seconds(plans.len() as f64 * result_bytes as f64, self.total_egress);
-        let site_bounds = plans.iter().filter_map(|plan| compute_seconds(result_bytes as f64, plan.uplink));
-        site_bounds.chain(egress_seconds).reduce(f64::max)
+impl NodeFaults {
+    pub fn list_faults(&self) -> Vec<(f64, NodeFault)> {
+        let kill = self.kill_aggregator_at.map(|fraction| (fraction, NodeFault::KillAggregator));
+        let loss = self.lose_aggregator.then_some((0.5, NodeFault::LoseAggregator));
+        kill.or(loss).into_iter().chain(self.kill_leader_at.map(|fraction| (fraction, NodeFault::KillLeader))).collect()
     }
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use clap::FromArgMatches;
 
     use super::*;
 
-    fn parse_workload(options: &str) -> Workload {
+    pub fn parse_workload(options: &str) -> Workload {
         let command = Workload::augment_args(clap::Command::new("bench").no_binary_name(true));
         Workload::from_arg_matches(&command.get_matches_from(options.split(' '))).unwrap()
     }
@@ -259,23 +231,5 @@ mod tests {
         assert_eq!(plans.iter().map(|plan| plan.weight).max(), Some(1000));
         assert_eq!(plans.iter().filter(|plan| plan.fault.is_some()).count(), 23);
         assert_eq!(plans.iter().filter(|plan| !plan.is_healthy()).count(), 3);
-    }
-
-    #[test]
-    fn takes_the_largest_term_as_the_bound() {
-        let mut plans = parse_workload("--sites 3 --ready-spread 10s").build_plans(0, 100);
-        let mut capacity = Capacity::default();
-        assert_eq!(capacity.compute_round_bound(&plans, 100, 100), None);
-        // The sites are ready at 0, 5 and 10 s.
-        for (total_ingress, expected) in [(10, 30.0), (50, 12.0)] {
-            capacity.total_ingress = Some(total_ingress);
-            assert_eq!(capacity.compute_round_bound(&plans, 100, 100), Some(expected));
-        }
-        plans[0].uplink = Some(4);
-        assert_eq!(capacity.compute_round_bound(&plans, 100, 100), Some(35.0));
-        plans[0].fault = Some(Fault::Absent);
-        assert_eq!(capacity.compute_round_bound(&plans, 100, 100), Some(7.0));
-        capacity.total_disk_rate = Some(5);
-        assert_eq!(capacity.compute_round_bound(&plans, 100, 100), Some(40.0));
     }
 }

@@ -1,21 +1,34 @@
 //! Holds the production scheduler to its targets on modelled hardware, where time is virtual and results repeat.
 
+use std::time::Duration;
+
 use shardfold_core::digest::Digest;
 use shardfold_core::fold::Limits;
 use shardfold_core::geometry::VectorSpec;
+use shardfold_core::ids::SiteId;
 use shardfold_core::layout::{LaneType, Segment};
 use shardfold_core::settings::SpoolPolicy;
-use shardfold_planner::{Hardware, Scenario, SiteBehavior, predict_round};
+use shardfold_simulator::predict::{Hardware, Scenario, predict_round};
+use shardfold_simulator::values::Distribution;
+use shardfold_simulator::workload::{NodeFault, SiteFault, SitePlan};
 
 const UPDATE_BYTES: u64 = 24_000_000;
 /// 256 updates through 4 aggregators of 25 MB/s.
 const INGRESS_SECONDS: f64 = 61.44;
-const FAST_DISK_RATE: f64 = 2e9;
+const FAST_DISK_RATE: u64 = 2_000_000_000;
 
-fn build_scenario(spool_policy: SpoolPolicy, disk_rate: f64, change: fn(usize, &mut SiteBehavior)) -> Scenario {
+fn build_plan(index: usize) -> SitePlan {
+    let (ready_after, round_trip) = (Duration::ZERO, Duration::ZERO);
+    SitePlan { site: SiteId(index as u64), weight: 1, uplink: Some(2_200_000), ready_after, round_trip, fault: None }
+}
+
+fn build_dropout(fraction: f64) -> SiteFault {
+    SiteFault::Dropout { after_bytes: (fraction * UPDATE_BYTES as f64) as u64 }
+}
+
+fn build_scenario(spool_policy: SpoolPolicy, disk_rate: u64, change: fn(usize, &mut SitePlan)) -> Scenario {
     let build_site = |index| {
-        let mut site =
-            SiteBehavior { uplink_rate: 2.2e6, round_trip_seconds: 0.0, ready_seconds: Some(0.0), pause: None };
+        let mut site = build_plan(index);
         change(index, &mut site);
         site
     };
@@ -35,7 +48,8 @@ fn build_scenario(spool_policy: SpoolPolicy, disk_rate: f64, change: fn(usize, &
             is_output_f32: false,
         },
         hardware: Hardware {
-            ingress_rates: vec![25e6; 4],
+            ingress_rates: vec![25_000_000; 4],
+            total_egress: 100_000_000,
             ingress_jitter: 0.0,
             disk_rate,
             disk_pause: 0.0..0.0,
@@ -43,20 +57,23 @@ fn build_scenario(spool_policy: SpoolPolicy, disk_rate: f64, change: fn(usize, &
             limits,
         },
         sites: (0..256).map(build_site).collect(),
-        site_timeout_seconds: 3.0,
-        cutoff_seconds: 35.0,
-        aggregator_loss_seconds: None,
+        seed: 0,
+        distribution: Distribution::Weights,
+        node_faults: Vec::new(),
+        site_timeout: Duration::from_secs(3),
+        cutoff_margin: Duration::from_secs(35),
+        pass_size: None,
         max_seconds: 600.0,
     }
 }
 
-fn predict_ratio(spool_policy: SpoolPolicy, disk_rate: f64, change: fn(usize, &mut SiteBehavior)) -> f64 {
+fn predict_ratio(spool_policy: SpoolPolicy, disk_rate: u64, change: fn(usize, &mut SitePlan)) -> f64 {
     let scenario = build_scenario(spool_policy, disk_rate, change);
     let healthy_fraction = scenario.sites.iter().filter(|site| site.is_healthy()).count() as f64 / 256.0;
     predict_round(&scenario).round_seconds.expect("the round commits") / (INGRESS_SECONDS * healthy_fraction)
 }
 
-fn assert_ratios(no_spool_limit: f64, spool_limit: f64, change: fn(usize, &mut SiteBehavior)) {
+fn assert_ratios(no_spool_limit: f64, spool_limit: f64, change: fn(usize, &mut SitePlan)) {
     for (policy, limit) in [(SpoolPolicy::None, no_spool_limit), (SpoolPolicy::Adaptive, spool_limit)] {
         let ratio = predict_ratio(policy, FAST_DISK_RATE, change);
         assert!((1.0..=limit).contains(&ratio), "policy={policy:?} ratio={ratio}, expected 1 to {limit}");
@@ -68,8 +85,8 @@ fn scatter_index(index: usize) -> f64 {
     (index * 97 % 256) as f64 / 256.0
 }
 
-fn delay_offers(index: usize, site: &mut SiteBehavior) {
-    site.ready_seconds = Some(30.0 * (1.0 - scatter_index(index)));
+fn delay_offers(index: usize, site: &mut SitePlan) {
+    site.ready_after = Duration::from_secs_f64(30.0 * (1.0 - scatter_index(index)));
 }
 
 #[test]
@@ -79,12 +96,12 @@ fn fill_the_ingress_with_uniform_sites() {
 
 #[test]
 fn fill_the_ingress_with_spread_uplinks() {
-    assert_ratios(1.35, 1.20, |index, site| site.uplink_rate = 440e3 * 20f64.powf(scatter_index(index)));
+    assert_ratios(1.35, 1.20, |index, site| site.uplink = Some((440e3 * 20f64.powf(scatter_index(index))) as u64));
 }
 
 #[test]
 fn fill_the_ingress_over_long_round_trips() {
-    assert_ratios(1.10, 1.10, |_, site| site.round_trip_seconds = 0.3);
+    assert_ratios(1.10, 1.10, |_, site| site.round_trip = Duration::from_millis(300));
 }
 
 #[test]
@@ -94,14 +111,17 @@ fn spool_early_sites_behind_a_late_lowest_id() {
 
 #[test]
 fn tolerate_brief_stalls() {
-    assert_ratios(1.25, 1.15, |index, site| site.pause = (index % 5 == 0).then_some((scatter_index(index), 1.0)));
+    assert_ratios(1.25, 1.15, |index, site| {
+        let after_bytes = (scatter_index(index) * UPDATE_BYTES as f64) as u64;
+        site.fault = (index % 5 == 0).then_some(SiteFault::Stall { after_bytes, duration: Duration::from_secs(1) });
+    });
 }
 
 #[test]
 fn bound_the_cost_of_dropouts_and_absent_sites() {
     assert_ratios(1.75, 1.40, |index, site| match index {
-        40 | 130 | 220 => site.pause = Some((0.5, f64::INFINITY)),
-        3 | 100 | 200 => site.ready_seconds = None,
+        40 | 130 | 220 => site.fault = Some(build_dropout(0.5)),
+        3 | 100 | 200 => site.fault = Some(SiteFault::Absent),
         _ => {}
     });
 }
@@ -109,14 +129,14 @@ fn bound_the_cost_of_dropouts_and_absent_sites() {
 #[test]
 fn outperform_both_fixed_policies_on_a_disk_near_the_ingress_rate() {
     let [none, adaptive, all] = [SpoolPolicy::None, SpoolPolicy::Adaptive, SpoolPolicy::All]
-        .map(|policy| predict_ratio(policy, 30e6, delay_offers));
+        .map(|policy| predict_ratio(policy, 30_000_000, delay_offers));
     assert!(adaptive < none.min(all), "none={none} adaptive={adaptive} all={all}");
 }
 
 #[test]
 fn stop_spooling_on_a_slow_disk() {
-    assert!(predict_ratio(SpoolPolicy::Adaptive, 10e6, |_, _| ()) < 1.10);
-    assert!(predict_ratio(SpoolPolicy::All, 10e6, |_, _| ()) > 2.0);
+    assert!(predict_ratio(SpoolPolicy::Adaptive, 10_000_000, |_, _| ()) < 1.10);
+    assert!(predict_ratio(SpoolPolicy::All, 10_000_000, |_, _| ()) > 2.0);
 }
 
 #[test]
@@ -130,8 +150,8 @@ fn receive_every_update_of_more_sites_than_connections() {
 
 #[test]
 fn count_the_bytes_that_a_lost_aggregator_had_accepted() {
-    let mut scenario = build_scenario(SpoolPolicy::None, FAST_DISK_RATE, |_, site| site.uplink_rate = 10e6);
-    scenario.aggregator_loss_seconds = Some(40.0);
+    let mut scenario = build_scenario(SpoolPolicy::None, FAST_DISK_RATE, |_, site| site.uplink = Some(10_000_000));
+    scenario.node_faults = vec![(40.0 / INGRESS_SECONDS, NodeFault::KillAggregator)];
     let sent_ratio = predict_round(&scenario).sent_bytes_per_accepted_byte;
     assert!((0.999..1.01).contains(&sent_ratio), "sent_ratio={sent_ratio}");
 }
@@ -139,7 +159,7 @@ fn count_the_bytes_that_a_lost_aggregator_had_accepted() {
 #[test]
 fn resume_spooling_after_a_disk_pause() {
     let mut scenario = build_scenario(SpoolPolicy::Adaptive, FAST_DISK_RATE, |index, site| {
-        site.pause = (index % 32 == 5).then_some((0.8, f64::INFINITY));
+        site.fault = (index % 32 == 5).then_some(build_dropout(0.8));
     });
     scenario.hardware.disk_pause = 2.0..4.0;
     let sent_ratio = predict_round(&scenario).sent_bytes_per_accepted_byte;
@@ -149,18 +169,17 @@ fn resume_spooling_after_a_disk_pause() {
 /// The replica of docs/scale.md with fast sites, in which 216 s stand for 18 minutes.
 #[test]
 fn limit_resends_at_production_ratios_on_a_noisy_ingress() {
-    let mut scenario = build_scenario(SpoolPolicy::Adaptive, 12.5e6, |_, _| {});
-    let build_site = |index: usize| SiteBehavior {
-        uplink_rate: 7.8125e6,
-        round_trip_seconds: 0.01,
-        ready_seconds: Some(0.0),
-        pause: (index % 100 == 50).then_some((0.05 + 0.9 * scatter_index(index / 100), f64::INFINITY)),
+    let mut scenario = build_scenario(SpoolPolicy::Adaptive, 12_500_000, |_, _| {});
+    let build_site = |index: usize| {
+        let after_bytes = (150e6 * (0.05 + 0.9 * scatter_index(index / 100))) as u64;
+        let fault = (index % 100 == 50).then_some(SiteFault::Dropout { after_bytes });
+        SitePlan { uplink: Some(7_812_500), round_trip: Duration::from_millis(10), fault, ..build_plan(index) }
     };
     scenario.sites = (0..1800).map(build_site).collect();
-    (scenario.site_timeout_seconds, scenario.aggregator_loss_seconds) = (6.0, Some(60.0));
+    (scenario.site_timeout, scenario.node_faults) = (Duration::from_secs(6), vec![(0.5, NodeFault::KillAggregator)]);
     (scenario.vector.segments[0].lane_count, scenario.vector.slice_count) = (37_500_000, 256);
     let hardware = &mut scenario.hardware;
-    (hardware.ingress_rates, hardware.ingress_jitter) = (vec![72.5e6; 32], 0.25);
+    (hardware.ingress_rates, hardware.ingress_jitter) = (vec![72_500_000; 32], 0.25);
     hardware.disk_bytes = 1_200_000_000;
     (hardware.limits.memory_block_count, hardware.limits.upload_connection_limit) = (8500, 2000);
 

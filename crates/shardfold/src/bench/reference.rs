@@ -1,0 +1,127 @@
+//! The reference workloads. Each is a list of options for `bench` and `plan`, and an explicit option overrides one.
+
+use std::ffi::OsString;
+
+use clap::parser::ValueSource;
+use clap::{ArgMatches, Args, Command, ValueEnum};
+
+#[derive(Args)]
+#[command(next_help_heading = "Reference workload")]
+pub struct ReferenceArguments {
+    /// Take every option that is not given from a reference workload
+    #[arg(long, value_name = "NAME")]
+    workload: Option<ReferenceWorkload>,
+    /// Add its faults: sites are ready over 60 s, 1% drop out, 4% restart for 15 s, the leader is killed, and one
+    /// aggregator is lost halfway
+    #[arg(long, requires = "workload")]
+    faults: bool,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum ReferenceWorkload {
+    /// 36 sites x 2 GB at 40, 100 and 250 ms; 16 aggregators of 781 Mbit/s
+    Regions,
+    /// 1,500 sites x 200 MB at 10 to 50 Mbit/s; 16 aggregators of 600 Mbit/s
+    ManySlow,
+    /// 1,800 sites x 120 GB at 10 to 40 Gbit/s; 128 aggregators with small disks. `bench` runs its replica
+    ProductionFast,
+    /// 1,800 sites x 120 GB at 2 to 20 Gbit/s; 128 aggregators with large disks. `bench` runs its replica
+    ProductionSlow,
+}
+
+/// Options, each as `name=value` or `name`.
+struct Definition {
+    sites: &'static str,
+    /// What an existing cluster and its network decide for themselves.
+    cluster: String,
+    /// What only `plan` models.
+    model: &'static str,
+    /// How many times faster than real time it runs.
+    time_scale: u32,
+}
+
+const ROUND_TRIPS: &str = "round-trip=20ms round-trip-spread=12";
+
+impl ReferenceWorkload {
+    /// A replica has 16 of the 128 aggregators, divides the rates and the memory of each by 31.25, and runs 4 times
+    /// faster. Round trips stay, which keeps bandwidth x round trip in proportion to the memory.
+    fn build_definition(self, is_replica: bool) -> Definition {
+        let describe_cluster = |update_size, count, rate, rest| {
+            format!("update-size={update_size} aggregators={count} max-ingress={rate} max-egress={rate} {rest}")
+        };
+        let describe_production = |disk_limit| {
+            let rest = format!("{ROUND_TRIPS} disk-limit={disk_limit}");
+            match is_replica {
+                true => describe_cluster("120MB", 16, "92.8MB/s", rest + " memory-limit=256MB site-timeout=7500ms"),
+                false => describe_cluster("120GB", 128, "23.2Gbit/s", rest + " memory-limit=8GB"),
+            }
+        };
+        let (sites, cluster, model, time_scale) = match (self, is_replica) {
+            (Self::Regions, _) => {
+                let round_trips = "round-trip=40ms,40ms,40ms,100ms,100ms,100ms,100ms,250ms,250ms".to_owned();
+                ("sites=36", describe_cluster("2GB", 16, "781Mbit/s", round_trips), "uplink=100Gbit/s", 1)
+            }
+            (Self::ManySlow, _) => {
+                let cluster = describe_cluster("200MB", 16, "600Mbit/s", format!("{ROUND_TRIPS} disk-limit=5GB"));
+                ("sites=1500 uplink=10Mbit/s uplink-spread=5", cluster, "disk-rate=100MB/s", 1)
+            }
+            (Self::ProductionFast, false) => {
+                ("sites=1800 uplink=10Gbit/s uplink-spread=4", describe_production("240GB"), "disk-rate=500MB/s", 1)
+            }
+            (Self::ProductionFast, true) => {
+                ("sites=1800 uplink=40Mbit/s uplink-spread=4", describe_production("1920MB"), "disk-rate=16MB/s", 4)
+            }
+            (Self::ProductionSlow, false) => {
+                ("sites=1800 uplink=2Gbit/s uplink-spread=10", describe_production("2TB"), "disk-rate=5GB/s", 1)
+            }
+            (Self::ProductionSlow, true) => {
+                ("sites=1800 uplink=8Mbit/s uplink-spread=10", describe_production("16GB"), "disk-rate=160MB/s", 4)
+            }
+        };
+        Definition { sites, cluster, model, time_scale }
+    }
+}
+
+fn list_options(is_plan: bool, matches: &ArgMatches) -> Option<String> {
+    let is_given = |id| matches.value_source(id) == Some(ValueSource::CommandLine);
+    let workload = matches.get_one::<ReferenceWorkload>("workload")?;
+    let Definition { sites, mut cluster, model, time_scale } =
+        workload.build_definition(!is_plan || is_given("replica"));
+    let mut sites = format!("{sites} values=weights");
+    if is_given("faults") {
+        let [ready_ms, restart_ms] = [60_000, 15_000].map(|duration_ms| duration_ms / time_scale);
+        sites += &format!(
+            " ready-spread={ready_ms}ms dropout-fraction=0.01 restart-fraction=0.04 stall-time={restart_ms}ms"
+        );
+        cluster += " lose-aggregator kill-leader-at=0.25";
+    }
+    Some(match is_plan {
+        true => format!("{sites} {cluster} {model}"),
+        false if is_given("site_profiles") => sites,
+        false => format!("{sites} {cluster}"),
+    })
+}
+
+/// Appends the options of `--workload` that `arguments` lacks. The later parse reports any error.
+pub fn expand_workload(build_command: impl Fn() -> Command, arguments: &mut Vec<OsString>) {
+    if !arguments.iter().any(|argument| argument.as_encoded_bytes().starts_with(b"--workload")) {
+        return;
+    }
+    let mut command = build_command().ignore_errors(true);
+    let Ok(matches) = command.try_get_matches_from_mut(arguments.iter()) else { return };
+    let Some((name @ ("bench" | "plan"), matches)) = matches.subcommand() else { return };
+    let subcommand = command.find_subcommand(name).expect("the subcommand matched");
+    let is_given = |long: &str| {
+        let argument = subcommand.get_arguments().find(|argument| argument.get_long() == Some(long));
+        matches.value_source(argument.expect("the option exists").get_id().as_str()) == Some(ValueSource::CommandLine)
+    };
+    for option in list_options(name == "plan", matches).unwrap_or_default().split_whitespace() {
+        let long = option.split_once('=').map_or(option, |(long, _)| long);
+        // A given --uplink or --round-trip also replaces the workload's spread of it.
+        if !is_given(long)
+            && !matches!(long.strip_suffix("-spread"), Some(base @ ("uplink" | "round-trip")) if is_given(base))
+        {
+            arguments.push(format!("--{option}").into());
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! One synthetic site in one round. It uses only the client's public calls.
+
+use std::sync::{Arc, LazyLock, OnceLock};
+use std::time::{Duration, SystemTime};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use shardfold_client::{
+    Client, DiscardSink, FetchOptions, PreparedUpdate, Progress, RangeSource, SubmitOptions, Update,
+};
+use shardfold_config::Profile;
+use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::ids::{RoundId, SiteId};
+use shardfold_core::protocol::control::RoundSelector;
+use shardfold_simulator::workload::{SiteFault, SitePlan};
+use tokio::sync::{OnceCell, Semaphore, oneshot};
+
+use super::synthetic::SyntheticSource;
+
+/// The sites of a process take turns, so that those which start first also offer first.
+static CHECKSUM_PERMITS: LazyLock<Semaphore> =
+    LazyLock::new(|| Semaphore::new(tokio::runtime::Handle::current().metrics().num_workers() + 1));
+
+/// What a site does before its offer when a whole period is timed.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Period {
+    pub base: RoundId,
+    pub training_time: Duration,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct SiteResult {
+    pub site: SiteId,
+    /// What the site was told. `None` is a commit.
+    pub error: Option<Error>,
+    pub download_bytes: u64,
+    pub downloaded_at: SystemTime,
+    pub offered_at: SystemTime,
+}
+
+pub struct SyntheticSite {
+    pub plan: SitePlan,
+    profile: Profile,
+    pub client: Client,
+    source: Arc<FaultySource>,
+    update: OnceCell<PreparedUpdate>,
+    /// The counters before and after a restart.
+    progress: [Progress; 2],
+}
+
+/// Injects a site's fault where the client reads the update: an error ends the submit, and a wait hangs its thread.
+struct FaultySource {
+    source: SyntheticSource,
+    progress: Progress,
+    fault: Mutex<Option<SiteFault>>,
+    round_end: OnceLock<()>,
+}
+
+impl RangeSource for FaultySource {
+    fn read_range(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        self.source.read_range(offset, buffer)
+    }
+
+    fn try_read_range(&self, offset: u64, buffer: &mut [u8]) -> Result<bool> {
+        let fault = self.fault.lock().take_if(|fault| fault.is_due(self.progress.get_transferred_bytes()));
+        match fault {
+            Some(SiteFault::Stall { duration, .. }) => std::thread::sleep(duration),
+            Some(SiteFault::Restart { .. }) => return Err(Error::new(ErrorCode::Unavailable, "the site restarts")),
+            Some(SiteFault::Dropout { .. }) => {
+                self.round_end.wait();
+                return Err(build_dropout_error());
+            }
+            Some(SiteFault::Absent) | None => {}
+        }
+        self.read_range(offset, buffer).map(|()| true)
+    }
+}
+
+fn build_dropout_error() -> Error {
+    Error::new(ErrorCode::DroppedSilent, "the site hung until the round ended")
+}
+
+pub fn build_site_error(cause: impl std::fmt::Display) -> Error {
+    Error::new(ErrorCode::Unavailable, format!("a synthetic site failed: {cause}"))
+}
+
+impl SyntheticSite {
+    pub fn new(plan: SitePlan, profile: Profile, client: Client, source: SyntheticSource) -> Self {
+        let progress: [Progress; 2] = Default::default();
+        let (fault, round_end) = (Mutex::new(plan.fault), OnceLock::new());
+        let source = Arc::new(FaultySource { source, progress: progress[0].clone(), fault, round_end });
+        Self { plan, profile, client, source, update: OnceCell::new(), progress }
+    }
+
+    pub fn count_sent_bytes(&self) -> u64 {
+        self.progress.iter().map(Progress::get_transferred_bytes).sum()
+    }
+
+    /// Validates and checksums the update, unless that is done.
+    pub async fn prepare_update(&self) -> Result<&PreparedUpdate> {
+        let prepare_update = async || {
+            let _permit = CHECKSUM_PERMITS.acquire().await;
+            self.client.prepare_update(Update::Source(self.source.clone()), self.plan.weight).await
+        };
+        self.update.get_or_try_init(prepare_update).await
+    }
+
+    /// Returns the received bytes.
+    pub async fn download_result(&self, round: RoundId) -> Result<u64> {
+        let result = self.client.find_result(RoundSelector::Exactly(round)).await?;
+        let options = FetchOptions { max_rate: self.plan.uplink, ..Default::default() };
+        self.client.fetch_to_sink(&result, Arc::new(DiscardSink), &options).await?;
+        Ok(options.progress.get_transferred_bytes())
+    }
+
+    pub async fn run_round(self: Arc<Self>, round: RoundId, period: Option<Period>) -> Result<SiteResult> {
+        let download_bytes = match period {
+            Some(period) => self.download_result(period.base).await?,
+            None => 0,
+        };
+        let downloaded_at = SystemTime::now();
+        let delay = self.plan.ready_after + period.map_or(Duration::ZERO, |period| period.training_time);
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
+        self.prepare_update().await?;
+        let offered_at = SystemTime::now();
+        let error = self.upload_update(round, period.map(|period| period.base)).await.err();
+        Ok(SiteResult { site: self.plan.site, error, download_bytes, downloaded_at, offered_at })
+    }
+
+    async fn upload_update(self: &Arc<Self>, round: RoundId, base: Option<RoundId>) -> Result<()> {
+        let [options, resumed_options] = (self.progress.clone()).map(|progress| SubmitOptions {
+            max_rate: self.plan.uplink,
+            base,
+            progress,
+            ..Default::default()
+        });
+        match self.plan.fault {
+            Some(SiteFault::Stall { .. }) => self.submit_on_own_thread(round, options).await,
+            Some(SiteFault::Restart { duration, .. }) => match self.submit_update(&self.client, round, options).await {
+                Err(error) if error.code == ErrorCode::Unavailable => {
+                    tokio::time::sleep(duration).await;
+                    self.submit_update(&self.client, round, resumed_options).await
+                }
+                outcome => outcome,
+            },
+            Some(SiteFault::Dropout { .. }) => tokio::select! {
+                outcome = self.submit_on_own_thread(round, options) => outcome,
+                view = self.client.wait_round(round) => {
+                    self.source.round_end.get_or_init(|| ());
+                    view.and(Err(build_dropout_error()))
+                }
+            },
+            Some(SiteFault::Absent) | None => self.submit_update(&self.client, round, options).await,
+        }
+    }
+
+    async fn submit_update(&self, client: &Client, round: RoundId, options: SubmitOptions) -> Result<()> {
+        client.submit_prepared(round, self.prepare_update().await?, &options).await.map(drop)
+    }
+
+    /// One thread runs all of the submit, so while it hangs the site sends no payload, pong or heartbeat.
+    async fn submit_on_own_thread(self: &Arc<Self>, round: RoundId, options: SubmitOptions) -> Result<()> {
+        let (site, client, (sender, receiver)) = (self.clone(), Client::new(&self.profile)?, oneshot::channel());
+        let submit_update = move || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+            runtime.map_err(build_site_error)?.block_on(site.submit_update(&client, round, options))
+        };
+        std::thread::Builder::new().spawn(move || sender.send(submit_update())).map_err(build_site_error)?;
+        receiver.await.map_err(build_site_error)?
+    }
+}

@@ -1,0 +1,126 @@
+//! Predicts a round on given hardware, by simulating a reduced cluster.
+
+mod download;
+mod reduction;
+mod scenario;
+
+use rand::Rng;
+use serde::Serialize;
+use shardfold_core::cluster::{Command, SliceMove};
+use shardfold_core::ids::{RoundId, SliceIndex};
+use shardfold_core::protocol::report::TimeBreakdown;
+use shardfold_core::protocol::view::RoundState;
+
+pub use self::download::predict_downloads;
+pub use self::reduction::count_simulated_blocks;
+use self::reduction::{reduce_scenario, sample_aggregators};
+pub use self::scenario::{Hardware, Scenario};
+use crate::Simulation;
+use crate::config::{get_aggregator_name, get_site_id};
+use crate::events::{MILLISECOND, SECOND};
+use crate::workload::NodeFault;
+
+const ROUND: RoundId = RoundId(1);
+/// How often node faults and the hardware's variation are applied.
+const STEP: u64 = 50 * MILLISECOND;
+const JITTER_INTERVAL: u64 = 10 * STEP;
+/// From the leader's exit until the next one answers.
+const ELECTION_DURATION: u64 = 1500 * MILLISECOND;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Prediction {
+    /// `None` if the round does not commit within the scenario's `max_seconds`.
+    pub round_seconds: Option<f64>,
+    pub accepted_count: u32,
+    pub dropped_healthy_count: usize,
+    pub sent_bytes_per_accepted_byte: f64,
+    pub written_bytes_per_accepted_byte: f64,
+    /// The fraction of the round for which the busiest disk was busy.
+    pub disk_utilization: f64,
+    /// Of the slowest aggregator.
+    pub times: TimeBreakdown,
+}
+
+pub fn predict_round(scenario: &Scenario) -> Prediction {
+    let (config, workload) = reduce_scenario(scenario);
+    let update_bytes = (scenario.count_update_bytes() as f64 / workload.update_scale).round();
+    let healthy_bytes = update_bytes * scenario.sites.iter().filter(|site| site.is_healthy()).count() as f64;
+    let mut simulation = Simulation::new(config);
+    simulation.workload = Some(workload);
+    simulation.run_for(SECOND);
+    let (started_at, samples) = (simulation.events.now, sample_aggregators(scenario));
+    let get_seconds = |simulation: &Simulation| (simulation.events.now - started_at) as f64 / SECOND as f64;
+    simulation.open_round();
+
+    let (mut node_faults, mut times, mut has_offer) = (scenario.node_faults.clone(), TimeBreakdown::default(), false);
+    loop {
+        simulation.run_for(STEP);
+        let Ok(round) = simulation.get_state().get_round(ROUND) else { continue };
+        if !round.is_live() || get_seconds(&simulation) >= scenario.max_seconds {
+            break;
+        }
+        // The leader evens out the shares until the first offer.
+        if !round.members.is_empty() && !std::mem::replace(&mut has_offer, true) {
+            simulation.limit_last_share(samples[samples.len() - 1].1 as usize);
+        }
+        let sent_fraction = simulation.statistics.sent_bytes as f64 / healthy_bytes;
+        for (_, fault) in node_faults.extract_if(.., |(fraction, _)| *fraction <= sent_fraction) {
+            simulation.inject_node_fault(fault);
+        }
+        if scenario.hardware.disk_pause.contains(&get_seconds(&simulation)) {
+            (0..samples.len()).for_each(|index| _ = simulation.reserve_disk_time(index, STEP));
+        }
+        if simulation.events.now.is_multiple_of(JITTER_INTERVAL) {
+            for (index, (rate, _)) in samples.iter().enumerate() {
+                let factor = 1.0 + scenario.hardware.ingress_jitter * simulation.random.random_range(-1.0..1.0);
+                simulation.config.ingress_rates[index] = (*rate as f64 * factor) as u64;
+            }
+            times =
+                simulation.aggregators[0].memory.fold.as_ref().map_or(times, |fold| fold.engine.build_progress().times);
+        }
+    }
+
+    let round = simulation.get_state().get_round(ROUND).expect("the round has opened");
+    let is_committed = round.state == RoundState::Committed;
+    let accepted_bytes = if is_committed { update_bytes * f64::from(round.accepted_count) } else { healthy_bytes };
+    let healthy_indexes = (0..scenario.sites.len()).filter(|&index| scenario.sites[index].is_healthy());
+    let disk_busy_time = simulation.aggregators.iter().map(|aggregator| aggregator.memory.disk_busy_time).max();
+    Prediction {
+        round_seconds: round.ended_at_ms.filter(|_| is_committed).map(|end| (end - round.opened_at_ms) as f64 / 1e3),
+        accepted_count: round.accepted_count,
+        dropped_healthy_count: healthy_indexes
+            .filter(|&index| round.refusals.contains_key(&get_site_id(index)))
+            .count(),
+        sent_bytes_per_accepted_byte: simulation.statistics.sent_bytes as f64 / accepted_bytes,
+        written_bytes_per_accepted_byte: simulation.statistics.written_bytes as f64 / accepted_bytes,
+        disk_utilization: disk_busy_time.unwrap_or(0) as f64 / SECOND as f64 / get_seconds(&simulation),
+        times,
+    }
+}
+
+impl Simulation {
+    /// Moves the last aggregator's slices beyond `slice_count` to the aggregators with the fewest.
+    fn limit_last_share(&mut self, slice_count: usize) {
+        let (shards, last_index) = (self.get_state().get_shards(), self.aggregators.len() - 1);
+        let owned =
+            (0..).map(SliceIndex).zip(shards).filter(|(_, shard)| shard.owner == get_aggregator_name(last_index));
+        // The first aggregators start with the remainder of an even division.
+        let recipients = (0..last_index).rev().cycle().map(get_aggregator_name);
+        let moves = owned.skip(slice_count).zip(recipients);
+        let moves = moves.map(|((slice, shard), owner)| SliceMove { slice, epoch: shard.epoch, owner }).collect();
+        self.apply_checked_entry(self.events.get_now_ms(), Command::MoveSlices(moves)).expect("a move always applies");
+    }
+
+    fn inject_node_fault(&mut self, fault: NodeFault) {
+        if fault == NodeFault::KillLeader {
+            return self.replace_leader(0, ELECTION_DURATION);
+        }
+        let index = self.aggregators.len() - 1;
+        self.crash_aggregator(index);
+        if fault == NodeFault::KillAggregator && self.control.has_leader() {
+            self.control.with_leader(self.control.term, |leader, _| {
+                leader.set_connected_aggregators(|name| *name != get_aggregator_name(index));
+            });
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! The inputs of a prediction, at their real size. Rates are payload bytes per second.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use shardfold_core::fold::Limits;
+use shardfold_core::geometry::VectorSpec;
+
+use crate::values::Distribution;
+use crate::workload::{NodeFault, SitePlan};
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub seed: u64,
+    pub vector: VectorSpec,
+    pub distribution: Distribution,
+    pub hardware: Hardware,
+    /// In ID order.
+    pub sites: Vec<SitePlan>,
+    /// Each occurs once the sites have sent that fraction of the healthy sites' bytes.
+    pub node_faults: Vec<(f64, NodeFault)>,
+    pub site_timeout: Duration,
+    /// The cutoff is this long after the last ready time.
+    pub cutoff_margin: Duration,
+    pub pass_size: Option<u32>,
+    /// The simulation ends this long after the opening.
+    pub max_seconds: f64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Hardware {
+    /// One for each aggregator, in ascending order.
+    pub ingress_rates: Vec<u64>,
+    /// An ingress rate varies at random by up to this fraction in either direction.
+    pub ingress_jitter: f64,
+    pub total_egress: u64,
+    /// Shared by reads and writes.
+    pub disk_rate: u64,
+    /// The disks complete nothing in these seconds after the opening.
+    pub disk_pause: Range<f64>,
+    pub disk_bytes: u64,
+    pub limits: Limits,
+}
+
+impl Scenario {
+    pub fn count_update_bytes(&self) -> u64 {
+        self.vector.segments.iter().map(|segment| segment.lane_count * segment.lane_type.get_byte_width()).sum()
+    }
+}
