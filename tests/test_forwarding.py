@@ -7,7 +7,7 @@ import pytest
 
 from tests.support.cluster import Cluster
 from tests.support.command import FAILPOINTS_BINARY, wait_until
-from tests.support.connections import create_tls_context, get_node_address, open_connection
+from tests.support.connections import create_tls_context, exchange_messages, get_node_address, open_connection
 from tests.support.monitor import fetch_metrics
 from tests.support.workload import Workload
 
@@ -105,9 +105,8 @@ def test_staged_bytes_of_an_aborted_round_are_discarded(cluster, workload):
 
 def test_site_cannot_stage_a_sum(cluster):
     round_number = cluster.open_round()
-    # `DataRequest::Stage` in postcard: the variant, the round, the kind, the prefix and the slice.
-    request = bytes([4, round_number, 1, *bytes(32), 0])
+    key = {"name": {"round": round_number, "kind": "Final", "prefix": [0] * 32}, "slice": 0}
     context = create_tls_context(cluster.get_profile(1))
     with open_connection(get_node_address(cluster, "aggregator-0"), context) as connection:
-        connection.sendall(len(request).to_bytes(4, "little") + request)
-        assert b"may not stage a sum" in connection.recv(4096)
+        _, reply = exchange_messages(connection, [{"Stage": {"key": key}}])
+    assert "may not stage a sum" in reply["Err"]["message"]

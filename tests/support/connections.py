@@ -5,6 +5,8 @@ import ssl
 import tomllib
 from pathlib import Path
 
+import msgpack
+
 from tests.support.cluster import Cluster
 
 
@@ -17,7 +19,7 @@ def get_node_address(cluster: Cluster, node: str) -> tuple[str, int]:
 def create_tls_context(profile_path: Path | None) -> ssl.SSLContext:
     """Returns a client context that presents the profile's certificate, or none."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.set_alpn_protocols(["shardfold/1"])
+    context.set_alpn_protocols(["shardfold/2"])
     context.check_hostname = False
     context.verify_mode = ssl.CERT_NONE
     if profile_path:
@@ -31,3 +33,13 @@ def create_tls_context(profile_path: Path | None) -> ssl.SSLContext:
 def open_connection(address: tuple[str, int], context: ssl.SSLContext | None = None) -> socket.socket:
     connection = socket.create_connection(address, timeout=60)
     return context.wrap_socket(connection) if context else connection
+
+
+def exchange_messages(connection: socket.socket, requests: list) -> list:
+    """Sends a hello and `requests` on a new connection. Returns the peer's hello and its replies."""
+    for message in [{"release": "9.0.0", "capabilities": ["unknown"]}, *requests]:
+        body = msgpack.packb(message)
+        connection.sendall(len(body).to_bytes(4, "little") + body)
+    with connection.makefile("rb") as stream:
+        lengths = (int.from_bytes(stream.read(4), "little") for _ in range(len(requests) + 1))
+        return [msgpack.unpackb(stream.read(length)) for length in lengths]

@@ -1,0 +1,22 @@
+"""Clients of other releases get an answer or a reason, never a silent failure."""
+
+from tests.support.connections import create_tls_context, exchange_messages, get_node_address, open_connection
+
+
+def test_client_of_a_later_release_is_served(cluster):
+    address = get_node_address(cluster, cluster.get_leader())
+    requests = [{"LaterRequest": {"round": 1}}, {"GetModel": {"later_field": [1, 2], "with_layout": False}}]
+    with open_connection(address, create_tls_context(cluster.get_profile(1))) as connection:
+        hello, refusal, model = exchange_messages(connection, requests)
+    assert refusal["Error"]["code"] == "upgrade_required"
+    assert hello["release"] in refusal["Error"]["message"]
+    assert "Model" in model
+
+
+def test_client_of_the_first_release_is_told_to_upgrade(cluster):
+    context = create_tls_context(cluster.get_profile(1))
+    context.set_alpn_protocols(["shardfold/1"])
+    with open_connection(get_node_address(cluster, "coordinator-0"), context) as connection:
+        frame = connection.recv(4096)
+    assert frame[:7] == bytes([len(frame) - 4, 0, 0, 0, 0, 0, len(frame) - 7])
+    assert b"upgrade" in frame
