@@ -3,6 +3,7 @@
 import json
 import os
 from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
 from operator import index
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self, TypeAlias, TypeVar, cast
@@ -52,6 +53,18 @@ def _encode_arguments(arguments: object) -> str:
             raise build_argument_error(f"argument {value!r} is not an integer") from None
 
     return json.dumps(arguments, default=convert_integer)
+
+
+def _convert_weight(weight: Any) -> int:
+    if isinstance(weight, float) and weight.is_integer():
+        weight = int(weight)
+    with suppress(TypeError):
+        if 1 <= index(weight) <= 2**40:
+            return index(weight)
+    raise build_argument_error(
+        f"weight={weight!r}; expected an integer from 1 to 2^40, such as the count of training examples. "
+        "The mean is divided by the sum of the weights, so only their ratios matter"
+    )
 
 
 def _format_duration(duration: Duration | None) -> str | None:
@@ -138,7 +151,7 @@ class Client:
             progress,
             f"submit round {round}",
             round=round,
-            weight=weight,
+            weight=_convert_weight(weight),
             base=base,
             max_rate=_format_rate(max_rate),
             until=until,
@@ -329,6 +342,10 @@ class Operator(Client):
 
     def delete_round(self, round: int) -> RoundView:
         return self._change_round(round, "Delete")
+
+    def hide_round(self, round: int) -> RoundView:
+        """Lets only operators download the result of `round`. Call it before the sites submit."""
+        return self._change_round(round, "HideFromSites")
 
     def explain_round(self, round: int) -> Explanation:
         """Says what `round` is waiting for, or what it waited for longest."""

@@ -12,7 +12,8 @@ from pathlib import Path
 
 import numpy as np
 import psutil
-from support import EXAMPLES_DIRECTORY, TIMEOUT_SECONDS
+import pytest
+from support import EXAMPLES_DIRECTORY, TIMEOUT_SECONDS, build_model
 
 import shardfold
 
@@ -151,3 +152,37 @@ def test_rounds_survive_failed_training_a_lost_reply_and_an_abort(tmp_path):
     assert summary["arrays"] == {"head": expected, "embedding": expected}
     # The second run adds (1 + 2 * 4) / 3.
     np.testing.assert_array_equal(continued, np.array(expected) + 3)
+
+
+def test_differential_privacy_wrappers_and_mod(tmp_path):
+    source = Path(__file__).with_name("flower_privacy.py").read_text()
+    model = {"embedding": np.zeros((20, 20), np.float32)}
+    with (
+        shardfold.LocalCluster(model, SITES, aggregators=2) as cluster,
+        start_flower(tmp_path, cluster) as run_app,
+    ):
+        results = np.load(run_app("privacy", source))
+        # The publication, a mean that the wrapper skipped, a mean that got noise, and then local noise.
+        views = [cluster.connect_operator().get_round(round) for round in range(1, 6)]
+    assert [view["accepted"] for view in views[1:3]] == [[2, 3], [1, 2, 3]]
+    assert [view["is_deleted"] for view in views] == [False, True, True, False, False]
+    assert views[1]["deadline_at_ms"] - views[1]["opened_at_ms"] == 2 * 1000 * 1000
+    assert views[4]["accepted"] == SITES
+    # Each of the 800 values grows by 1, and that update is clipped to the norm 10.
+    expected = 1 + 10 / 800**0.5
+    assert abs(results["central"].mean() - expected) < 0.02
+    assert 0.02 < results["central"].std() < 0.05
+    np.testing.assert_array_equal(*results["local"])
+    assert abs(results["local"].mean() - expected) < 0.02
+    assert 0.01 < results["local"].std() < 0.03
+
+
+def test_hidden_round_is_readable_only_by_the_operator(cluster, operator):
+    visible, hidden = (operator.publish(build_model(seed).state_dict())["round"] for seed in (1, 2))
+    operator.hide_round(hidden)
+    site = cluster.connect_site(1)
+    assert (site.fetch_arrays()[0], operator.fetch_arrays()[0]) == (visible, hidden)
+    with pytest.raises(shardfold.RefusedError, match="only an operator"):
+        site.fetch_arrays(hidden)
+    with pytest.raises(TimeoutError):
+        site.fetch_arrays(after=visible, timeout=0.3)

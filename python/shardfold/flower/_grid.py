@@ -1,54 +1,35 @@
 """Lets the strategy act while Flower waits for replies."""
 
-import math
-import time
-from collections.abc import Callable, Iterable
-from typing import Any
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
+from unittest.mock import patch
 
 from flwr.app import Message
 from flwr.serverapp import Grid
 
-POLL_INTERVAL_SECONDS = 0.5
 
+@contextmanager
+def observe_grid(grid: Grid, on_poll: Callable[[set[int]], None]) -> Iterator[None]:
+    """Calls `on_poll` with the nodes that are still awaited, after each poll of `grid` for replies.
 
-class ObservedGrid:
-    """A `Grid` that reports, at each poll for replies, which nodes are still awaited.
-
-    `Strategy.start` calls `send_and_receive` in Flower 1.42, and pushes and pulls by itself in 1.47.
+    It replaces methods of `grid` itself, because a wrapper strategy polls the object that its caller gave it.
     """
+    push, pull = grid.push_messages, grid.pull_messages
+    node_by_message: dict[str, int] = {}
 
-    def __init__(self, grid: Grid, on_poll: Callable[[set[int]], None]) -> None:
-        self._grid = grid
-        self._on_poll = on_poll
-        self._node_by_message: dict[str, int] = {}
-
-    def __getattr__(self, name: str) -> Any:
-        return getattr(self._grid, name)
-
-    def push_messages(self, messages: Iterable[Message]) -> list[str]:
+    def push_messages(messages: Iterable[Message]) -> list[str]:
         messages = list(messages)
-        message_ids = list(self._grid.push_messages(messages)) if messages else []
-        self._node_by_message = {
-            message_id: message.metadata.dst_node_id
-            for message_id, message in zip(message_ids, messages, strict=True)
-            if message_id
-        }
+        message_ids = list(push(messages))
+        nodes = [message.metadata.dst_node_id for message in messages]
+        node_by_message.update(zip(message_ids, nodes, strict=True))
         return message_ids
 
-    def pull_messages(self, message_ids: Iterable[str]) -> list[Message]:
-        pending_ids = set(message_ids)
-        replies = list(self._grid.pull_messages(list(pending_ids)))
+    def pull_messages(message_ids: Iterable[str]) -> list[Message]:
+        pending_ids = set(filter(None, message_ids))
+        replies = list(pull(list(pending_ids)))
         pending_ids -= {reply.metadata.reply_to_message_id for reply in replies}
-        self._on_poll({self._node_by_message[message_id] for message_id in pending_ids})
+        on_poll({node_by_message[message_id] for message_id in pending_ids & node_by_message.keys()})
         return replies
 
-    def send_and_receive(self, messages: Iterable[Message], *, timeout: float | None = None) -> list[Message]:
-        pending_ids = set(filter(None, self.push_messages(messages)))
-        deadline = math.inf if timeout is None else time.monotonic() + timeout
-        replies = []
-        while pending_ids and time.monotonic() < deadline:
-            time.sleep(POLL_INTERVAL_SECONDS)
-            for reply in self.pull_messages(pending_ids):
-                replies.append(reply)
-                pending_ids.remove(reply.metadata.reply_to_message_id)
-        return replies
+    with patch.multiple(grid, push_messages=push_messages, pull_messages=pull_messages):
+        yield

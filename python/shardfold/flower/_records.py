@@ -3,14 +3,15 @@
 import io
 import math
 from collections.abc import Mapping
+from logging import WARNING
 from typing import Any
 
 import numpy as np
 from flwr.app import Array, ArrayRecord
+from flwr.common import log
 from numpy.typing import NDArray
 
 from shardfold.client import Client
-from shardfold.errors import LayoutMismatchError
 
 # The key of the `ConfigRecord` that the strategy and the mod exchange.
 RECORD_KEY = "shardfold"
@@ -27,15 +28,21 @@ def _view_array(array: Array) -> NDArray[Any]:
 
 
 def view_record(record: ArrayRecord, stored_names: Mapping[str, str]) -> dict[str, NDArray[Any]]:
-    """Returns the arrays that the cluster stores. `stored_names` maps a tied name to the stored one."""
+    """Returns the arrays that the cluster stores. `stored_names` maps a tied name to the stored one.
+
+    Flower's differential privacy adds separate noise to each copy of a tied tensor. Their mean restores the
+    tie, and as post-processing it keeps the privacy guarantee.
+    """
+    copy_names: dict[str, list[str]] = {}
+    for name in record:
+        copy_names.setdefault(stored_names.get(name, name), []).append(name)
     arrays = {}
-    for name, array in record.items():
-        stored_name = stored_names.get(name, name)
-        if stored_name == name or stored_name not in record:
-            arrays[stored_name] = _view_array(array)
-        elif array.data != record[stored_name].data:
-            message = f"arrays {name!r} and {stored_name!r} differ, but the cluster's model stores them once"
-            raise LayoutMismatchError(message, "layout_mismatch")
+    for stored_name, names in copy_names.items():
+        arrays[stored_name] = first = _view_array(record[names[0]])
+        if any(record[name].data != record[names[0]].data for name in names[1:]):
+            log(WARNING, "Sending the mean of the arrays %s, which the cluster's model stores once", names)
+            mean = np.mean([_view_array(record[name]) for name in names], axis=0)
+            arrays[stored_name] = np.asarray(mean, first.dtype)
     return arrays
 
 

@@ -1,7 +1,8 @@
 """The ServerApp's side."""
 
+import weakref
 from collections.abc import Iterable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from logging import INFO, WARNING
 from typing import Any, cast
 
@@ -13,9 +14,19 @@ from flwr.serverapp.strategy import FedAvg, Result
 from shardfold._tensors import FilePath
 from shardfold.client import Operator
 from shardfold.errors import AbortedError, ShardfoldError, build_argument_error
-from shardfold.flower._grid import ObservedGrid
+from shardfold.flower._grid import observe_grid
 from shardfold.flower._records import RECORD_KEY, fetch_record, find_stored_names, view_record
+from shardfold.flower._wrappers import inspect_callers
 from shardfold.views import RoundView
+
+
+def _end_round(operator: Operator, round: int, is_hidden: bool) -> None:
+    """Aborts a live `round`, which would block the next, and deletes a mean that has no noise."""
+    with suppress(ShardfoldError):
+        operator.abort_round(round)
+    if is_hidden:
+        with suppress(ShardfoldError):
+            operator.delete_round(round)
 
 
 class ShardfoldFedAvg(FedAvg):
@@ -40,45 +51,31 @@ class ShardfoldFedAvg(FedAvg):
         self.min_sites = min_sites
         self.fetch_results = fetch_results
         self.rounds: dict[int, RoundView] = {}
-        self._timeout_seconds = 3600.0
         self._site_by_node: dict[int, int] = {}
         self._open_round: int | None = None
+        # A wrapper strategy can skip `aggregate_train` and does not call `start`, so every later step
+        # closes this stack, as does the interpreter's exit.
+        self._round_cleanup = ExitStack()
+        weakref.finalize(self, self._round_cleanup.close)
         # The committed round that holds the global model, and that model as the ServerApp last saw it.
         self._base: int | None = None
         self._base_data: dict[str, bytes] = {}
         self._stored_names: dict[str, str] = {}
 
-    def start(
-        self,
-        grid: Grid,
-        initial_arrays: ArrayRecord,
-        num_rounds: int = 3,
-        timeout: float = 3600,
-        *arguments: Any,
-        **options: Any,
-    ) -> Result:
+    def start(self, *arguments: Any, **options: Any) -> Result:
         """Runs `FedAvg.start`. `timeout` is each round's cutoff, and its deadline is twice that.
 
         Empty `initial_arrays` continue from the cluster's latest committed round.
         """
-        self._timeout_seconds = timeout
-        self._base = None
-        observed_grid = cast(Grid, ObservedGrid(grid, self._cut_off_when_decided))
-        try:
-            return super().start(observed_grid, initial_arrays, num_rounds, timeout, *arguments, **options)
-        finally:
-            # A round that stays open would block the next run.
-            if self._open_round is not None:
-                with suppress(ShardfoldError):
-                    self.operator.abort_round(self._open_round)
-                self._open_round = None
+        with self._round_cleanup:
+            return super().start(*arguments, **options)
 
     def _cut_off_when_decided(self, pending_nodes: set[int]) -> None:
         """Sites reply after acceptance, which needs the cutoff if another site failed before its offer."""
         if self._open_round is None:
             return
         view = self.operator.get_round(self._open_round)
-        pending_sites = {self._site_by_node[node] for node in pending_nodes}
+        pending_sites = {self._site_by_node.get(node) for node in pending_nodes}
         if view["state"] == "open" and pending_sites <= set(view["offered"]):
             self.operator.cut_off_round(self._open_round)
 
@@ -88,11 +85,14 @@ class ShardfoldFedAvg(FedAvg):
 
     def _publish_if_changed(self, arrays: ArrayRecord) -> int:
         """Returns the committed round that holds `arrays`."""
-        if self._base is not None and self._base_data == {name: array.data for name, array in arrays.items()}:
+        is_unchanged = self._base_data == {name: array.data for name, array in arrays.items()}
+        if self._base is not None and is_unchanged and not self.operator.get_round(self._base)["is_deleted"]:
             return self._base
         model_names = {spec["name"] for spec in self.operator.list_tensors()}
         if arrays:
-            self._stored_names = find_stored_names(arrays, model_names)
+            # Only the initial arrays show the ties, because noise makes the copies differ.
+            if self._base is None or list(arrays) != list(self._stored_names):
+                self._stored_names = find_stored_names(arrays, model_names)
             base = self.operator.publish(view_record(arrays, self._stored_names), progress=False)["round"]
         elif latest_round := self.operator.get_status()["latest_committed_round"]:
             # Flower names the arrays of a list "0", "1" and so on, and relies on their order.
@@ -104,12 +104,12 @@ class ShardfoldFedAvg(FedAvg):
         self._set_base(base, arrays)
         return base
 
-    def _identify_sites(self, nodes: set[int], grid: Grid) -> None:
+    def _identify_sites(self, nodes: set[int], grid: Grid, timeout_seconds: float) -> None:
         """Asks new nodes for their site IDs. Flower's node IDs are random."""
         content = RecordDict({RECORD_KEY: ConfigRecord()})
         # A mod runs only for a message type that the ClientApp handles.
         queries = [Message(content, node, MessageType.TRAIN) for node in nodes - self._site_by_node.keys()]
-        for reply in grid.send_and_receive(queries, timeout=self._timeout_seconds):
+        for reply in grid.send_and_receive(queries, timeout=timeout_seconds) if queries else []:
             node = reply.metadata.src_node_id
             if not reply.has_error() and RECORD_KEY in reply.content:
                 self._site_by_node[node] = int(cast(str, reply.content[RECORD_KEY]["site"]))
@@ -132,11 +132,17 @@ class ShardfoldFedAvg(FedAvg):
         self, server_round: int, arrays: ArrayRecord, config: ConfigRecord, grid: Grid
     ) -> Iterable[Message]:
         """Publishes `arrays` unless the cluster has them, and opens a round for the sampled nodes' sites."""
+        self._round_cleanup.close()
+        timeout_seconds, adds_noise = inspect_callers()
+        if adds_noise and not self.fetch_results:
+            raise build_argument_error("fetch_results=False leaves the wrapper no mean to add noise to")
+        if server_round == 1:
+            self._base = None
         messages = list(super().configure_train(server_round, ArrayRecord(), config, grid))
         if not messages:
             return []
         settings = self._build_settings(arrays)
-        self._identify_sites({message.metadata.dst_node_id for message in messages}, grid)
+        self._identify_sites({message.metadata.dst_node_id for message in messages}, grid, timeout_seconds)
         message_by_site: dict[int, Message] = {}
         for message in messages:
             node = message.metadata.dst_node_id
@@ -146,13 +152,19 @@ class ShardfoldFedAvg(FedAvg):
         if len(message_by_site) < self.min_sites:
             log(WARNING, "Skipping the round: %d sites, min_sites=%d", len(message_by_site), self.min_sites)
             return []
-        self._open_round = settings["round"] = self.operator.open_round(
+        round = settings["round"] = self.operator.open_round(
             message_by_site,
-            cutoff=self._timeout_seconds,
-            deadline=2 * self._timeout_seconds,
+            cutoff=timeout_seconds,
+            deadline=2 * timeout_seconds,
             min_sites=self.min_sites,
             base=self._base,
         )["round"]
+        self._open_round = round
+        self._round_cleanup.callback(setattr, self, "_open_round", None)
+        self._round_cleanup.callback(_end_round, self.operator, round, adds_noise)
+        self._round_cleanup.enter_context(observe_grid(grid, self._cut_off_when_decided))
+        if adds_noise:
+            self.operator.hide_round(round)
         for message in message_by_site.values():
             message.content[RECORD_KEY] = settings
         return list(message_by_site.values())
@@ -165,19 +177,17 @@ class ShardfoldFedAvg(FedAvg):
             return None, None
         valid_replies, _ = self._check_and_log_replies(replies, is_train=True)
         self._cut_off_when_decided(set())
-        try:
-            view = self.operator.wait_for_round(self._open_round)
-        except AbortedError as error:
-            log(WARNING, "The model is unchanged: shardfold %s", error)
-            self._open_round = None
-            return None, None
-        self._open_round = None
+        with self._round_cleanup:
+            try:
+                view = self.operator.wait_for_round(self._open_round)
+            except AbortedError as error:
+                log(WARNING, "The model is unchanged: shardfold %s", error)
+                return None, None
+            arrays = ArrayRecord()
+            if self.fetch_results:
+                arrays = fetch_record(self.operator, view["round"], self._stored_names)
         self.rounds[server_round] = view
         log(INFO, "shardfold round %d committed with %d sites", view["round"], len(view["accepted"]))
-
-        arrays = ArrayRecord()
-        if self.fetch_results:
-            arrays = fetch_record(self.operator, view["round"], self._stored_names)
         self._set_base(view["round"], arrays)
         accepted_sites = set(view["accepted"])
         contents = [
@@ -191,6 +201,7 @@ class ShardfoldFedAvg(FedAvg):
         self, server_round: int, arrays: ArrayRecord, config: ConfigRecord, grid: Grid
     ) -> Iterable[Message]:
         """Tells the sampled nodes which round to fetch."""
+        self._round_cleanup.close()
         messages = list(super().configure_evaluate(server_round, ArrayRecord(), config, grid))
         if messages:
             settings = self._build_settings(arrays)
