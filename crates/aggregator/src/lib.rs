@@ -2,6 +2,7 @@
 
 mod budget;
 mod buffer;
+mod cold;
 mod control;
 mod copy;
 mod dispatch;
@@ -40,6 +41,7 @@ pub async fn run_aggregator(config: AggregatorConfig) -> anyhow::Result<()> {
     tokio::spawn(server::serve_connections(node.clone(), listener));
     tokio::spawn(dispatch::run_ticks(node.clone()));
     tokio::spawn(copy::run_copies(node.clone()));
+    tokio::spawn(cold::maintain_cold_store(node.clone()));
     tokio::spawn(scrub::run_scrubber(node.clone()));
     control::follow_leader(node).await
 }

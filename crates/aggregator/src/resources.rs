@@ -4,19 +4,25 @@ use std::io;
 use std::sync::atomic::Ordering;
 
 use procfs::process::Process;
-use shardfold_core::chain::SumName;
-use shardfold_core::protocol::report::{Resources, SUM_FILE_OVERHEAD_BYTES};
+use shardfold_core::protocol::report::Resources;
 
 use crate::node::{Node, State};
 
 /// The last measurements, which take system calls and so are made outside the lock.
 #[derive(Clone, Copy, Default)]
 pub struct Usage {
-    /// The free space and all that is stored, within `disk_limit`.
+    /// The free space and all that is stored outside `cold/`, within `disk_limit`.
     disk_capacity_bytes: u64,
     memory_bytes: u64,
     peak_memory_bytes: u64,
     cpu_seconds: f64,
+}
+
+impl Usage {
+    /// Accounts for sums that move to `cold/`, until the next measurement does.
+    pub fn record_eviction(&mut self, byte_count: u64) {
+        self.disk_capacity_bytes = self.disk_capacity_bytes.saturating_sub(byte_count);
+    }
 }
 
 pub fn measure_usage(node: &Node) -> io::Result<()> {
@@ -25,14 +31,15 @@ pub fn measure_usage(node: &Node) -> io::Result<()> {
     let free_bytes = node.directory.measure_free_bytes()?;
     let mut state = node.state.lock();
 
-    let stored_bytes = node.directory.get_work_bytes() + count_durable_bytes(&state, |_| true);
+    let limit_bytes = node.config.disk_limit.unwrap_or(u64::MAX).saturating_sub(node.directory.cold.get_used_bytes());
+    let stored_bytes = node.directory.get_work_bytes() + state.index.count_hot_bytes(|_| true);
 
     // Sockets hold at most the outstanding credit, and a send buffer for each download.
     let credit_count = state.round.as_ref().map_or(0, |round| round.engine.count_requested_blocks());
     let socket_bytes = (credit_count * node.get_block_bytes()) as u64 + node.downloads.get_socket_bytes();
     let memory_bytes = status.vmrss.unwrap_or(0) * 1024 + socket_bytes;
     state.usage = Usage {
-        disk_capacity_bytes: node.config.disk_limit.unwrap_or(u64::MAX).min(free_bytes + stored_bytes),
+        disk_capacity_bytes: limit_bytes.min(free_bytes + stored_bytes),
         memory_bytes,
         peak_memory_bytes: state.usage.peak_memory_bytes.max(memory_bytes).max(status.vmhwm.unwrap_or(0) * 1024),
         cpu_seconds: cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9,
@@ -40,14 +47,9 @@ pub fn measure_usage(node: &Node) -> io::Result<()> {
     Ok(())
 }
 
-fn count_durable_bytes(state: &State, is_counted: impl Fn(&SumName) -> bool) -> u64 {
-    let sums = state.index.iterate_sums().filter(|stored| stored.is_durable() && is_counted(&stored.sum.key.name));
-    sums.map(|stored| stored.sum.byte_count + SUM_FILE_OVERHEAD_BYTES).sum()
-}
-
 /// The kept results are counted at each call, because the leader admits a round by the first report after a commit.
 pub fn count_available_disk_bytes(state: &State) -> u64 {
-    let kept_bytes = count_durable_bytes(state, |name| state.retention.is_kept_result(name));
+    let kept_bytes = state.index.count_hot_bytes(|name| state.retention.is_kept_result(name));
     state.usage.disk_capacity_bytes.saturating_sub(kept_bytes)
 }
 

@@ -3,13 +3,16 @@
 //! A sum that fails leaves the index. The next report lacks it, and the leader orders a new copy. Its file is deleted
 //! only if it is proven wrong: one that cannot be read may be the last copy, and the next start tries it again.
 
+use std::collections::BTreeMap;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use shardfold_core::chain::SumKind;
 use shardfold_core::fold::ContentHasher;
+use shardfold_core::ids::{RoundId, RoundSet};
 
 use crate::budget::DISK_CHUNK_BYTES;
 use crate::dispatch::update_state;
@@ -20,6 +23,9 @@ use crate::store::{StoredSum, SumReader};
 const REST_FACTOR: u32 = 50;
 const READ_RETRY_DELAY: Duration = Duration::from_secs(1);
 const CYCLE_PAUSE: Duration = Duration::from_secs(10);
+/// A start indexes the newest rounds of `sums/` until both limits are reached, which the leader's hot rounds never do.
+const START_FILE_COUNT: usize = 8192;
+const START_ROUND_COUNT: usize = 8;
 
 /// Returns whether `error` shows that the file is missing or damaged, as opposed to a shortage in this process.
 fn is_damage(error: &io::Error) -> bool {
@@ -35,21 +41,62 @@ fn record_unreadable_sum(state: &mut State, path: &Path, error: &io::Error) {
     state.has_unreadable_sum = true;
 }
 
+async fn read_sum_file(node: &Node, path: PathBuf) -> anyhow::Result<Option<StoredSum>> {
+    let file_path = path.clone();
+    match node.run_disk_operation(move |staging| SumReader::open(&file_path, true)?.read_header(staging)).await {
+        Ok(sum) => return Ok(Some(StoredSum::from_file(sum, path))),
+        Err(error) if is_damage(&error) => {
+            tracing::warn!(?path, %error, "deleting a damaged sum");
+            std::fs::remove_file(&path)?;
+        }
+        Err(error) if is_read_failure(&error) => record_unreadable_sum(&mut node.state.lock(), &path, &error),
+        Err(error) => return Err(error).with_context(|| format!("cannot read {}", path.display())),
+    }
+    Ok(None)
+}
+
+/// Version 0.1.0 left every kept round in `sums/`. Moves the oldest results to `cold/`, and returns the other files.
+async fn evict_oldest_files(node: &Node) -> anyhow::Result<Vec<PathBuf>> {
+    let parse_round = |path: &Path| path.file_name()?.to_str()?.split('-').nth(1)?.parse::<RoundId>().ok();
+    let (mut file_counts, mut file_count, mut last_evicted) = (BTreeMap::new(), 0, None);
+    for path in node.directory.list_sum_files()? {
+        *file_counts.entry(parse_round(&path?)).or_insert(0) += 1;
+        file_count += 1;
+        if file_count > START_FILE_COUNT
+            && file_counts.len() > START_ROUND_COUNT
+            && let Some((round, count)) = file_counts.pop_first()
+        {
+            (file_count, last_evicted) = (file_count - count, last_evicted.max(Some(round)));
+        }
+    }
+    let (cold, mut moved_rounds, mut paths) = (&node.directory.cold, RoundSet::new(), Vec::new());
+    for path in node.directory.list_sum_files()? {
+        let path = path?;
+        if Some(parse_round(&path)) <= last_evicted {
+            let Some(stored) = read_sum_file(node, path.clone()).await? else { continue };
+            if stored.sum.key.name.kind != SumKind::Partial && cold.move_sum(&stored).is_ok() {
+                cold.add_used_bytes(&stored, 1);
+                moved_rounds.insert(stored.sum.key.name.round.0);
+                continue;
+            }
+        }
+        paths.push(path);
+    }
+    moved_rounds.iter().try_for_each(|round| cold.sync_round(RoundId(round)))?;
+    Ok(paths)
+}
+
 /// Indexes `sums/`. The highest round's sums may still be accepted, so they are verified before any report names them.
 pub async fn load_sums(node: &Arc<Node>) -> anyhow::Result<()> {
-    let mut paths = node.directory.list_sum_files()?;
+    if node.config.disk_limit.is_some() {
+        node.directory.cold.measure_used_bytes()?;
+    }
+    let mut paths = evict_oldest_files(node).await?;
     // A copy that repaired an unreadable file is newer, and replaces it in the index.
     paths.sort_by_cached_key(|path| path.metadata().and_then(|metadata| metadata.modified()).ok());
     for path in paths {
-        let file_path = path.clone();
-        match node.run_disk_operation(move |staging| SumReader::open(&file_path, true)?.read_header(staging)).await {
-            Ok(sum) => node.state.lock().index.insert_sum(StoredSum::from_file(sum, path)),
-            Err(error) if is_damage(&error) => {
-                tracing::warn!(?path, %error, "deleting a damaged sum");
-                std::fs::remove_file(&path)?;
-            }
-            Err(error) if is_read_failure(&error) => record_unreadable_sum(&mut node.state.lock(), &path, &error),
-            Err(error) => return Err(error).with_context(|| format!("cannot read {}", path.display())),
+        if let Some(stored) = read_sum_file(node, path).await? {
+            node.state.lock().index.insert_sum(stored);
         }
     }
     let sums = list_sums(node);
@@ -67,7 +114,10 @@ fn list_sums(node: &Node) -> Vec<StoredSum> {
 /// The first cycle is fast, because a disk that has just returned is the most likely to be damaged.
 pub async fn run_scrubber(node: Arc<Node>) {
     for rest_factor in std::iter::once(1).chain(std::iter::repeat(REST_FACTOR)) {
-        for stored in list_sums(&node) {
+        let cold = &node.directory.cold;
+        let cold_sums =
+            cold.get_rounds().into_iter().rev().flat_map(|id| cold.list_sums(RoundId(id)).unwrap_or_default());
+        for stored in list_sums(&node).into_iter().chain(cold_sums) {
             if node.state.lock().retention.is_kept_result(&stored.sum.key.name) || rest_factor == 1 {
                 let started_at = Instant::now();
                 scrub_sum(&node, &stored).await;
@@ -86,16 +136,24 @@ pub async fn scrub_sum(node: &Arc<Node>, stored: &StoredSum) {
     }
     let Some(error) = result.err().filter(|error| is_damage(error) || is_read_failure(error)) else { return };
     let (key, path) = (stored.sum.key, stored.get_path());
+    // A cold file must leave the listings before the leader learns of the loss.
+    match stored.is_cold() {
+        true if is_damage(&error) && node.directory.cold.delete_sum(stored).is_ok() => {}
+        true => node.directory.cold.record_unreadable_file(path),
+        false => {}
+    }
     update_state(node, |state| {
-        if state.index.get_sum(&key).is_none_or(|current| current.get_path() != path) {
+        if state.index.get_sum(&key).is_some_and(|current| current.get_path() == path) {
+            state.index.remove_sum(&key);
+        } else if !stored.is_cold() || state.retention.is_garbage(&key.name) {
             return;
         }
+        state.index.cold.lost_sum_count += 1;
         if is_damage(&error) {
             tracing::warn!(?path, %error, "deleting a damaged sum");
-            state.index.delete_sum(&key);
+            stored.clone().delete();
         } else {
             record_unreadable_sum(state, path, &error);
-            state.index.remove_sum(&key);
         }
         if let Some(round) = &mut state.round {
             round.engine.handle_sum_removed(key);

@@ -18,7 +18,7 @@ use tokio::time::timeout;
 use crate::node::Node;
 use crate::store::StoredSum;
 use crate::sum_source::SumSource;
-use crate::{copy, scrub, upload};
+use crate::{cold, copy, scrub, upload};
 
 pub const MAX_MESSAGE_BYTES: usize = 2048;
 /// How long a peer may take to send its first byte or its next request.
@@ -79,9 +79,9 @@ pub fn check_revocation(node: &Node, identity: &Identity) -> Result<()> {
 
 impl SumSource for Arc<Node> {
     fn get_sum(&self, identity: &Identity, key: SumKey) -> Result<StoredSum> {
-        let state = self.state.lock();
-        let is_allowed = matches!(identity, Identity::Aggregator(_)) || state.retention.is_kept_result(&key.name);
-        state.index.get_sum(&key).filter(|stored| is_allowed && stored.is_durable()).cloned().ok_or_else(|| {
+        let is_allowed =
+            matches!(identity, Identity::Aggregator(_)) || self.state.lock().retention.is_kept_result(&key.name);
+        is_allowed.then(|| cold::find_durable_sum(self, key)).flatten().ok_or_else(|| {
             let (name, SumKey { slice, name: sum_name }) = (&self.config.name, key);
             Error::new(
                 ErrorCode::NotFound,

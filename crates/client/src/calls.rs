@@ -3,7 +3,9 @@
 use shardfold_core::error::Result;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{NodeName, RoundId, SiteId};
-use shardfold_core::protocol::control::{NewSite, Request, Response, RoundChange, RoundOptions, Schedule};
+use shardfold_core::protocol::control::{
+    MAX_PAGE_LENGTH, NewSite, Request, Response, RoundChange, RoundOptions, Schedule,
+};
 use shardfold_core::protocol::view::{
     ClusterStatus, Explanation, NodeStatus, RoundState, RoundSummary, RoundView, SiteInfo,
 };
@@ -38,8 +40,20 @@ impl Client {
         expect_response!(response.await?, Response::Round(view) => view)
     }
 
+    /// Returns every round, oldest first.
     pub async fn list_rounds(&self) -> Result<Vec<RoundSummary>> {
-        expect_response!(self.call(Request::ListRounds).await?, Response::Rounds(rounds) => rounds)
+        let mut rounds: Vec<RoundSummary> = Vec::new();
+        loop {
+            let request =
+                rounds.last().map_or(Request::ListRounds, |last| Request::ListRoundsBefore { round: last.round });
+            let page = expect_response!(self.call(request).await?, Response::Rounds(page) => page)?;
+            let is_last = page.len() < MAX_PAGE_LENGTH;
+            rounds.extend(page.into_iter().rev());
+            if is_last {
+                rounds.reverse();
+                return Ok(rounds);
+            }
+        }
     }
 
     pub async fn explain_round(&self, round: RoundId) -> Result<Explanation> {

@@ -2,15 +2,19 @@
 
 use std::collections::HashSet;
 
-use crate::chain::SumName;
-use crate::ids::RoundId;
+use crate::chain::{SumKind, SumName};
+use crate::ids::{RoundId, RoundSet};
 use crate::protocol::assignment::Assignment;
 
 /// What the applied assignments say must stay. Before the first one, everything does.
 #[derive(Clone, Debug, Default)]
 pub struct Retention {
     last_round: RoundId,
-    kept_results: HashSet<SumName>,
+    kept_rounds: RoundSet,
+    hot_results: HashSet<SumName>,
+    cold_results: HashSet<SumName>,
+    /// The rounds of `hot_results` and `cold_results`.
+    listed_rounds: RoundSet,
     live_names: HashSet<SumName>,
 }
 
@@ -18,41 +22,66 @@ impl Retention {
     /// `live_names` comes from the fold engine that has applied the same `assignment`.
     pub fn apply_assignment(&mut self, assignment: &Assignment, live_names: HashSet<SumName>) {
         self.last_round = assignment.last_round;
-        if let Some(kept_results) = &assignment.kept_results {
-            self.kept_results = kept_results.iter().copied().collect();
+        if let Some(kept) = &assignment.kept_results {
+            self.kept_rounds.clone_from(&kept.rounds);
+            self.hot_results = kept.hot_results.iter().copied().collect();
         }
+        self.cold_results = assignment.cold_results.iter().copied().collect();
+        self.listed_rounds = self.hot_results.iter().chain(&self.cold_results).map(|name| name.round.0).collect();
         self.live_names = live_names;
     }
 
+    /// Returns the kept rounds whose sums the leader expects in the reports.
+    pub fn get_listed_rounds(&self) -> &RoundSet {
+        &self.listed_rounds
+    }
+
+    pub fn has_cold_results(&self) -> bool {
+        !self.cold_results.is_empty()
+    }
+
+    /// The name of such a round's result is unknown, so a final sum of another chain stays until the round is listed.
+    pub fn is_unlisted_result(&self, name: &SumName) -> bool {
+        let round = name.round.0;
+        name.kind != SumKind::Partial && !self.listed_rounds.contains(round) && self.kept_rounds.contains(round)
+    }
+
     pub fn is_kept_result(&self, name: &SumName) -> bool {
-        self.kept_results.contains(name)
+        self.hot_results.contains(name) || self.cold_results.contains(name) || self.is_unlisted_result(name)
     }
 
     pub fn is_garbage(&self, name: &SumName) -> bool {
         name.round <= self.last_round && !self.is_kept_result(name) && !self.live_names.contains(name)
+    }
+
+    /// Returns the oldest of `rounds` whose sums are all garbage.
+    pub fn find_garbage_round(&self, rounds: RoundSet) -> Option<RoundId> {
+        let round = RoundId((rounds - &self.kept_rounds).min()?);
+        (round <= self.last_round && self.live_names.iter().all(|name| name.round != round)).then_some(round)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::chain::SumKind;
+    use crate::protocol::assignment::KeptResults;
 
     #[test]
     fn collect_only_what_the_applied_assignments_prove_unreachable() {
-        let [deleted, kept, live, future] = [1, 2, 3, 4].map(|round| SumName {
+        let [unlisted, deleted, kept, live, future] = [1, 2, 3, 4, 5].map(|round| SumName {
             round: RoundId(round),
             kind: SumKind::Final,
             prefix: Default::default(),
         });
         let mut retention = Retention::default();
         assert!(!retention.is_garbage(&deleted));
-        for kept_results in [Some(vec![kept]), None] {
-            let (cursor, last_round) = (Default::default(), RoundId(3));
+        for kept_results in [Some(KeptResults { rounds: [1, 3].into(), hot_results: vec![kept] }), None] {
+            let (cursor, last_round) = (Default::default(), RoundId(4));
             let assignment = Assignment {
                 cursor,
                 last_round,
                 kept_results,
+                cold_results: vec![],
                 revocations: None,
                 round: None,
                 copies: vec![],
@@ -61,8 +90,9 @@ mod tests {
             };
             retention.apply_assignment(&assignment, [live].into());
             assert_eq!(
-                [deleted, kept, live, future].map(|name| retention.is_garbage(&name)),
-                [true, false, false, false]
+                [unlisted, SumName { kind: SumKind::Partial, ..unlisted }, deleted, kept, live, future]
+                    .map(|name| retention.is_garbage(&name)),
+                [false, true, true, false, false, false]
             );
         }
     }

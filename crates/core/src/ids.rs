@@ -53,6 +53,9 @@ define_id!(
     Incarnation(u64)
 );
 
+/// A compressed set of round numbers.
+pub type RoundSet = roaring::RoaringTreemap;
+
 /// The name of a coordinator or aggregator, such as `aggregator-0`.
 pub type NodeName = String;
 

@@ -11,7 +11,7 @@ use shardfold_core::identity::Identity;
 use shardfold_core::ids::{DiskId, Holder, SiteId};
 use shardfold_core::protocol::assignment::{Assignment, AssignmentCursor, CopyOrder, HeldSum};
 use shardfold_core::protocol::control::{Request, Response};
-use shardfold_core::protocol::report::{AggregatorReport, REPORT_INTERVAL_MS, Resources, SumChanges};
+use shardfold_core::protocol::report::{AggregatorReport, ColdInventory, REPORT_INTERVAL_MS, Resources, SumChanges};
 
 use crate::Simulation;
 use crate::config::{get_aggregator_name, parse_aggregator_index};
@@ -164,6 +164,7 @@ impl Simulation {
         let is_new = |sum: &&HeldSum| reported.as_ref().is_none_or(|reported| reported.get(&sum.key) != Some(sum));
         let changes = SumChanges {
             is_complete: reported.is_none(),
+            cold: ColdInventory { indexed_rounds: memory.retention.get_listed_rounds().clone(), lost_sum_count: 0 },
             added: sums.values().filter(is_new).copied().collect(),
             removed: reported.iter().flat_map(BTreeMap::keys).filter(|key| !sums.contains_key(key)).copied().collect(),
         };

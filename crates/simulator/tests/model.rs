@@ -196,6 +196,7 @@ impl State {
                 sequence: 1,
                 applied_version: *version,
                 sums: SumChanges {
+                    cold: Default::default(),
                     is_complete: true,
                     added: names.iter().map(build_sum).collect(),
                     removed: Vec::new(),

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, ensure};
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use shardfold_core::digest::Digest;
 use shardfold_core::ids::DiskId;
 
+use super::cold::ColdStore;
 use super::record::{decode_record, encode_record};
 use super::work_file::{list_own_files, open_direct};
 use crate::buffer::PAGE_BYTES;
@@ -28,6 +30,7 @@ pub struct DataDirectory {
     pub disk: DiskId,
     pub sums_path: PathBuf,
     pub work_path: PathBuf,
+    pub cold: Arc<ColdStore>,
     /// The bytes in `work/`.
     pub(super) work_bytes: AtomicU64,
     /// Holds the lock that keeps a second process out.
@@ -63,13 +66,14 @@ impl DataDirectory {
             Err(error) => return Err(error.into()),
         };
         fs::create_dir_all(&work_path)?;
-        list_own_files(&work_path)?.iter().try_for_each(fs::remove_file)?;
+        list_own_files(&work_path)?.try_for_each(|path| fs::remove_file(path?))?;
         root.sync_all()?;
         open_direct(File::options().read(true), &record_path).context("its file system does not support direct I/O")?;
-        Ok(Self { disk, sums_path, work_path, work_bytes: AtomicU64::new(0), root })
+        let cold = Arc::new(ColdStore::open(path.join("cold"))?);
+        Ok(Self { disk, sums_path, work_path, cold, work_bytes: AtomicU64::new(0), root })
     }
 
-    pub fn list_sum_files(&self) -> io::Result<Vec<PathBuf>> {
+    pub fn list_sum_files(&self) -> io::Result<impl Iterator<Item = io::Result<PathBuf>> + use<>> {
         list_own_files(&self.sums_path)
     }
 

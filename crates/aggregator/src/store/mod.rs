@@ -1,8 +1,9 @@
 //! The data directory.
 //!
-//! `disk` names the directory, `sums/` has the sealed and synced sums, and `work/` has all that a restart discards:
-//! unsealed sums, sums of passes that are not checkpoints, and the spool.
+//! `disk` names the directory, `sums/` has the sealed and synced sums, `cold/` those of old rounds, and `work/` all
+//! that a restart discards: unsealed sums, sums of passes that are not checkpoints, and the spool.
 
+mod cold;
 mod directory;
 mod index;
 mod record;

@@ -158,7 +158,8 @@ fn refuse_a_second_process_and_another_cluster() {
     assert!(describe_refusal(root.path(), "another certificate").contains("another cluster"));
 
     let reopened = DataDirectory::open(root.path(), &CA_CERTIFICATE.replace('\n', "\r\n")).unwrap();
-    assert_eq!((reopened.disk, reopened.list_sum_files().unwrap()), (disk, vec![stored.get_path().to_owned()]));
+    let paths: Vec<_> = reopened.list_sum_files().unwrap().map(Result::unwrap).collect();
+    assert_eq!((reopened.disk, paths), (disk, vec![stored.get_path().to_owned()]));
 }
 
 #[test]
@@ -189,7 +190,7 @@ fn delete_only_its_own_work_files_at_a_restart() {
     let reopened = DataDirectory::open(root.path(), CA_CERTIFICATE).unwrap();
     assert!(!own_paths.iter().any(|path| path.exists()));
     assert!(user_paths.iter().all(|path| path.exists()));
-    assert!(reopened.list_sum_files().unwrap().is_empty());
+    assert!(reopened.list_sum_files().unwrap().next().is_none());
 }
 
 #[test]

@@ -28,15 +28,15 @@ pub(super) fn delete_in_background(path: PathBuf, on_deleted: impl FnOnce() + Se
 }
 
 /// Returns the files of `directory` that have the name of a `WorkFile`. The rest may be a user's, and is never touched.
-pub(super) fn list_own_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
+pub(super) fn list_own_files(directory: &Path) -> io::Result<impl Iterator<Item = io::Result<PathBuf>> + use<>> {
     let is_own_name = |name: &str| {
         let suffix = name.rsplit('-').next().unwrap_or_default();
         let is_labelled = name.starts_with("round-") || name.starts_with("spool-site-");
         is_labelled && suffix.len() == 16 && u64::from_str_radix(suffix, 16).is_ok()
     };
-    let mut paths = fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
-    paths.retain(|path| path.file_name().and_then(|name| name.to_str()).is_some_and(is_own_name));
-    Ok(paths)
+    let is_own_path = move |path: &PathBuf| path.file_name().and_then(|name| name.to_str()).is_some_and(is_own_name);
+    let paths = fs::read_dir(directory)?.map(|entry| Ok(entry?.path()));
+    Ok(paths.filter(move |path| path.as_ref().ok().is_none_or(is_own_path)))
 }
 
 pub struct WorkFile {

@@ -106,6 +106,14 @@ impl PeerSession {
                 ensure!(replica.has_reached_floor(), "{} is catching up.", replica.name);
                 PeerResponse::LeaderTransferred(raft.handle_transfer_leader(request).await?)
             }
+            RaftRequest::HistoryRows(rows) => {
+                let history = replica.storage.machine.get_history();
+                let import = move || {
+                    history.import_rows(rows);
+                    history.read_complete_version()
+                };
+                PeerResponse::HistoryStored(tokio::task::spawn_blocking(import).await?)
+            }
             RaftRequest::SnapshotChunk { offset, bytes } => {
                 self.snapshot_bytes.truncate(offset);
                 self.snapshot_bytes.extend_from_slice(&bytes);

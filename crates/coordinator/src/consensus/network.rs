@@ -9,6 +9,7 @@ use openraft::raft::{
     VoteResponse,
 };
 use openraft::{AnyError, RaftNetworkFactory, RaftNetworkV2};
+use shardfold_core::ids::RoundId;
 
 use super::peer::{PeerClient, PeerRequest, PeerResponse, Peers, RaftRequest};
 use crate::storage::Storage;
@@ -55,6 +56,20 @@ fn build_unreachable(reason: impl ToString) -> Unreachable<Types> {
 }
 
 impl RaftClient {
+    /// Sends the history records that the target lacks. They must be there before a snapshot that refers to them.
+    async fn send_history(&mut self, option: RPCOption) -> Result<(), StreamingError<Types>> {
+        let version = call_raft!(self, option, RaftRequest::HistoryRows(Vec::new()), PeerResponse::HistoryStored(version) => version);
+        let mut after = (version, RoundId(u64::MAX));
+        loop {
+            let history = self.storage.machine.get_history();
+            let read = tokio::task::spawn_blocking(move || history.read_rows(after, SNAPSHOT_CHUNK_BYTES));
+            let rows = read.await.map_err(build_unreachable)?;
+            let Some(last) = rows.last() else { return Ok(()) };
+            after = last.key;
+            call_raft!(self, option, RaftRequest::HistoryRows(rows), PeerResponse::HistoryStored(_) => ());
+        }
+    }
+
     /// A snapshot's `soft_ttl` is above the timeout of a call, so its chunks stay on one connection.
     async fn send_request(
         &mut self,
@@ -112,6 +127,7 @@ impl RaftNetworkV2<Types> for RaftClient {
         option: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         let transfer = async {
+            self.send_history(option.clone()).await?;
             for (index, chunk) in snapshot.snapshot.chunks(SNAPSHOT_CHUNK_BYTES).enumerate() {
                 let (offset, bytes) = (index * SNAPSHOT_CHUNK_BYTES, chunk.to_vec().into());
                 call_raft!(self, option, RaftRequest::SnapshotChunk { offset, bytes }, PeerResponse::ChunkReceived => ());

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use shardfold_core::gate::Report;
 use shardfold_core::identity::Identity;
-use shardfold_core::ids::NodeName;
+use shardfold_core::ids::{NodeName, Version};
 use shardfold_core::protocol::view::NodeState;
 use shardfold_transport::{ExpectedPeer, FrameReader, FrameWriter, MAX_CONTROL_MESSAGE_BYTES, TlsContext};
 use tokio::time::timeout;
@@ -24,7 +24,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::ClientKind;
 use super::duplicates::{BootId, BootIds};
-use crate::storage::{decode_record, encode_record};
+use crate::storage::{HistoryRow, decode_record, encode_record};
 use crate::types::{Member, RaftId, SnapshotMeta, Types, Vote};
 
 /// A call's timeout is this, plus the time that its request takes at `MIN_BYTES_PER_SECOND`.
@@ -74,6 +74,8 @@ pub enum RaftRequest {
     Vote(VoteRequest<Types>),
     PreVote(VoteRequest<Types>),
     TransferLeader(TransferLeaderRequest<Types>),
+    /// Precedes a snapshot. The first of these requests has no rows, and tells the sender where to begin.
+    HistoryRows(Vec<HistoryRow>),
     /// The receiver collects the chunks of one connection.
     SnapshotChunk {
         offset: usize,
@@ -95,6 +97,8 @@ pub enum PeerResponse {
     Voted(VoteResponse<Types>),
     LeaderTransferred(TransferLeaderResponse<Types>),
     ChunkReceived,
+    /// The receiver has every history record up to this version.
+    HistoryStored(Version),
     SnapshotInstalled(SnapshotResponse<Types>),
     Report {
         report: Report<NodeName>,

@@ -35,12 +35,15 @@ pub enum Change {
 
 pub struct Database(redb::Database);
 
+/// Opens or creates a redb file, and locks it.
+pub fn open_checked_file(path: &Path, cache_bytes: usize) -> Result<redb::Database, redb::Error> {
+    // Without the integrity check, redb serves damaged pages after a clean shutdown.
+    Ok(redb::Builder::new().set_cache_size(cache_bytes).set_check_integrity_on_open(true).create(path)?)
+}
+
 impl Database {
-    /// Opens or creates the file, and locks it.
     pub fn open_file(path: &Path) -> Result<Self, StorageError> {
-        // Without the integrity check, redb serves damaged pages after a clean shutdown.
-        let opened = redb::Builder::new().set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(path);
-        Ok(Self(opened.map_err(redb::Error::from)?))
+        Ok(Self(open_checked_file(path, CACHE_BYTES)?))
     }
 
     /// Returns the header and the log, or `None` if nothing was ever committed.

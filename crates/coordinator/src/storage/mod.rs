@@ -1,6 +1,7 @@
-//! A coordinator's durable state: `raft/log.redb` and `raft/snapshot` in its data directory.
+//! A coordinator's durable state: `raft/log.redb`, `raft/snapshot` and `raft/history.redb` in its data directory.
 
 mod database;
+mod history;
 mod log_store;
 mod record;
 mod state_machine;
@@ -14,6 +15,7 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use database::{Change, Database, Header};
+pub use history::{HistoryFile, HistoryRow};
 pub use log_store::LogStore;
 use prometheus_client::metrics::histogram::Histogram;
 pub use record::{StorageError, decode_record, encode_record, verify_record};
@@ -31,6 +33,7 @@ const RAFT_DIRECTORY: &str = "raft";
 /// The last Raft directory that was given up, which is kept for inspection.
 const DISCARDED_DIRECTORY: &str = "raft.discarded";
 const LOG_FILE: &str = "log.redb";
+const HISTORY_FILE: &str = "history.redb";
 const SNAPSHOT_FILE: &str = "snapshot";
 /// The first coordinators have IDs from 1. A replacement draws its ID from this range.
 const RANDOM_RAFT_IDS: std::ops::Range<RaftId> = 1 << 32..RaftId::MAX;
@@ -49,7 +52,8 @@ impl Storage {
     pub fn open_directory(data_directory: &Path, name: &str, commit_seconds: Histogram) -> Result<Self, StorageError> {
         let database = open_database(data_directory)?;
         let snapshot_path = data_directory.join(RAFT_DIRECTORY).join(SNAPSHOT_FILE);
-        let machine = StateMachine::load_snapshot(&snapshot_path)?;
+        let history = HistoryFile::open_file(&snapshot_path.with_file_name(HISTORY_FILE))?;
+        let machine = StateMachine::load_snapshot(&snapshot_path, history.into())?;
         let snapshot_log_id = machine.get_snapshot_meta().last_log_id;
         let stored = database.read_contents()?;
         if let Some((header, _)) = &stored {
@@ -108,7 +112,11 @@ pub fn format_directory(data_directory: &Path, name: &str, genesis: &Genesis) ->
     let mut state = ClusterState::default();
     state.apply(Version(log_id.index), 0, Command::Genesis(genesis.clone()))?;
     let last_membership = StoredMembership::new(Some(log_id), Membership::from(members));
-    let applied = Applied { meta: SnapshotMeta { last_log_id: Some(log_id), last_membership }, state };
+    let applied = Applied {
+        meta: SnapshotMeta { last_log_id: Some(log_id), last_membership },
+        state,
+        history_version: Version::default(),
+    };
 
     let directory = data_directory.join(RAFT_DIRECTORY);
     ensure!(!directory.try_exists()?, "{} already exists", directory.display());

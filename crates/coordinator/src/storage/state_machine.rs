@@ -1,4 +1,4 @@
-//! openraft's state machine: a `ClusterState` in memory, and one snapshot file from which a restart begins.
+//! openraft's state machine: a `ClusterState` in memory, its history file, and the snapshot from which a restart begins.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -9,13 +9,13 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder};
 use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard};
 use serde::{Deserialize, Serialize};
-use shardfold_core::cluster::ClusterState;
+use shardfold_core::cluster::{ClusterState, History};
 use shardfold_core::ids::Version;
 use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 
-use super::exit_on_write_error;
 use super::record::{StorageError, decode_record, encode_record};
+use super::{HistoryFile, exit_on_write_error};
 use crate::types::{LogId, Snapshot, SnapshotMeta, StoredMembership, Types};
 
 /// About the encoded size of an offer, the most frequent entry.
@@ -26,10 +26,14 @@ const TYPICAL_ENTRY_BYTES: u64 = 256;
 pub(super) struct Applied {
     pub meta: SnapshotMeta,
     pub state: ClusterState,
+    /// The snapshot needs the history file's records up to this version.
+    #[serde(default)]
+    pub history_version: Version,
 }
 
 struct Shared {
     applied: RwLock<Applied>,
+    history: Arc<HistoryFile>,
     snapshot: Mutex<Option<Snapshot>>,
     /// Locked while the file is replaced.
     snapshot_path: Mutex<PathBuf>,
@@ -41,8 +45,8 @@ pub struct StateMachine(Arc<Shared>);
 
 impl StateMachine {
     /// Starts from the snapshot at `path`, or from the empty state if there is none.
-    pub(super) fn load_snapshot(path: &Path) -> Result<Self, StorageError> {
-        let (applied, snapshot) = match std::fs::read(path) {
+    pub(super) fn load_snapshot(path: &Path, history: Arc<HistoryFile>) -> Result<Self, StorageError> {
+        let (mut applied, snapshot) = match std::fs::read(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => (Applied::default(), None),
             bytes => {
                 let bytes = bytes?;
@@ -51,7 +55,12 @@ impl StateMachine {
                 (applied, Some(snapshot))
             }
         };
+        if history.read_complete_version() < applied.history_version {
+            return Err(StorageError::Corrupt("the history file is missing, or older than the snapshot".into()));
+        }
+        applied.state.history = History(history.clone());
         Ok(Self(Arc::new(Shared {
+            history,
             applied: RwLock::new(applied),
             snapshot: Mutex::new(snapshot),
             snapshot_path: Mutex::new(path.to_owned()),
@@ -62,6 +71,10 @@ impl StateMachine {
     /// Blocks the application of entries until the guard is dropped.
     pub fn read_state(&self) -> MappedRwLockReadGuard<'_, ClusterState> {
         RwLockReadGuard::map(self.0.applied.read(), |applied| &applied.state)
+    }
+
+    pub fn get_history(&self) -> Arc<HistoryFile> {
+        self.0.history.clone()
     }
 
     pub fn get_membership(&self) -> StoredMembership {
@@ -100,7 +113,9 @@ impl RaftSnapshotBuilder<Types> for StateMachine {
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let machine = self.clone();
         let build = move || {
-            let applied = machine.0.applied.read().clone();
+            let mut applied = machine.0.applied.read().clone();
+            applied.history_version = applied.state.get_version();
+            machine.0.history.flush_buffer(applied.history_version);
             let snapshot = Snapshot { snapshot: encode_record(&applied).into(), meta: applied.meta };
             machine.store_snapshot(snapshot.clone());
             snapshot
@@ -163,7 +178,10 @@ impl RaftStateMachine<Types> for StateMachine {
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, bytes: Arc<[u8]>) -> io::Result<()> {
         let (machine, meta) = (self.clone(), meta.clone());
         let install = move || {
-            let applied = decode_record(&bytes).map_err(io::Error::other)?;
+            let mut applied: Applied = decode_record(&bytes).map_err(io::Error::other)?;
+            // The sender's rows were imported before.
+            machine.0.history.flush_buffer(applied.history_version);
+            applied.state.history = History(machine.get_history());
             machine.store_snapshot(Snapshot { meta, snapshot: bytes });
             *machine.0.applied.write() = applied;
             Ok(())

@@ -73,6 +73,9 @@ pub enum Command {
     /// Opens the round after `last_round` with the schedule's options.
     OpenScheduled {
         last_round: RoundId,
+        /// The base that the schedule requires if no round is kept.
+        #[serde(default)]
+        deleted_base: Option<RoundId>,
     },
     DropSites {
         round: RoundId,
@@ -94,6 +97,10 @@ pub enum Command {
     },
     /// Deletes the listed rounds that are not pinned and that `keep_rounds` no longer covers.
     ExpireRounds(Vec<RoundId>),
+    /// Moves the kept rounds up to `last_round` from memory to the history store.
+    EvictRounds {
+        last_round: RoundId,
+    },
 }
 
 /// Accepts the sites of a checkpoint. Accepting the final pass commits the round.
@@ -103,6 +110,18 @@ pub struct Acceptance {
     pub holders: Vec<Holder>,
     /// One for each slice, in order.
     pub slices: Vec<SliceCopies>,
+}
+
+impl Acceptance {
+    /// Returns the names of the sums that must be kept.
+    pub fn iterate_names(&self) -> impl Iterator<Item = SumName> {
+        std::iter::once(self.name)
+    }
+
+    /// Returns the BLAKE3 hash of the concatenated slice digests.
+    pub fn compute_digest(&self) -> Digest {
+        Digest::hash_parts(&self.slices.iter().map(|slice| slice.digest.0.as_slice()).collect::<Vec<_>>())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -15,9 +15,6 @@ use crate::protocol::data::PUBLISHER_SITE;
 use crate::protocol::view::RoundState;
 use crate::settings::NodeSpec;
 
-/// The history of aborted and deleted rounds ends at whichever of these two limits comes first.
-pub(super) const MAX_HISTORY_ROUND_COUNT: usize = 128;
-const MAX_HISTORY_SITE_COUNT: usize = 100_000;
 /// A site that was dropped in this many consecutive rounds gets a barrier group.
 const UNRELIABLE_DROP_COUNT: u32 = 2;
 const PUBLISH_CUTOFF_MS: u64 = 10 * 60 * 1000;
@@ -44,11 +41,17 @@ impl ClusterState {
         self.insert_round(Round { request_id: Some(request_id), ..self.build_publish_round() })
     }
 
-    pub(super) fn open_scheduled_round(&mut self, last_round: RoundId) -> Result<RoundId> {
+    pub(super) fn open_scheduled_round(
+        &mut self,
+        last_round: RoundId,
+        deleted_base: Option<RoundId>,
+    ) -> Result<RoundId> {
         let Some(schedule) = self.schedule.as_ref().filter(|_| last_round == self.last_round) else {
             return Err(Error::new(ErrorCode::Conflict, "the schedule was cleared, or another round was opened"));
         };
-        let round = self.insert_round(self.build_scheduled_round(schedule)?)?;
+        let (round, deleted_base) =
+            (self.build_scheduled_round(schedule)?, deleted_base.filter(|_| schedule.is_base_latest));
+        let round = self.insert_round(Round { base: round.base.or(deleted_base), ..round })?;
         self.scheduled_at_ms = Some(self.applied_at_ms);
         Ok(round)
     }
@@ -100,14 +103,16 @@ impl ClusterState {
             let is_valid = (1..=MAX_PASS_SIZE).contains(&(size as usize));
             check_argument(is_valid, || format!("pass_size is {size}, but must be from 1 to {MAX_PASS_SIZE}"))?;
         }
-        if let Some(base) = base {
-            let is_committed = match self.get_round(base) {
-                Ok(round) => round.state == RoundState::Committed,
-                Err(error) => error.code == ErrorCode::Expired,
-            };
-            check_argument(is_committed, || format!("base {base} is not a committed round"))?;
-        }
+        // Entries of version 0.1.0 accepted any base that had left the memory. The leader checks those of new entries.
+        self.check_base(
+            base.filter(|&base| !self.get_round(base).is_err_and(|error| error.code == ErrorCode::Expired)),
+        )?;
         Ok(self.assemble_round(RoundKind::Average, invited, options))
+    }
+
+    pub(crate) fn check_base(&self, base: Option<RoundId>) -> Result<()> {
+        let Some(base) = base else { return Ok(()) };
+        check_argument(self.is_committed(base), || format!("base {base} is not a committed round"))
     }
 
     pub(crate) fn build_publish_round(&self) -> Round {
@@ -142,6 +147,7 @@ impl ClusterState {
             abort_reason: None,
             is_pinned: false,
             is_deleted: false,
+            deleted_digest: None,
             is_hidden_from_sites: false,
         }
     }
@@ -197,7 +203,7 @@ impl ClusterState {
                 }
             }
         }
-        self.trim_history();
+        self.evict_rounds_without_result();
     }
 
     pub(super) fn record_offer(
@@ -238,7 +244,7 @@ impl ClusterState {
     }
 
     pub(super) fn change_round(&mut self, id: RoundId, change: RoundChange) -> Result<()> {
-        let round = self.get_round(id)?;
+        let round = self.load_round(id)?;
         let build_conflict = |cause: &str| Err(Error::new(ErrorCode::Conflict, format!("round {id} {cause}")));
         match change {
             RoundChange::Delete if round.is_live() => return build_conflict("is still running; abort it instead"),
@@ -251,7 +257,12 @@ impl ClusterState {
                 self.delete_round(id);
                 return Ok(());
             }
-            _ => {}
+            _ if self.rounds.contains_key(&id) => drop(round),
+            RoundChange::Abort => return Arc::unwrap_or_clone(round).abort(String::new()),
+            _ => {
+                self.change_cold_round(id, change);
+                return Ok(());
+            }
         }
         let now_ms = self.applied_at_ms;
         self.update_round(id, |round, _| {
@@ -263,41 +274,5 @@ impl ClusterState {
             }
             Ok(())
         })
-    }
-
-    /// Returns the kept rounds that are older than the newest `keep_rounds` and are not pinned.
-    pub(crate) fn iterate_expirable_rounds(&self) -> impl Iterator<Item = RoundId> {
-        let keep_count = self.settings.keep_rounds.map_or(usize::MAX, |count| count as usize);
-        let old_rounds = self.iterate_kept_rounds().rev().skip(keep_count);
-        old_rounds.filter(|(round, _)| !round.is_pinned).map(|(round, _)| round.shape.round)
-    }
-
-    pub(super) fn expire_rounds(&mut self, rounds: &[RoundId]) {
-        let expired: Vec<RoundId> = self.iterate_expirable_rounds().filter(|round| rounds.contains(round)).collect();
-        expired.into_iter().for_each(|round| self.delete_round(round));
-    }
-
-    fn delete_round(&mut self, id: RoundId) {
-        let round = Arc::make_mut(self.rounds.get_mut(&id).expect("the caller found the round"));
-        (round.is_deleted, round.acceptance) = (true, None);
-        self.kept_changed_at = self.version;
-        self.trim_history();
-    }
-
-    fn trim_history(&mut self) {
-        let mut site_count = 0;
-        let history = self.rounds.values().rev().filter(|round| !round.is_live() && round.get_manifest().is_none());
-        let forgotten: Vec<RoundId> = history
-            .enumerate()
-            .filter(|(index, round)| {
-                let is_beyond_limit = *index >= MAX_HISTORY_ROUND_COUNT || site_count >= MAX_HISTORY_SITE_COUNT;
-                site_count += round.invited.len();
-                is_beyond_limit
-            })
-            .map(|(_, round)| round.shape.round)
-            .collect();
-        for round in forgotten {
-            self.rounds.remove(&round);
-        }
     }
 }

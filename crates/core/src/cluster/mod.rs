@@ -7,8 +7,10 @@
 
 mod command;
 mod groups;
+mod history;
 mod lifecycle;
 mod nodes;
+mod retention;
 mod round;
 mod sites;
 #[cfg(test)]
@@ -19,7 +21,9 @@ use std::sync::Arc;
 
 pub use self::groups::build_groups;
 pub use command::{Acceptance, Command, Outcome, SliceCopies, SliceMove};
+pub use history::{History, HistoryStore, MemoryHistory};
 pub use nodes::{Node, Registration, Shard};
+use retention::ColdRounds;
 pub use round::Round;
 use serde::{Deserialize, Serialize};
 pub use sites::Site;
@@ -65,9 +69,14 @@ pub struct ClusterState {
     pub(crate) revocations: Revocations,
     pub(crate) revocations_changed_at: Version,
     pub(crate) last_round: RoundId,
-    /// The live round, the kept rounds and a bounded history of the others.
+    /// The hot rounds: the live one, and a bounded number of the newest others.
     pub(crate) rounds: BTreeMap<RoundId, Arc<Round>>,
-    /// The last commit or deletion.
+    #[serde(default)]
+    pub(crate) cold: ColdRounds,
+    /// A coordinator sets this whenever it decodes a state.
+    #[serde(skip)]
+    pub history: History,
+    /// The last commit, deletion or eviction.
     pub(crate) kept_changed_at: Version,
 }
 
@@ -88,6 +97,8 @@ impl Default for ClusterState {
             revocations_changed_at: Version::default(),
             last_round: RoundId::default(),
             rounds: BTreeMap::new(),
+            cold: ColdRounds::default(),
+            history: History::default(),
             kept_changed_at: Version::default(),
         }
     }
@@ -111,7 +122,9 @@ impl ClusterState {
                 return self.open_round(request_id, &options).map(Outcome::Opened);
             }
             Command::OpenPublish { request_id } => return self.open_publish_round(request_id).map(Outcome::Opened),
-            Command::OpenScheduled { last_round } => return self.open_scheduled_round(last_round).map(Outcome::Opened),
+            Command::OpenScheduled { last_round, deleted_base } => {
+                return self.open_scheduled_round(last_round, deleted_base).map(Outcome::Opened);
+            }
             Command::Genesis(genesis) => self.apply_genesis(genesis),
             Command::SetSettings { site_timeout_ms, keep_rounds } => self.set_settings(site_timeout_ms, keep_rounds)?,
             Command::SetSchedule(schedule) => self.set_schedule(schedule)?,
@@ -140,6 +153,7 @@ impl ClusterState {
                 Ok(())
             })?,
             Command::ExpireRounds(rounds) => self.expire_rounds(&rounds),
+            Command::EvictRounds { last_round } => self.evict_kept_rounds(last_round),
         }
         Ok(Outcome::Done)
     }
@@ -166,27 +180,18 @@ impl ClusterState {
         self.nodes.values().map(|node| &node.spec)
     }
 
+    /// Returns a hot round. `load_round` also finds the cold ones.
     pub fn get_round(&self, round: RoundId) -> Result<&Round> {
-        self.rounds.get(&round).map(Arc::as_ref).ok_or_else(|| {
-            if (RoundId(1)..=self.last_round).contains(&round) {
-                Error::new(ErrorCode::Expired, format!("round {round} is older than the kept history"))
-            } else {
-                Error::new(ErrorCode::NotFound, format!("round {round} does not exist"))
-            }
-        })
+        self.rounds.get(&round).map(Arc::as_ref).ok_or_else(|| self.build_missing_round_error(round))
     }
 
     pub fn get_live_round(&self) -> Option<&Round> {
         self.rounds.get(&self.last_round).map(Arc::as_ref).filter(|round| round.is_live())
     }
 
-    /// Returns the committed rounds that are not deleted, with their manifests, oldest first.
+    /// Returns the hot rounds that are committed and not deleted, with their manifests, oldest first.
     pub fn iterate_kept_rounds(&self) -> impl DoubleEndedIterator<Item = (&Round, &Acceptance)> {
         self.rounds.values().filter_map(|round| Some((round.as_ref(), round.get_manifest()?)))
-    }
-
-    pub fn get_latest_kept_round(&self) -> Option<RoundId> {
-        self.iterate_kept_rounds().next_back().map(|(round, _)| round.shape.round)
     }
 
     pub fn list_kept_results(&self) -> Vec<SumName> {

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Acceptance;
 use crate::chain::{Member, Members, Offer, RoundShape, SumKind, build_chain};
+use crate::digest::Digest;
 use crate::error::{Error, ErrorCode, Result};
 use crate::identity::Identity;
 use crate::ids::{RoundId, SiteId, UnixMillis, Version};
@@ -42,6 +43,9 @@ pub struct Round {
     pub abort_reason: Option<String>,
     pub is_pinned: bool,
     pub is_deleted: bool,
+    /// `Acceptance::compute_digest` of the result, once that is deleted.
+    #[serde(default)]
+    pub deleted_digest: Option<Digest>,
     #[serde(default)]
     pub is_hidden_from_sites: bool,
 }
@@ -62,6 +66,15 @@ impl Round {
     /// Returns the result of a round that is committed and not deleted.
     pub fn get_manifest(&self) -> Option<&Acceptance> {
         self.acceptance.as_ref().filter(|_| self.state == RoundState::Committed)
+    }
+
+    /// Returns the digest of a committed round's result, which outlasts its deletion.
+    pub fn compute_result_digest(&self) -> Option<Digest> {
+        self.get_manifest().map(Acceptance::compute_digest).or(self.deleted_digest)
+    }
+
+    pub(super) fn delete_result(&mut self) {
+        (self.deleted_digest, self.is_deleted, self.acceptance) = (self.compute_result_digest(), true, None);
     }
 
     /// Returns the highest ID of the accepted groups.
@@ -168,7 +181,13 @@ impl Round {
         Ok(())
     }
 
-    fn check_offer(&self, site: SiteId, offer: Offer, base: Option<RoundId>, max_weight: Option<u64>) -> Result<()> {
+    pub(crate) fn check_offer(
+        &self,
+        site: SiteId,
+        offer: Offer,
+        base: Option<RoundId>,
+        max_weight: Option<u64>,
+    ) -> Result<()> {
         let round = self.shape.round;
         self.check_invitation(site)?;
         if self.state != RoundState::Open {

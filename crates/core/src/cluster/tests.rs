@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use super::lifecycle::MAX_HISTORY_ROUND_COUNT;
+use super::retention::MAX_HISTORY_ROUND_COUNT;
 use super::*;
 use crate::chain::{Offer, Pass, build_chain};
 use crate::digest::Digest;
@@ -345,6 +345,25 @@ fn bound_history_and_keep_pinned_round() {
     assert_eq!(fixture.state.get_round(RoundId(2)).unwrap_err().code, ErrorCode::Expired);
     let deletion = Command::ChangeRound { round: RoundId(1), change: RoundChange::Delete };
     assert_eq!(fixture.get_error_code(deletion), ErrorCode::Conflict);
+}
+
+#[test]
+fn load_cold_rounds_and_refuse_an_aborted_one_as_base() {
+    let mut fixture = Fixture::new(2, 2, 2);
+    fixture.run_round();
+    let committed = fixture.get_round().clone();
+    for _ in 0..=MAX_HISTORY_ROUND_COUNT {
+        fixture.open_round(build_options(None));
+        fixture.change_round(RoundChange::Abort);
+    }
+    fixture.commit(Command::EvictRounds { last_round: RoundId(1) });
+    assert_eq!(fixture.state.rounds.keys().next(), Some(&RoundId(3)));
+    assert_eq!(*fixture.state.load_round(RoundId(1)).unwrap(), committed);
+    assert_eq!(fixture.state.load_round(RoundId(2)).unwrap().state, RoundState::Aborted);
+    fixture.commit(Command::ChangeRound { round: RoundId(1), change: RoundChange::Delete });
+    let deleted = fixture.state.load_round(RoundId(1)).unwrap();
+    assert_eq!((deleted.is_deleted, deleted.compute_result_digest()), (true, committed.compute_result_digest()));
+    assert_eq!([1, 2].map(|base| fixture.state.check_base(Some(RoundId(base))).is_ok()), [true, false]);
 }
 
 #[test]

@@ -4,7 +4,16 @@ use super::Leader;
 use super::aggregators::Aggregator;
 use crate::cluster::{ClusterState, Round};
 use crate::ids::Version;
-use crate::protocol::assignment::{Assignment, AssignmentCursor, RoundAssignment};
+use crate::protocol::assignment::{Assignment, AssignmentCursor, KeptResults, RoundAssignment};
+
+/// Eviction starts at two batches of hot rounds. Only a state of version 0.1.0 has many more, until its first eviction.
+const MAX_HOT_BATCH_COUNT: usize = 3;
+
+fn build_kept_results(state: &ClusterState) -> KeptResults {
+    let hot = state.iterate_kept_rounds().rev().take(MAX_HOT_BATCH_COUNT * state.get_batch_round_count());
+    let hot_results = hot.flat_map(|(_, manifest)| manifest.iterate_names()).collect();
+    KeptResults { rounds: state.collect_kept_rounds(), hot_results }
+}
 
 impl Leader {
     pub(super) fn build_assignment(
@@ -17,7 +26,8 @@ impl Leader {
         Assignment {
             cursor: AssignmentCursor { version: state.version, serial: aggregator.serial },
             last_round: state.last_round,
-            kept_results: is_unknown(state.kept_changed_at).then(|| state.list_kept_results()),
+            kept_results: is_unknown(state.kept_changed_at).then(|| build_kept_results(state)),
+            cold_results: self.cold.listed_results.clone(),
             revocations: is_unknown(state.revocations_changed_at).then(|| state.revocations.clone()),
             round: state.get_live_round().map(|round| self.build_round_assignment(round, aggregator, known.version)),
             copies: aggregator.copies.clone(),

@@ -39,6 +39,7 @@ pub(super) fn authorize_request(state: &ClusterState, identity: &Identity, reque
         | Request::WaitRound { .. }
         | Request::WaitNextRound { .. }
         | Request::ListRounds
+        | Request::ListRoundsBefore { .. }
         | Request::GetDownload { .. }
         | Request::ReleaseDownload { .. } => matches!(identity, Identity::Operator | Identity::Site { .. }),
         Request::Register { .. } => matches!(identity, Identity::Aggregator(_)),

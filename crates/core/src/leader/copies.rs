@@ -240,7 +240,7 @@ impl Leader {
         self.replication.next_plan_at =
             self.clock.get_now() + state.shards.len() as u64 / SLICES_PER_PLAN_INTERVAL * TICK_INTERVAL_MS;
         self.update_repair_keys(state);
-        let Self { aggregators, replication, .. } = self;
+        let Self { aggregators, replication, cold, .. } = self;
         if let Some(round) = state.get_live_round() {
             let costs = *aggregators.replica_plan.costs.get_or_insert_with(|| SliceCosts::new(state, &round.shape));
             aggregators.plan_replicas(costs);
@@ -272,6 +272,12 @@ impl Leader {
         let has_source = |key: &&SumKey| may_start_repairs && aggregators.iterate_copies(**key).next().is_some();
         for &key in running.chain(waiting.filter(has_source).take(order_limit * planner.ring.len())) {
             let digest = find_kept_digest(state, key).expect("repair_keys has only kept slices");
+            planner.replicate_sum(key, digest, None, order_limit);
+        }
+        let is_running = |key: &SumKey| replication.transfers.contains_key(key);
+        let running = cold.repairs.iter().filter(|(key, _)| is_running(key));
+        let waiting = cold.repairs.iter().filter(|(key, _)| may_start_repairs && !is_running(key));
+        for &(key, digest) in running.chain(waiting.take(order_limit * planner.ring.len())) {
             planner.replicate_sum(key, digest, None, order_limit);
         }
 

@@ -8,6 +8,7 @@ mod assignment;
 mod authorization;
 mod capacity;
 mod clock;
+mod cold;
 mod copies;
 mod drops;
 mod explain;
@@ -27,6 +28,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use aggregators::Aggregators;
 use clock::Clock;
+use cold::ColdMonitor;
 use copies::Replication;
 pub use drops::{compute_absence_timeout_ms, compute_suspect_ms};
 use live::LiveState;
@@ -34,6 +36,7 @@ use placement::PlacementTimers;
 pub use requests::is_linearizable;
 use retention::ReaderPins;
 pub use status::build_leaderless_status;
+pub use views::build_round_summary;
 
 use crate::cluster::{ClusterState, Command, Round};
 use crate::identity::Identity;
@@ -89,6 +92,7 @@ pub enum ProposalId {
     Move,
     Extend,
     Expire,
+    Evict,
 }
 
 #[derive(Debug, Default)]
@@ -113,6 +117,7 @@ pub struct Leader {
     live: Option<LiveState>,
     placement_timers: PlacementTimers,
     replication: Replication,
+    cold: ColdMonitor,
     reader_pins: ReaderPins,
     explanations: BTreeMap<RoundId, Explanation>,
     coordinator_states: BTreeMap<NodeName, NodeState>,
@@ -137,6 +142,7 @@ impl Leader {
             live: None,
             placement_timers: PlacementTimers::default(),
             replication: Replication::default(),
+            cold: ColdMonitor::default(),
             reader_pins: ReaderPins::new(state),
             explanations: BTreeMap::new(),
             coordinator_states: BTreeMap::new(),
@@ -175,11 +181,13 @@ impl Leader {
             self.advance_round(state, round, is_review_due, is_state_changed || is_inventory_changed);
         }
         if is_review_due || is_state_changed || is_inventory_changed {
+            self.advance_cold_rounds(state);
             self.order_copies(state);
         }
         if is_review_due || is_state_changed {
             self.propose_moves(state);
             self.propose_expiry(state);
+            self.propose_eviction(state);
             self.propose_scheduled_round(state);
         }
         self.changed_topics.extend(self.aggregators.publish_assignments());
@@ -245,6 +253,9 @@ impl Leader {
             self.live = live_round.map(|round| LiveState::new(state, round, previous.is_none(), &self.clock));
             self.changed_topics.insert(Topic::Rounds);
             self.aggregators.mark_all_assignments_changed();
+        }
+        if Some(state.kept_changed_at) > previous {
+            self.cold.sync_rounds(state, &self.aggregators);
         }
         if Some(state.kept_changed_at.max(state.revocations_changed_at)) > previous {
             self.aggregators.mark_all_assignments_changed();
@@ -330,7 +341,8 @@ impl Leader {
         }
         // `status` shows the error.
         if state.build_scheduled_round(schedule).and_then(|round| self.check_capacity(state, &round.shape)).is_ok() {
-            self.propose(ProposalId::Open, Command::OpenScheduled { last_round: state.last_round });
+            let deleted_base = state.get_last_committed_round();
+            self.propose(ProposalId::Open, Command::OpenScheduled { last_round: state.last_round, deleted_base });
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Maps each request to a reply or a command.
 
 use super::authorization::{authorize_request, get_participant, is_known};
-use super::views::{build_round_summary, build_round_view, list_sites};
+use super::views::{build_round_view, list_rounds, list_sites};
 use super::{Leader, Step, Topic};
 use crate::cluster::{ClusterState, Command, Outcome, Round};
 use crate::digest::Digest;
@@ -44,10 +44,14 @@ fn handle_offer(state: &ClusterState, identity: &Identity, request: &Request) ->
         let message = format!("the update has layout {layout_id:?}, but the model has layout {expected_id:?}");
         return Err(Error::new(ErrorCode::LayoutMismatch, message));
     }
-    let round = state.get_round(id)?;
+    let round = &*state.load_round(id)?;
     let site = get_participant(round, identity)?;
     if let Some(reply) = round.get_settled_reply(site, offer) {
         return reply.map(|()| Step::Respond(Response::Done));
+    }
+    // A cold round's record never changes, so its refusal is not logged.
+    if state.get_round(id).is_err() {
+        round.check_offer(site, offer, base, None)?;
     }
     Ok(Step::Propose(Command::Offer { round: id, site, offer, base }))
 }
@@ -114,7 +118,7 @@ impl Leader {
     pub fn complete_request(&mut self, state: &ClusterState, request: &Request, result: Result<Outcome>) -> Step {
         // Only operators open and change rounds.
         let show_round =
-            |id| Ok(Step::Respond(Response::Round(build_round_view(state.get_round(id)?, &Identity::Operator))));
+            |id| Ok(Step::Respond(Response::Round(build_round_view(&*state.load_round(id)?, &Identity::Operator))));
         let step = result.and_then(|outcome| match (outcome, request) {
             (Outcome::Opened(round), _) | (_, &Request::ChangeRound { round, .. }) => show_round(round),
             (Outcome::Registered(incarnation), _) => Ok(Step::Respond(Response::Registered(incarnation))),
@@ -158,10 +162,10 @@ impl Leader {
                 self.handle_site_poll(state, identity, *round, *known_serial, report, may_wait)?
             }
             Request::GetRound { round } => {
-                respond(Response::Round(build_round_view(state.get_round(*round)?, identity)))
+                respond(Response::Round(build_round_view(&*state.load_round(*round)?, identity)))
             }
             Request::WaitRound { round } => {
-                let round = state.get_round(*round)?;
+                let round = &*state.load_round(*round)?;
                 wait_or_respond(may_wait && round.is_live(), Topic::Rounds, || {
                     Response::Round(build_round_view(round, identity))
                 })
@@ -172,9 +176,8 @@ impl Leader {
                     None => wait_or_respond(may_wait, Topic::Rounds, || Response::Pending),
                 }
             }
-            Request::ListRounds => {
-                respond(Response::Rounds(state.rounds.values().map(|round| build_round_summary(round)).collect()))
-            }
+            Request::ListRounds => respond(Response::Rounds(list_rounds(state, RoundId(u64::MAX)))),
+            Request::ListRoundsBefore { round } => respond(Response::Rounds(list_rounds(state, *round))),
             Request::GetDownload { selector, reader } => {
                 self.handle_download(state, identity, *selector, *reader, may_wait)?
             }
@@ -184,6 +187,7 @@ impl Leader {
             }
 
             Request::OpenRound { request_id, options } => {
+                state.check_base(options.base)?;
                 let command = Command::OpenRound { request_id: *request_id, options: options.clone() };
                 self.handle_opening(state, *request_id, || state.build_round(options), command, may_wait)?
             }
@@ -193,9 +197,12 @@ impl Leader {
             }
             &Request::ChangeRound { round, change } => propose(Command::ChangeRound { round, change }),
             Request::ExplainRound { round } => {
-                respond(Response::Explanation(self.explain_round(state.get_round(*round)?)))
+                respond(Response::Explanation(self.explain_round(&*state.load_round(*round)?)))
             }
-            Request::SetSchedule(schedule) => propose(Command::SetSchedule(schedule.clone())),
+            Request::SetSchedule(schedule) => {
+                state.check_base(schedule.as_ref().and_then(|schedule| schedule.options.base))?;
+                propose(Command::SetSchedule(schedule.clone()))
+            }
             &Request::SetSettings { site_timeout_ms, keep_rounds } => {
                 propose(Command::SetSettings { site_timeout_ms, keep_rounds })
             }
@@ -254,7 +261,7 @@ impl Leader {
         if known_serial != 0 && id > state.last_round {
             return Err(Error::new(ErrorCode::Unavailable, format!("this coordinator has not applied round {id}")));
         }
-        let round = state.get_round(id)?;
+        let round = &*state.load_round(id)?;
         let site = get_participant(round, identity)?;
         if let Some(live) = self.live.as_mut().filter(|_| round.get_site_outcome(site) == SiteOutcome::Uploading) {
             live.sites.record_heartbeat(site, report, self.clock.get_now());
@@ -275,15 +282,17 @@ impl Leader {
         reader: ReaderId,
         may_wait: bool,
     ) -> Result<Step> {
-        let latest = state.iterate_kept_rounds().rfind(|(round, _)| round.is_readable_by(identity));
-        let id = match (selector, latest.map(|(round, _)| round.shape.round)) {
+        let id = match (selector, state.find_latest_readable_round(identity)) {
             (RoundSelector::Exactly(id), _) | (RoundSelector::Latest, Some(id)) => id,
             (RoundSelector::Latest, None) => return Err(Error::new(ErrorCode::NotFound, "no committed round exists")),
             (RoundSelector::After(after), Some(id)) if id > after => id,
             (RoundSelector::After(_), _) => return Ok(wait_or_respond(may_wait, Topic::Rounds, || Response::Pending)),
         };
-        let download = self.build_download(state, state.get_round(id)?, identity)?;
-        self.reader_pins.pin_round(id, identity, reader, self.clock.get_now());
+        let Some(round) = self.prepare_download(state, id, may_wait)? else {
+            return Ok(wait_or_respond(may_wait, Topic::Reports, || Response::Pending));
+        };
+        let download = self.build_download(state, &round, identity)?;
+        self.reader_pins.pin_round(id, identity, reader, self.clock.get_now())?;
         Ok(Step::Respond(Response::Download(download)))
     }
 

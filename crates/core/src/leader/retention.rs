@@ -1,49 +1,72 @@
-//! Deleting the rounds that `keep_rounds` no longer covers, once no reader uses them.
+//! Deleting the rounds that `keep_rounds` no longer covers, once no reader uses them, and evicting old kept rounds.
 
 use std::collections::{BTreeMap, HashMap};
 
 use super::{Leader, ProposalId};
 use crate::cluster::{ClusterState, Command};
+use crate::error::{Error, ErrorCode, Result};
 use crate::identity::Identity;
-use crate::ids::RoundId;
+use crate::ids::{RoundId, RoundSet};
 use crate::protocol::control::{READER_PIN_MS, ReaderId};
+
+/// The most rounds that one log entry deletes.
+const MAX_EXPIRY_COUNT: usize = 1024;
+/// The most pins of one identity, which bounds the leader's memory. Each rank of a site has its own.
+const MAX_PINS_PER_IDENTITY: usize = 4096;
 
 pub(super) struct ReaderPins {
     /// When each reader's pin of a round expires.
-    expirations: BTreeMap<RoundId, HashMap<(Identity, ReaderId), u64>>,
+    expirations: HashMap<Identity, BTreeMap<(RoundId, ReaderId), u64>>,
     /// The rounds up to this one may have been pinned with the previous leader.
     last_inherited_round: Option<RoundId>,
 }
 
 impl ReaderPins {
     pub fn new(state: &ClusterState) -> Self {
-        Self { expirations: BTreeMap::new(), last_inherited_round: state.get_latest_kept_round() }
+        Self { expirations: HashMap::new(), last_inherited_round: state.get_latest_kept_round() }
     }
 
-    pub fn pin_round(&mut self, round: RoundId, identity: &Identity, reader: ReaderId, now: u64) {
-        self.expirations.entry(round).or_default().insert((identity.clone(), reader), now + READER_PIN_MS);
+    pub fn pin_round(&mut self, round: RoundId, identity: &Identity, reader: ReaderId, now: u64) -> Result<()> {
+        let pins = self.expirations.entry(identity.clone()).or_default();
+        if pins.len() >= MAX_PINS_PER_IDENTITY && !pins.contains_key(&(round, reader)) {
+            let message = format!("{identity} is at its limit of {MAX_PINS_PER_IDENTITY} concurrent downloads");
+            return Err(Error::new(ErrorCode::Overloaded, message));
+        }
+        pins.insert((round, reader), now + READER_PIN_MS);
+        Ok(())
     }
 
     pub fn release_round(&mut self, round: RoundId, identity: &Identity, reader: ReaderId) {
-        if let Some(readers) = self.expirations.get_mut(&round) {
-            readers.remove(&(identity.clone(), reader));
+        if let Some(pins) = self.expirations.get_mut(identity) {
+            pins.remove(&(round, reader));
         }
     }
 
-    fn remove_expired(&mut self, now: u64) {
-        self.expirations.retain(|_, readers| readers.values().any(|&expires_at| now < expires_at));
-        self.last_inherited_round = self.last_inherited_round.filter(|_| now < READER_PIN_MS);
-    }
-
-    fn is_pinned(&self, round: RoundId) -> bool {
-        self.expirations.contains_key(&round) || Some(round) <= self.last_inherited_round
+    /// Removes the expired pins, and returns the rounds of the others.
+    fn collect_pinned_rounds(&mut self, now: u64) -> RoundSet {
+        let mut rounds = RoundSet::new();
+        self.expirations.retain(|_, pins| {
+            pins.retain(|_, expires_at| now < *expires_at);
+            rounds.extend(pins.keys().map(|(round, _)| round.0));
+            !pins.is_empty()
+        });
+        if let Some(last_round) = self.last_inherited_round.filter(|_| now < READER_PIN_MS) {
+            rounds.insert_range(..=last_round.0);
+        }
+        rounds
     }
 }
 
 impl Leader {
+    pub(super) fn propose_eviction(&mut self, state: &ClusterState) {
+        if let Some(last_round) = state.find_eviction_limit() {
+            self.propose(ProposalId::Evict, Command::EvictRounds { last_round });
+        }
+    }
+
     pub(super) fn propose_expiry(&mut self, state: &ClusterState) {
-        self.reader_pins.remove_expired(self.clock.get_now());
-        let rounds: Vec<_> = state.iterate_expirable_rounds().filter(|&id| !self.reader_pins.is_pinned(id)).collect();
+        let pinned = self.reader_pins.collect_pinned_rounds(self.clock.get_now());
+        let rounds = state.list_expirable_rounds(MAX_EXPIRY_COUNT, |id| !pinned.contains(id.0));
         if !rounds.is_empty() {
             self.propose(ProposalId::Expire, Command::ExpireRounds(rounds));
         }

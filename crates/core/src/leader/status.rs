@@ -26,7 +26,7 @@ pub fn build_leaderless_status(state: &ClusterState) -> ClusterStatus {
         nodes: list_logged_nodes(state),
         live_round: state.get_live_round().map(describe_logged_round),
         latest_committed_round,
-        latest_commit: latest_committed_round.and_then(|id| Some(build_round_summary(state.rounds.get(&id)?))),
+        latest_commit: latest_committed_round.and_then(|id| state.load_summary(id)),
         consecutive_abort_count: ended_rounds.take_while(|round| round.state == RoundState::Aborted).count() as u32,
         next_round_at_ms: (state.schedule.as_ref().zip(state.scheduled_at_ms))
             .map(|(schedule, at_ms)| at_ms.saturating_add(schedule.every_ms)),
@@ -74,7 +74,7 @@ fn describe_logged_node(node: &Node) -> NodeStatus {
     }
 }
 
-/// Returns the slices of the kept rounds and of the live round's accepted sum.
+/// Returns the slices of the hot kept rounds and of the live round's accepted sum.
 fn iterate_required_sums(state: &ClusterState) -> impl Iterator<Item = (SumKey, Digest)> {
     state.rounds.values().filter_map(|round| round.acceptance.as_ref()).flat_map(iterate_digests)
 }
@@ -108,7 +108,10 @@ impl Leader {
         let is_replaced = |(key, digest)| {
             (aggregator.is_up() && !aggregator.sums.contains(&key)) || self.aggregators.is_replicated(key, digest)
         };
-        let is_drained = aggregator.slices.is_empty() && iterate_required_sums(state).all(is_replaced);
+        let is_drained = aggregator.slices.is_empty()
+            && iterate_required_sums(state).all(is_replaced)
+            && (self.aggregators.find_index(&aggregator.spec.name))
+                .is_some_and(|index| self.cold.is_drained(&self.aggregators, index));
         if is_drained { NodeState::Drained } else { NodeState::Draining }
     }
 
@@ -119,7 +122,9 @@ impl Leader {
             (!aggregator.is_up() || aggregator.sums.contains(&key))
                 && self.aggregators.iterate_valid_copies(key, digest).all(|copy| copy.holder == index)
         };
-        let Some((key, _)) = iterate_required_sums(state).find(is_last_copy) else { return Ok(()) };
+        let Some((key, _)) = iterate_required_sums(state).find(is_last_copy) else {
+            return self.cold.check_removal(&self.aggregators, index);
+        };
         let message = format!(
             "{} may have the last copy of slice {} of round {}; drain it first, or use --force to give up that round",
             aggregator.spec.name, key.slice, key.name.round
@@ -136,7 +141,9 @@ impl Leader {
             now_ms: Some(self.clock.get_wall_time()),
             nodes: self.list_nodes(state),
             live_round: live_round.map(|(live, round)| self.describe_live_round(state, live, round)),
-            under_replicated_slice_count: is_known.then_some(self.replication.repair_keys.len() as u64),
+            under_replicated_slice_count: (is_known && self.cold.count_unchecked_rounds(&self.aggregators) == 0).then(
+                || self.replication.repair_keys.len() as u64 + self.cold.findings.count_under_replicated_slices(),
+            ),
             ..build_leaderless_status(state)
         };
         if is_known {
@@ -166,7 +173,7 @@ impl Leader {
         }
         let count = self.aggregators.can_replicate().then(|| self.count_storable_rounds(state, shape))?;
         // A round is deleted only after its successor has committed.
-        let total_count = state.iterate_kept_rounds().count() as u64 + count;
+        let total_count = state.count_kept_rounds() + count;
         let is_limited = count > 0 && state.settings.keep_rounds.is_some_and(|limit| total_count > limit.into());
         (!is_limited).then_some(count)
     }
@@ -179,7 +186,9 @@ impl Leader {
         if status.nodes.iter().any(is_faulty) || has_stopped {
             return Health::Degraded;
         }
-        if self.aggregators.is_any_unknown() || status.nodes.iter().any(|node| node.state == NodeState::Unknown) {
+        if status.under_replicated_slice_count.is_none()
+            || status.nodes.iter().any(|node| node.state == NodeState::Unknown)
+        {
             return Health::Unknown;
         }
         let mut base = state.get_live_round().into_iter().flat_map(|round| &round.acceptance).flat_map(iterate_digests);

@@ -10,7 +10,8 @@ use crate::cluster::{ClusterState, Round};
 use crate::error::{Error, ErrorCode, Result};
 use crate::geometry::RoundKind;
 use crate::identity::Identity;
-use crate::ids::{SiteId, UnixMillis};
+use crate::ids::{RoundId, SiteId, UnixMillis};
+use crate::protocol::control::MAX_PAGE_LENGTH;
 use crate::protocol::view::{
     Download, Endpoint, Refusal, RoundState, RoundSummary, RoundView, SiteInfo, SiteOutcome, SiteView, SliceLocation,
 };
@@ -55,7 +56,7 @@ pub(super) fn build_round_view(round: &Round, reader: &Identity) -> RoundView {
     view
 }
 
-pub(super) fn build_round_summary(round: &Round) -> RoundSummary {
+pub fn build_round_summary(round: &Round) -> RoundSummary {
     RoundSummary {
         round: round.shape.round,
         state: round.state,
@@ -68,6 +69,13 @@ pub(super) fn build_round_summary(round: &Round) -> RoundSummary {
         is_pinned: round.is_pinned,
         is_deleted: round.is_deleted,
     }
+}
+
+pub(super) fn list_rounds(state: &ClusterState, before: RoundId) -> Vec<RoundSummary> {
+    let mut rounds = state.collect_recorded_rounds();
+    rounds.remove_range(before.0..);
+    let newest: Vec<_> = rounds.iter().rev().take(MAX_PAGE_LENGTH).collect();
+    newest.into_iter().rev().filter_map(|id| state.load_summary(RoundId(id))).collect()
 }
 
 pub(super) fn list_sites(state: &ClusterState, now_ms: UnixMillis) -> Vec<SiteInfo> {
@@ -118,7 +126,9 @@ impl Leader {
             }
             // No holder tells the reader that the slice is lost, but a copy may be missing from the reports.
             if holders.is_empty() {
-                let unreported = self.aggregators.iterate_entries().find(|(_, entry)| entry.may_have_unreported_sum());
+                let unreported = self.aggregators.iterate_entries().find(|(_, entry)| {
+                    entry.may_have_unreported_sum() || state.cold.kept.contains(id.0) && !entry.cold.has_indexed(id)
+                });
                 holders.extend(unreported.map(|(index, _)| index));
             }
             let get_endpoint_index = |holder| {

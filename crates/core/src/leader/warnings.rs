@@ -1,7 +1,5 @@
 //! The conditions that need an operator, each with its remedy. One warning covers all nodes or rounds in a condition.
 
-use std::collections::BTreeSet;
-
 use super::Leader;
 use super::copies::find_kept_digest;
 use super::explain::format_list;
@@ -53,6 +51,7 @@ impl Leader {
                 .push("the live round is waiting for disk space; free some, or add aggregators with `node add`".into());
         }
         warnings.extend(self.describe_unreadable_rounds(state));
+        warnings.extend(self.cold.describe_unchecked_rounds(&self.aggregators));
         if let Some(count @ 1..MIN_STORABLE_ROUND_COUNT) = status.rounds_until_disk_full {
             warnings.push(format!(
                 "rounds left before the disks are full: {count}; limit the kept rounds with `settings set \
@@ -77,7 +76,8 @@ impl Leader {
             find_kept_digest(state, key)
                 .is_some_and(|digest| self.aggregators.iterate_valid_copies(key, digest).next().is_none())
         });
-        let rounds: BTreeSet<_> = unreadable_keys.map(|key| key.name.round).collect();
+        let mut rounds = self.cold.findings.collect_unreadable_rounds();
+        rounds.extend(unreadable_keys.map(|key| key.name.round.0));
         let noun = if rounds.len() > 1 { "rounds" } else { "round" };
         let subject = format!("slices of {noun} {} have no readable copy", format_list(rounds.iter().rev())?);
         let holders = self.aggregators.iterate_entries().filter(|(_, entry)| entry.may_have_unreported_sum());

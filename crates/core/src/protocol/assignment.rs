@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::chain::{Member, RoundShape, SumKey, SumName};
 use crate::digest::Digest;
 use crate::identity::Revocations;
-use crate::ids::{NodeName, RoundId, SiteId, SliceIndex, Version};
+use crate::ids::{NodeName, RoundId, RoundSet, SiteId, SliceIndex, Version};
 
 /// Identifies the assignment that an aggregator has applied. The default means none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -21,8 +21,10 @@ pub struct Assignment {
     pub cursor: AssignmentCursor,
     /// The highest round ever opened. Files of higher rounds are never deleted.
     pub last_round: RoundId,
-    /// The results of the kept rounds. `None` when unchanged since the request's cursor.
-    pub kept_results: Option<Vec<SumName>>,
+    /// `None` when unchanged since the request's cursor.
+    pub kept_results: Option<KeptResults>,
+    /// The results of the cold rounds that the leader is checking, repairing or locating for a reader.
+    pub cold_results: Vec<SumName>,
     /// `None` when unchanged since the request's cursor.
     pub revocations: Option<Revocations>,
     pub round: Option<RoundAssignment>,
@@ -32,6 +34,14 @@ pub struct Assignment {
     pub replicas: Vec<Replica>,
     /// The disk space for the replicas that this aggregator receives beyond one for each slice that it owns.
     pub surplus_replica_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeptResults {
+    /// Every round that is committed and not deleted.
+    pub rounds: RoundSet,
+    /// The results of the newest of them.
+    pub hot_results: Vec<SumName>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

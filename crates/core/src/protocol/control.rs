@@ -20,6 +20,8 @@ use crate::layout::Layout;
 use crate::settings::{ClusterSettings, NodeSpec};
 
 pub const LONG_POLL_MS: u64 = 1000;
+/// The most rounds or actions in one reply.
+pub const MAX_PAGE_LENGTH: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
@@ -44,8 +46,10 @@ pub enum Request {
     WaitRound { round: RoundId },
     /// Replies `Round` for an open round above `after` that invites the caller, or `Pending`.
     WaitNextRound { after: RoundId },
-    /// Replies `Rounds`.
+    /// Replies `Rounds` with the newest `MAX_PAGE_LENGTH` rounds, oldest first.
     ListRounds,
+    /// Like `ListRounds`, for the rounds below `round`.
+    ListRoundsBefore { round: RoundId },
     /// Replies `Download`, or `Pending` for `After`. It delays the round's deletion for `READER_PIN_MS`.
     GetDownload { selector: RoundSelector, reader: ReaderId },
     /// Ends the delay that the `GetDownload` of this identity and `reader` caused. Replies `Done`.
@@ -98,9 +102,8 @@ pub enum Request {
     PollAssignment { holder: Holder, cursor: AssignmentCursor },
 }
 
-/// A random number that separates the concurrent downloads of one identity. Its range bounds the leader's memory.
-/// Two downloads that draw the same one share a pin, which the first to finish releases until the other renews it.
-pub type ReaderId = u8;
+/// A random number that separates the concurrent downloads of one identity.
+pub type ReaderId = u64;
 
 /// How long `GetDownload` keeps a round from being deleted by retention. Readers repeat the call to extend it.
 pub const READER_PIN_MS: u64 = 30_000;

@@ -9,5 +9,6 @@ pub mod assignment;
 pub mod control;
 pub mod data;
 pub mod hello;
+pub mod records;
 pub mod report;
 pub mod view;

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::assignment::HeldSum;
 use crate::chain::SumKey;
-use crate::ids::{Holder, NodeName, RoundId, SiteId, SliceIndex, Version};
+use crate::ids::{Holder, NodeName, RoundId, RoundSet, SiteId, SliceIndex, Version};
 
 /// An aggregator reports at least this often, and at once when its sums or its applied version change.
 pub const REPORT_INTERVAL_MS: u64 = 200;
@@ -23,13 +23,28 @@ pub struct AggregatorReport {
     pub progress: Option<RoundProgress>,
 }
 
-/// The checkpoint and final sums on an aggregator's disk.
+/// The checkpoint and final sums on an aggregator's disk, except the results of kept rounds that are not listed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SumChanges {
     /// `added` lists every sum. Otherwise these are the changes since report `sequence - 1`.
     pub is_complete: bool,
     pub added: Vec<HeldSum>,
     pub removed: Vec<SumKey>,
+    pub cold: ColdInventory,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ColdInventory {
+    /// The listed rounds of which every stored sum is reported.
+    pub indexed_rounds: RoundSet,
+    /// How many durable sums this process has found damaged, missing or unreadable, whether reported or not.
+    pub lost_sum_count: u64,
+}
+
+impl ColdInventory {
+    pub fn has_indexed(&self, round: RoundId) -> bool {
+        self.indexed_rounds.contains(round.0)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -16,7 +16,7 @@ use crate::digest::Digest;
 use crate::error::{Error, ErrorCode, Result};
 use crate::ids::{Holder, NodeName, SiteId, SliceIndex, Version};
 use crate::protocol::assignment::CopyOrder;
-use crate::protocol::report::{Resources, RoundProgress};
+use crate::protocol::report::{ColdInventory, Resources, RoundProgress};
 use crate::settings::{NodeRole, NodeSpec};
 
 /// Below the 2 s after which a running aggregator closes a connection that has not answered.
@@ -50,6 +50,7 @@ pub(super) struct Aggregator {
     sequence: Option<u64>,
     has_complete_inventory: bool,
     pub sums: BTreeSet<SumKey>,
+    pub cold: ColdInventory,
     pub applied_version: Version,
     pub resources: Option<Resources>,
     /// Payload bytes per second from sites. Unlike `Resources::ingress_rate`, it excludes copies.
@@ -96,6 +97,7 @@ impl Aggregator {
             sequence: None,
             has_complete_inventory: false,
             sums: BTreeSet::new(),
+            cold: ColdInventory::default(),
             applied_version: Version::default(),
             resources: None,
             site_ingress_rate: 0.0,

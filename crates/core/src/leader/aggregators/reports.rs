@@ -78,6 +78,10 @@ impl Aggregators {
     }
 
     fn apply_sum_changes(&mut self, index: AggregatorIndex, changes: &SumChanges) {
+        if self[index].cold != changes.cold {
+            self[index].cold.clone_from(&changes.cold);
+            self.is_inventory_changed = true;
+        }
         let sums = &mut self.entries[index.0].sums;
         let removed = if changes.is_complete { sums.iter().copied().collect() } else { changes.removed.clone() };
         // Removals come first, so a sum that was deleted and written again may appear in both lists.

@@ -89,7 +89,7 @@ impl Harness {
             holder: self.fixture.get_holder(index),
             sequence: self.sequence,
             applied_version: script.applied_version.unwrap_or(state.version),
-            sums: SumChanges { is_complete: true, added, removed: Vec::new() },
+            sums: SumChanges { is_complete: true, added, ..SumChanges::default() },
             resources: script.resources.clone(),
             progress: Some(RoundProgress { round: state.last_round, ..script.progress.clone() }),
         }

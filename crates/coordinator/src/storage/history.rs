@@ -1,0 +1,206 @@
+//! The redb file that holds the cold rounds and the operator actions.
+//!
+//! Applying an entry only buffers its records, because the log can produce them again. They are written before each
+//! snapshot. Invariant: the file has every record up to its `complete_version`, which no stored snapshot exceeds.
+
+use std::ops::Bound;
+use std::path::Path;
+use std::sync::Arc;
+
+use miniz_oxide::deflate::compress_to_vec;
+use miniz_oxide::inflate::decompress_to_vec;
+use redb::{ReadTransaction, ReadableDatabase, ReadableTable, TableDefinition};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use shardfold_core::cluster::{Acceptance, HistoryStore, MemoryHistory, Round};
+use shardfold_core::ids::{RoundId, Version};
+use shardfold_core::leader::build_round_summary;
+use shardfold_core::protocol::records::ActionRecord;
+use shardfold_core::protocol::view::RoundSummary;
+
+use super::database::open_checked_file;
+use super::record::{StorageError, decode_record, encode_record};
+
+/// The version that wrote a row, and the row's round. An action has round 0.
+pub type RowKey = (Version, RoundId);
+
+const ROW_TABLE: TableDefinition<(u64, u64), Vec<&[u8]>> = TableDefinition::new("rows");
+/// The keys of `ROW_TABLE` with the round first.
+const INDEX_TABLE: TableDefinition<(u64, u64), ()> = TableDefinition::new("index");
+const VERSION_TABLE: TableDefinition<(), u64> = TableDefinition::new("complete_version");
+const ACTION_ROUND: RoundId = RoundId(0);
+/// The parts of a round's row. Listing and checking rounds decode no site. An action has only a body.
+const BODY_PART: usize = 0;
+const SUMMARY_PART: usize = 1;
+const MANIFEST_PART: usize = 2;
+const CACHE_BYTES: usize = 1 << 20;
+const COMPRESSION_LEVEL: u8 = 1;
+
+/// One record, encoded, as it travels to a coordinator that receives a snapshot.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HistoryRow {
+    pub key: RowKey,
+    parts: Vec<ByteBuf>,
+}
+
+pub struct HistoryFile {
+    database: redb::Database,
+    buffer: MemoryHistory,
+}
+
+fn encode_part(value: &impl Serialize) -> ByteBuf {
+    compress_to_vec(&encode_record(value), COMPRESSION_LEVEL).into()
+}
+
+/// The next start checks the whole file, and fetches it from the other coordinators if it is damaged.
+fn exit_on_error<T>(result: Result<T, impl std::fmt::Display>) -> T {
+    result.unwrap_or_else(|error| {
+        tracing::error!("exiting, because the history file cannot be read or written: {error}");
+        std::process::exit(1)
+    })
+}
+
+impl HistoryRow {
+    fn from_round(version: Version, round: &Round) -> Self {
+        let body = Round { acceptance: None, ..round.clone() };
+        let parts = vec![encode_part(&body), encode_part(&build_round_summary(round)), encode_part(&round.acceptance)];
+        Self { key: (version, round.shape.round), parts }
+    }
+
+    fn from_action(action: &ActionRecord) -> Self {
+        Self { key: (action.version, ACTION_ROUND), parts: vec![encode_part(action)] }
+    }
+
+    fn decode_part<T: DeserializeOwned>(&self, index: usize) -> T {
+        exit_on_error(decode_record(&exit_on_error(decompress_to_vec(&self.parts[index]))))
+    }
+}
+
+fn build_row((version, round): (u64, u64), parts: Vec<&[u8]>) -> HistoryRow {
+    HistoryRow { key: (Version(version), RoundId(round)), parts: parts.into_iter().map(ByteBuf::from).collect() }
+}
+
+impl HistoryFile {
+    pub(super) fn open_file(path: &Path) -> Result<Self, StorageError> {
+        let file = Self { database: open_checked_file(path, CACHE_BYTES)?, buffer: MemoryHistory::default() };
+        // This creates the tables.
+        file.write_rows([], Version::default())?;
+        Ok(file)
+    }
+
+    pub fn read_complete_version(&self) -> Version {
+        self.run_read(|transaction| {
+            Ok(Version(transaction.open_table(VERSION_TABLE)?.get(())?.map_or(0, |version| version.value())))
+        })
+    }
+
+    /// Returns the written rows after the key `after`, in order, until they have `max_bytes`. It blocks.
+    pub fn read_rows(&self, after: RowKey, max_bytes: usize) -> Vec<HistoryRow> {
+        self.run_read(|transaction| {
+            let (mut rows, mut byte_count) = (Vec::new(), 0);
+            let table = transaction.open_table(ROW_TABLE)?;
+            for entry in table.range((Bound::Excluded((after.0.0, after.1.0)), Bound::Unbounded))? {
+                let (key, parts) = entry?;
+                let row = build_row(key.value(), parts.value());
+                byte_count += row.parts.iter().map(|part| part.len()).sum::<usize>();
+                rows.push(row);
+                if byte_count >= max_bytes {
+                    break;
+                }
+            }
+            Ok(rows)
+        })
+    }
+
+    /// Stores consecutive rows of another coordinator's `read_rows`, after all earlier ones. It blocks.
+    pub fn import_rows(&self, rows: Vec<HistoryRow>) {
+        // More rows of the last version may follow.
+        if let Some(version) = rows.last().map(|row| Version(row.key.0.0.saturating_sub(1))) {
+            exit_on_error(self.write_rows(rows, version));
+        }
+    }
+
+    /// Writes the buffered records. Together with the written ones they must be all records up to `version`.
+    pub(super) fn flush_buffer(&self, version: Version) {
+        let records = self.buffer.lock_records().clone();
+        let rounds = records.rounds.values().map(|(version, round)| HistoryRow::from_round(*version, round));
+        exit_on_error(self.write_rows(rounds.chain(records.actions.values().map(HistoryRow::from_action)), version));
+        let mut buffered = self.buffer.lock_records();
+        buffered.rounds.retain(|id, _| !records.rounds.contains_key(id));
+        buffered.actions.retain(|version, _| !records.actions.contains_key(version));
+    }
+
+    fn write_rows(&self, rows: impl IntoIterator<Item = HistoryRow>, version: Version) -> Result<(), redb::Error> {
+        let mut transaction = self.database.begin_write()?;
+        transaction.set_two_phase_commit(true);
+        {
+            let (mut table, mut index) = (transaction.open_table(ROW_TABLE)?, transaction.open_table(INDEX_TABLE)?);
+            for HistoryRow { key: (version, round), parts } in rows {
+                table.insert((version.0, round.0), parts.iter().map(|part| part.as_slice()).collect::<Vec<_>>())?;
+                index.insert((round.0, version.0), ())?;
+            }
+            let mut versions = transaction.open_table(VERSION_TABLE)?;
+            let previous = versions.get(())?.map_or(0, |version| version.value());
+            versions.insert((), previous.max(version.0))?;
+        }
+        Ok(transaction.commit()?)
+    }
+
+    fn run_read<T>(&self, read: impl FnOnce(ReadTransaction) -> Result<T, redb::Error>) -> T {
+        exit_on_error(self.database.begin_read().map_err(redb::Error::from).and_then(read))
+    }
+
+    /// Returns the first `limit` rows of `round` after the version `after`.
+    fn find_rows(&self, round: RoundId, after: Version, limit: usize) -> Vec<HistoryRow> {
+        self.run_read(|transaction| {
+            let (table, index) = (transaction.open_table(ROW_TABLE)?, transaction.open_table(INDEX_TABLE)?);
+            let range = (Bound::Excluded((round.0, after.0)), Bound::Included((round.0, u64::MAX)));
+            let mut rows = Vec::new();
+            for entry in index.range(range)?.take(limit) {
+                let key = (entry?.0.value().1, round.0);
+                rows.extend(table.get(key)?.map(|parts| build_row(key, parts.value())));
+            }
+            Ok(rows)
+        })
+    }
+
+    fn find_round_row(&self, id: RoundId) -> Option<HistoryRow> {
+        (id != ACTION_ROUND).then(|| self.find_rows(id, Version::default(), 1).pop())?
+    }
+}
+
+/// A record leaves the buffer only once the file has it, so each read tries the buffer first.
+impl HistoryStore for HistoryFile {
+    fn append_round(&self, version: Version, round: Arc<Round>) {
+        self.buffer.append_round(version, round);
+    }
+
+    fn append_action(&self, action: ActionRecord) {
+        self.buffer.append_action(action);
+    }
+
+    fn load_round(&self, id: RoundId) -> Option<Arc<Round>> {
+        self.buffer.load_round(id).or_else(|| {
+            let row = self.find_round_row(id)?;
+            Some(Arc::new(Round { acceptance: row.decode_part(MANIFEST_PART), ..row.decode_part(BODY_PART) }))
+        })
+    }
+
+    fn load_manifest(&self, id: RoundId) -> Option<Acceptance> {
+        self.buffer.load_manifest(id).or_else(|| self.find_round_row(id)?.decode_part(MANIFEST_PART))
+    }
+
+    fn load_summary(&self, id: RoundId) -> Option<RoundSummary> {
+        self.buffer.load_summary(id).or_else(|| Some(self.find_round_row(id)?.decode_part(SUMMARY_PART)))
+    }
+
+    fn list_actions(&self, after: Version, limit: usize) -> Vec<ActionRecord> {
+        let mut actions = self.buffer.list_actions(after, limit);
+        actions.extend(self.find_rows(ACTION_ROUND, after, limit).iter().map(|row| row.decode_part(BODY_PART)));
+        actions.sort_by_key(|action| action.version);
+        actions.dedup_by_key(|action| action.version);
+        actions.truncate(limit);
+        actions
+    }
+}

@@ -1,0 +1,102 @@
+//! The permanent records of ended rounds and of operator actions, which live outside the in-memory state.
+//!
+//! A record is written once, by the log entry of its version, and never changes. Replaying the log writes the same
+//! records again, so a store may be ahead of the state that uses it.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::{Bound, Deref};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use super::{Acceptance, Round};
+use crate::ids::{RoundId, Version};
+use crate::leader::build_round_summary;
+use crate::protocol::records::ActionRecord;
+use crate::protocol::view::RoundSummary;
+
+/// No call can fail: the state machine depends on the results, so an implementation exits on a storage error.
+pub trait HistoryStore: Send + Sync {
+    fn append_round(&self, version: Version, round: Arc<Round>);
+
+    fn append_action(&self, action: ActionRecord);
+
+    /// Returns the round as it was when it was appended.
+    fn load_round(&self, id: RoundId) -> Option<Arc<Round>>;
+
+    /// Returns the first `limit` actions after `after`.
+    fn list_actions(&self, after: Version, limit: usize) -> Vec<ActionRecord>;
+
+    fn load_manifest(&self, id: RoundId) -> Option<Acceptance> {
+        self.load_round(id)?.get_manifest().cloned()
+    }
+
+    fn load_summary(&self, id: RoundId) -> Option<RoundSummary> {
+        Some(build_round_summary(&*self.load_round(id)?))
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct HistoryRecords {
+    pub rounds: BTreeMap<RoundId, (Version, Arc<Round>)>,
+    pub actions: BTreeMap<Version, ActionRecord>,
+}
+
+/// The store of the simulator, and a coordinator's buffer for the records since its last snapshot.
+#[derive(Default)]
+pub struct MemoryHistory(Mutex<HistoryRecords>);
+
+impl MemoryHistory {
+    pub fn lock_records(&self) -> MutexGuard<'_, HistoryRecords> {
+        self.0.lock().expect("no holder of the lock panics")
+    }
+}
+
+impl HistoryStore for MemoryHistory {
+    fn append_round(&self, version: Version, round: Arc<Round>) {
+        self.lock_records().rounds.insert(round.shape.round, (version, round));
+    }
+
+    fn append_action(&self, action: ActionRecord) {
+        self.lock_records().actions.insert(action.version, action);
+    }
+
+    fn load_round(&self, id: RoundId) -> Option<Arc<Round>> {
+        self.lock_records().rounds.get(&id).map(|(_, round)| round.clone())
+    }
+
+    fn list_actions(&self, after: Version, limit: usize) -> Vec<ActionRecord> {
+        let records = self.lock_records();
+        let actions = records.actions.range((Bound::Excluded(after), Bound::Unbounded));
+        actions.take(limit).map(|(_, action)| action.clone()).collect()
+    }
+}
+
+/// A state's handle on its store. Clones share the store, and it is no part of the state's value.
+#[derive(Clone)]
+pub struct History(pub Arc<dyn HistoryStore>);
+
+impl Default for History {
+    fn default() -> Self {
+        Self(Arc::new(MemoryHistory::default()))
+    }
+}
+
+impl Deref for History {
+    type Target = dyn HistoryStore;
+
+    fn deref(&self) -> &Self::Target {
+        self.0.as_ref()
+    }
+}
+
+impl PartialEq for History {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl fmt::Debug for History {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("History")
+    }
+}

@@ -1,0 +1,83 @@
+//! What the last check of each cold round found, as one set of rounds for each finding.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::cluster::Acceptance;
+use crate::ids::RoundSet;
+use crate::leader::aggregators::{AggregatorIndex, Aggregators};
+use crate::leader::copies::iterate_digests;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::leader) enum Finding {
+    UnderReplicated {
+        slice_count: u64,
+    },
+    /// No aggregator that is up has one of the slices.
+    Unreadable,
+    /// An under-replicated slice has a source.
+    Repairable,
+    /// The aggregator holds an under-replicated slice.
+    RequiredCopy(AggregatorIndex),
+    LastCopy(AggregatorIndex),
+}
+
+#[derive(Default)]
+pub(in crate::leader) struct Findings(BTreeMap<Finding, RoundSet>);
+
+impl Findings {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn collect_rounds(&self, is_selected: impl Fn(Finding) -> bool) -> RoundSet {
+        let selected = self.0.iter().filter(|(finding, _)| is_selected(**finding));
+        selected.fold(RoundSet::new(), |union, (_, rounds)| union | rounds)
+    }
+
+    pub fn count_under_replicated_slices(&self) -> u64 {
+        let count_slices = |(finding, rounds): (&Finding, &RoundSet)| match finding {
+            Finding::UnderReplicated { slice_count } => slice_count * rounds.len(),
+            _ => 0,
+        };
+        self.0.iter().map(count_slices).sum()
+    }
+
+    pub fn collect_unreadable_rounds(&self) -> RoundSet {
+        self.collect_rounds(|finding| finding == Finding::Unreadable)
+    }
+
+    pub(super) fn remove_rounds(&mut self, removed: &RoundSet) {
+        self.0.retain(|_, rounds| {
+            *rounds -= removed;
+            !rounds.is_empty()
+        });
+    }
+
+    /// Replaces the findings of rounds that the aggregators have reported, and returns those rounds.
+    pub(super) fn check_rounds(&mut self, manifests: Vec<Acceptance>, aggregators: &Aggregators) -> RoundSet {
+        let rounds = manifests.iter().map(|manifest| manifest.name.round.0).collect();
+        self.remove_rounds(&rounds);
+        for manifest in manifests {
+            for finding in check_round(&manifest, aggregators) {
+                self.0.entry(finding).or_default().insert(manifest.name.round.0);
+            }
+        }
+        rounds
+    }
+}
+
+fn check_round(manifest: &Acceptance, aggregators: &Aggregators) -> BTreeSet<Finding> {
+    let (mut findings, mut slice_count) = (BTreeSet::new(), 0);
+    for (key, digest) in iterate_digests(manifest).filter(|&(key, digest)| !aggregators.is_replicated(key, digest)) {
+        let holders: Vec<_> = aggregators.iterate_valid_copies(key, digest).map(|copy| copy.holder).collect();
+        slice_count += 1;
+        match holders[..] {
+            [] => _ = findings.insert(Finding::Unreadable),
+            [holder] => _ = findings.insert(Finding::LastCopy(holder)),
+            _ => {}
+        }
+        findings.extend(holders.into_iter().flat_map(|holder| [Finding::RequiredCopy(holder), Finding::Repairable]));
+    }
+    findings.extend((slice_count > 0).then_some(Finding::UnderReplicated { slice_count }));
+    findings
+}

@@ -1,0 +1,165 @@
+"""Old rounds leave every node's memory, and can still be read, changed, repaired and drained."""
+
+import shutil
+import time
+
+import pytest
+
+from tests.support.command import EXIT_REFUSED, EXIT_USAGE, wait_until
+from tests.support.disks import flip_bit
+from tests.support.resources import get_resident_bytes
+from tests.support.workload import Workload
+
+# With this many slices, at most 4 kept rounds are hot.
+SLICE_COUNT = 350
+ROUND_COUNT = 7
+MEMORY_LIMIT_BYTES = 64_000_000
+
+
+def run_synthetic_rounds(cluster, round_count):
+    options = {"site_profiles": cluster.directory / "sites", "sites": 2, "rounds": round_count}
+    cluster.run_command("bench", timeout_seconds=60 + round_count, **options).expect_success()
+
+
+def list_cold_files(cluster, round_number, slice_index="*"):
+    return sorted(cluster.directory.glob(f"nodes/*/data/cold/*/{round_number}/{slice_index}-*"))
+
+
+def wait_for_cold_copies(cluster, round_number, copy_count):
+    wait_until(
+        lambda: len(list_cold_files(cluster, round_number)),
+        f"{copy_count} cold copies of round {round_number}",
+        lambda file_count: file_count == copy_count * SLICE_COUNT,
+    )
+
+
+def check_rounds(cluster, workloads):
+    for round_number, workload in workloads.items():
+        workload.check_output(cluster.fetch_round(round_number, site=1))
+
+
+@pytest.fixture
+def workloads(tmp_path):
+    return {seed: Workload(tmp_path, [1, 2], 10_003, seed) for seed in range(1, ROUND_COUNT + 1)}
+
+
+@pytest.fixture
+def cluster(start_cluster, workloads):
+    """Rounds 1 to 4 are cold."""
+    cluster = start_cluster(workloads[1].model_path, [1, 2, 3], slices=SLICE_COUNT, disk_limit="1GB")
+    for workload in workloads.values():
+        cluster.run_round(workload.paths, workload.weights)
+    wait_for_cold_copies(cluster, 3, 2)
+    return cluster
+
+
+def test_cold_rounds_survive_the_replacement_of_every_aggregator_disk(cluster, workloads):
+    for node in cluster.list_nodes("aggregator")[:3]:
+        cluster.wipe_disk(node)
+        cluster.start_nodes(node)
+        cluster.wait_until_healthy()
+    leader = cluster.get_leader()
+    cluster.run_command("node", "drain", "aggregator-3").expect_success()
+    cluster.kill_nodes(leader)
+    cluster.run_command("node", "drain", "aggregator-3", "--wait").expect_success()
+    cluster.run_command("node", "remove", "aggregator-3").expect_success()
+    cluster.kill_nodes("aggregator-3", "aggregator-0")
+    paths = {round_number: cluster.get_output_path() for round_number in workloads}
+    fetches = [cluster.start_command("fetch", path, site=1, round=number) for number, path in paths.items()]
+    for fetch, (round_number, path) in zip(fetches, paths.items(), strict=True):
+        fetch.wait_for_exit().expect_success()
+        workloads[round_number].check_output(path)
+
+
+def test_damaged_cold_copy_is_repaired_and_a_lost_slice_is_reported(cluster, workloads):
+    damaged_path = list_cold_files(cluster, 4, 5)[0]
+    flip_bit(damaged_path, 4096)
+    last_path, deleted_path = list_cold_files(cluster, 2, 9)
+    last_holder = last_path.parents[4].name
+    cluster.kill_nodes(*cluster.list_nodes("aggregator"))
+    deleted_path.unlink()
+    cluster.start_nodes(*(node for node in cluster.list_nodes("aggregator") if node != last_holder))
+    wait_until(
+        cluster.get_status,
+        "warning about round 2",
+        lambda status: not status["healthy"] and "of round 2" in str(status["warnings"]),
+    )
+    cluster.run_command("node", "remove", last_holder).expect_error(EXIT_REFUSED, "last copy")
+    cluster.start_nodes(last_holder)
+    wait_until(lambda: not damaged_path.exists(), "deletion of the damaged copy")
+    wait_until(lambda: len(list_cold_files(cluster, 4, 5)) >= 2, "repair of the damaged copy")
+    wait_until(lambda: len(list_cold_files(cluster, 2, 9)) >= 2, "repair of the deleted copy")
+    cluster.wait_until_healthy()
+    check_rounds(cluster, workloads)
+
+
+def test_cold_round_can_be_shown_pinned_deleted_and_expired(cluster, workloads):
+    assert cluster.show_round(1)["accepted"] == [1, 2]
+    workloads[1].start_submit(cluster, 1, 1).wait_for_exit().expect_success()
+    assert cluster.submit_update(3, workloads[1].model_path, 1).last_line["error"] == "not_invited"
+    assert cluster.run_command("round", "pin", 1).expect_success()["is_pinned"]
+    cluster.run_command("round", "delete", 1).expect_error(EXIT_REFUSED, "pinned")
+    assert cluster.run_command("round", "delete", 2).expect_success()["is_deleted"]
+    wait_for_cold_copies(cluster, 2, 0)
+    for round_number in range(5, ROUND_COUNT + 1):
+        cluster.run_command("round", "delete", round_number).expect_success()
+    cluster.run_command("settings", "set", keep_rounds=1).expect_success()
+    wait_for_cold_copies(cluster, 3, 0)
+    listed = cluster.run_command("round", "list").expect_success()["rounds"]
+    assert [summary["round"] for summary in listed if not summary["is_deleted"]] == [1, 4]
+    assert cluster.run_command("fetch", cluster.get_output_path()).expect_success()["round"] == 4
+    check_rounds(cluster, {round_number: workloads[round_number] for round_number in (1, 4)})
+
+
+def test_schedule_requires_the_last_base_after_every_round_is_deleted(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites)
+    cluster.run_command("round", "delete", workload.run_round(cluster)).expect_success()
+    cluster.run_command("schedule", "set", every="1h", base="latest").expect_success()
+    assert cluster.run_command("round", "next", site=1).expect_success()["base"] == 1
+    assert cluster.submit_update(1, workload.paths[1], 2, base=7).last_line["error"] == "stale_base"
+
+
+@pytest.mark.parametrize(
+    "round_count", [400, pytest.param(50_000, marks=[pytest.mark.large, pytest.mark.timeout(0)])]
+)
+def test_memory_does_not_grow_with_kept_rounds(start_cluster, tmp_path, round_count):
+    """Afterwards every node restarts, and every coordinator gets the records again from the others."""
+    workload = Workload(tmp_path, [1, 2], 32_000)
+    cluster = start_cluster(workload.model_path, workload.sites, memory_limit=MEMORY_LIMIT_BYTES)
+    first_round, aborted_round = workload.run_round(cluster), cluster.open_round()
+    cluster.run_command("round", "abort", aborted_round).expect_success()
+    started_at = time.monotonic()
+
+    def measure_peak_bytes(label):
+        peak_bytes = {
+            role: max(get_resident_bytes(cluster.get_pid(node), "VmHWM") for node in cluster.list_nodes(role))
+            for role in ("aggregator", "coordinator")
+        }
+        print(f"{time.monotonic() - started_at:.1f} s, {label}: {peak_bytes}", flush=True)
+        assert peak_bytes["aggregator"] <= MEMORY_LIMIT_BYTES
+        return peak_bytes
+
+    samples = []
+    for index in range(1, 11):
+        run_synthetic_rounds(cluster, round_count // 10)
+        samples.append(measure_peak_bytes(f"{index * round_count // 10} rounds"))
+    for node in cluster.list_nodes("aggregator"):
+        assert len(list(cluster.get_data_directory(node).glob("sums/*"))) <= 96 * 16
+    cluster.kill_nodes(*cluster.list_nodes())
+    cluster.start_nodes(*cluster.list_nodes())
+    wait_until(cluster.get_status, "check of all rounds", lambda status: status.get("healthy"), 600)
+    samples.append(measure_peak_bytes("restart"))
+    for node in cluster.list_nodes("coordinator"):
+        cluster.kill_nodes(node)
+        (cluster.get_data_directory(node) / "raft/history.redb").unlink()
+        cluster.start_nodes(node)
+        wait_until(cluster.get_status, f"return of {node}", lambda status: status.get("healthy"), 600)
+    samples.append(measure_peak_bytes("new coordinator disks"))
+    for sample in samples[5:]:
+        assert all(sample[role] <= 1.2 * samples[4][role] for role in sample), samples
+
+    workload.check_output(cluster.fetch_round(first_round))
+    assert len(cluster.run_command("round", "list").expect_success()["rounds"]) == round_count + 2
+    cluster.run_command("round", "open", base=aborted_round).expect_error(EXIT_USAGE, "not a committed round")
+    cluster.close()
+    shutil.rmtree(cluster.directory)
