@@ -11,6 +11,7 @@ from typing import Any
 
 import psutil
 
+from tests.support.clocks import WallClocks
 from tests.support.command import BINARY, DEFAULT_TIMEOUT_SECONDS, Process, Result, wait_until
 from tests.support.network import Direction, Network
 from tests.support.resources import list_sockets
@@ -38,6 +39,7 @@ class Cluster:
         self.binary = binary
         self.network = Network() if isolated else None
         self.environment: dict[str, str] = {}
+        self.clocks = WallClocks(directory.with_name(f"{directory.name}-clocks"))
         self._processes: list[Process] = []
 
     def create(self, model: Path, sites: Iterable[int] | str, **options: object) -> "Cluster":
@@ -67,7 +69,8 @@ class Cluster:
         """Starts a command with `--json`. `name` identifies the process in partition rules."""
         prefix = self.network.get_command_prefix(name) if self.network else []
         process = Process(
-            [*prefix, self.binary, *arguments, "--json"], {**self.environment, **(environment or {})}
+            [*prefix, self.binary, *arguments, "--json"],
+            {**self.environment, **self.clocks.get_environment(name), **(environment or {})},
         )
         self._processes.append(process)
         return process
@@ -195,6 +198,14 @@ class Cluster:
             self.spawn("local", "start", self.directory, "--node", node, name=node, environment=environment)
             for node in nodes
         ]
+
+    def control_clocks(self, *names: str) -> None:
+        """Makes the processes `names` follow `self.clocks`, and restarts the nodes among them."""
+        for name in names:
+            self.clocks.set_offset(name, 0)
+        nodes = [name for name in names if name in self.list_nodes()]
+        self.kill_nodes(*nodes)
+        self.start_nodes(*nodes)
 
     def wipe_disk(self, node: str) -> None:
         """Kills `node` and empties its data directory."""

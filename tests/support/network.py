@@ -1,4 +1,4 @@
-"""A private network namespace whose loopback traffic can be partitioned by process.
+"""A private network namespace whose loopback traffic can be partitioned and slowed by process.
 
 Each process runs under a group ID of its own. nftables reads that ID from the sending socket and stores
 it in the connection's mark, so that a rule can name the process that dialled and the port that it dialled.
@@ -21,10 +21,12 @@ _RULESET = """
 table inet faults {
   chain marks {}
   chain drops {}
+  chain links {}
   chain output {
     type filter hook output priority 0;
     ct direction original ct mark 0 jump marks
     jump drops
+    jump links
   }
 }
 """
@@ -50,6 +52,7 @@ class Network:
         assert self._holder.stdout.readline() == b"ready\n"
         self._enter_command = ["nsenter", f"--net=/proc/{self._holder.pid}/ns/net"]
         self._group_ids: dict[str, int] = {}
+        self._class_ids: dict[str, str] = {}
         self._lock = threading.Lock()
         self._run_nft(_RULESET)
 
@@ -77,6 +80,14 @@ class Network:
         dialled = f"ct mark {self._get_group_id(name)}"
         self._drop_packets(f"{dialled} tcp {end} {port}" for port in ports for end in ("sport", "dport"))
 
+    def limit_ingress(self, ports: Iterable[int], megabits_per_second: float | None) -> None:
+        """Sets the rate of one link that carries all packets to `ports`. None removes the limit."""
+        self._limit_rate(f"tcp dport {{ {', '.join(map(str, sorted(ports)))} }}", megabits_per_second)
+
+    def limit_uplink(self, name: str, megabits_per_second: float | None) -> None:
+        """Sets the rate at which the process `name` sends on the connections that it dialled."""
+        self._limit_rate(f"ct mark {self._get_group_id(name)} ct direction original", megabits_per_second)
+
     def reset_connections(self, ports: Iterable[int]) -> None:
         """Closes the established connections to `ports` with a TCP reset."""
         condition = " or ".join(f"sport = :{port}" for port in ports)
@@ -96,6 +107,20 @@ class Network:
                 group_id = self._group_ids[name] = _FIRST_GROUP_ID + len(self._group_ids)
                 self._run_nft(f"add rule inet faults marks meta skgid {group_id} ct mark set {group_id}")
             return self._group_ids[name]
+
+    def _limit_rate(self, match: str, megabits_per_second: float | None) -> None:
+        if not self._class_ids:
+            self._run_command("ip link set lo mtu 9000 gso_max_size 9000 txqueuelen 100")
+            self._run_command("tc qdisc add dev lo root handle 1: htb direct_qlen 10000")
+        is_new = match not in self._class_ids
+        class_id = self._class_ids.setdefault(match, f"1:{len(self._class_ids) + 1}")
+        rate = f"{megabits_per_second or 100_000}mbit"
+        self._run_command(f"tc class replace dev lo classid {class_id} htb rate {rate} quantum 9000")
+        if is_new:
+            self._run_nft(f'add rule inet faults links {match} meta priority set "{class_id}"')
+
+    def _run_command(self, command: str) -> None:
+        subprocess.run([*self._enter_command, *command.split()], check=True)
 
     def _drop_packets(self, matches: Iterable[str]) -> None:
         self._run_nft("\n".join(f"add rule inet faults drops {match} drop" for match in matches))
