@@ -18,5 +18,5 @@ pub use fetch::{FetchOptions, RoundResult};
 pub use files::{FLAT_TENSOR_NAME, bind_targets, build_flat_layout, read_model};
 pub use progress::{Phase, Progress};
 pub use source::{DiscardSink, MemoryTensor, RangeSink, RangeSource, Update};
-pub use submit::{Pause, PreparedUpdate, Receipt, SubmitOptions, Until};
+pub use submit::{PreparedUpdate, Receipt, SubmitOptions, Until};
 pub use verify::Verification;

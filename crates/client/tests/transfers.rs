@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use mock::{Fault, MockCluster};
 use shardfold_client::files::TensorSet;
-use shardfold_client::{Client, FetchOptions, Pause, Receipt, SubmitOptions, Update, build_flat_layout};
+use shardfold_client::{Client, FetchOptions, Receipt, SubmitOptions, Update, build_flat_layout};
 use shardfold_core::error::{ErrorCode, Result};
 use shardfold_core::ids::RoundId;
 use shardfold_core::protocol::control::RoundSelector;
@@ -65,13 +65,8 @@ async fn wait_until(is_done: impl Fn() -> bool) {
 
 #[tokio::test]
 async fn send_each_byte_once_without_faults() {
-    let options = SubmitOptions {
-        added_round_trip: Duration::from_millis(20),
-        pause: Some(Pause { after_bytes: 1000, duration: Some(Duration::from_millis(50)) }),
-        ..SubmitOptions::default()
-    };
     let fixture = Fixture::new([Fault::None; 4]);
-    assert_eq!(fixture.start_submit(options).await.unwrap().unwrap().bytes_sent, UPDATE_BYTES);
+    assert_eq!(fixture.start_submit(SubmitOptions::default()).await.unwrap().unwrap().bytes_sent, UPDATE_BYTES);
 }
 
 #[tokio::test]

@@ -14,7 +14,7 @@ use shardfold_core::protocol::data::{DataRequest, PING_INTERVAL_MS, UploadComman
 use shardfold_core::protocol::view::Endpoint;
 use shardfold_transport::{FrameReader, FrameWriter};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::session::Session;
 use crate::client::{MAX_DATA_MESSAGE_BYTES, choose_chunk_bytes, sleep_with_jitter};
@@ -120,7 +120,6 @@ async fn open_upload(session: &Session, endpoint: &Endpoint) -> ConnectionResult
 }
 
 async fn serve_connection(session: &Session, endpoint: &Endpoint, liveness: &Liveness) -> ConnectionResult<Infallible> {
-    session.wait_while_paused().await;
     liveness.is_queued.store(true, Ordering::Relaxed);
     let permit = session.handshake_permits.acquire().await;
     liveness.is_queued.store(false, Ordering::Relaxed);
@@ -153,7 +152,7 @@ async fn read_message<T: serde::de::DeserializeOwned>(reader: &mut FrameReader) 
 
 async fn read_commands(
     reader: &mut FrameReader,
-    sender: mpsc::UnboundedSender<(Instant, UploadCommand)>,
+    sender: mpsc::UnboundedSender<UploadCommand>,
     liveness: &Liveness,
 ) -> ConnectionResult<Infallible> {
     loop {
@@ -162,22 +161,18 @@ async fn read_commands(
         if let UploadCommand::Close(error) = command {
             return Err(Disconnect::Refused(error));
         }
-        sender.send((Instant::now(), command)).map_err(|_| io::Error::from(io::ErrorKind::BrokenPipe))?;
+        sender.send(command).map_err(|_| io::Error::from(io::ErrorKind::BrokenPipe))?;
     }
 }
 
 async fn handle_commands(
     session: &Session,
     writer: &mut FrameWriter,
-    mut commands: mpsc::UnboundedReceiver<(Instant, UploadCommand)>,
+    mut commands: mpsc::UnboundedReceiver<UploadCommand>,
 ) -> ConnectionResult<Infallible> {
     let geometry = &session.update.geometry;
     writer.set_write_bytes(WRITE_BYTES);
-    while let Some((arrived_at, command)) = commands.recv().await {
-        if !session.options.added_round_trip.is_zero() {
-            sleep_until(arrived_at + session.options.added_round_trip).await;
-        }
-        session.wait_while_paused().await;
+    while let Some(command) = commands.recv().await {
         match command {
             UploadCommand::Pull { slice, first_block, block_count }
                 if slice.0 < geometry.slice_count
@@ -216,7 +211,6 @@ async fn send_block(
     for offset in range.clone().step_by(chunk_bytes as usize) {
         let length = get_length(&(offset..range.end.min(offset + chunk_bytes)));
         session.limiter.acquire(length as u64).await;
-        session.wait_while_paused().await;
         let mut buffer = SPARE_CHUNK.take();
         buffer.resize(length, 0);
         if !source.try_read_range(offset, &mut buffer).map_err(Disconnect::Fatal)? {
@@ -224,7 +218,7 @@ async fn send_block(
             let reading = run_blocking(move || source.read_range(offset, &mut buffer).map(|()| buffer));
             buffer = reading.await.map_err(Disconnect::Fatal)?;
         }
-        session.record_payload(length as u64).map_err(Disconnect::Fatal)?;
+        session.record_payload(length as u64);
         let has_more = !is_last || offset + chunk_bytes < range.end;
         writer.write_payload_part(&buffer, has_more && session.limiter.get_rate().is_none()).await?;
         SPARE_CHUNK.set(buffer);

@@ -6,7 +6,6 @@ mod prepare;
 mod session;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use shardfold_core::chain::Offer;
 use shardfold_core::digest::Digest;
@@ -32,14 +31,6 @@ pub enum Until {
     Committed,
 }
 
-/// Makes a site hang once it has sent `after_bytes`: it sends no payload, pong or heartbeat.
-#[derive(Clone, Copy, Debug)]
-pub struct Pause {
-    pub after_bytes: u64,
-    /// `None` never resumes.
-    pub duration: Option<Duration>,
-}
-
 #[derive(Clone)]
 pub struct SubmitOptions {
     pub weight: u64,
@@ -49,26 +40,11 @@ pub struct SubmitOptions {
     pub max_rate: Option<u64>,
     pub until: Until,
     pub progress: Progress,
-    /// For benchmarks: each upload command is answered this long after its arrival.
-    pub added_round_trip: Duration,
-    /// For benchmarks.
-    pub pause: Option<Pause>,
-    /// For benchmarks: the call closes its connections and fails with `Unavailable` after this many payload bytes.
-    pub stop_after_bytes: Option<u64>,
 }
 
 impl Default for SubmitOptions {
     fn default() -> Self {
-        Self {
-            weight: 1,
-            base: None,
-            max_rate: None,
-            until: Until::default(),
-            progress: Progress::default(),
-            added_round_trip: Duration::ZERO,
-            pause: None,
-            stop_after_bytes: None,
-        }
+        Self { weight: 1, base: None, max_rate: None, until: Until::default(), progress: Progress::default() }
     }
 }
 

@@ -14,7 +14,7 @@ use shardfold_core::protocol::data::PING_INTERVAL_MS;
 use shardfold_core::protocol::report::SiteReport;
 use shardfold_core::protocol::view::{Endpoint, SiteOutcome, SiteView};
 use shardfold_transport::RateLimiter;
-use tokio::sync::{OnceCell, Semaphore, mpsc};
+use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -40,8 +40,6 @@ pub(super) struct Session {
     pub limiter: RateLimiter,
     pub handshake_permits: Semaphore,
     bytes_sent: AtomicU64,
-    /// Set when `options.pause` is over.
-    pause_end: OnceCell<()>,
 }
 
 struct Target {
@@ -65,7 +63,6 @@ pub(super) async fn run_session(
         limiter: RateLimiter::new(options.max_rate),
         handshake_permits: Semaphore::new(MAX_HANDSHAKE_COUNT),
         bytes_sent: AtomicU64::new(0),
-        pause_end: OnceCell::new(),
     });
     session.send_offer().await?;
     options.progress.set_phase(Phase::Transferring);
@@ -143,21 +140,10 @@ impl Session {
         self.bytes_sent.load(Ordering::Relaxed)
     }
 
-    /// Counts `byte_count` payload bytes that are about to be sent. Fails at `options.stop_after_bytes`.
-    pub fn record_payload(&self, byte_count: u64) -> Result<()> {
-        if let Some(limit) = self.options.stop_after_bytes.filter(|&limit| self.get_bytes_sent() >= limit) {
-            return Err(Error::new(ErrorCode::Unavailable, format!("stopped at stop_after_bytes = {limit}")));
-        }
+    /// Counts `byte_count` payload bytes that are about to be sent.
+    pub fn record_payload(&self, byte_count: u64) {
         self.bytes_sent.fetch_add(byte_count, Ordering::Relaxed);
         self.options.progress.add_transferred_bytes(byte_count);
-        Ok(())
-    }
-
-    pub async fn wait_while_paused(&self) {
-        match self.options.pause.filter(|pause| self.get_bytes_sent() >= pause.after_bytes) {
-            None => {}
-            Some(pause) => *self.pause_end.get_or_init(|| sleep(pause.duration.unwrap_or(Duration::MAX))).await,
-        }
     }
 
     async fn send_offer(&self) -> Result<()> {
@@ -168,7 +154,6 @@ impl Session {
     }
 
     async fn send_heartbeat(&self, known_serial: u64, targets: &Targets) -> Result<SiteView> {
-        self.wait_while_paused().await;
         let started_at = Instant::now();
         loop {
             let request = Request::PollSite { round: self.round, known_serial, report: self.build_report(targets) };
