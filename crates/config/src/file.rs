@@ -1,7 +1,7 @@
 //! Reads and writes versioned TOML files that contain private keys.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::Path;
 
@@ -9,17 +9,41 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardfold_core::error::{Error, ErrorCode, Result};
 
+use crate::units::format_size;
+
 /// The `format_version` of profiles and node configuration files.
 pub const FORMAT_VERSION: u32 = 1;
+/// An inventory of 1,024 aggregators has about 300 kB.
+const MAX_TEXT_BYTES: u64 = 2_000_000;
 
 /// Returns the error `cannot ACTION PATH: CAUSE`.
 pub fn build_file_error(action: &str, path: &Path, cause: impl std::fmt::Display) -> Error {
     Error::new(ErrorCode::InvalidFile, format!("cannot {action} {}: {cause}", path.display()))
 }
 
-/// Reads a UTF-8 file. CRLF becomes LF, so that a certificate compares equal however its file was saved.
+/// Returns `path` as one word of a shell command, which no program takes for an option.
+pub fn quote_path(path: &Path) -> String {
+    let text = path.to_string_lossy();
+    let prefix = if text.starts_with('-') { "./" } else { "" };
+    let quoted = shlex::Quoter::new().allow_nul(true).quote(&text).expect("every character is allowed");
+    format!("{prefix}{quoted}")
+}
+
+/// Reads a profile, a configuration file or an inventory.
 pub fn read_text(path: &Path) -> Result<String> {
-    let text = fs::read_to_string(path).map_err(|error| build_file_error("read", path, error))?;
+    read_limited_text(path, MAX_TEXT_BYTES)
+}
+
+/// Reads a UTF-8 file of at most `max_bytes`. CRLF becomes LF, so that a certificate compares equal however its file was
+/// saved.
+pub fn read_limited_text(path: &Path, max_bytes: u64) -> Result<String> {
+    let mut bytes = Vec::new();
+    let read = File::open(path).and_then(|file| file.take(max_bytes + 1).read_to_end(&mut bytes));
+    if read.map_err(|error| build_file_error("read", path, error))? as u64 > max_bytes {
+        let cause = format!("it exceeds the limit of {} for this kind of file", format_size(max_bytes));
+        return Err(build_file_error("read", path, cause));
+    }
+    let text = String::from_utf8(bytes).map_err(|_| build_file_error("read", path, "it is not UTF-8 text"))?;
     Ok(text.replace("\r\n", "\n"))
 }
 

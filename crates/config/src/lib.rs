@@ -7,7 +7,8 @@ mod site_list;
 mod units;
 
 pub use file::{
-    FORMAT_VERSION, build_file_error, load_versioned, parse_toml, read_text, save_versioned, write_private_file,
+    FORMAT_VERSION, build_file_error, load_versioned, parse_toml, quote_path, read_limited_text, read_text,
+    save_versioned, write_private_file,
 };
 pub use node::{AggregatorConfig, CoordinatorConfig, SpoolPolicy};
 pub use profile::{Credentials, Profile};

@@ -97,6 +97,16 @@ pub fn sanitize_text(text: &str) -> String {
     text.chars().map(|c| if c.is_control() { c.escape_default().to_string() } else { c.to_string() }).collect()
 }
 
+/// Puts an apostrophe before each character at which a spreadsheet would start a formula in a CSV cell. One that
+/// separates cells by semicolons or tabs also starts a cell after those.
+pub fn escape_formulas(text: &str) -> String {
+    let escape_cell = |cell: &str| {
+        let is_formula = cell.trim_start_matches([' ', '"']).starts_with(['=', '+', '-', '@']);
+        if is_formula { format!("'{cell}") } else { cell.to_owned() }
+    };
+    text.split_inclusive([';', '\t', '\r', '\n']).map(escape_cell).collect()
+}
+
 fn sanitize_lines(text: &str) -> String {
     text.lines().map(sanitize_text).collect::<Vec<_>>().join("\n")
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use clap::Args;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use shardfold_config::{Credentials, FORMAT_VERSION, Profile, load_versioned, save_versioned};
+use shardfold_config::{Credentials, FORMAT_VERSION, Profile, load_versioned, quote_path, save_versioned};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_transport::{ControlClient, pki};
@@ -69,7 +69,10 @@ pub async fn run_enroll(arguments: EnrollArguments, context: &Context) -> Result
     let _ = std::fs::remove_file(key_path);
 
     let path = profile_path.to_string_lossy();
-    let text = format!("Enrolled as site {site}. Check the connections with: shardfold doctor --profile {path}");
+    let text = format!(
+        "Enrolled as site {site}. Check the connections with: shardfold doctor --profile {}",
+        quote_path(&profile_path)
+    );
     context.output.print_result(&json!({"site": site, "profile": path}), text);
     Ok(())
 }

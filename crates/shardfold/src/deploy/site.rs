@@ -22,7 +22,7 @@ use super::site_table::load_site_table;
 use super::token::Token;
 use crate::Context;
 use crate::commands::transfer::parse_weight;
-use crate::output::{format_sites, format_table};
+use crate::output::{escape_formulas, format_sites, format_table};
 
 /// Keeps each request and log entry small.
 const SITES_PER_REQUEST: usize = 1000;
@@ -178,7 +178,7 @@ async fn add_sites(client: &Client, ca_certificate: &str, sites: &[NewSite], out
     futures::stream::iter(sites.to_vec()).map(Ok).try_for_each_concurrent(CONCURRENT_ISSUE_COUNT, write_profile).await
 }
 
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 struct InvitationRow {
     site: SiteId,
     name: Option<String>,
@@ -224,6 +224,9 @@ async fn invite_sites(
 
 fn format_csv(rows: &[InvitationRow]) -> String {
     let mut writer = csv::Writer::from_writer(Vec::new());
-    rows.iter().try_for_each(|row| writer.serialize(row)).expect("rows are flat and the output is memory");
+    for row in rows {
+        let row = InvitationRow { name: row.name.as_deref().map(escape_formulas), ..row.clone() };
+        writer.serialize(row).expect("rows are flat and the output is memory");
+    }
     String::from_utf8_lossy(&writer.into_inner().expect("the output is memory")).into_owned()
 }

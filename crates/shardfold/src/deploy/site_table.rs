@@ -4,13 +4,14 @@ use std::collections::HashMap;
 use std::path::Path;
 
 use csv::{ReaderBuilder, StringRecord, Trim};
-use shardfold_config::{MAX_SITE_COUNT, read_text};
+use shardfold_config::{MAX_SITE_COUNT, read_limited_text};
 use shardfold_core::error::Result;
 use shardfold_core::protocol::control::NewSite;
 
 use super::build_file_error;
 use crate::commands::transfer::parse_weight;
 
+const MAX_TABLE_BYTES: u64 = 32_000_000;
 const SITE_HEADERS: [&str; 3] = ["site", "siteid", "id"];
 const NAME_HEADERS: [&str; 2] = ["name", "sitename"];
 const MAX_WEIGHT_HEADERS: [&str; 1] = ["maxweight"];
@@ -21,7 +22,7 @@ pub struct SiteTable {
 }
 
 pub fn load_site_table(path: &Path) -> Result<SiteTable> {
-    parse_site_table(&read_text(path)?).map_err(build_file_error("use", path))
+    parse_site_table(&read_limited_text(path, MAX_TABLE_BYTES)?).map_err(build_file_error("use", path))
 }
 
 fn is_header(cell: &str, spellings: &[&str]) -> bool {

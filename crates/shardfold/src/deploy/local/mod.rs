@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use clap::{Args, value_parser};
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
-use shardfold_config::{AggregatorConfig, FORMAT_VERSION, Profile, load_versioned, save_versioned};
+use shardfold_config::{AggregatorConfig, FORMAT_VERSION, Profile, load_versioned, quote_path, save_versioned};
 use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::{NodeName, SiteId};
@@ -107,7 +107,7 @@ impl LocalCluster {
                 return Err(build_argument_error(format!(
                     "{0} already has a cluster with another model or other options; \
                      run `shardfold local start {0}` without options, or choose a new directory",
-                    path.display()
+                    quote_path(path)
                 )));
             }
             cluster.manifest.launch.stops_with_parent = options.stops_with_parent;
@@ -150,7 +150,7 @@ impl LocalCluster {
         if !Self::is_cluster_directory(path) {
             return Err(build_argument_error(format!(
                 "{0} has no local cluster; create one with `shardfold local start {0} --like MODEL --sites LIST`",
-                path.display()
+                quote_path(path)
             )));
         }
         Ok(Self {
