@@ -1,5 +1,6 @@
 """The coordinator's monitoring endpoint: the status page in a real browser, metrics and the health check."""
 
+import re
 import shutil
 import signal
 from collections.abc import Callable, Iterator
@@ -129,3 +130,55 @@ def test_metrics_follow_the_cluster_and_the_endpoint_is_read_only(
     url = get_monitor_url(cluster, "coordinator-0")
     assert url.startswith("http://127.")
     assert [fetch_url(url + path, "POST")[0] for path in ["/", "/status.json"]] == [405, 405]
+
+
+def test_page_names_the_missing_sites_of_live_and_past_rounds(start_cluster, tmp_path, page):
+    workload = Workload(tmp_path / "updates", range(1, 9), element_count=1000)
+    cluster = start_cluster(workload.model_path, workload.sites)
+    cluster.run_command("schedule", "set", every="2h", cutoff="30m", deadline="50m").expect_success()
+    page.goto(get_monitor_url(cluster, cluster.get_leader()))
+    expect(page.locator("#round-title")).to_have_text("Round 1")
+    submits = workload.start_submits(cluster, 1, range(1, 7))
+    cluster.run_command("round", "decline", 1, site=7).expect_success()
+    expect(page.locator("#round-progress")).to_have_text("85%")
+    expect(page.locator("#findings")).to_contain_text("waiting for an offer from site 8")
+    expect(page.locator("#stragglers")).to_have_text("None")
+    expect(page.locator("#round-times")).to_contain_text(
+        re.compile("Cutoffin 2. min.*Deadlinein 4. min.*every 2 h")
+    )
+    expect(page.locator("#disk")).to_contain_text("rounds until the disks are full")
+
+    cluster.run_command("round", "cutoff", 1).expect_success()
+    workload.check_commit(cluster, 1, submits)
+    row = page.locator("#history tr").nth(1)
+    expect(row).to_contain_text("6 of 81 absent: site 81 declined: site 7")
+    row.locator("summary").click()
+    expect(row.get_by_text("until the first offer")).to_be_visible()
+
+
+def test_nodes_are_in_numeric_order_and_a_selection_outlasts_updates(start_cluster, workload, page):
+    cluster = start_cluster(workload.model_path, workload.sites, aggregators=11, coordinators=1)
+    names = [f"aggregator-{index}" for index in range(11)]
+    page.goto(get_monitor_url(cluster, "coordinator-0"))
+    expect(page.locator("#nodes td:first-child")).to_have_text([*names, "coordinator-0"])
+    page.locator("#nodes td:first-child").nth(2).select_text()
+    cluster.kill_nodes(*names[:8])
+    expect(page.locator("#warnings li")).to_have_text([re.compile(f"{', '.join(names[:8])} are down")])
+    assert page.evaluate("getSelection().toString().trim()") == "aggregator-2"
+
+
+def test_page_shows_what_it_does_not_know(cluster, page):
+    round_number = cluster.open_round()
+    leader, (serving, other) = cluster.get_leader(), list_followers(cluster)
+    page.goto(get_monitor_url(cluster, serving))
+    expect(page.locator("#health")).to_have_text("Healthy")
+    cluster.signal_node(serving, signal.SIGSTOP)
+    # This text appears only while the request is pending. Its timeout has another.
+    expect(page.locator("#health")).to_have_text("No answer: the figures are out of date")
+
+    cluster.kill_nodes(leader, other)
+    cluster.signal_node(serving, signal.SIGCONT)
+    expect(page.locator("#health")).to_have_text("No leader")
+    expect(page.locator("#round-title")).to_have_text(f"Round {round_number}")
+    expect(page.locator("#round-summary")).to_contain_text("progress unknown")
+    expect(page.locator("#nodes tr", has_text="aggregator-0")).to_contain_text("unknown")

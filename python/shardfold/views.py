@@ -45,6 +45,7 @@ class RoundView(_RoundBase):
 
     base: int | None
     min_sites: int
+    first_offer_at_ms: int | None
     cutoff_at_ms: int
     deadline_at_ms: int
     invited: list[int]

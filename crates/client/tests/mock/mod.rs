@@ -145,6 +145,7 @@ impl MockCluster {
                 opened_at_ms: 0,
                 cutoff_at_ms: 0,
                 deadline_at_ms: 0,
+                first_offer_at_ms: None,
                 ended_at_ms: None,
                 invited: vec![SITE],
                 offered: state.offer.iter().filter(|offer| offer.0 == round).map(|_| SITE).collect(),

@@ -2,6 +2,7 @@
 
 mod metrics;
 mod page;
+mod past_round;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,35 +1,38 @@
-// Polls status.json and draws it. Every value from the cluster enters the page as a text node, never as markup.
+// Polls status.json and draws it.
+
+import { createElement, fillTable, getElement, setContent, setText } from "./elements.js";
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 10000;
-const CHART_SAMPLE_COUNT = 120;
-const NODE_STATE_CLASSES = { up: "good", down: "bad", catching_up: "bad" };
-const ROUND_STATE_CLASSES = { committed: "good", aborted: "bad" };
+// The page says that it is out of date this long after its last reply, even while a request is pending.
+const STALE_AFTER_MS = 2500;
+const CHART_SECONDS = 120;
+const STATE_CLASSES = {
+  up: "good",
+  committed: "good",
+  down: "bad",
+  catching_up: "bad",
+  disk_failing: "bad",
+  aborted: "bad",
+  unknown: "note",
+};
+const HEALTH_LABELS = { healthy: "Healthy", degraded: "Degraded", unknown: "Waiting for reports" };
+const PHASE_LABELS = { open: "taking offers", closed: "finishing uploads" };
+const PERIOD_PARTS = ["between rounds", "until the first offer", "until the cutoff", "until the end"];
 
-const throughputSamples = [];
-
-function getElement(id) {
-  return document.getElementById(id);
-}
-
-function createElement(tag, properties, ...children) {
-  const element = Object.assign(document.createElement(tag), properties);
-  element.append(...children);
-  return element;
-}
+let throughputSamples = [];
+let staleTimer;
 
 function createBar(fraction, label = formatPercent(fraction)) {
   return createElement("div", { className: "bar" }, createElement("progress", { value: fraction }), label);
 }
 
-function createState(state, classes) {
-  return createElement("span", { className: classes[state] ?? "" }, state.replace("_", " "));
+function createState(state) {
+  return createElement("span", { className: STATE_CLASSES[state] ?? "" }, state.replaceAll("_", " "));
 }
 
-function fillTable(id, headings, rows) {
-  const createRow = (tag, cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
-  const header = rows.length ? createRow("th", headings) : createRow("th", ["None"]);
-  getElement(id).replaceChildren(header, ...rows.map((cells) => createRow("td", cells)));
+function createItems(texts) {
+  return texts.map((text) => createElement("li", {}, text));
 }
 
 function formatPercent(fraction) {
@@ -37,14 +40,24 @@ function formatPercent(fraction) {
 }
 
 function formatSize(bytes) {
-  const exponent = Math.min(4, Math.floor(Math.log10(Math.max(1, bytes)) / 3));
+  const exponent = Math.min(5, Math.floor(Math.log10(Math.max(1, bytes)) / 3));
   const value = bytes / 1000 ** exponent;
-  return `${value.toFixed(exponent > 0 && value < 100 ? 1 : 0)} ${["B", "kB", "MB", "GB", "TB"][exponent]}`;
+  return `${value.toFixed(exponent > 0 && value < 100 ? 1 : 0)} ${["B", "kB", "MB", "GB", "TB", "PB"][exponent]}`;
 }
 
 function formatDuration(milliseconds) {
   const seconds = Math.max(0, milliseconds) / 1000;
-  return seconds < 60 ? `${seconds.toFixed(1)} s` : `${Math.floor(seconds / 60)} min ${Math.floor(seconds % 60)} s`;
+  const minutes = Math.floor(seconds / 60);
+  if (minutes === 0) return `${seconds.toFixed(1)} s`;
+  return minutes < 60 ? `${minutes} min ${Math.floor(seconds % 60)} s` : `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
+}
+
+function formatTime(timeMs, nowMs) {
+  return timeMs >= nowMs ? `in ${formatDuration(timeMs - nowMs)}` : `${formatDuration(nowMs - timeMs)} ago`;
+}
+
+function joinFacts(...facts) {
+  return facts.filter(Boolean).join(" · ");
 }
 
 // Site IDs have 64 bits, which a JavaScript number would round.
@@ -52,106 +65,169 @@ function parseStatus(text) {
   return JSON.parse(text, (key, value, context) => (key === "site" ? (context?.source ?? value) : value));
 }
 
-function drawHealth(text, isGood) {
-  Object.assign(getElement("health"), { textContent: text, className: `badge ${isGood ? "good" : "bad"}` });
+function drawHealth(text, className, isStale = false) {
+  setText("health", text);
+  getElement("health").className = `badge ${className}`;
+  document.body.classList.toggle("stale", isStale);
+}
+
+function markStale(cause) {
+  drawHealth(`${cause}: the figures are out of date`, "bad", true);
 }
 
 function drawOverview(node, status) {
-  drawHealth(status.healthy ? "Healthy" : status.leader ? "Degraded" : "No leader", status.healthy);
-  const facts = [
+  const className = { healthy: "good", degraded: "bad", unknown: status.leader ? "note" : "bad" }[status.health];
+  drawHealth(status.leader ? HEALTH_LABELS[status.health] : "No leader", className);
+  const facts = joinFacts(
     status.leader && `leader ${status.leader}`,
     status.latest_committed_round && `latest committed round ${status.latest_committed_round}`,
     status.under_replicated_slice_count && `${status.under_replicated_slice_count} slices lack a second copy`,
     `served by ${node}`,
-  ];
-  getElement("overview").textContent = facts.filter(Boolean).join(" · ");
-  getElement("warnings").replaceChildren(...status.warnings.map((warning) => createElement("li", {}, warning)));
+  );
+  setText("overview", facts);
+  setContent("warnings", createItems(status.warnings));
 }
 
 function drawSlices(slices) {
   const cells = slices.map(({ slice, owner, epoch, done_fraction }) => {
     const done = formatPercent(done_fraction);
-    const cell = createElement("div", { title: `slice ${slice} on ${owner}, epoch ${epoch}: ${done}` });
-    cell.style.setProperty("--done", done);
-    return cell;
+    return createElement("div", { title: `slice ${slice} on ${owner}, epoch ${epoch}: ${done}`, style: `--done: ${done}` });
   });
-  getElement("slices").style.setProperty("--side", slices.length > 256 ? "8px" : "20px");
-  getElement("slices").replaceChildren(...cells);
+  getElement("slices").style.setProperty("--side", slices.length > 1024 ? "3px" : slices.length > 256 ? "8px" : "20px");
+  setContent("slices", cells);
 }
 
-function drawRound(round, nowMs) {
-  getElement("round-details").hidden = !round;
-  getElement("round-title").textContent = round ? `Round ${round.summary.round}` : "No round is running";
-  getElement("round-summary").textContent = "";
-  if (!round) return;
-  const { state, opened_at_ms, offered_count, accepted_count, refused_count } = round.summary;
-  getElement("round-summary").textContent =
-    `${state} · started ${formatDuration(nowMs - opened_at_ms)} ago · ` +
-    `${offered_count} offered, ${accepted_count} accepted, ${refused_count} refused`;
-  getElement("round-progress").replaceChildren(createBar(round.done_fraction));
+function estimateEnd(round) {
+  const uploads = round.remaining_ms !== null && `about ${formatDuration(round.remaining_ms)}`;
+  if (!round.undecided_count) return uploads ? `in ${uploads}` : "unknown";
+  return `after the last offer or the cutoff${uploads ? `; the offered updates need ${uploads}` : ""}`;
+}
+
+function drawTimes({ live_round: round, schedule, next_round_at_ms, opening_error }, nowMs) {
+  const times = {
+    Opened: round && formatTime(round.summary.opened_at_ms, nowMs),
+    Cutoff: round && formatTime(round.cutoff_at_ms, nowMs),
+    Deadline: round && formatTime(round.deadline_at_ms, nowMs),
+    "Estimated end": round && estimateEnd(round),
+    Schedule: schedule ? `every ${formatDuration(schedule.every_ms)}` : "none",
+    "Next round":
+      schedule && (opening_error ? "blocked" : next_round_at_ms > nowMs ? formatTime(next_round_at_ms, nowMs) : "due"),
+  };
+  const createEntry = ([key, text]) =>
+    createElement("div", { key }, createElement("dt", {}, key), createElement("dd", {}, text));
+  setContent("round-times", Object.entries(times).filter(([, text]) => text).map(createEntry));
+}
+
+function drawRound({ leader, live_round: round }) {
+  const isMeasured = Boolean(round) && round.done_fraction !== null;
+  getElement("round-details").hidden = !isMeasured;
+  setContent("round-progress", isMeasured ? [createBar(round.done_fraction)] : []);
+  setContent("findings", createItems(round?.findings ?? []));
+  if (!round) {
+    setText("round-title", leader ? "No round is running" : "Whether a round is running is unknown");
+    return setText("round-summary", "");
+  }
+  const { state, offered_count, accepted_count, refused_count } = round.summary;
+  setText("round-title", `Round ${round.summary.round}`);
+  const facts = joinFacts(
+    leader ? PHASE_LABELS[state] : "as this coordinator last knew it",
+    `${round.invited_count} invited, ${offered_count} offered, ${accepted_count} accepted, ${refused_count} refused`,
+    !isMeasured && "progress unknown",
+  );
+  setText("round-summary", facts);
   drawSlices(round.slices);
   const passRows = round.passes.map((pass) => [
     `${pass.group_index}${pass.is_speculative ? " (speculative)" : ""}`,
     createBar(pass.done_fraction),
   ]);
-  fillTable("passes", ["Pass", "Folded"], passRows);
+  fillTable("passes", ["Pass", "Folded, of its offered updates"], passRows);
   const stragglerRows = round.stragglers.map(({ site, lag_ms }) => [site, formatDuration(lag_ms)]);
   fillTable("stragglers", ["Site", "Delay caused"], stragglerRows);
 }
 
-function drawThroughput(nodes) {
-  const reporting = nodes.filter((node) => node.resources && node.state !== "down");
-  const rate = reporting.reduce((sum, node) => sum + node.resources.ingress_rate, 0);
-  throughputSamples.push(rate);
-  throughputSamples.splice(0, throughputSamples.length - CHART_SAMPLE_COUNT);
-  const peak = Math.max(...throughputSamples);
-  const sampleCount = throughputSamples.length;
-  getElement("throughput").textContent =
-    `${formatSize(rate)}/s now, at most ${formatSize(peak)}/s in the last ${sampleCount} s`;
-  const lastX = Math.max(1, sampleCount - 1);
-  const points = throughputSamples.map((sample, index) => `${index},${100 - (100 * sample) / (peak || 1)}`);
-  getElement("chart").setAttribute("viewBox", `0 0 ${lastX} 100`);
-  getElement("chart").firstElementChild.setAttribute("points", `0,100 ${points.join(" ")} ${lastX},100`);
+function drawThroughput({ leader, nodes }) {
+  if (!leader) return setText("throughput", "unknown");
+  const [seconds, rate] = [performance.now() / 1000, nodes.reduce((sum, node) => sum + node.site_ingress_rate, 0)];
+  const start = Math.max(throughputSamples.at(-1)?.end ?? 0, seconds - STALE_AFTER_MS / 1000);
+  throughputSamples = [...throughputSamples.filter(({ end }) => end > seconds - CHART_SECONDS), { start, end: seconds, rate }];
+  const peak = Math.max(...throughputSamples.map((sample) => sample.rate));
+  const span = Math.ceil(seconds - throughputSamples[0].start);
+  setText("throughput", `${formatSize(rate)}/s now, at most ${formatSize(peak)}/s in the last ${span} s`);
+  const columns = throughputSamples.map(
+    (sample) => `M${sample.start - seconds},100v${(-100 * sample.rate) / (peak || 1)}H${sample.end - seconds}V100z`,
+  );
+  getElement("chart").setAttribute("viewBox", `${-span} 0 ${span} 100`);
+  getElement("chart").firstElementChild.setAttribute("d", columns.join(""));
 }
 
-function drawNodes(nodes) {
-  const rows = nodes.map(({ name, failure_domain, state, role, slice_count, resources }) => {
-    const cells = [name, failure_domain, createState(state, NODE_STATE_CLASSES), role === "aggregator" ? slice_count : ""];
-    if (!resources || state === "down") return [...cells, "", "", ""];
-    const { ingress_rate, memory_bytes, memory_limit_bytes, spool_bytes } = resources;
+function drawNodes({ nodes, rounds_until_disk_full }) {
+  const isReporting = (node) => node.resources && node.state !== "down";
+  const rows = nodes.map((node) => {
+    const cells = [node.name, node.failure_domain, createState(node.state), node.role === "aggregator" ? node.slice_count : ""];
+    if (!isReporting(node)) return [...cells, "", "", "", ""];
+    const { memory_bytes, memory_limit_bytes, spool_bytes, disk_available_bytes } = node.resources;
     const memoryLabel = `${formatSize(memory_bytes)} of ${formatSize(memory_limit_bytes)}`;
     const memoryBar = createBar(memory_bytes / (memory_limit_bytes || 1), memoryLabel);
-    return [...cells, `${formatSize(ingress_rate)}/s`, memoryBar, formatSize(spool_bytes)];
+    const ingress = `${formatSize(node.site_ingress_rate)}/s`;
+    return [...cells, ingress, memoryBar, formatSize(spool_bytes), formatSize(disk_available_bytes)];
   });
-  fillTable("nodes", ["Name", "Failure domain", "State", "Slices", "Ingress", "Memory", "Spool"], rows);
+  fillTable("nodes", ["Name", "Failure domain", "State", "Slices", "From sites", "Memory", "Spool", "Free disk"], rows);
+  setText("disk", rounds_until_disk_full === null ? "" : `rounds until the disks are full: ${rounds_until_disk_full}`);
+}
+
+function sumDurations(round) {
+  return round.period_ms.reduce((sum, duration) => sum + duration, 0);
+}
+
+// The bar's parts are to the scale of `longestMs`. Expanding it shows their durations and `round explain`.
+function createPeriod(round, longestMs) {
+  const labels = round.period_ms.map((duration, index) => `${formatDuration(duration)} ${PERIOD_PARTS[index]}`);
+  const parts = round.period_ms.map((duration, index) =>
+    createElement("span", { className: `part-${index}`, title: labels[index], style: `width: ${(100 * duration) / longestMs}%` }),
+  );
+  const summary = createElement("summary", {}, createElement("span", { className: "period" }, ...parts));
+  const items = createItems([`${labels.join(", then ")}.`, ...round.findings]);
+  return createElement("details", {}, summary, createElement("ul", {}, ...items));
+}
+
+function createExclusions({ excluded, abort_reason }) {
+  const lines = excluded.map(({ reason, count, sites }) => `${count} ${reason.replaceAll("_", " ")}: site${count > 1 ? "s" : ""} ${sites}`);
+  return createElement("ul", { className: "plain" }, ...createItems([...lines, ...(abort_reason ? [abort_reason] : [])]));
 }
 
 function drawHistory(rounds) {
-  const rows = rounds.map((round) => [
+  const ended = rounds.filter((round) => round.period_ms);
+  const longestMs = Math.max(1, ...ended.map(sumDurations));
+  const rows = ended.map((round) => [
     `${round.round}${round.is_deleted ? " (deleted)" : round.is_pinned ? " (pinned)" : ""}`,
-    createState(round.state, ROUND_STATE_CLASSES),
-    round.ended_at_ms ? formatDuration(round.ended_at_ms - round.opened_at_ms) : "",
-    round.accepted_count,
-    round.refused_count,
+    createState(round.state),
+    round.kind === "publish" ? "published model" : `${round.accepted_count} of ${round.invited_count}`,
+    createExclusions(round),
+    formatDuration(sumDurations(round)),
+    createPeriod(round, longestMs),
   ]);
-  fillTable("history", ["Round", "State", "Time", "Accepted", "Refused"], rows);
+  fillTable("history", ["Round", "State", "Accepted", "Left out", "Period", "Where the time went"], rows);
 }
 
 async function refreshPage() {
   const response = await fetch("status.json", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
   const { node, now_ms, status, rounds } = parseStatus(await response.text());
-  if (!status) return drawHealth("The leader does not answer: the figures are out of date", false);
+  clearTimeout(staleTimer);
+  staleTimer = setTimeout(() => markStale("No answer"), STALE_AFTER_MS);
+  if (!status) return markStale("The leader does not answer");
   drawOverview(node, status);
-  drawRound(status.live_round, now_ms);
-  drawThroughput(status.nodes);
-  drawNodes(status.nodes);
-  drawHistory(rounds);
+  drawRound(status);
+  drawTimes(status, status.now_ms ?? now_ms);
+  drawThroughput(status);
+  drawNodes(status);
+  if (rounds) drawHistory(rounds);
 }
 
+setContent("legend", PERIOD_PARTS.flatMap((label, index) => [createElement("span", { className: `part-${index}` }), label]));
 for (;;) {
   await refreshPage().catch((error) => {
     console.error(error);
-    drawHealth("This coordinator does not answer: the figures are out of date", false);
+    markStale("This coordinator does not answer");
   });
   await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
 }

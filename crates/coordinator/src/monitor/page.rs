@@ -1,4 +1,4 @@
-//! The read-only status page: three static files, and `/status.json`, which the page's script polls.
+//! The read-only status page: static files, and `/status.json`, which the page's script polls.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -10,13 +10,16 @@ use axum::routing::get;
 use shardfold_config::CoordinatorConfig;
 use shardfold_core::identity::Identity;
 use shardfold_core::protocol::control::{Request, Response};
+use shardfold_core::protocol::view::RoundSummary;
 use shardfold_transport::{ControlClient, TlsContext};
 use tokio::sync::Mutex;
 
+use super::past_round::{ListedRound, RoundDetails};
 use crate::service::Service;
 
 /// However many browsers poll, the leader is asked at most once in this time.
 const CACHE_LIFETIME: Duration = Duration::from_millis(500);
+const LEADER_TIMEOUT: Duration = Duration::from_secs(2);
 const HISTORY_ROUND_COUNT: usize = 20;
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; frame-ancestors 'none'";
 
@@ -25,16 +28,24 @@ struct Page {
     /// Has an operator's certificate, which never leaves this process, so that a follower can show the leader's status.
     client: ControlClient,
     cache: Mutex<Option<(Instant, String)>>,
+    /// Newest first. The details of each are fetched again only when its summary changes.
+    rounds: Mutex<Vec<ListedRound>>,
 }
 
 pub fn build_routes(config: &CoordinatorConfig, service: Arc<Service>) -> anyhow::Result<Router> {
     let tls = TlsContext::new(&service.authority.issue_credentials(&Identity::Operator)?)?;
-    let page = Page { service, client: ControlClient::new(tls, config.coordinators.clone()), cache: Mutex::default() };
+    let page = Page {
+        service,
+        client: ControlClient::new(tls, config.coordinators.clone()),
+        cache: Mutex::default(),
+        rounds: Mutex::default(),
+    };
     let serve_file = |content_type, text: &'static str| get(move || async move { (build_headers(content_type), text) });
     Ok(Router::new()
         .route("/", serve_file("text/html; charset=utf-8", include_str!("page.html")))
         .route("/page.css", serve_file("text/css; charset=utf-8", include_str!("page.css")))
         .route("/page.js", serve_file("text/javascript; charset=utf-8", include_str!("page.js")))
+        .route("/elements.js", serve_file("text/javascript; charset=utf-8", include_str!("elements.js")))
         .route("/status.json", get(serve_status))
         .with_state(Arc::new(page)))
 }
@@ -62,24 +73,53 @@ async fn serve_status(State(page): State<Arc<Page>>) -> impl axum::response::Int
 }
 
 impl Page {
-    /// `status` is null during a change of leader.
+    /// `status` is null during a change of leader, and `rounds` also while there is none.
     async fn build_json(&self) -> String {
         let status = match self.call_leader(&Request::GetStatus).await {
             Some(Response::Status(status)) => Some(status),
             _ => None,
         };
-        let mut rounds = match self.call_leader(&Request::ListRounds).await {
-            Some(Response::Rounds(rounds)) => rounds,
-            _ => Vec::new(),
-        };
-        rounds.sort_by_key(|summary| std::cmp::Reverse(summary.round));
-        rounds.truncate(HISTORY_ROUND_COUNT);
+        let mut listed = self.rounds.lock().await;
+        let is_current = status.is_some() && self.update_rounds(&mut listed).await.is_some();
+        let rounds = is_current.then_some(&*listed);
         let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let node = self.service.get_replica().name.clone();
         serde_json::json!({ "node": node, "now_ms": now_ms, "status": status, "rounds": rounds }).to_string()
     }
 
+    async fn update_rounds(&self, rounds: &mut Vec<ListedRound>) -> Option<()> {
+        let Response::Rounds(mut summaries) = self.call_leader(&Request::ListRounds).await? else { return None };
+        summaries.sort_by_key(|summary| std::cmp::Reverse(summary.round));
+        let listed = &summaries[..summaries.len().min(HISTORY_ROUND_COUNT)];
+        rounds.retain(|round| listed.contains(&round.summary));
+        for (index, summary) in listed.iter().enumerate() {
+            if rounds.get(index).is_none_or(|round| round.summary != *summary) {
+                let details = match summary.ended_at_ms {
+                    Some(_) => Some(self.fetch_details(summary, summaries.get(index + 1)).await?),
+                    None => None,
+                };
+                rounds.insert(index, ListedRound { summary: summary.clone(), details });
+            }
+        }
+        Some(())
+    }
+
+    async fn fetch_details(&self, summary: &RoundSummary, previous: Option<&RoundSummary>) -> Option<RoundDetails> {
+        let round = summary.round;
+        let Response::Round(view) = self.call_leader(&Request::GetRound { round }).await? else { return None };
+        let findings = match self.call_leader(&Request::ExplainRound { round }).await? {
+            Response::Explanation(explanation) => explanation.findings,
+            _ => Vec::new(),
+        };
+        let previous = previous.filter(|previous| previous.round.0 + 1 == round.0);
+        Some(RoundDetails::new(view, previous.and_then(|previous| previous.ended_at_ms), findings))
+    }
+
     async fn call_leader(&self, request: &Request) -> Option<Response> {
+        tokio::time::timeout(LEADER_TIMEOUT, self.forward_request(request)).await.ok()?
+    }
+
+    async fn forward_request(&self, request: &Request) -> Option<Response> {
         match self.service.handle_request(Some(&Identity::Operator), request).await {
             Response::NotLeader(leader) => self.client.call_address(&leader?.private_address, request).await.ok(),
             response => Some(response),

@@ -134,6 +134,7 @@ impl ClusterState {
             opened_at_ms: self.applied_at_ms,
             cutoff_at_ms: self.applied_at_ms.saturating_add(options.cutoff_ms),
             deadline_at_ms: self.applied_at_ms.saturating_add(options.deadline_ms),
+            first_offer_at_ms: None,
             ended_at_ms: None,
             invited,
             members: BTreeMap::new(),
@@ -179,6 +180,9 @@ impl ClusterState {
             round.close(now_ms);
         }
         let result = update(round, self.version);
+        if round.is_live() && !round.members.is_empty() {
+            round.first_offer_at_ms.get_or_insert(now_ms);
+        }
         round.apply_automatic_transitions(now_ms);
         if was_live && !round.is_live() {
             round.ended_at_ms = Some(now_ms);

@@ -22,6 +22,8 @@ pub struct Round {
     pub base: Option<RoundId>,
     pub min_sites: u32,
     pub opened_at_ms: UnixMillis,
+    #[serde(default)]
+    pub first_offer_at_ms: Option<UnixMillis>,
     /// The planned time while the round is open, and the actual time afterwards.
     pub cutoff_at_ms: UnixMillis,
     pub deadline_at_ms: UnixMillis,

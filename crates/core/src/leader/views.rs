@@ -33,6 +33,7 @@ pub(super) fn build_round_view(round: &Round, reader: &Identity) -> RoundView {
         base: round.base,
         min_sites: round.min_sites,
         opened_at_ms: round.opened_at_ms,
+        first_offer_at_ms: round.first_offer_at_ms,
         cutoff_at_ms: round.cutoff_at_ms,
         deadline_at_ms: round.deadline_at_ms,
         ended_at_ms: round.ended_at_ms,

@@ -63,6 +63,7 @@ pub struct RoundView {
     pub base: Option<RoundId>,
     pub min_sites: u32,
     pub opened_at_ms: UnixMillis,
+    pub first_offer_at_ms: Option<UnixMillis>,
     pub cutoff_at_ms: UnixMillis,
     pub deadline_at_ms: UnixMillis,
     pub ended_at_ms: Option<UnixMillis>,
