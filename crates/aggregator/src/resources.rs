@@ -63,6 +63,7 @@ pub fn describe_resources(node: &Node, state: &State) -> Resources {
         is_spooling: engine.is_some_and(|engine| engine.is_spooling()),
         is_disk_failing: state.is_disk_failing(),
         has_unreadable_sum: state.has_unreadable_sum,
+        unreachable_peers: node.copies.list_unreachable_peers(),
         memory_limit_bytes: node.config.memory_limit,
         memory_bytes: state.usage.memory_bytes,
         peak_memory_bytes: state.usage.peak_memory_bytes,

@@ -15,5 +15,6 @@ pub mod identity;
 pub mod ids;
 pub mod layout;
 pub mod leader;
+pub mod lease;
 pub mod protocol;
 pub mod settings;

@@ -110,7 +110,7 @@ impl Simulation {
         (byte_count as f64 * (self.get_byte_scale() * SECOND) as f64 / rate as f64).round() as u64
     }
 
-    fn draw_path_latency(&mut self, source: Process, destination: Process) -> u64 {
+    pub(crate) fn draw_path_latency(&mut self, source: Process, destination: Process) -> u64 {
         self.draw_latency() + (self.get_round_trip(source) + self.get_round_trip(destination)) / 2
     }
 
@@ -146,7 +146,18 @@ impl Simulation {
         destination: Process,
         deliver: impl FnOnce(&mut Simulation) + 'static,
     ) {
-        let (latency, now) = (self.draw_path_latency(source, destination), self.events.now);
+        let latency = self.draw_path_latency(source, destination);
+        self.send_with_latency(source, destination, latency, deliver);
+    }
+
+    pub(crate) fn send_with_latency(
+        &mut self,
+        source: Process,
+        destination: Process,
+        latency: u64,
+        deliver: impl FnOnce(&mut Simulation) + 'static,
+    ) {
+        let now = self.events.now;
         let link = self.events.links.entry((source, destination)).or_default();
         link.last_arrival = link.last_arrival.max(link.blocked_until.max(now) + latency);
         let delay = link.last_arrival - now;

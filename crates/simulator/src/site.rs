@@ -90,7 +90,7 @@ impl Simulation {
         let silent = targets.iter().filter(|(_, target)| self.events.now - target.heard_at >= TARGET_TIMEOUT);
         let unreachable: Vec<_> = silent.map(|(&aggregator, _)| get_aggregator_name(aggregator)).collect();
         let reachable_count = (targets.len() - unreachable.len()) as u32;
-        let report = SiteReport { bytes_sent: *bytes_sent, unreachable, reachable_count };
+        let report = SiteReport { bytes_sent: *bytes_sent, unreachable, reachable_count, min_upload_ms: 0 };
         let request = Request::PollSite { round: submission.round, known_serial, report };
         self.call_leader(
             Process::Site(index),
@@ -169,7 +169,7 @@ impl Simulation {
         }
         match command {
             None | Some(UploadCommand::Close(_)) => target.connection = None,
-            Some(UploadCommand::Ping) => {}
+            Some(UploadCommand::Ping) => self.send_to_aggregator(connection, Message::Pong),
             Some(UploadCommand::Prove { slice }) => {
                 self.send_to_aggregator(connection, Message::Proof(slice, submission.update.tree.build_proof(slice.0)));
             }

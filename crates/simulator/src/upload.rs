@@ -28,6 +28,7 @@ pub(crate) enum Message {
     Connect,
     Proof(SliceIndex, SliceProof),
     Block(BlockAddress, Vec<u8>),
+    Pong,
     Disconnect,
 }
 
@@ -55,7 +56,10 @@ impl Simulation {
     /// Carries a message that has left its site.
     pub(crate) fn transmit_message(&mut self, connection: Connection, message: Message) {
         let Connection { site, aggregator, .. } = connection;
-        self.send_in_order(Process::Site(site), Process::Aggregator(aggregator), move |simulation| {
+        let (source, destination) = (Process::Site(site), Process::Aggregator(aggregator));
+        // A pong with a latency of its own would delay the blocks behind it.
+        let latency = if matches!(message, Message::Pong) { 0 } else { self.draw_path_latency(source, destination) };
+        self.send_with_latency(source, destination, latency, move |simulation| {
             simulation.pass_ingress(aggregator, Flow::Site(site), message.get_byte_count(), move |simulation| {
                 simulation.receive_upload(connection, message)
             });
@@ -132,6 +136,7 @@ impl Simulation {
         let pool = self.aggregators[index].memory.buffer_pool.clone();
         let Some(fold) = self.get_fold(index, round) else { return self.send_to_site(connection, None) };
         match message {
+            Message::Pong if !is_current => return,
             _ if !is_current => return self.send_to_site(connection, None),
             Message::Proof(slice, proof) => fold.engine.handle_proof(site, slice, &proof),
             Message::Block(address, bytes) => {
@@ -139,6 +144,8 @@ impl Simulation {
                 let checksum = SliceChecksum::from_block(address.block, &bytes);
                 fold.engine.handle_block(address, Buffer::new(&pool, &bytes), checksum, now);
             }
+            // Only the lowest round trip counts, which `admit_connection` has given.
+            Message::Pong => return fold.engine.handle_round_trip(site, Duration::MAX),
             Message::Connect => unreachable!("admit_connection handles it"),
             Message::Disconnect => {
                 fold.connections.remove(&site);

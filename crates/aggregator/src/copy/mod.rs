@@ -12,11 +12,12 @@ use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 pub use forward::TaskWriter;
 use parking_lot::Mutex;
 use shardfold_core::error::Result;
+use shardfold_core::ids::NodeName;
 use shardfold_core::protocol::assignment::{CopyOrder, HeldSum, Replica};
 use shardfold_core::protocol::data::{CopyRequest, DataRequest};
 use shardfold_transport::{ExpectedPeer, FrameReader, FrameWriter, RateLimiter};
@@ -38,6 +39,8 @@ use crate::store::SumWriter;
 
 /// How long a source may send nothing.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// A source that works answers a dial within this time.
+const DIAL_TIME: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How long a forwarded sum waits, at either end, for the stream of an earlier one to finish.
 const PERMIT_TIMEOUT: Duration = Duration::from_millis(100);
@@ -49,6 +52,8 @@ pub struct Copies {
     sent_bytes: AtomicU64,
     orders: Mutex<Vec<CopyOrder>>,
     replicas: Mutex<Vec<Replica>>,
+    /// Since when each source has answered no dial.
+    unanswered_dials: Mutex<HashMap<NodeName, Instant>>,
     staged: StagedSums,
     egress: RateLimiter,
     window_bytes: u64,
@@ -66,6 +71,7 @@ impl Copies {
             sent_bytes: AtomicU64::new(0),
             orders: Mutex::default(),
             replicas: Mutex::default(),
+            unanswered_dials: Mutex::default(),
             staged: StagedSums::default(),
             egress,
             window_bytes: budget.copy_window_bytes,
@@ -78,8 +84,16 @@ impl Copies {
     }
 
     pub fn set_orders(&self, orders: Vec<CopyOrder>, replicas: Vec<Replica>) {
+        let sources = || orders.iter().flat_map(|order| &order.sources);
+        self.unanswered_dials.lock().retain(|name, _| sources().any(|(source, _)| source == name));
         *self.orders.lock() = orders;
         *self.replicas.lock() = replicas;
+    }
+
+    pub fn list_unreachable_peers(&self) -> Vec<(NodeName, u64)> {
+        let dials = self.unanswered_dials.lock();
+        let overdue = dials.iter().filter_map(|(name, since)| Some((name, since.elapsed().checked_sub(DIAL_TIME)?)));
+        overdue.map(|(name, age)| (name.clone(), age.as_millis() as u64)).collect()
     }
 
     pub fn get_sent_bytes(&self) -> u64 {
@@ -195,7 +209,9 @@ async fn call_source(
     request: &DataRequest,
 ) -> io::Result<(u64, FrameReader, FrameWriter)> {
     let (source, address) = &order.sources[0];
+    node.copies.unanswered_dials.lock().entry(source.clone()).or_insert_with(Instant::now);
     let (mut reader, mut writer) = node.tls.connect(address, ExpectedPeer::Aggregator(source.into())).await?.split();
+    node.copies.unanswered_dials.lock().remove(source);
     writer.send_message(request).await?;
     let reply: Result<u64> = timeout(STALL_TIMEOUT, reader.read_message(MAX_MESSAGE_BYTES)).await??;
     Ok((reply.map_err(io::Error::other)?, reader, writer))

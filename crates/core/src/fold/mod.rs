@@ -218,7 +218,7 @@ impl<B: Clone> Engine<B> {
         if self.count_near_groups() > self.near_group_count {
             self.reconcile_passes();
         }
-        self.update_statistics();
+        self.update_statistics(ingress_bytes);
         self.update_spool_mode();
         self.update_priorities();
         self.close_surplus_connections();

@@ -7,11 +7,12 @@ use super::site::SiteState;
 use super::{BlockAddress, Engine, TICK_INTERVAL};
 
 use crate::ids::{SiteId, SliceIndex};
-use crate::protocol::report::{PassProgress, RoundProgress, SiteWait, TimeBreakdown};
+use crate::lease::{Demand, LeaseTable};
+use crate::protocol::report::{PassProgress, RoundProgress, TimeBreakdown};
 
 /// A longer gap between ticks means that the aggregator itself was paused or starved, which no site answers for.
 const MAX_COUNTED_TICK: Duration = TICK_INTERVAL.saturating_mul(4);
-/// Below this fraction of its capacity the ingress is not what makes a site late.
+/// Below this fraction of its capacity the ingress is not what the round waits for.
 const BUSY_FRACTION: f64 = 0.7;
 /// The capacity assumed while only slow sites have been seen, in bytes per second.
 const MIN_ASSUMED_CAPACITY: f64 = 10e6;
@@ -26,8 +27,7 @@ pub(super) struct Statistics {
     /// Resent minus new bytes since the last tick.
     resend_balance: i64,
     times: TimeBreakdown,
-    /// The sites that hold credit or lack a needed connection.
-    awaited_sites: Vec<SiteId>,
+    pub leases: LeaseTable,
 }
 
 impl Statistics {
@@ -40,7 +40,7 @@ impl Statistics {
             resent_bytes: 0,
             resend_balance: 0,
             times: TimeBreakdown::default(),
-            awaited_sites: Vec::new(),
+            leases: LeaseTable::default(),
         }
     }
 
@@ -86,49 +86,40 @@ impl<B: Clone> Engine<B> {
         if state.is_connected { !state.requests.is_empty() } else { state.positions.iter().any(is_needed) }
     }
 
-    pub(super) fn update_statistics(&mut self) {
+    pub(super) fn update_statistics(&mut self, ingress_bytes: u64) {
         let elapsed = (self.now - std::mem::replace(&mut self.statistics.ticked_at, self.now)).min(MAX_COUNTED_TICK);
         let assumed_capacity =
             self.limits.max_ingress.map_or(MIN_ASSUMED_CAPACITY, |limit| MIN_ASSUMED_CAPACITY.min(limit as f64));
         let is_busy = self.controller.rate >= BUSY_FRACTION * self.controller.capacity.max(assumed_capacity);
 
-        let awaited =
-            self.sites.range(..=*self.find_horizon().end()).filter(|(site, state)| self.is_awaited(**site, state));
-        let awaited: Vec<SiteId> = awaited.map(|(site, _)| *site).collect();
-        for site in std::mem::take(&mut self.statistics.awaited_sites) {
-            if let Some(state) = self.sites.get_mut(&site).filter(|_| awaited.binary_search(&site).is_err()) {
-                state.silent_time = Duration::ZERO;
+        let last_site = *self.find_horizon().end();
+        let (mut demands, mut is_waiting) = (Vec::new(), false);
+        for (&site, state) in self.sites.iter().filter(|(site, state)| state.is_connected || **site <= last_site) {
+            let is_awaited = site <= last_site && self.is_awaited(site, state);
+            let waited_seconds = state.requests.front().map(|request| (self.now - request.issued_at).as_secs_f64());
+            let is_overdue = is_awaited && waited_seconds.is_none_or(|time| time > self.get_overdue_seconds(state));
+            is_waiting |= is_awaited;
+            if is_awaited || state.is_connected {
+                demands.push(Demand { site, is_connected: state.is_connected, is_overdue });
             }
         }
+        self.statistics.leases.advance_time(elapsed, ingress_bytes, &demands);
         // While all credit is within its round trip, no link has a queue, and only more credit would raise the rate.
-        let mut is_window_limited = !awaited.is_empty();
-        for site in &awaited {
-            let state = &self.sites[site];
-            let waited = state.requests.front().map_or(state.silent_time, |request| self.now - request.issued_at);
-            // A first connection can be late because this aggregator is busy with handshakes. Only the timeout judges that.
-            let has_started = state.is_connected || state.delivered_bytes > 0;
-            let is_overdue = waited.as_secs_f64() > self.get_overdue_seconds(state);
-            let is_lagging = !is_busy && has_started && is_overdue;
-            is_window_limited &= !is_overdue;
-            let state = self.sites.get_mut(site).expect("an awaited site is pending");
-            state.silent_time += elapsed;
-            state.lag_time += if is_lagging { elapsed } else { Duration::ZERO };
-        }
+        let is_window_limited = is_waiting && !demands.iter().any(|demand| demand.is_overdue);
 
         let statistics = &mut self.statistics;
         let times = &mut statistics.times;
         let bucket = match () {
             () if std::mem::take(&mut statistics.resend_balance) > 0 => &mut times.resend_ms,
             () if is_window_limited => &mut times.credit_ms,
-            () if is_busy && !awaited.is_empty() => &mut times.network_ms,
+            () if is_busy && is_waiting => &mut times.network_ms,
             () if statistics.writing_block_count > self.limits.memory_block_count / 4 => &mut times.disk_ms,
             () if self.is_memory_limited => &mut times.credit_ms,
-            () if !awaited.is_empty() => &mut times.site_ms,
+            () if is_waiting => &mut times.site_ms,
             () if self.extra_block_count > 0 => &mut times.disk_ms,
             () => &mut times.idle_ms,
         };
         *bucket += elapsed.as_millis() as u64;
-        statistics.awaited_sites = awaited;
     }
 
     pub fn build_progress(&self) -> RoundProgress {
@@ -146,28 +137,12 @@ impl<B: Clone> Engine<B> {
             remaining_bytes: self.get_remaining_bytes(),
             passes: passes.collect(),
             slices: self.compute_done_fractions(),
-            waits: self.statistics.awaited_sites.iter().filter_map(|&site| self.build_wait(site)).collect(),
+            leases: self.statistics.leases.build_report(),
             faults: self.sites.iter().filter_map(|(site, state)| Some((*site, state.fault.clone()?))).collect(),
             times: self.statistics.times,
             received_bytes: self.statistics.received_bytes,
             resent_bytes: self.statistics.resent_bytes,
         }
-    }
-
-    /// Leaves out a site that is neither overdue now nor has lagged for long, which keeps reports small.
-    fn build_wait(&self, site: SiteId) -> Option<SiteWait> {
-        let state = self.sites.get(&site)?;
-        // Under load every site waits its turn at the ingress. That time is the aggregator's.
-        let queue_time = Duration::from_secs_f64(2.0 * self.statistics.latency_seconds);
-        let is_queued = state.is_connected && self.controller.rate >= BUSY_FRACTION * self.controller.capacity;
-        let silent_time = state.silent_time.saturating_sub(if is_queued { queue_time } else { Duration::ZERO });
-        (silent_time.max(state.lag_time) > MAX_COUNTED_TICK).then_some(SiteWait {
-            site,
-            is_connected: state.is_connected,
-            silent_ms: silent_time.as_millis() as u64,
-            lag_ms: state.lag_time.as_millis() as u64,
-            delivered_bytes: state.delivered_bytes,
-        })
     }
 
     fn compute_done_fractions(&self) -> Vec<(SliceIndex, f32)> {

@@ -24,8 +24,6 @@ pub(super) struct SiteState {
     pub round_trip: Option<Duration>,
     pub fault: Option<String>,
     pub spool: SiteSpool,
-    pub silent_time: Duration,
-    pub lag_time: Duration,
     pub delivered_bytes: u64,
 }
 
@@ -56,8 +54,6 @@ impl SiteState {
             round_trip: None,
             fault: None,
             spool: SiteSpool::default(),
-            silent_time: Duration::ZERO,
-            lag_time: Duration::ZERO,
             delivered_bytes: 0,
         }
     }
@@ -105,6 +101,7 @@ impl<B: Clone> Engine<B> {
     pub fn handle_round_trip(&mut self, site: SiteId, round_trip: Duration) {
         if let Some(state) = self.sites.get_mut(&site) {
             state.round_trip = Some(state.round_trip.map_or(round_trip, |lowest| lowest.min(round_trip)));
+            self.statistics.leases.record_reply(site);
         }
     }
 
@@ -140,8 +137,8 @@ impl<B: Clone> Engine<B> {
         let site_slice = state.slices.get_mut(&address.slice).expect("the block is expected");
         let is_resent = address.block < site_slice.received_count;
         site_slice.received_count = site_slice.received_count.max(address.block + 1);
-        state.silent_time = Duration::ZERO;
         state.delivered_bytes += byte_count;
+        self.statistics.leases.record_block(address.site, byte_count);
         self.extra_block_count -= usize::from(request.is_extra);
         smooth_sample(&mut self.statistics.latency_seconds, (self.now - request.issued_at).as_secs_f64());
         self.statistics.record_block(byte_count, is_resent);

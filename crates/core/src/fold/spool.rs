@@ -308,8 +308,9 @@ impl<B: Clone> Engine<B> {
         });
         let is_eligible = |site: &SiteId| {
             let state = &self.sites[site];
-            let is_responsive =
-                state.is_connected && state.silent_time.as_secs_f64() <= 2.0 * self.statistics.latency_seconds + 0.1;
+            let is_responsive = state.is_connected
+                && self.statistics.leases.get_silence(*site).as_secs_f64()
+                    <= 2.0 * self.statistics.latency_seconds + 0.1;
             state.spool.is_reserved && is_responsive && self.iterate_unspooled_blocks(*site).next().is_some()
         };
         let mut senders: Vec<SiteId> =

@@ -123,11 +123,9 @@ impl Leader {
 
     pub(super) fn list_current_waits(&self, live: &LiveState, round: &Round) -> Vec<String> {
         let mut findings = Vec::new();
-        if live.sites.is_network_down {
-            findings.push("Most sites reach no aggregator, so none is dropped before the deadline.".into());
-        }
-        if live.sites.is_overloaded {
-            findings.push("Many sites are delayed at once, which suggests an overload, so none is dropped now.".into());
+        if live.sites.is_delay_common {
+            findings
+                .push("Most sites are delayed at once, which suggests a common cause, so drops take longer.".into());
         }
         if !live.suspects.is_empty() {
             findings.push(format!("No bytes are arriving from {}.", format_sites(&live.suspects)));

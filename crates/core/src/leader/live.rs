@@ -6,7 +6,7 @@ use super::Topic;
 use super::aggregators::{AggregatorIndex, Aggregators, SumCopy};
 use super::clock::Clock;
 use super::copies::iterate_digests;
-use super::drops::SiteMonitor;
+use super::leases::SiteMonitor;
 use crate::chain::{Pass, SumKey, SumName, build_chain};
 use crate::cluster::{Acceptance, ClusterState, Round, SliceCopies};
 use crate::failure_domain::find_independent_pair;
@@ -61,7 +61,7 @@ impl LiveState {
             round: round.shape.round,
             is_inherited,
             geometry: Geometry::new(&state.get_model().vector, round.shape.kind),
-            sites: SiteMonitor::new(now),
+            sites: SiteMonitor::new(round, now),
             suspects: Vec::new(),
             // A new leader does not know what its predecessor allowed, and must not discard running passes.
             runnable_group_count: if is_inherited && !round.members.is_empty() {
@@ -92,7 +92,7 @@ impl LiveState {
             if round.members[&site].is_dropped {
                 continue;
             }
-            self.sites.record_offer(site, clock);
+            self.sites.record_offer(site, clock.get_wall_time().min(round.cutoff_at_ms), clock.get_now());
             self.last_offer_at = clock.get_now();
             let group_index = round.get_group_index(site);
             if group_index < self.runnable_group_count {

@@ -10,8 +10,8 @@ mod capacity;
 mod clock;
 mod cold;
 mod copies;
-mod drops;
 mod explain;
+mod leases;
 mod live;
 mod placement;
 mod replicas;
@@ -30,7 +30,6 @@ use aggregators::Aggregators;
 use clock::Clock;
 use cold::ColdMonitor;
 use copies::Replication;
-pub use drops::{compute_absence_timeout_ms, compute_suspect_ms};
 use live::LiveState;
 use placement::PlacementTimers;
 pub use requests::is_linearizable;
@@ -41,7 +40,7 @@ pub use views::build_round_summary;
 use crate::cluster::{ClusterState, Command, Round};
 use crate::identity::Identity;
 use crate::ids::{NodeName, RoundId, SiteId, UnixMillis, Version};
-use crate::protocol::control::{Response, RoundChange};
+use crate::protocol::control::{LONG_POLL_MS, Response, RoundChange};
 use crate::protocol::view::{Explanation, NodeState, RoundState};
 
 /// The longest time between two calls of `Leader::handle_tick`.
@@ -230,7 +229,7 @@ impl Leader {
         let stalled_ms = self.clock.advance_time(now_ms);
         if let Some(live) = self.live.as_mut().filter(|_| stalled_ms > 0) {
             live.extend_deadline(stalled_ms);
-            live.sites.restart_timers(self.clock.get_now());
+            live.sites.forget_heartbeats();
         }
         self.sync_state(state);
     }
@@ -316,8 +315,13 @@ impl Leader {
         let live = self.live.as_mut().expect("a live round has a live state");
         let extension = live.review_deadline(round, &self.aggregators, now);
         let abort_reason = live.find_lost_base(round, &self.aggregators, now);
-        let limits = drops::Limits::new(state.settings.site_timeout_ms, live.deadline_at_ms, &self.clock);
-        let decisions = live.sites.evaluate_sites(round, &mut self.aggregators, &limits);
+        let limits = leases::Limits {
+            site_timeout_ms: state.settings.site_timeout_ms,
+            deadline_at_ms: live.deadline_at_ms,
+            poll_ms: LONG_POLL_MS,
+            can_accept: self.aggregators.can_replicate(),
+        };
+        let decisions = live.sites.evaluate_sites(round, &mut self.aggregators, &limits, &self.clock);
         if live.suspects != decisions.suspects {
             live.suspects = decisions.suspects;
             self.aggregators.mark_all_assignments_changed();

@@ -264,7 +264,7 @@ impl Leader {
         let round = &*state.load_round(id)?;
         let site = get_participant(round, identity)?;
         if let Some(live) = self.live.as_mut().filter(|_| round.get_site_outcome(site) == SiteOutcome::Uploading) {
-            live.sites.record_heartbeat(site, report, self.clock.get_now());
+            live.sites.record_heartbeat(site, report, &self.aggregators, self.clock.get_now());
             // A new leader learns the windows from the first reports. Replying earlier would disconnect the site.
             if may_wait && known_serial != 0 && live.is_inherited {
                 return Ok(Step::Wait(Topic::Windows));

@@ -8,6 +8,8 @@ use crate::ids::{Holder, NodeName, RoundId, RoundSet, SiteId, SliceIndex, Versio
 
 /// An aggregator reports at least this often, and at once when its sums or its applied version change.
 pub const REPORT_INTERVAL_MS: u64 = 200;
+/// A site is listed in a report once it has held up the aggregator for this long.
+pub const MIN_REPORTED_WAIT_MS: u64 = 500;
 /// The disk space that is charged for a sum's file besides its content: a header page, and padding to a whole page.
 pub const SUM_FILE_OVERHEAD_BYTES: u64 = 8192;
 
@@ -61,6 +63,8 @@ pub struct Resources {
     pub is_disk_failing: bool,
     /// The inventory lacks a file that could not be read. The next start tries it again.
     pub has_unreadable_sum: bool,
+    /// The sources of copy orders that do not answer a dial, and for how many milliseconds.
+    pub unreachable_peers: Vec<(NodeName, u64)>,
     pub memory_limit_bytes: u64,
     /// Resident memory and socket buffers. Aggregators write with direct I/O and so have no dirty pages.
     pub memory_bytes: u64,
@@ -86,8 +90,7 @@ pub struct RoundProgress {
     pub passes: Vec<PassProgress>,
     /// The folded fraction of the offered sites' bytes, for each owned slice.
     pub slices: Vec<(SliceIndex, f32)>,
-    /// The sites that hold up a pass now.
-    pub waits: Vec<SiteWait>,
+    pub leases: LeaseReport,
     /// The sites whose bytes are wrong, with the cause. They are repeated until the site is dropped.
     pub faults: Vec<(SiteId, String)>,
     pub times: TimeBreakdown,
@@ -105,15 +108,28 @@ pub struct PassProgress {
     pub done_fraction: f32,
 }
 
-/// Durations count only while the aggregator runs and the site holds credit or lacks a needed connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// One aggregator's progress leases.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaseReport {
+    /// The sites that are connected, or whose connection is needed.
+    pub expected_count: u32,
+    /// Those of them that have recently sent a block or a pong.
+    pub heard_count: u32,
+    /// The sites that hold up a pass now.
+    pub waits: Vec<SiteWait>,
+}
+
+/// Durations count only while the aggregator runs and the site's credit or connection is overdue.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SiteWait {
     pub site: SiteId,
-    pub is_connected: bool,
     /// The time since the site's last block.
     pub silent_ms: u64,
-    /// The total time in this round for which the site was overdue while the aggregator had spare capacity.
+    /// The time in this round for which the site was sending while the aggregator waited only for slow sites.
     pub lag_ms: u64,
+    /// The same while it was stalled, the wait for its next block included.
+    pub stall_ms: u64,
+    /// Without the blocks that ended a stall.
     pub delivered_bytes: u64,
 }
 
@@ -141,4 +157,6 @@ pub struct SiteReport {
     pub unreachable: Vec<NodeName>,
     /// How many targets answer.
     pub reachable_count: u32,
+    /// The time that the update takes at the site's own rate limit, or 0.
+    pub min_upload_ms: u64,
 }

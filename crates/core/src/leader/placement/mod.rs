@@ -116,7 +116,7 @@ impl Leader {
         }
         timers.next_live_balance_at = now + LIVE_BALANCE_INTERVAL_MS;
         let plan = aggregators.update_speeds().and_then(|median_rate| {
-            let live = self.live.as_ref().filter(|live| !live.sites.is_overloaded)?;
+            let live = self.live.as_ref().filter(|live| !live.sites.is_delay_common)?;
             live_balance::plan_live_balance(aggregators, shares, live, median_rate, now)
         });
         timers.gain_since = plan.as_ref().map(|_| timers.gain_since.unwrap_or(now).max(aggregators.moved_at));

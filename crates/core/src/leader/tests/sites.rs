@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::leader::Topic;
-use crate::protocol::report::SiteWait;
+use crate::protocol::report::{LeaseReport, SiteWait};
 
 impl Harness {
     /// Runs for `seconds`. `script_second` is called before each with the milliseconds that will have passed.
@@ -15,9 +15,20 @@ impl Harness {
 
     fn set_wait(&mut self, index: usize, sites: &[u64], silent_ms: u64, lag_ms: u64, delivered_bytes: u64) {
         let build_wait =
-            |&site| SiteWait { site: SiteId(site), is_connected: silent_ms == 0, silent_ms, lag_ms, delivered_bytes };
-        self.scripts[index].progress.waits = sites.iter().map(build_wait).collect();
+            |&site| SiteWait { site: SiteId(site), silent_ms, lag_ms, stall_ms: silent_ms, delivered_bytes };
+        let expected_count = self.fixture.state.sites.len() as u32;
+        let heard_count = expected_count - if silent_ms > 0 { sites.len() as u32 } else { 0 };
+        self.scripts[index].progress.leases =
+            LeaseReport { expected_count, heard_count, waits: sites.iter().map(build_wait).collect() };
         self.scripts[index].progress.share_bytes = 1_000_000_000;
+    }
+
+    fn set_waits(&mut self, sites: &[u64], silent_ms: u64, lag_ms: u64, delivered_bytes: u64) {
+        (0..self.scripts.len()).for_each(|index| self.set_wait(index, sites, silent_ms, lag_ms, delivered_bytes));
+    }
+
+    fn send_heartbeats(&mut self, sites: impl IntoIterator<Item = u64>) {
+        sites.into_iter().for_each(|site| _ = self.poll_site(site, SiteReport::default()));
     }
 
     fn has_moved_slices(&self) -> bool {
@@ -37,16 +48,34 @@ fn start_harness() -> Harness {
 
 fn build_complaint(indexes: &[usize]) -> SiteReport {
     let unreachable = indexes.iter().map(|&index| get_name(index)).collect();
-    SiteReport { bytes_sent: 0, unreachable, reachable_count: 4 - indexes.len() as u32 }
+    SiteReport { unreachable, reachable_count: 4 - indexes.len() as u32, ..SiteReport::default() }
 }
 
 #[test]
 fn suspect_silent_site_and_drop_it_at_the_timeout() {
+    for present_sites in [&[1, 3][..], &[1, 2, 3]] {
+        let mut harness = start_harness();
+        harness.run_scripted(31, |harness, elapsed_ms| {
+            if (9000..=29_000).contains(&elapsed_ms) {
+                assert_eq!(harness.get_assignment(1).round.unwrap().suspects, [SiteId(2)]);
+                assert_eq!(harness.list_drops(), []);
+            }
+            harness.send_heartbeats(present_sites.iter().copied());
+            harness.set_wait(0, &[2], elapsed_ms, 0, 0);
+        });
+        assert_eq!(harness.list_drops(), [(2, ErrorCode::DroppedSilent)]);
+    }
+}
+
+#[test]
+fn drop_a_site_that_was_lost_before_its_turn_soon_after_it() {
     let mut harness = start_harness();
-    harness.run_scripted(28, |harness, elapsed_ms| harness.set_wait(0, &[2], elapsed_ms, elapsed_ms, 0));
-    assert_eq!(harness.get_assignment(1).round.unwrap().suspects, [SiteId(2)]);
-    assert_eq!(harness.list_drops(), []);
-    harness.run_for(3000);
+    harness.run_scripted(33, |harness, elapsed_ms| {
+        harness.send_heartbeats([1, 3]);
+        if elapsed_ms > 30_000 {
+            harness.set_wait(0, &[2], elapsed_ms - 30_000, 0, 0);
+        }
+    });
     assert_eq!(harness.list_drops(), [(2, ErrorCode::DroppedSilent)]);
 }
 
@@ -63,9 +92,7 @@ fn restart_timers_and_extend_deadline_after_time_without_a_leader() {
     let deadline_at_ms = harness.fixture.get_round().deadline_at_ms;
     harness.fixture.now_ms += 120_000;
     harness.replace_leader();
-    harness.run_scripted(20, |harness, elapsed_ms| {
-        harness.set_wait(0, &[2], 120_000 + elapsed_ms, 120_000 + elapsed_ms, 1)
-    });
+    harness.run_scripted(20, |harness, elapsed_ms| harness.set_waits(&[2], 120_000 + elapsed_ms, 0, 1));
     assert_eq!(harness.list_drops(), []);
     assert!(harness.fixture.get_round().deadline_at_ms >= deadline_at_ms + 120_000);
 }
@@ -76,22 +103,52 @@ fn drop_only_the_site_whose_own_rate_misses_the_deadline() {
     for (bytes_per_second, expected) in [(2_000_000, vec![]), (1_000_000, vec![(2, ErrorCode::DroppedSlow)])] {
         let mut harness = start_harness();
         harness.run_scripted(40, |harness, elapsed_ms| {
-            harness.set_wait(0, &[2], 0, elapsed_ms, bytes_per_second * elapsed_ms / 1000);
+            harness.set_waits(&[2], 0, elapsed_ms, bytes_per_second * elapsed_ms / 1000);
         });
         assert_eq!(harness.list_drops(), expected);
     }
 }
 
-/// One block in flight is a large part of this share, so the decisions comes later than for a large one.
 #[test]
 fn drop_a_slow_site_with_a_small_share_by_the_deadline() {
     for (bytes_per_second, seconds, expected) in [(2000, 499, vec![]), (1000, 601, vec![(2, ErrorCode::DroppedSlow)])] {
         let mut harness = start_harness();
         harness.run_scripted(seconds, |harness, elapsed_ms| {
-            harness.set_wait(0, &[2], 0, elapsed_ms, bytes_per_second * elapsed_ms / 1000);
-            harness.scripts[0].progress.share_bytes = 1_000_000;
+            harness.set_waits(&[2], 0, elapsed_ms, bytes_per_second * elapsed_ms / 1000);
+            harness.scripts.iter_mut().for_each(|script| script.progress.share_bytes = 1_000_000);
         });
         assert_eq!(harness.list_drops(), expected);
+    }
+}
+
+#[test]
+fn move_slices_instead_of_dropping_a_site_that_is_slow_at_one_aggregator() {
+    let mut harness = start_harness();
+    harness.run_scripted(640, |harness, elapsed_ms| harness.set_wait(0, &[2], 0, elapsed_ms, elapsed_ms));
+    assert_eq!((harness.list_drops(), harness.count_slices()[0]), (vec![], 0));
+}
+
+#[test]
+fn drop_sites_whose_own_rate_limits_miss_the_deadline() {
+    let mut harness = start_harness();
+    harness.run_scripted(601, |harness, _| {
+        for (site, min_upload_ms) in [(1, 590_000), (2, 610_000), (3, 610_000)] {
+            harness.poll_site(site, SiteReport { min_upload_ms, ..SiteReport::default() });
+        }
+    });
+    assert_eq!(harness.list_drops(), [2, 3].map(|site| (site, ErrorCode::DroppedSlow)));
+}
+
+#[test]
+fn move_slices_of_aggregator_that_two_others_cannot_dial() {
+    for (peer_count, expected_slice_count) in [(1, 1), (2, 0)] {
+        let mut harness = start_harness();
+        harness.run_scripted(4, |harness, elapsed_ms| {
+            for script in &mut harness.scripts[..peer_count] {
+                script.resources.unreachable_peers = vec![(get_name(3), elapsed_ms)];
+            }
+        });
+        assert_eq!(harness.count_slices()[3], expected_slice_count);
     }
 }
 
@@ -109,7 +166,7 @@ fn run_with_complaints(sites: &[u64], indexes: &[usize]) -> Harness {
         for site in 1..=3 {
             harness.poll_site(site, build_complaint(if sites.contains(&site) { indexes } else { &[] }));
         }
-        indexes.iter().for_each(|&index| harness.set_wait(index, sites, elapsed_ms, elapsed_ms, 0));
+        indexes.iter().for_each(|&index| harness.set_wait(index, sites, elapsed_ms, 0, 0));
     });
     harness
 }
@@ -187,13 +244,13 @@ fn run_with_many_complaints(is_changing: bool) -> Harness {
         let get_first_index = |site: u64| (site + shift) as usize % 4 * 2;
         for site in 1..=40 {
             let unreachable = [0, 1].map(|offset| get_name(get_first_index(site) + offset)).into();
-            harness.poll_site(site, SiteReport { bytes_sent: 0, unreachable, reachable_count: 6 });
+            harness.poll_site(site, SiteReport { unreachable, reachable_count: 6, ..SiteReport::default() });
         }
         for index in 0..8 {
             // While complaints change, the aggregators keep waiting for every site.
             let sites: Vec<u64> =
                 (1..=40).filter(|&site| is_changing || get_first_index(site) == index / 2 * 2).collect();
-            harness.set_wait(index, &sites, elapsed_ms, elapsed_ms, 0);
+            harness.set_wait(index, &sites, elapsed_ms, 0, 0);
         }
     });
     harness
@@ -211,37 +268,30 @@ fn act_on_many_complaints_that_persist() {
 }
 
 #[test]
-fn drop_many_silent_sites_only_if_their_heartbeats_stop() {
-    for (has_heartbeats, expected_count) in [(true, 0), (false, 20)] {
-        let mut harness = Harness::new(40, 4, 4);
-        harness.start_round(None);
-        let sites: Vec<u64> = (1..=20).collect();
-        harness.run_scripted(if has_heartbeats { 100 } else { 32 }, |harness, elapsed_ms| {
-            for &site in sites.iter().filter(|_| has_heartbeats) {
-                harness.poll_site(site, SiteReport::default());
-            }
-            harness.set_wait(0, &sites, elapsed_ms, elapsed_ms, 0);
-        });
-        assert_eq!(harness.list_drops().len(), expected_count);
+fn drop_silent_sites_later_when_they_are_the_majority() {
+    for (silent_count, timeout_ms) in [(20, 30_000), (30, 120_000), (40, 120_000)] {
+        for has_heartbeats in [false, true] {
+            let mut harness = Harness::new(41, 4, 4);
+            harness.start_round(None);
+            let sites: Vec<u64> = (1..=silent_count).collect();
+            harness.run_scripted(timeout_ms / 1000 + 2, |harness, elapsed_ms| {
+                assert!(elapsed_ms > timeout_ms * 9 / 10 || harness.list_drops().is_empty(), "{elapsed_ms} ms");
+                harness.send_heartbeats(if has_heartbeats { 1 } else { silent_count + 1 }..=41);
+                harness.set_wait(0, &sites, elapsed_ms, 0, 0);
+            });
+            assert_eq!(harness.list_drops().len(), sites.len());
+        }
     }
 }
 
 #[test]
-fn drop_many_connected_sites_that_hang_for_several_timeouts() {
-    for (seconds, is_sending_elsewhere, expected_count) in [(120, false, 0), (170, false, 20), (170, true, 0)] {
-        let mut harness = Harness::new(40, 4, 4);
-        harness.start_round(None);
-        let sites: Vec<u64> = (1..=20).collect();
-        harness.run_scripted(seconds, |harness, elapsed_ms| {
-            let bytes_sent = if is_sending_elsewhere { elapsed_ms / 60_000 } else { 0 };
-            for &site in &sites {
-                harness.poll_site(site, SiteReport { bytes_sent, ..build_complaint(&[]) });
-            }
-            harness.set_wait(0, &sites, elapsed_ms, elapsed_ms, 0);
-            harness.scripts[0].progress.waits.iter_mut().for_each(|wait| wait.is_connected = true);
-        });
-        assert_eq!(harness.list_drops().len(), expected_count, "seconds={seconds}");
-    }
+fn keep_a_site_that_sends_to_other_aggregators() {
+    let mut harness = start_harness();
+    harness.run_scripted(170, |harness, elapsed_ms| {
+        harness.poll_site(2, SiteReport { bytes_sent: elapsed_ms / 20_000, ..build_complaint(&[]) });
+        harness.set_wait(0, &[2], elapsed_ms, 0, 0);
+    });
+    assert_eq!(harness.list_drops(), []);
 }
 
 #[test]

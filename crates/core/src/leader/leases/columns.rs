@@ -1,0 +1,126 @@
+//! One aggregator's leases with all sites and with the other aggregators: whether it is unreachable.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{Limits, SiteRecord, compute_charge_ms, is_hearing_others};
+use crate::ids::SiteId;
+use crate::leader::aggregators::{Aggregator, AggregatorIndex, Aggregators};
+
+/// Complaints about an aggregator must last this long while it is up, which outlasts a reconnection.
+const COLUMN_TIMEOUT_MS: u64 = 3000;
+/// How often in one round an unreachable aggregator may be tried again, in exchange for one that is unreachable now.
+const MAX_EXCHANGE_COUNT: u32 = 4;
+
+#[derive(Default)]
+pub(super) struct Columns {
+    /// The aggregators that will be excluded if the complaints about them last.
+    expiring: BTreeSet<AggregatorIndex>,
+    exchange_count: u32,
+}
+
+/// For how long each complaint about one aggregator has lasted.
+#[derive(Default)]
+struct Complaints {
+    site_ages_ms: Vec<u64>,
+    peer_ages_ms: Vec<u64>,
+}
+
+/// Returns for how long `count` of the complaints have lasted.
+fn find_common_age_ms(ages_ms: &mut [u64], count: usize) -> Option<u64> {
+    let index = ages_ms.len().checked_sub(count)?;
+    Some(*ages_ms.select_nth_unstable(index).1)
+}
+
+fn collect_complaints(
+    records: &BTreeMap<SiteId, SiteRecord>,
+    aggregators: &Aggregators,
+    limits: &Limits,
+    now: u64,
+) -> BTreeMap<AggregatorIndex, Complaints> {
+    let mut complaints: BTreeMap<AggregatorIndex, Complaints> = BTreeMap::new();
+    // A site that reaches none of several aggregators says nothing about any one of them.
+    let is_witness = |record: &SiteRecord| record.reachable_count > 0 || record.complaints.len() == 1;
+    for (&site, record) in records.iter().filter(|(_, record)| record.is_present(limits, now) && is_witness(record)) {
+        for (&index, since) in record.complaints.iter().filter(|(index, _)| aggregators[**index].is_target_of(site)) {
+            complaints.entry(index).or_default().site_ages_ms.push(now - since);
+        }
+    }
+    let working = aggregators.iterate_entries().filter(|(_, aggregator)| aggregator.is_up());
+    for (name, age_ms) in
+        working.flat_map(|(_, peer)| &peer.resources).flat_map(|resources| &resources.unreachable_peers)
+    {
+        if let Some(index) = aggregators.find_index(name) {
+            complaints.entry(index).or_default().peer_ages_ms.push(*age_ms);
+        }
+    }
+    complaints.retain(|&index, _| aggregators[index].can_own());
+    complaints
+}
+
+impl Columns {
+    pub fn is_expiring(&self, index: AggregatorIndex) -> bool {
+        self.expiring.contains(&index)
+    }
+
+    /// Excludes the aggregators that two sites or two other aggregators cannot reach, or one if no other does.
+    pub fn exclude_expired(
+        &mut self,
+        records: &BTreeMap<SiteId, SiteRecord>,
+        aggregators: &mut Aggregators,
+        limits: &Limits,
+        now: u64,
+    ) {
+        let complaints = collect_complaints(records, aggregators, limits, now);
+        let working_count = aggregators.count_matching(Aggregator::can_own);
+        let are_others_reached = is_hearing_others(working_count - complaints.len(), working_count);
+        let peer_count = if aggregators.count_matching(Aggregator::can_store) > 2 { 2 } else { 1 };
+        self.expiring.clear();
+        for (index, Complaints { mut site_ages_ms, mut peer_ages_ms }) in complaints {
+            let aggregator = &aggregators[index];
+            let leases = aggregator.progress.as_ref().map(|progress| &progress.leases);
+            let is_reached = leases.is_none_or(|leases| leases.heard_count > 0 || leases.expected_count == 0);
+            let site_age_ms = find_common_age_ms(&mut site_ages_ms, if is_reached { 2 } else { 1 });
+            let Some(age_ms) = site_age_ms.max(find_common_age_ms(&mut peer_ages_ms, peer_count)) else { continue };
+            let age_ms = age_ms.min(now - aggregator.responsive_since);
+            if compute_charge_ms(age_ms, are_others_reached) < COLUMN_TIMEOUT_MS {
+                self.expiring.insert(index);
+                continue;
+            }
+            let (site_count, peer_count) = (site_ages_ms.len(), peer_ages_ms.len());
+            let cause = format!("{site_count} sites and {peer_count} aggregators have not reached it for {age_ms} ms");
+            if !aggregators.mark_unreachable(index, &cause) && self.exchange_count < MAX_EXCHANGE_COUNT {
+                let excluded = aggregators.iterate_entries_mut().find(|(_, entry)| is_excluded(entry));
+                if let Some((_, excluded)) = excluded {
+                    (excluded.is_unreachable, excluded.responsive_since) = (false, now);
+                    aggregators.exclude_aggregator(index, &cause);
+                    self.exchange_count += 1;
+                }
+            }
+        }
+    }
+}
+
+fn is_excluded(aggregator: &Aggregator) -> bool {
+    aggregator.is_unreachable && aggregator.can_store()
+}
+
+impl Aggregators {
+    fn count_matching(&self, predicate: fn(&Aggregator) -> bool) -> usize {
+        self.iterate_entries().filter(|(_, aggregator)| predicate(aggregator)).count()
+    }
+
+    /// At most half of the aggregators are excluded, so that a few badly connected sites cannot stop the cluster.
+    /// Returns whether this one is.
+    pub(in crate::leader) fn mark_unreachable(&mut self, index: AggregatorIndex, cause: &str) -> bool {
+        let can_exclude = self.count_matching(Aggregator::can_own) > self.count_matching(is_excluded) + 1;
+        if can_exclude && !self[index].is_unreachable {
+            self.exclude_aggregator(index, cause);
+        }
+        self[index].is_unreachable
+    }
+
+    fn exclude_aggregator(&mut self, index: AggregatorIndex, cause: &str) {
+        self[index].is_unreachable = true;
+        self.log_messages.push(format!("{} is unreachable for the rest of the round: {cause}", self[index].spec.name));
+    }
+}

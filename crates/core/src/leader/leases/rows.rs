@@ -1,0 +1,167 @@
+//! One site's leases with all aggregators: whether it is a suspect, silent or too slow.
+
+use std::collections::BTreeMap;
+
+use super::columns::Columns;
+use super::{Limits, SiteRecord, compute_charge_ms, is_hearing_others};
+use crate::cluster::Round;
+use crate::error::ErrorCode;
+use crate::ids::SiteId;
+use crate::leader::aggregators::{AggregatorIndex, Aggregators};
+use crate::leader::clock::Clock;
+use crate::protocol::report::{LeaseReport, MIN_REPORTED_WAIT_MS, SiteWait};
+
+/// The least `site_timeout` for a site without heartbeats. A healthy site loses a few seconds to each lost poll.
+const MIN_ABSENT_TIMEOUT_MS: u64 = 5000;
+/// The least one for a site whose heartbeat arrives, so that it can report an unreachable aggregator first, and for a
+/// site that has yet to find this leader.
+const MIN_PRESENT_TIMEOUT_MS: u64 = 10_000;
+/// A site that has lost only the leader sends its next block within this time.
+const MIN_GONE_SILENCE_MS: u64 = 2000;
+/// A site is a suspect after `site_timeout` divided by this.
+const SUSPECT_DIVISOR: u64 = 4;
+/// Before the deadline, a site is too slow only if it needs this many times the time that it has.
+const SLOW_MARGIN: f64 = 1.5;
+/// Older waits describe an aggregator that may have stopped.
+const MAX_REPORT_AGE_MS: u64 = 1000;
+
+impl LeaseReport {
+    pub(super) fn is_hearing_others(&self) -> bool {
+        is_hearing_others(self.heard_count as usize, self.expected_count as usize)
+    }
+}
+
+/// What the aggregators that wait for a site report about it.
+#[derive(Default)]
+pub(super) struct Row {
+    /// The longest charged silence, and the aggregator that observed it.
+    pub silent_ms: u64,
+    waiter: Option<AggregatorIndex>,
+    /// The longest silence, charged or not.
+    observed_silent_ms: u64,
+    /// The longest time for which it has held up an aggregator.
+    pub lag_ms: u64,
+    /// At how many aggregators it misses the deadline.
+    late_count: usize,
+    /// One of those that still waits a whole `site_timeout` after the deadline.
+    pub blocked_index: Option<AggregatorIndex>,
+}
+
+pub(super) struct Review<'a> {
+    pub round: &'a Round,
+    pub aggregators: &'a Aggregators,
+    pub limits: &'a Limits,
+    pub clock: &'a Clock,
+    /// Since the previous review.
+    pub elapsed_ms: u64,
+}
+
+impl Review<'_> {
+    pub fn collect_rows(&self, records: &BTreeMap<SiteId, SiteRecord>, columns: &Columns) -> BTreeMap<SiteId, Row> {
+        let (now, overtime_ms) = (self.clock.get_now(), self.get_overtime_ms());
+        let mut rows: BTreeMap<SiteId, Row> = BTreeMap::new();
+        for (index, aggregator) in self.aggregators.iterate_entries() {
+            let is_recent = now - aggregator.reported_at <= MAX_REPORT_AGE_MS;
+            let Some(progress) = aggregator.get_active_progress().filter(|_| is_recent) else { continue };
+            let leases = &progress.leases;
+            // Dropping most sites for a broken network would abort a round that can still meet its deadline.
+            let is_cut_off = leases.expected_count > (2 * leases.heard_count).max(1) && overtime_ms.is_none();
+            for wait in leases.waits.iter().filter(|wait| aggregator.is_target_of(wait.site)) {
+                let Some(record) = records.get(&wait.site) else { continue };
+                let mut silent_ms = wait.silent_ms.min(now - aggregator.responsive_since);
+                let elapsed_ms = if record.silent_ms.is_some() { self.elapsed_ms } else { MIN_REPORTED_WAIT_MS };
+                let charge_ms = if !record.complaints.contains_key(&index) {
+                    // A site with a slow uplink or CPU can be busy with the other aggregators.
+                    silent_ms = silent_ms.min(now - record.progressed_at);
+                    compute_charge_ms(elapsed_ms, leases.is_hearing_others())
+                } else if record.is_present(self.limits, now) && (is_cut_off || columns.is_expiring(index)) {
+                    0
+                } else {
+                    compute_charge_ms(elapsed_ms, leases.is_hearing_others() && leases.heard_count > 0)
+                };
+
+                let row = rows.entry(wait.site).or_default();
+                row.observed_silent_ms = row.observed_silent_ms.max(silent_ms);
+                silent_ms = silent_ms.min(record.silent_ms.unwrap_or(0) + charge_ms);
+                if silent_ms >= row.silent_ms {
+                    (row.silent_ms, row.waiter) = (silent_ms, Some(index));
+                }
+                row.lag_ms = row.lag_ms.max(wait.lag_ms + wait.stall_ms).max(silent_ms);
+                if self.is_missing_deadline(record, wait, progress.share_bytes) && self.limits.can_accept {
+                    row.late_count += 1;
+                    let is_blocked = overtime_ms.is_some_and(|time| time.min(wait.lag_ms) >= self.get_timeout_ms());
+                    row.blocked_index = row.blocked_index.or(is_blocked.then_some(index));
+                }
+            }
+        }
+        // Sites that all limit their own rate hold up no aggregator more than the others do.
+        for (&site, _) in records.iter().filter(|(_, record)| self.is_limited_beyond_deadline(record)) {
+            rows.entry(site).or_default();
+        }
+        rows
+    }
+
+    /// Returns the time since the deadline.
+    fn get_overtime_ms(&self) -> Option<u64> {
+        self.clock.get_wall_time().checked_sub(self.limits.deadline_at_ms)
+    }
+
+    /// Returns the time from the site's offer to the deadline.
+    fn get_available_ms(&self, record: &SiteRecord) -> u64 {
+        self.limits.deadline_at_ms.saturating_sub(record.offered_at_ms.unwrap_or(self.round.opened_at_ms))
+    }
+
+    fn get_timeout_ms(&self) -> u64 {
+        self.limits.site_timeout_ms.max(MIN_PRESENT_TIMEOUT_MS)
+    }
+
+    fn is_limited_beyond_deadline(&self, record: &SiteRecord) -> bool {
+        self.get_overtime_ms().is_some() && record.min_upload_ms > Some(self.get_available_ms(record))
+    }
+
+    /// Compares the time that the site takes by its own fault with the time that it has.
+    fn is_missing_deadline(&self, record: &SiteRecord, wait: &SiteWait, share_bytes: u64) -> bool {
+        let timeout_ms = self.limits.site_timeout_ms;
+        let available_ms = self.get_available_ms(record).max(MIN_REPORTED_WAIT_MS);
+        let needed_ms = wait.lag_ms as f64 * share_bytes as f64 / wait.delivered_bytes.max(1) as f64;
+        let Some(overtime_ms) = self.get_overtime_ms() else {
+            return wait.lag_ms >= timeout_ms && needed_ms > SLOW_MARGIN * available_ms as f64;
+        };
+        // A site that was sending at the deadline is late because of the cluster, and may still stall for a timeout.
+        let allowance_ms = if wait.silent_ms > overtime_ms { 0 } else { timeout_ms };
+        (wait.lag_ms >= timeout_ms.min(available_ms / 2) && needed_ms > available_ms as f64)
+            || wait.lag_ms + wait.stall_ms > available_ms.saturating_add(allowance_ms)
+    }
+
+    pub fn is_suspect(&self, record: &SiteRecord, row: &Row) -> bool {
+        let absent_ms = if record.is_present(self.limits, self.clock.get_now()) { 0 } else { record.absent_ms };
+        row.silent_ms >= MIN_REPORTED_WAIT_MS
+            && row.silent_ms.max(absent_ms) >= self.limits.site_timeout_ms / SUSPECT_DIVISOR
+    }
+
+    /// Returns why the site is dropped, if it is.
+    pub fn find_expiry(&self, record: &SiteRecord, row: &Row) -> Option<(ErrorCode, String)> {
+        let timeout_ms = self.limits.site_timeout_ms;
+        let min_absent_ms = if record.heartbeat_at.is_some() { MIN_ABSENT_TIMEOUT_MS } else { MIN_PRESENT_TIMEOUT_MS };
+        // The lease of a site that was lost before its turn has run since its last heartbeat.
+        let is_gone =
+            record.absent_ms >= timeout_ms.max(min_absent_ms) && row.observed_silent_ms >= MIN_GONE_SILENCE_MS;
+        if is_gone || row.silent_ms >= self.get_timeout_ms() {
+            return Some(match row.waiter.filter(|index| !is_gone && record.complaints.contains_key(index)) {
+                Some(index) => {
+                    let spec = &self.aggregators[index].spec;
+                    (ErrorCode::DroppedUnreachable, format!("it cannot reach {} at {}", spec.name, spec.public_address))
+                }
+                None => (ErrorCode::DroppedSilent, format!("it sent nothing for site_timeout ({timeout_ms} ms)")),
+            });
+        }
+        let count_owners = || self.aggregators.iterate_entries().filter(|(_, entry)| !entry.slices.is_empty()).count();
+        let is_late = row.late_count > 0 && 2 * row.late_count > count_owners();
+        (is_late || self.is_limited_beyond_deadline(record)).then(|| {
+            let available_ms = self.get_available_ms(record);
+            let cause =
+                format!("at its own rate it needs more than the {available_ms} ms from its offer to the deadline");
+            (ErrorCode::DroppedSlow, cause)
+        })
+    }
+}
