@@ -4,12 +4,14 @@ from pathlib import Path
 from typing import Self, final
 
 from shardfold._progress import PollCallback
+from shardfold._ranks import RankArguments
 from shardfold._tensors import TensorView
 
 __version__: str
 FLAT_TENSOR_NAME: str
 
 def run_command_line(self_command: list[str], arguments: list[str], host_bytes: int) -> int: ...
+def generate_rank_credentials() -> str: ...
 
 @final
 class TensorSet:
@@ -31,13 +33,15 @@ class Client:
     @property
     def site(self) -> int | None: ...
     def call(self, call: str, on_poll: PollCallback | None) -> str: ...
-    def upload(self, source: Path | TensorSet, options: str, on_poll: PollCallback | None) -> str: ...
+    def upload(
+        self, source: Path | TensorSet | RankArguments, options: str, on_poll: PollCallback | None
+    ) -> str: ...
     def check_output(self, output: str, on_poll: PollCallback | None) -> None: ...
     def find_result(self, selector: str, on_poll: PollCallback | None) -> RoundResult: ...
     def download(
         self,
         result: RoundResult,
-        target: str | TensorSet,
+        target: str | TensorSet | RankArguments,
         max_rate: str | None,
         on_poll: PollCallback | None,
     ) -> None: ...

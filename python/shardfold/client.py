@@ -3,13 +3,14 @@
 import json
 import os
 from collections.abc import Callable, Iterable, Mapping
-from contextlib import suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 from operator import index
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self, TypeAlias, TypeVar, cast
 
 from shardfold import _native
 from shardfold._progress import ProgressOption, build_timeout_check, report_progress
+from shardfold._ranks import Collective, RankArguments, start_collective
 from shardfold._tensors import (
     PICKLE_SUFFIXES,
     FilePath,
@@ -37,6 +38,7 @@ from shardfold.views import (
 if TYPE_CHECKING:
     import torch
     from numpy.typing import NDArray
+    from torch.distributed import ProcessGroup
 
 Duration: TypeAlias = float | str
 """Seconds, or text such as "5m"."""
@@ -120,11 +122,25 @@ class Client:
         return json.loads(self._get_native().call(_encode_arguments({name: arguments}), check_timeout))
 
     def _upload(
-        self, update: Update, progress: ProgressOption, description: str, **options: object
+        self,
+        update: Update,
+        group: "ProcessGroup | None",
+        progress: ProgressOption,
+        description: str,
+        weight: object = 1,
+        **options: object,
     ) -> Receipt:
-        source = convert_update(update)
-        with report_progress(progress, description) as on_poll:
-            receipt = self._get_native().upload(source, _encode_arguments(options), on_poll)
+        def encode_options() -> str:
+            return _encode_arguments({**options, "weight": _convert_weight(weight)})
+
+        opening: AbstractContextManager[Path | _native.TensorSet | RankArguments]
+        if collective := start_collective(update, group):
+            collective.check_equal_arguments(encode_options)
+            opening = collective.connect_ranks(collective.view_parts(is_target=False))
+        else:
+            opening = nullcontext(convert_update(update))
+        with opening as source, report_progress(progress, description) as on_poll:
+            receipt = self._get_native().upload(source, encode_options(), on_poll)
         return cast(Receipt, json.loads(receipt))
 
     def submit(
@@ -137,21 +153,26 @@ class Client:
         max_rate: Rate | None = None,
         until: Literal["accepted", "committed"] = "committed",
         progress: ProgressOption = None,
+        group: "ProcessGroup | None" = None,
     ) -> Receipt:
         """Offers `update` to `round`, uploads it, and returns once it is accepted or committed.
 
         `update` is a path, a mapping of arrays or tensors such as a state dict, or one flat vector. Tensors
         in host memory are read in place and must not change until the call returns. Calling again with the
         same update resumes the upload or reports its outcome.
+
+        With DTensors or a `group`, every rank of the site makes this call with its own state dict and equal
+        other arguments. `max_rate` then limits each rank.
         """
         if round is None:
             raise build_argument_error("round=None; expected the number of an open round")
         return self._upload(
             update,
+            group,
             progress,
             f"submit round {round}",
             round=round,
-            weight=_convert_weight(weight),
+            weight=weight,
             base=base,
             max_rate=_format_rate(max_rate),
             until=until,
@@ -168,10 +189,26 @@ class Client:
         check_timeout = build_timeout_check(timeout, "committed round")
         return self._get_native().find_result(_encode_arguments(selector), check_timeout)
 
+    def _find_common_result(
+        self, collective: Collective, round: int | None, after: int | None, timeout: float | None
+    ) -> _native.RoundResult:
+        """A round can commit between two ranks' lookups, so all ranks take the latest that any found."""
+        collective.check_equal_arguments(lambda: _encode_arguments({"round": round, "after": after}))
+        results: dict[int | None, _native.RoundResult] = {}
+
+        def find_round(round: int | None, after: int | None) -> int:
+            result = results.get(round) or self._find_result(round, after, timeout)
+            results[result.round] = result
+            return result.round
+
+        latest_round = max(collective.gather_results(lambda: find_round(round, after)))
+        collective.gather_results(lambda: find_round(latest_round, None))
+        return results[latest_round]
+
     def _download(
         self,
         result: _native.RoundResult,
-        target: str | _native.TensorSet,
+        target: str | _native.TensorSet | RankArguments,
         max_rate: Rate | None,
         progress: ProgressOption,
     ) -> int:
@@ -211,6 +248,7 @@ class Client:
         timeout: float | None = None,
         max_rate: Rate | None = None,
         progress: ProgressOption = None,
+        group: "ProcessGroup | None" = None,
     ) -> int:
         """Like `fetch`, but overwrites `target`, such as `model.state_dict()`, in place.
 
@@ -218,11 +256,21 @@ class Client:
         write, `target` holds a mix of old and unverified values until a later fetch succeeds; the exception
         then has a note that says so. Names, shapes and dtypes are checked before the first write, and
         nothing is written after the call ends.
+
+        With DTensors or a `group`, the call is collective, as in `submit`.
         """
-        tensors = HostTensors(target, is_target=True)
-        result = self._find_result(round, after, timeout)
+        opening: AbstractContextManager[_native.TensorSet | RankArguments]
+        if collective := start_collective(target, group):
+            tensors = collective.view_parts(is_target=True)
+            result = self._find_common_result(collective, round, after, timeout)
+            opening = collective.connect_ranks(tensors)
+        else:
+            tensors = HostTensors(target, is_target=True)
+            result = self._find_result(round, after, timeout)
+            opening = nullcontext(tensors.native)
         try:
-            self._download(result, tensors.native, max_rate, progress)
+            with opening as native_target:
+                self._download(result, native_target, max_rate, progress)
             tensors.copy_buffers_to_devices()
         except BaseException as error:
             if tensors.native.is_modified:
@@ -303,11 +351,16 @@ class Operator(Client):
     """An operator's connection. It can also fetch. An option that is None has the command's default."""
 
     def publish(
-        self, model: Update, *, max_rate: Rate | None = None, progress: ProgressOption = None
+        self,
+        model: Update,
+        *,
+        max_rate: Rate | None = None,
+        progress: ProgressOption = None,
+        group: "ProcessGroup | None" = None,
     ) -> Receipt:
-        """Commits `model`, bit for bit, as the next round."""
+        """Commits `model`, bit for bit, as the next round. It can be collective, as `submit` can."""
         return self._upload(
-            model, progress, "publish", weight=1, max_rate=_format_rate(max_rate), until="committed"
+            model, group, progress, "publish", max_rate=_format_rate(max_rate), until="committed"
         )
 
     def open_round(

@@ -7,7 +7,7 @@ use std::time::Duration;
 use pyo3::prelude::*;
 use serde::Deserialize;
 use serde_json::json;
-use shardfold_client::{FetchOptions, Progress, SubmitOptions, Until, Update, bind_targets};
+use shardfold_client::{FetchOptions, Progress, SubmitOptions, Until, Update, WritableTensor, bind_targets};
 use shardfold_config::{Profile, parse_duration, parse_rate};
 use shardfold_core::error::Result;
 use shardfold_core::identity::Identity;
@@ -17,6 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::calls::{describe_tensors, run_call};
 use crate::errors::{convert_error, parse_arguments};
+use crate::ranks::RankArguments;
 use crate::tensors::{Lease, TensorSet};
 
 /// How often a waiting thread takes the GIL to handle signals and report progress.
@@ -30,6 +31,16 @@ enum Location<'py> {
     Path(PathBuf),
 }
 
+#[derive(FromPyObject)]
+enum Participant<'py> {
+    Process(Location<'py>),
+    Rank(RankArguments<'py>),
+}
+
+fn convert_to_update(tensors: Vec<WritableTensor>) -> Update {
+    Update::Tensors(tensors.into_iter().map(|(tensor, _)| tensor).collect())
+}
+
 impl Location<'_> {
     /// The update can be read while the returned lease exists.
     fn build_update(&self) -> (Update, Option<Lease<'_>>) {
@@ -37,7 +48,7 @@ impl Location<'_> {
             Self::Path(path) => (Update::Path(path.clone()), None),
             Self::Memory(set) => {
                 let lease = set.get().acquire_lease();
-                (Update::Tensors(lease.build_tensors().into_iter().map(|(tensor, _)| tensor).collect()), Some(lease))
+                (convert_to_update(lease.build_tensors()), Some(lease))
             }
         }
     }
@@ -124,21 +135,31 @@ impl Client {
     fn upload(
         &self,
         py: Python<'_>,
-        source: Location<'_>,
+        source: Participant<'_>,
         options: &str,
         on_poll: PollCallback<'_>,
     ) -> PyResult<String> {
         let UploadArguments { round, weight, base, max_rate, until } = parse_arguments(options)?;
         let options = SubmitOptions { weight, base, max_rate: parse_max_rate(max_rate)?, until, ..Default::default() };
         let (client, progress) = (self.clone_client(), options.progress.clone());
-        let (update, _lease) = source.build_update();
-        let future = async move {
+        let upload = move |client: shardfold_client::Client, update| async move {
             match round {
                 Some(round) => client.submit(round, update, &options).await,
                 None => client.publish(update, &options).await,
             }
         };
-        Ok(json!(self.wait_for_future(py, future, &progress, on_poll)?).to_string())
+        let receipt = match source {
+            Participant::Process(location) => {
+                let (update, _lease) = location.build_update();
+                self.wait_for_future(py, upload(client, update), &progress, on_poll)?
+            }
+            Participant::Rank(arguments) => {
+                let (rank, _lease) = arguments.build_rank()?;
+                let call = |client, tensors| upload(client, convert_to_update(tensors));
+                self.wait_for_future(py, async move { client.run_collective(rank, call).await }, &progress, on_poll)?
+            }
+        };
+        Ok(json!(receipt).to_string())
     }
 
     fn check_output(&self, py: Python<'_>, output: PathBuf, on_poll: PollCallback<'_>) -> PyResult<()> {
@@ -157,18 +178,25 @@ impl Client {
         &self,
         py: Python<'_>,
         result: &RoundResult,
-        target: Location<'_>,
+        target: Participant<'_>,
         max_rate: Option<String>,
         on_poll: PollCallback<'_>,
     ) -> PyResult<()> {
         let options = FetchOptions { max_rate: parse_max_rate(max_rate)?, progress: Progress::default() };
         let (client, result, progress) = (self.clone_client(), result.0.clone(), options.progress.clone());
         match target {
-            Location::Path(path) => {
+            Participant::Rank(arguments) => {
+                let (rank, _lease) = arguments.build_rank()?;
+                let call = |client: shardfold_client::Client, tensors| async move {
+                    client.fetch_to_sink(&result, bind_targets(tensors, &result.layout)?, &options).await
+                };
+                self.wait_for_future(py, async move { client.run_collective(rank, call).await }, &progress, on_poll)
+            }
+            Participant::Process(Location::Path(path)) => {
                 let future = async move { client.fetch_to_path(&result, &path, &options).await };
                 self.wait_for_future(py, future, &progress, on_poll)
             }
-            Location::Memory(set) => {
+            Participant::Process(Location::Memory(set)) => {
                 let lease = set.get().acquire_lease();
                 let sink = bind_targets(lease.build_tensors(), &result.layout).map_err(convert_error)?;
                 let future = async move { client.fetch_to_sink(&result, sink, &options).await };

@@ -3,6 +3,7 @@
 mod calls;
 mod client;
 mod errors;
+mod ranks;
 mod strided;
 mod tensors;
 
@@ -24,6 +25,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
     module.add("FLAT_TENSOR_NAME", shardfold_client::FLAT_TENSOR_NAME)?;
     module.add_function(wrap_pyfunction!(run_command_line, module)?)?;
+    module.add_function(wrap_pyfunction!(ranks::generate_rank_credentials, module)?)?;
     module.add_class::<client::Client>()?;
     module.add_class::<client::RoundResult>()?;
     module.add_class::<tensors::TensorSet>()

@@ -17,6 +17,7 @@ use tokio::sync::OnceCell;
 
 use crate::files::TensorSet;
 use crate::parallel::run_blocking;
+use crate::ranks::RankGroup;
 use crate::source::{RangeSource, Update};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -33,6 +34,8 @@ pub struct Client {
     pub(crate) timeout: Duration,
     /// Distinguishes this identity in this cluster from all others on the machine.
     pub(crate) profile_id: Digest,
+    /// Set during a collective call.
+    pub(crate) ranks: Option<Arc<RankGroup>>,
     vector: Arc<OnceCell<Arc<VectorSpec>>>,
     layout: Arc<OnceCell<Arc<Layout>>>,
 }
@@ -73,7 +76,15 @@ impl Client {
             profile.credentials.ca_certificate.as_bytes(),
             tls.get_identity().to_string().as_bytes(),
         ]);
-        Ok(Self { tls, control, profile_id, timeout: DEFAULT_TIMEOUT, vector: Arc::default(), layout: Arc::default() })
+        Ok(Self {
+            tls,
+            control,
+            profile_id,
+            timeout: DEFAULT_TIMEOUT,
+            ranks: None,
+            vector: Arc::default(),
+            layout: Arc::default(),
+        })
     }
 
     /// Sets how long a call waits for a leader, or a fetch for a holder, before it fails with `Unavailable`.

@@ -129,7 +129,7 @@ impl Client {
         let geometry = Arc::new(Geometry::new(&*self.get_vector().await?, result.download.kind));
         let holders = Arc::new(Holders::new(self.clone(), result.download.clone()));
         let downloading = async {
-            let mut slices: Vec<_> = geometry.iterate_slices().collect();
+            let mut slices: Vec<_> = geometry.iterate_slices().filter(|&slice| self.is_own_slice(slice)).collect();
             if let Some(staged) = &staged {
                 options.progress.set_phase(Phase::Checking);
                 let intact_slices = find_intact_slices(staged.clone(), geometry.clone(), &result.download).await?;

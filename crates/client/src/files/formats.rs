@@ -136,7 +136,7 @@ impl<'de> Visitor<'de> for Header {
 }
 
 /// Returns `None` if the size overflows or is not a whole number of bytes.
-pub(super) fn count_tensor_bytes(dtype: Dtype, shape: &[u64]) -> Option<u64> {
+pub(crate) fn count_tensor_bytes(dtype: Dtype, shape: &[u64]) -> Option<u64> {
     let bit_count = shape.iter().try_fold(dtype.bitsize() as u64, |product, &size| product.checked_mul(size))?;
     bit_count.is_multiple_of(8).then_some(bit_count / 8)
 }

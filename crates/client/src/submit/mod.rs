@@ -112,7 +112,8 @@ impl Client {
     pub async fn publish(&self, update: Update, options: &SubmitOptions) -> Result<Receipt> {
         let source = self.open_update(update).await?;
         let prepared = self.prepare_source(source, RoundKind::Publish, 1, &options.progress).await?;
-        let round = self.call_for_round(Request::OpenPublish { request_id: rand::random() }).await?.round;
+        let request_id = self.generate_request_id().await?;
+        let round = self.call_for_round(Request::OpenPublish { request_id }).await?.round;
         let result = self.submit_prepared(round, &prepared, options).await;
         if result.as_ref().is_err_and(|error| error.code == ErrorCode::InvalidFile)
             && let Err(error) = self.change_round(round, RoundChange::Abort).await

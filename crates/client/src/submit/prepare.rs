@@ -90,10 +90,11 @@ impl Client {
         progress.set_total_bytes(count_update_bytes(&geometry));
         progress.set_phase(Phase::Checking);
         let cache = find_cache(self.profile_id, &*source, &geometry, weight);
-        let scan = scan_update(source.clone(), geometry.clone(), weight).await?;
+        let slices = geometry.iterate_slices().filter(|&slice| self.is_own_slice(slice)).collect();
+        let scan = scan_update(source.clone(), geometry.clone(), slices, weight).await?;
         source.check_unchanged()?;
         let digests = match scan {
-            Ok(digests) => digests,
+            Ok(digests) => self.gather_slice_values(digests).await?,
             Err(lane) => {
                 return Err(describe_invalid_lane(&*self.get_layout().await?, &geometry, &*source, lane, weight)?);
             }
@@ -103,20 +104,21 @@ impl Client {
     }
 }
 
-/// Returns the slice digests, or the first invalid lane.
+/// Returns the digests of `slices`, or the first invalid lane.
 async fn scan_update(
     source: Arc<dyn RangeSource>,
     geometry: Arc<Geometry>,
+    slices: Vec<SliceIndex>,
     weight: u64,
 ) -> Result<std::result::Result<Vec<SliceDigests>, InvalidLane>> {
     let blocks_per_batch = BATCH_BYTES / geometry.get_max_block_bytes();
     let mut batches: Vec<(SliceIndex, Range<u32>)> = Vec::new();
-    for slice in geometry.iterate_slices() {
+    for &slice in &slices {
         let block_count = geometry.get_block_count(slice);
         let starts = (0..block_count).step_by(blocks_per_batch);
         batches.extend(starts.map(|start| (slice, start..block_count.min(start + blocks_per_batch as u32))));
     }
-    let mut slices = vec![InputDigests::default(); geometry.slice_count as usize];
+    let mut digests = vec![InputDigests::default(); geometry.slice_count as usize];
     let results = map_parallel(batches, move |(slice, blocks), worker| {
         worker.buffer.resize(geometry.get_max_block_bytes(), 0);
         let mut digests = Vec::with_capacity(blocks.len());
@@ -134,11 +136,11 @@ async fn scan_update(
     });
     for result in results.await? {
         match result {
-            Ok((slice, blocks)) => blocks.into_iter().for_each(|block| slices[slice.0 as usize].append_block(block)),
+            Ok((slice, blocks)) => blocks.into_iter().for_each(|block| digests[slice.0 as usize].append_block(block)),
             Err(lane) => return Ok(Err(lane)),
         }
     }
-    Ok(Ok(slices.into_iter().map(InputDigests::finish_slice).collect()))
+    Ok(Ok(slices.iter().map(|slice| digests[slice.0 as usize].finish_slice()).collect()))
 }
 
 fn describe_invalid_lane(

@@ -23,6 +23,7 @@ use super::prepare::{PreparedUpdate, count_update_bytes};
 use super::{Receipt, SubmitOptions, Until};
 use crate::client::{Client, expect_response};
 use crate::progress::Phase;
+use crate::ranks::RankGroup;
 
 /// How long one heartbeat is retried before it is rebuilt with a current report.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -92,7 +93,7 @@ async fn follow_outcome(
 ) -> Result<bool> {
     let mut known_serial = 0;
     loop {
-        let view = session.send_heartbeat(known_serial, targets).await?;
+        let view = session.poll_view(known_serial, targets).await?;
         known_serial = view.serial;
         match view.outcome {
             SiteOutcome::Committed => return Ok(true),
@@ -146,11 +147,31 @@ impl Session {
         self.options.progress.add_transferred_bytes(byte_count);
     }
 
+    /// Returns the group if another rank of this site talks to the coordinators.
+    fn get_followed_group(&self) -> Option<&RankGroup> {
+        self.client.ranks.as_deref().filter(|group| group.is_follower())
+    }
+
     async fn send_offer(&self) -> Result<()> {
+        if self.get_followed_group().is_some() {
+            return Ok(());
+        }
         let PreparedUpdate { offer, layout_id, .. } = self.update;
         let request = Request::Offer { round: self.round, offer, layout_id, base: self.options.base };
         let response = self.client.control.call(&request, self.client.get_outage_timeout()).await;
         expect_response!(response.map_err(|error| self.explain_failure(error))?, Response::Done => ())
+    }
+
+    /// Returns the site's view, with only the targets that this process serves.
+    async fn poll_view(&self, known_serial: u64, targets: &Targets) -> Result<SiteView> {
+        if let Some(group) = self.get_followed_group() {
+            return Ok(group.poll_view(known_serial, self.build_report(targets)).await);
+        }
+        let mut view = self.send_heartbeat(known_serial, targets).await?;
+        if let Some(group) = &self.client.ranks {
+            group.distribute_view(&mut view);
+        }
+        Ok(view)
     }
 
     async fn send_heartbeat(&self, known_serial: u64, targets: &Targets) -> Result<SiteView> {
@@ -178,6 +199,9 @@ impl Session {
                 Some(false) => report.unreachable.push(endpoint.node.clone()),
                 None => {}
             }
+        }
+        if let Some(group) = &self.client.ranks {
+            group.merge_reports(&mut report);
         }
         report.unreachable.sort();
         report

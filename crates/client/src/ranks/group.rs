@@ -1,0 +1,186 @@
+//! The links between rank 0 and each other rank: gathers, failure detection and the common outcome.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use shardfold_core::error::{Error, Result};
+use shardfold_core::ids::SliceIndex;
+use shardfold_core::protocol::report::SiteReport;
+use shardfold_core::protocol::view::SiteView;
+use tokio::sync::{Mutex, SetOnce, mpsc};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use super::build_rank_error;
+use super::remote::{Channel, Peer};
+use super::upload::UploadState;
+
+const PING_INTERVAL: Duration = Duration::from_secs(1);
+/// A rank is lost after the client's timeout without a message, but no sooner than this.
+const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The largest message lists every part of every rank.
+const MAX_MESSAGE_BYTES: usize = 1 << 30;
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Message {
+    Ping,
+    /// JSON: one rank's value to rank 0, and the list of all values back.
+    Gather(Arc<str>),
+    Report(SiteReport),
+    View(SiteView),
+    /// To rank 0, which decides the outcome.
+    Failure(Error),
+    /// The last message from rank 0. The receiver closes the link.
+    Outcome(Result<()>),
+}
+
+struct Link {
+    sender: mpsc::UnboundedSender<Message>,
+    gathered: Mutex<mpsc::UnboundedReceiver<Arc<str>>>,
+}
+
+pub(crate) struct RankGroup {
+    pub(super) rank: usize,
+    pub(super) rank_count: usize,
+    pub(super) upload: UploadState,
+    /// Rank 0 has one for each other rank, in order. The others have one to rank 0.
+    links: Vec<Link>,
+    outcome: SetOnce<Result<()>>,
+}
+
+impl RankGroup {
+    /// Dropping the returned tasks closes the links.
+    pub(super) async fn connect(
+        rank: usize,
+        peers: &[Arc<Peer>],
+        mut joins: mpsc::UnboundedReceiver<(usize, Channel)>,
+        silence_timeout: Duration,
+    ) -> Result<(Arc<Self>, JoinSet<()>)> {
+        let (rank_count, silence_timeout) = (peers.len(), silence_timeout.max(MIN_SILENCE_TIMEOUT));
+        let mut channels = std::collections::BTreeMap::new();
+        if rank > 0 {
+            channels.insert(0, peers[0].join_group(rank).await?);
+        }
+        while let Some(absent) = (1..rank_count).find(|peer| rank == 0 && !channels.contains_key(peer)) {
+            let joined = timeout(silence_timeout, joins.recv()).await.ok().flatten();
+            let (peer, channel) = joined.ok_or_else(|| build_rank_error(absent, "it did not connect"))?;
+            channels.insert(peer, channel);
+        }
+        let (mut links, mut ends) = (Vec::new(), Vec::new());
+        for (peer, channel) in channels {
+            let ((sender, outgoing), (incoming, gathered)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+            links.push(Link { sender, gathered: Mutex::new(gathered) });
+            ends.push((peer, channel, outgoing, incoming));
+        }
+        let group = Arc::new(Self { rank, rank_count, upload: UploadState::new(), links, outcome: SetOnce::new() });
+        let mut tasks = JoinSet::new();
+        for (peer, channel, mut outgoing, incoming) in ends {
+            let group = group.clone();
+            tasks.spawn(async move {
+                if let Err(error) = group.serve_link(peer, channel, &mut outgoing, &incoming, silence_timeout).await {
+                    group.decide_outcome(Err(build_rank_error(peer, error)));
+                }
+            });
+        }
+        Ok((group, tasks))
+    }
+
+    async fn serve_link(
+        &self,
+        peer: usize,
+        (mut reader, mut writer): Channel,
+        outgoing: &mut mpsc::UnboundedReceiver<Message>,
+        gathered: &mpsc::UnboundedSender<Arc<str>>,
+        silence_timeout: Duration,
+    ) -> io::Result<()> {
+        let sending = async {
+            loop {
+                let message = timeout(PING_INTERVAL, outgoing.recv()).await.ok().flatten();
+                writer.send_message(&message.unwrap_or(Message::Ping)).await?;
+            }
+        };
+        let receiving = async {
+            loop {
+                let message = timeout(silence_timeout, reader.read_message(MAX_MESSAGE_BYTES)).await;
+                match message.map_err(|_| io::Error::other(format!("it sent nothing for {silence_timeout:?}")))?? {
+                    Message::Ping => {}
+                    Message::Gather(json) => gathered.send(json).unwrap_or_default(),
+                    Message::Report(report) => self.upload.record_report(peer, report),
+                    Message::View(view) => self.upload.record_view(view),
+                    Message::Failure(error) => self.decide_outcome(Err(error)),
+                    Message::Outcome(outcome) => {
+                        self.decide_outcome(outcome);
+                        return Ok(());
+                    }
+                }
+            }
+        };
+        tokio::select! {
+            result = sending => result,
+            result = receiving => result,
+        }
+    }
+
+    /// Only the first decision counts.
+    fn decide_outcome(&self, outcome: Result<()>) {
+        self.outcome.set(outcome).unwrap_or_default();
+    }
+
+    /// Aggregators own slices in turn too. The rotation after each turn spreads a rank's slices over all of them.
+    pub(super) fn get_slice_rank(&self, slice: SliceIndex) -> usize {
+        (slice.0 as usize + slice.0 as usize / self.rank_count) % self.rank_count
+    }
+
+    /// `peer` is 0, unless this is rank 0. A closed link has already decided the outcome.
+    pub(super) fn send_message(&self, peer: usize, message: Message) {
+        self.links[peer.saturating_sub(1)].sender.send(message).unwrap_or_default();
+    }
+
+    /// Returns the `value` of each rank.
+    pub(super) async fn gather_values<T: Serialize + DeserializeOwned>(&self, value: &T) -> Result<Vec<T>> {
+        let mut json: Arc<str> = serde_json::to_string(value).expect("the value has a JSON form").into();
+        if self.rank > 0 {
+            self.send_message(0, Message::Gather(json));
+            json = self.receive_gathered(&self.links[0]).await;
+        } else {
+            let mut values = vec![json];
+            for link in &self.links {
+                values.push(self.receive_gathered(link).await);
+            }
+            json = format!("[{}]", values.join(",")).into();
+            (1..self.rank_count).for_each(|peer| self.send_message(peer, Message::Gather(json.clone())));
+        }
+        serde_json::from_str(&json).map_err(|error| build_rank_error(0, format!("the ranks' calls differ ({error})")))
+    }
+
+    /// Never returns if the link closes, which makes `agree_on_outcome` cancel the caller.
+    async fn receive_gathered(&self, link: &Link) -> Arc<str> {
+        match link.gathered.lock().await.recv().await {
+            Some(json) => json,
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Runs `work` until any rank fails. Rank 0 reports the first failure to all, because it causes the others.
+    pub(super) async fn agree_on_outcome<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let result = tokio::select! {
+            result = work => result,
+            Err(error) = self.outcome.wait() => Err(error.clone()),
+        };
+        let own_outcome = result.as_ref().map(drop).map_err(Error::clone);
+        if self.rank == 0 {
+            self.decide_outcome(own_outcome);
+            let outcome = self.outcome.wait().await;
+            (1..self.rank_count).for_each(|peer| self.send_message(peer, Message::Outcome(outcome.clone())));
+            // Closing first could reset a connection before its peer has read the outcome.
+            let closings = futures::future::join_all(self.links.iter().map(|link| link.sender.closed()));
+            timeout(MIN_SILENCE_TIMEOUT, closings).await.unwrap_or_default();
+        } else if let Err(error) = own_outcome {
+            self.send_message(0, Message::Failure(error));
+        }
+        self.outcome.wait().await.clone().and(result)
+    }
+}

@@ -1,0 +1,267 @@
+"""Sites whose ranks are processes in a gloo group."""
+
+import multiprocessing
+import os
+import resource
+import signal
+import tempfile
+from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures.process import BrokenProcessPool
+
+import pytest
+import torch
+import torch.distributed as distributed
+import torch.distributed.checkpoint as checkpoint
+from support import (
+    SITES,
+    TIMEOUT_SECONDS,
+    WEIGHTS,
+    assert_same_tensors,
+    build_model,
+    compute_mean,
+    remove_tied_name,
+)
+from torch.distributed.fsdp import fully_shard
+from torch.distributed.tensor import DTensor, Partial, Replicate, Shard, distribute_tensor, init_device_mesh
+from torch.distributed.tensor.parallel import ColwiseParallel, RowwiseParallel, parallelize_module
+
+import shardfold
+
+CONTEXT = multiprocessing.get_context("forkserver")
+CONTEXT.set_forkserver_preload(["torch.distributed.checkpoint", "torch.distributed.fsdp", "torch._dynamo"])
+
+
+def run_rank(store_path, rank, rank_count, function, *arguments):
+    os.environ.update(MASTER_ADDR="127.0.0.1", GLOO_SOCKET_IFNAME="lo")
+    torch.set_num_threads(1)
+    distributed.init_process_group("gloo", f"file://{store_path}", rank=rank, world_size=rank_count)
+    return function(*arguments)
+
+
+@pytest.fixture
+def start_ranks(tmp_path):
+    """Yields a function that calls `function` in new processes, and returns one future for each rank."""
+
+    def start_processes(rank_count, function, *arguments):
+        store_path = f"{tempfile.mkdtemp(dir=tmp_path)}/store"
+        executors = [ProcessPoolExecutor(1, CONTEXT) for _ in range(rank_count)]
+        return [
+            executor.submit(run_rank, store_path, rank, rank_count, function, *arguments)
+            for rank, executor in enumerate(executors)
+        ]
+
+    earlier_processes = set(multiprocessing.active_children())
+    yield start_processes
+    for process in set(multiprocessing.active_children()) - earlier_processes:
+        process.kill()
+
+
+def wait_for_results(futures):
+    return [future.result(TIMEOUT_SECONDS) for future in futures]
+
+
+def distribute_state(seed, mesh_shape):
+    """Returns `build_model(seed)` with shards on varying dimensions, replicas and plain tensors."""
+    mesh = init_device_mesh("cpu", mesh_shape)
+    state = remove_tied_name(build_model(seed).state_dict())
+    for index, (name, tensor) in enumerate(state.items()):
+        choices = [*map(Shard, range(tensor.ndim)), Replicate()]
+        placements = [choices[(index + seed + axis) % len(choices)] for axis in range(mesh.ndim)]
+        if name != "step_count":
+            state[name] = distribute_tensor(tensor, mesh, placements, src_data_rank=None)
+    return {**state, "head.weight": state["embedding.weight"]}
+
+
+def gather_state(state):
+    return {
+        name: value.full_tensor() if isinstance(value, DTensor) else value for name, value in state.items()
+    }
+
+
+def submit_and_fetch(client, round, seed, mesh_shape):
+    state = distribute_state(seed, mesh_shape)
+    state["step_count"] += distributed.get_rank()
+    receipt = client.submit(state, round, weight=WEIGHTS[client.site])
+    assert client.fetch_into(state) == round
+    return receipt, gather_state(state)
+
+
+def test_sites_with_different_world_sizes_give_the_reference_bits(cluster, operator, start_ranks):
+    states = {site: build_model(seed).state_dict() for seed, site in enumerate(SITES, 1)}
+    round = operator.open_round(cutoff=TIMEOUT_SECONDS)["round"]
+    futures = {
+        site: start_ranks(rank_count, submit_and_fetch, cluster.connect_site(site), round, seed, mesh_shape)
+        for site, seed, rank_count, mesh_shape in zip(
+            SITES, [1, 2, 3], [3, 4, 1], [(3,), (2, 2), (1,)], strict=True
+        )
+    }
+    for site in SITES:
+        receipts, fetched_states = zip(*wait_for_results(futures[site]), strict=True)
+        assert len({receipt["digest"] for receipt in receipts}) == 1
+        assert sum(receipt["bytes_sent"] > 0 for receipt in receipts) == min(2, len(receipts))
+        for fetched in fetched_states:
+            assert_same_tensors(fetched, compute_mean(states))
+    assert operator.verify_round(round, states)["sites"] == SITES
+
+
+def build_network(seed):
+    """The last layer has fewer rows than there are ranks, and layer 3 is tied to the embedding."""
+    torch.manual_seed(seed)
+    sizes = [(16, 24), (24, 16), (16, 37), (37, 2)]
+    network = torch.nn.Sequential(torch.nn.Embedding(37, 16), *(torch.nn.Linear(*size) for size in sizes))
+    network[3].weight = network[0].weight
+    return network
+
+
+def train_with_fsdp(client, round):
+    """Site 2 combines FSDP2 with tensor parallelism."""
+    network, mesh = build_network(9), None
+    if client.site == 2:
+        meshes = init_device_mesh("cpu", (2, 2), mesh_dim_names=("data", "tensor"))
+        parallelize_module(network, meshes["tensor"], {"1": ColwiseParallel(), "2": RowwiseParallel()})
+        mesh = meshes["data"]
+    fully_shard(network, mesh=mesh)
+    base = client.fetch_into(network.state_dict())
+    assert_same_tensors(gather_state(network.state_dict()), build_network(0).state_dict())
+    network(torch.arange(5) * client.site).square().sum().backward()
+    torch.optim.SGD(network.parameters(), lr=0.1).step()
+    trained = gather_state(network.state_dict())
+    client.submit(network.state_dict(), round, weight=WEIGHTS[client.site], base=base)
+    client.fetch_into(network.state_dict(), after=base)
+    return trained, network(torch.arange(37)).detach(), gather_state(network.state_dict())
+
+
+def test_fsdp2_sites_train_from_and_load_the_mean(start_ranks):
+    network = build_network(0)
+    with shardfold.LocalCluster(network.state_dict(), [1, 2], coordinators=1) as cluster:
+        operator = cluster.connect_operator()
+        round = operator.open_round(base=operator.publish(network.state_dict())["round"])["round"]
+        futures = {
+            site: start_ranks(site + 2, train_with_fsdp, cluster.connect_site(site), round) for site in (1, 2)
+        }
+        results = {site: wait_for_results(futures[site]) for site in futures}
+    expected = compute_mean({site: results[site][0][0] for site in results})
+    assert not torch.equal(expected["4.weight"], network[4].weight)
+    network.load_state_dict(expected)
+    for _, output, fetched in results[1] + results[2]:
+        assert_same_tensors(fetched, expected)
+        torch.testing.assert_close(output, network(torch.arange(37)))
+
+
+def submit_until_signal(client, round, failing_rank, signal_number):
+    def send_signal(progress):
+        if distributed.get_rank() == failing_rank and progress.transferred_bytes > 50_000:
+            os.kill(os.getpid(), signal_number)
+
+    with pytest.raises(shardfold.UnavailableError, match=f"lost rank {failing_rank}"):
+        client.submit(distribute_state(1, (3,)), round, weight=WEIGHTS[1], max_rate=5e4, progress=send_signal)
+
+
+@pytest.mark.parametrize("failing_rank", [0, 1])
+def test_site_resumes_with_fewer_ranks_after_one_is_killed(cluster, operator, start_ranks, failing_rank):
+    round = operator.open_round([1], cutoff=TIMEOUT_SECONDS, min_sites=1)["round"]
+    client = cluster.connect_site(1)
+    futures = start_ranks(3, submit_until_signal, client, round, failing_rank, signal.SIGKILL)
+    assert isinstance(futures.pop(failing_rank).exception(TIMEOUT_SECONDS), BrokenProcessPool)
+    wait_for_results(futures)
+    assert (operator.get_round(round)["offered"], operator.get_round(round)["accepted"]) == ([1], [])
+    for _, fetched in wait_for_results(start_ranks(2, submit_and_fetch, client, round, 1, (2,))):
+        assert_same_tensors(fetched, compute_mean({1: build_model(1).state_dict()}))
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_site_with_a_lost_rank_is_dropped_whole(start_ranks, signal_number):
+    state = build_model(2).state_dict()
+    with shardfold.LocalCluster(state, [1, 2], aggregators=2, coordinators=1, site_timeout="5s") as cluster:
+        operator = cluster.connect_operator()
+        round = operator.open_round(cutoff=TIMEOUT_SECONDS, min_sites=1)["round"]
+        client = shardfold.Client(cluster.get_site_profile(1), connect_timeout=5)
+        wait_for_results(start_ranks(3, submit_until_signal, client, round, 1, signal_number)[::2])
+        cluster.connect_site(2).submit(state, round, weight=WEIGHTS[2])
+        view = operator.get_round(round)
+        assert (view["accepted"], [refusal["site"] for refusal in view["refused"]]) == ([2], [1])
+        assert_same_tensors(operator.fetch_state_dict()[1], remove_tied_name(compute_mean({2: state})))
+
+
+def pass_bad_input(client, operator):
+    rank, state = distributed.get_rank(), distribute_state(1, (2,))
+    published_round = operator.publish(state)["round"]
+    if rank == 0:
+        operator.open_round([1], cutoff=TIMEOUT_SECONDS, min_sites=1)
+    round = client.wait_for_next_round(published_round)["round"]
+    mesh, values = state["mask"].device_mesh, torch.zeros(203)
+    values[200] = torch.nan
+    for tensor, message in [
+        (distribute_tensor(values, mesh, [Shard(0)]), "index 200 is NaN"),
+        (DTensor.from_local(torch.zeros(203), mesh, [Partial()]), "redistribute"),
+        (torch.zeros(203 + rank), r"\[204\] on rank 1"),
+        (torch.zeros(204), "instead of"),
+        ([] if rank == 1 else values, "has type list"),
+    ]:
+        with pytest.raises(shardfold.InvalidInputError, match=rf"projection\.bias.*{message}"):
+            client.submit({**state, "projection.bias": tensor}, round)
+    with pytest.raises(shardfold.InvalidInputError, match="on every rank"):
+        client.submit(state, round, weight=rank + 1)
+    with pytest.raises(shardfold.InvalidInputError, match=r"weight=0\.5.*ratios"):
+        client.submit(state, round, weight=[1, 0.5][rank])
+    with pytest.raises(TimeoutError):
+        client.fetch_into(state, after=round, timeout=0.2)
+    return round
+
+
+def test_every_rank_raises_the_error_of_one(cluster, operator, start_ranks):
+    [round] = set(wait_for_results(start_ranks(2, pass_bad_input, cluster.connect_site(1), operator)))
+    assert operator.get_round(round)["offered"] == []
+    assert_same_tensors(operator.fetch_state_dict()[1], remove_tied_name(build_model(1).state_dict()))
+
+
+def exchange_pipeline_stage(operator):
+    def select_stage(seed):
+        return dict(
+            list(remove_tied_name(build_model(seed).state_dict()).items())[distributed.get_rank() :: 2]
+        )
+
+    target = select_stage(4)
+    operator.publish(select_stage(5), group=distributed.group.WORLD)
+    operator.fetch_into(target, group=distributed.group.WORLD)
+    assert_same_tensors(target, select_stage(5))
+
+
+def test_ranks_may_hold_different_names(operator, start_ranks):
+    wait_for_results(start_ranks(2, exchange_pipeline_stage, operator))
+    assert_same_tensors(operator.fetch_state_dict()[1], remove_tied_name(build_model(5).state_dict()))
+
+
+def save_distributed_checkpoint(directory):
+    writer = checkpoint.HuggingFaceStorageWriter(directory, save_distributed=True)
+    checkpoint.save(remove_tied_name(distribute_state(2, (2, 2))), storage_writer=writer)
+
+
+def test_distributed_checkpoint_is_read_without_consolidation(operator, start_ranks, tmp_path):
+    directory = tmp_path / "checkpoint"
+    wait_for_results(start_ranks(4, save_distributed_checkpoint, directory))
+    operator.publish(directory)
+    assert_same_tensors(operator.fetch_state_dict()[1], remove_tied_name(build_model(2).state_dict()))
+    paths = sorted(directory.glob("shard-*"))
+    assert len(paths) == 4
+    for path in paths:
+        moved_path = path.rename(tmp_path / "moved")
+        with pytest.raises(shardfold.InvalidInputError, match="rank's"):
+            operator.publish(directory)
+        moved_path.rename(path)
+
+
+def measure_added_memory(operator):
+    part = torch.full((100, 250_000), float(distributed.get_rank()))
+    tensor = DTensor.from_local(part, init_device_mesh("cpu", (4,)), [Shard(1)])
+    before_kibibytes = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
+    operator.publish({"matrix": tensor})
+    part.fill_(-1)
+    operator.fetch_into({"matrix": tensor})
+    assert part.min() == part.max() == distributed.get_rank()
+    return (resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - before_kibibytes) * 1024
+
+
+def test_rank_adds_less_memory_than_its_100_mb_shard(start_ranks):
+    with shardfold.LocalCluster({"matrix": torch.empty(100, 1_000_000)}, [1], coordinators=1) as cluster:
+        assert max(wait_for_results(start_ranks(4, measure_added_memory, cluster.connect_operator()))) < 100e6
