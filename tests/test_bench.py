@@ -67,6 +67,7 @@ def test_bench_reports_the_contract_keys(tmp_path, dtype):
     assert (
         0 < report["aggregator_peak_memory_bytes"] <= report["aggregator_memory_limit_bytes"] == 128_000_000
     )
+    assert report["written_bytes_per_accepted_byte"] == report["aggregator_written_bytes"] / 20_000_000
     assert report["lower_bound_seconds"] is None
     for key in ("round_seconds", "aggregator_cpu_seconds", "coordinator_log_bytes", "preparation_seconds"):
         assert report[key] > 0
@@ -164,6 +165,12 @@ def test_shares_drive_an_existing_cluster(cluster, workload):
     ]
     assert reports[1]["accepted_bytes"] == 4 * workload.update_bytes
     assert cluster.show_round(reports[0]["round"])["accepted"] == workload.sites
+
+
+def test_refuses_more_sites_than_the_descriptor_limit_allows(tmp_path):
+    options = format_options({"directory": tmp_path, "sites": 900})
+    bench = Process(["prlimit", "--nofile=1000", BINARY, "bench", "--json", *options])
+    bench.wait_for_exit().expect_error(EXIT_USAGE, "1000 open files")
 
 
 def test_dropping_a_healthy_site_fails_the_benchmark(tmp_path):

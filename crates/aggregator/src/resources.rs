@@ -16,6 +16,7 @@ pub struct Usage {
     memory_bytes: u64,
     peak_memory_bytes: u64,
     cpu_seconds: f64,
+    disk_written_bytes: u64,
 }
 
 impl Usage {
@@ -27,6 +28,8 @@ impl Usage {
 
 pub fn measure_usage(node: &Node) -> io::Result<()> {
     let status = Process::myself().and_then(|process| process.status()).map_err(io::Error::other)?;
+    // A kernel without I/O accounting lacks the file.
+    let disk_written_bytes = Process::myself().and_then(|process| process.io()).map_or(0, |io| io.write_bytes);
     let cpu_time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
     let free_bytes = node.directory.measure_free_bytes()?;
     let mut state = node.state.lock();
@@ -43,6 +46,7 @@ pub fn measure_usage(node: &Node) -> io::Result<()> {
         memory_bytes,
         peak_memory_bytes: state.usage.peak_memory_bytes.max(memory_bytes).max(status.vmhwm.unwrap_or(0) * 1024),
         cpu_seconds: cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9,
+        disk_written_bytes,
     };
     Ok(())
 }
@@ -68,6 +72,7 @@ pub fn describe_resources(node: &Node, state: &State) -> Resources {
         memory_bytes: state.usage.memory_bytes,
         peak_memory_bytes: state.usage.peak_memory_bytes,
         cpu_seconds: state.usage.cpu_seconds,
+        disk_written_bytes: state.usage.disk_written_bytes,
         received_bytes: node.received_bytes.load(Ordering::Relaxed),
         ingress_rate,
         ingress_capacity,

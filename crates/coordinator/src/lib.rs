@@ -12,6 +12,7 @@ use std::sync::Arc;
 use anyhow::{Context, bail, ensure};
 use consensus::{Peers, Replica};
 use monitor::Metrics;
+pub use service::compute_site_connection_limit;
 use service::{Service, serve_connections};
 use shardfold_config::CoordinatorConfig;
 use shardfold_core::identity::Identity;

@@ -25,6 +25,7 @@ struct Pools {
     /// Serial numbers rise, so each pool's first entry is its oldest connection.
     members: HashMap<Pool, BTreeMap<u64, CancellationToken>>,
     last_serial: u64,
+    displaced_site_count: u64,
 }
 
 #[derive(Clone)]
@@ -38,6 +39,11 @@ pub struct Admission {
     table: ConnectionTable,
     pool: Pool,
     serial: u64,
+}
+
+/// Returns how many sites a coordinator can keep connected.
+pub fn compute_site_connection_limit(descriptor_limit: usize) -> usize {
+    MAX_SITE_COUNT.min(descriptor_limit / 4 * 3)
 }
 
 impl ConnectionTable {
@@ -55,13 +61,23 @@ impl ConnectionTable {
     pub fn admit_connection(&self, pool: Pool, closed: &CancellationToken) -> Admission {
         let limit = match &pool {
             Pool::Unauthenticated => MAX_UNAUTHENTICATED_COUNT.min(self.descriptor_limit / 8),
-            Pool::AllSites => MAX_SITE_COUNT.min(self.descriptor_limit / 4 * 3),
+            Pool::AllSites => compute_site_connection_limit(self.descriptor_limit),
             Pool::Identity(Identity::Site { .. }) => MAX_COUNT_PER_SITE,
             Pool::Identity(_) => MAX_COUNT_PER_OTHER_IDENTITY,
         };
         let mut pools = self.pools.lock();
         pools.last_serial += 1;
         let serial = pools.last_serial;
+        if pool == Pool::AllSites && pools.members.get(&pool).is_some_and(|members| members.len() >= limit) {
+            pools.displaced_site_count += 1;
+            if pools.displaced_site_count.is_power_of_two() {
+                tracing::warn!(
+                    "closed {} site connections, because the limit of {} open files allows only {limit}; raise it",
+                    pools.displaced_site_count,
+                    self.descriptor_limit
+                );
+            }
+        }
         let members = pools.members.entry(pool.clone()).or_default();
         if members.len() >= limit
             && let Some((_, oldest)) = members.pop_first()

@@ -7,6 +7,7 @@ mod server;
 use std::sync::Arc;
 
 use connections::ConnectionTable;
+pub use connections::compute_site_connection_limit;
 use leadership::Leadership;
 use parking_lot::RwLock;
 use rustix::process::{Resource, getrlimit};

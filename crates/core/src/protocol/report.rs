@@ -70,6 +70,8 @@ pub struct Resources {
     pub memory_bytes: u64,
     pub peak_memory_bytes: u64,
     pub cpu_seconds: f64,
+    /// Bytes written to block devices since the process started, as the kernel counts them.
+    pub disk_written_bytes: u64,
     /// Payload bytes received from sites since the process started.
     pub received_bytes: u64,
     /// Bytes per second from sites, now.

@@ -154,6 +154,8 @@ impl<'a> Driver<'a> {
             report.usage.aggregator_cpu_seconds.map(|seconds| report.accepted_bytes as f64 / seconds);
         report.sent_bytes_per_accepted_byte =
             (accepted_own_count > 0).then(|| report.sent_bytes as f64 / (accepted_own_count * update_bytes) as f64);
+        report.written_bytes_per_accepted_byte =
+            report.usage.aggregator_written_bytes.map(|byte_count| byte_count as f64 / report.accepted_bytes as f64);
         report.lower_bound_seconds = self.capacity.compute_round_bound(&plans, update_bytes, self.result_bytes);
         report.lower_bound_ratio = report.lower_bound_seconds.map(|bound| report.round_seconds / bound);
 

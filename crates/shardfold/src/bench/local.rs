@@ -5,11 +5,12 @@ use std::time::{Duration, Instant};
 
 use clap::{Args, ValueEnum};
 use procfs::process::Process;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Resource, Signal, getrlimit, kill_process};
 use rustix::thread::CpuSet;
 use serde_json::json;
 use shardfold_client::{Client, FLAT_TENSOR_NAME};
 use shardfold_config::{build_file_error, parse_site_list, parse_size};
+use shardfold_coordinator::compute_site_connection_limit;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::{NodeName, SiteId};
 use shardfold_core::layout::{LaneType, Layout, TensorSpec};
@@ -133,8 +134,23 @@ pub struct TemporaryCluster {
     directory: TempDir,
 }
 
+/// Beyond the leader's connection limit, sites would displace each other without end.
+fn check_descriptor_limit(site_count: u64) -> Result<()> {
+    let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let site_limit = compute_site_connection_limit(descriptor_limit as usize);
+    if site_count > site_limit as u64 {
+        let message = format!(
+            "--sites {site_count} is more than the {site_limit} that a coordinator serves with a limit of \
+             {descriptor_limit} open files; raise the hard limit (ulimit -Hn)"
+        );
+        return Err(Error::new(ErrorCode::InvalidArgument, message));
+    }
+    Ok(())
+}
+
 impl TemporaryCluster {
     pub async fn start(arguments: &LocalArguments, site_count: u64, output: Output) -> Result<Self> {
+        check_descriptor_limit(site_count)?;
         let (options, layout) = (arguments.build_options(), build_flat_layout(arguments.dtype, arguments.update_size)?);
         let directory = tempfile::Builder::new()
             .prefix("shardfold-")

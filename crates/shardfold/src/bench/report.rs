@@ -24,6 +24,7 @@ pub struct RoundReport {
     pub accepted_bytes_per_cpu_second: Option<f64>,
     pub sent_bytes: u64,
     pub sent_bytes_per_accepted_byte: Option<f64>,
+    pub written_bytes_per_accepted_byte: Option<f64>,
     pub last_byte_to_commit_seconds: f64,
     pub killed_nodes: Vec<NodeName>,
     #[serde(flatten)]
@@ -138,6 +139,10 @@ impl RoundReport {
         let rows = [
             ("throughput", Some(format_rate(self.accepted_bytes_per_second as u64))),
             ("sent", self.sent_bytes_per_accepted_byte.map(format_sent)),
+            (
+                "written to disk",
+                self.written_bytes_per_accepted_byte.map(|ratio| format!("{ratio:.3} per accepted byte")),
+            ),
             ("last byte to commit", Some(format!("{:.3} s", self.last_byte_to_commit_seconds))),
             ("killed", (!self.killed_nodes.is_empty()).then(|| self.killed_nodes.join(", "))),
             (

@@ -12,11 +12,13 @@ use shardfold_core::settings::NodeRole;
 
 use super::local::{CoordinatorUsage, TemporaryCluster};
 
-/// CPU time covers one round; peaks cover a process's life. A figure is `None` where this share cannot observe it.
+/// CPU time and written bytes cover one round; peaks cover a process's life. A figure is `None` where this share cannot observe it.
 #[derive(Clone, Default, Serialize)]
 pub struct Usage {
     /// The sum over the aggregators, as they report it.
     pub aggregator_cpu_seconds: Option<f64>,
+    /// What all aggregators wrote to their disks. Writes to tmpfs do not count.
+    pub aggregator_written_bytes: Option<u64>,
     /// The largest aggregator's resident memory and socket buffers, as it reports them.
     pub aggregator_peak_memory_bytes: Option<u64>,
     /// The largest aggregator's peak, as its cgroup counts it.
@@ -73,14 +75,19 @@ impl Counters {
     pub fn compute_usage_since(&self, start: &Self) -> Usage {
         // A counter below its earlier value belongs to a restarted process.
         let subtract = |end: f64, start: Option<f64>| end - start.filter(|start| *start <= end).unwrap_or(0.0);
-        let aggregator_seconds = self.aggregators.iter().map(|(name, resources)| {
-            subtract(resources.cpu_seconds, start.aggregators.get(name).map(|resources| resources.cpu_seconds))
-        });
+        let add_increases = |get_counter: fn(&Resources) -> f64| {
+            let increases = (self.aggregators.iter()).map(|(name, resources)| {
+                subtract(get_counter(resources), start.aggregators.get(name).map(get_counter))
+            });
+            increases.reduce(|sum, increase| sum + increase)
+        };
         let coordinator_seconds = self.coordinators.iter().map(|(name, usage)| {
             subtract(usage.cpu_seconds, start.coordinators.get(name).map(|usage| usage.cpu_seconds))
         });
         Usage {
-            aggregator_cpu_seconds: aggregator_seconds.reduce(|sum, seconds| sum + seconds),
+            aggregator_cpu_seconds: add_increases(|resources| resources.cpu_seconds),
+            aggregator_written_bytes: add_increases(|resources| resources.disk_written_bytes as f64)
+                .map(|sum| sum as u64),
             aggregator_peak_memory_bytes: self.aggregators.values().map(|node| node.peak_memory_bytes).max(),
             aggregator_cgroup_peak_bytes: self.cgroup_peak_bytes,
             aggregator_memory_limit_bytes: self.aggregators.values().map(|node| node.memory_limit_bytes).max(),
