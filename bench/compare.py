@@ -32,8 +32,9 @@ GLOO_PEERS = [
 SLOW_PEERS = {
     "NVIDIA FLARE": Peer("flare", 1),
     "Flower": Peer("flower", 1),
-    "Hivemind": Peer("hivemind", 0, {"part_bytes": 2**19}),
+    "Hivemind": Peer("hivemind", 0, {"part_bytes": 2**19}, has_barrier=True),
 }
+PCCL_PEER = Peer("pccl", 0, has_barrier=True)
 AGGREGATOR_COUNTS = [2, 4, 7]
 
 
@@ -133,16 +134,13 @@ class Comparison:
 
     def measure_peers(self, repetition: int) -> Iterator[Sample]:
         """A slow system takes minutes to start, so each repetition runs three rounds of one of them."""
-        workload = f"--sites {PEER_SITE_COUNT} --update-size {PEER_UPDATE_BYTES}B --spool-limit 0 --rounds 2"
         for count, gloo in zip(AGGREGATOR_COUNTS, GLOO_PEERS, strict=True):
-            options = f"{workload} --aggregators {count} --thread-count {-(-PEER_CORE_COUNT // 2 // count)}"
-            report = self.run_bench(options, cores=self.cores[:PEER_CORE_COUNT])[WARM_UP_ROUND_COUNT]
-            memory_bytes = report["aggregator_peak_memory_bytes"] * count
-            metrics = describe_peer_round(
-                report["round_seconds"], report["aggregator_cpu_seconds"], memory_bytes
+            shardfold = Peer(
+                "shardfold", 1, {"aggregator_count": count}, has_barrier=True, daemon_argument="--config"
             )
-            yield f"shardfold, {count} aggregators", metrics
+            yield from self.run_peer(f"shardfold, {count} aggregators", shardfold, 1)
             yield from self.run_peer(f"gloo, {gloo.server_count} servers", gloo, 1)
+        yield from self.run_peer("PCCL", PCCL_PEER, 1)
         name, peer = list(SLOW_PEERS.items())[repetition % len(SLOW_PEERS)]
         yield from self.run_peer(name, peer, 3)
 
@@ -155,6 +153,7 @@ def describe_peer_round(
 ) -> dict[str, float]:
     total_gb = PEER_SITE_COUNT * PEER_UPDATE_BYTES / 1e9
     metrics = {
+        "seconds": round_seconds,
         "GB/s": total_gb / round_seconds,
         "GB/CPU-s": total_gb / server_cpu_seconds,
         "memory, GB": server_memory_bytes / 1e9,

@@ -21,20 +21,15 @@ MODULE = "bench.peers.flare_driver"
 fobs.register(TensorDecomposer)
 
 
-def build_empty_model() -> Any:
-    return FLModel(params={"unused": torch.zeros(1)}, params_type=ParamsType.FULL)
-
-
 class Controller(FedAvg):
     def run(self) -> None:
         participant.register_server()
-        self.model = build_empty_model()
+        self.model = FLModel(params={"unused": torch.zeros(1)}, params_type=ParamsType.FULL)
         self._task_check_period = 0.05
         super().run()
 
-    def _get_aggregated_result(self) -> Any:
-        participant.finish_round(0, super()._get_aggregated_result().params["0"].numpy)
-        return build_empty_model()
+    def save_model(self, model: Any) -> None:
+        """The mean is not written to disk."""
 
 
 class Site(Executor):
@@ -43,6 +38,10 @@ class Site(Executor):
     def execute(self, task_name: str, shareable: Any, fl_ctx: Any, abort_signal: Any) -> Any:
         site_index = int(fl_ctx.get_identity_name().removeprefix("site-")) - 1
         self.update = self.update or participant.generate_update(site_index)
+        # Each round's task delivers the previous mean.
+        mean = FLModelUtils.from_shareable(shareable).params
+        if "unused" not in mean:
+            participant.finish_round(site_index, lambda index: mean[str(index)].numpy())
         model = FLModel(
             params={str(index): torch.from_numpy(tensor) for index, tensor in enumerate(self.update)},
             params_type=ParamsType.FULL,

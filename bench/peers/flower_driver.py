@@ -17,29 +17,24 @@ ADDRESS = f"{HOST}:{PORT}"
 EMPTY_MODEL = common.ndarrays_to_parameters([])
 
 
-class Strategy(server.strategy.FedAvg):
-    def aggregate_fit(self, server_round: int, results: Any, failures: Any) -> Any:
-        mean, metrics = super().aggregate_fit(server_round, results, failures)
-        assert mean is not None, failures
-        participant.finish_round(0, lambda: common.bytes_to_ndarray(mean.tensors[0]))
-        return EMPTY_MODEL, metrics
-
-
 class Site(client.Client):
     def __init__(self, site_index: int) -> None:
         self.update = common.ndarrays_to_parameters(participant.generate_update(site_index))
-        self.weight = WEIGHTS[site_index]
+        self.site_index = site_index
 
     def fit(self, ins: Any) -> Any:
+        # Each round's instructions deliver the previous mean.
+        if mean := ins.parameters.tensors:
+            participant.finish_round(self.site_index, lambda index: common.bytes_to_ndarray(mean[index]))
         # Flower empties the list that it sends.
         update = common.Parameters(list(self.update.tensors), self.update.tensor_type)
         participant.wait_for_start()
-        return common.FitRes(common.Status(common.Code.OK, ""), update, self.weight, {})
+        return common.FitRes(common.Status(common.Code.OK, ""), update, WEIGHTS[self.site_index], {})
 
 
 def run_server() -> None:
     participant.register_server()
-    strategy = Strategy(
+    strategy = server.strategy.FedAvg(
         min_fit_clients=SITE_COUNT,
         min_available_clients=SITE_COUNT,
         fraction_evaluate=0.0,
@@ -47,7 +42,7 @@ def run_server() -> None:
     )
     instance = server.Server(client_manager=server.SimpleClientManager(), strategy=strategy)
     instance.set_max_workers(SITE_COUNT)
-    server.start_server(server_address=ADDRESS, server=instance, config=server.ServerConfig(ROUND_COUNT))
+    server.start_server(server_address=ADDRESS, server=instance, config=server.ServerConfig(ROUND_COUNT + 1))
 
 
 def is_server_listening() -> bool:

@@ -62,9 +62,8 @@ def run_site(site_index: int) -> None:
         participant.wait_for_start()
         step.allow_allreduce()
         step.result()
-        if site_index == 0:
-            with averager.get_tensors() as tensors:
-                participant.finish_round(0, tensors[0].numpy)
+        with averager.get_tensors() as tensors:
+            participant.finish_round(site_index, [tensor.numpy() for tensor in tensors].__getitem__)
 
 
 def main() -> None:

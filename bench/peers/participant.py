@@ -47,12 +47,13 @@ def register_server() -> None:
     call_runner("registered")
 
 
-def finish_round(tensor_index: int, get_tensor: Callable[[], Tensor]) -> None:
-    """Stops the clock, then compares one tensor of the mean with a float64 reference."""
+def finish_round(site_index: int, get_tensor: Callable[[int], Tensor]) -> None:
+    """A site calls this when it has the mean. It then compares one tensor with a float64 reference."""
     call_runner("finished", time.monotonic())
-    inputs = (generate_tensor(site_index, tensor_index) for site_index in range(SITE_COUNT))
+    tensor_index = site_index % TENSOR_COUNT
+    inputs = (generate_tensor(other_index, tensor_index) for other_index in range(SITE_COUNT))
     total = sum(weight * tensor.astype(np.float64) for weight, tensor in zip(WEIGHTS, inputs, strict=True))
-    call_runner("verified", float(np.abs(get_tensor() - total / sum(WEIGHTS)).max()))
+    call_runner("verified", float(np.abs(get_tensor(tensor_index) - total / sum(WEIGHTS)).max()))
 
 
 def run_processes(module: str, process_count: int) -> None:

@@ -1,4 +1,4 @@
-"""Times a driver's rounds, from the release of its sites until the mean is in the server's memory.
+"""Times a driver's rounds, from the release of its sites until each of them has the mean in memory.
 
 Systems that allocate during a round would mostly measure page faults, which are very slow in a virtual
 machine. So the same processes run several rounds, and their allocator never returns memory to the kernel.
@@ -41,6 +41,10 @@ class Peer:
     name: str
     server_count: int
     settings: dict[str, int] = field(default_factory=dict)
+    # Whether all sites and servers meet before each round, off the clock.
+    has_barrier: bool = False
+    # A process with this command-line argument is a server that cannot register itself.
+    daemon_argument: str | None = None
 
 
 class Driver:
@@ -86,18 +90,22 @@ def read_usage(processes: list[psutil.Process]) -> tuple[float, int]:
 def time_rounds(driver: Driver, peer: Peer, site_count: int, round_count: int) -> Iterator[dict[str, float]]:
     with driver.hold_event("registered", peer.server_count) as pids:
         servers = [psutil.Process(pid) for pid in pids]
-    reporter_count = max(peer.server_count, 1)
     for _ in range(round_count):
-        with driver.hold_event("joined", 0 if servers else site_count):
+        with driver.hold_event("joined", site_count + peer.server_count if peer.has_barrier else 0):
             pass
         with driver.hold_event("ready", site_count):
-            processes = servers or psutil.Process(driver.process.pid).children(recursive=True)
+            processes = psutil.Process(driver.process.pid).children(recursive=True)
+            if servers:
+                running = (process for process in processes if process.status() != psutil.STATUS_ZOMBIE)
+                processes = servers + [
+                    process for process in running if peer.daemon_argument in process.cmdline()
+                ]
             cpu_before, faults_before = read_usage(processes)
             started_at = time.monotonic()
-        with driver.hold_event("finished", reporter_count) as end_times:
+        with driver.hold_event("finished", site_count) as end_times:
             cpu_after, faults_after = read_usage(processes)
             memory_bytes = sum(process.memory_full_info().pss for process in processes)
-        with driver.hold_event("verified", reporter_count) as errors:
+        with driver.hold_event("verified", site_count) as errors:
             if not all(error < MAX_ERROR for error in errors.values()):
                 raise RuntimeError(f"the mean differs from the reference by {list(errors.values())}")
         yield {
