@@ -82,7 +82,7 @@ async fn send_reports(node: &Arc<Node>, holder: &Holder) -> Result<Infallible> {
         let report = update_state(node, |state| {
             let disk_bytes = count_available_disk_bytes(state).saturating_sub(state.surplus_replica_bytes);
             if let Some(round) = &mut state.round {
-                round.engine.handle_disk_space(disk_bytes);
+                round.engine.handle_disk_space(if round.has_filled_disk { 0 } else { disk_bytes });
             }
             AggregatorReport {
                 holder: holder.clone(),
@@ -165,7 +165,13 @@ fn start_round(node: &Node, state: &State, assigned: &RoundAssignment) -> LiveRo
     let geometry = Arc::new(Geometry::new(&node.vector, assigned.shape.kind));
     let sealed = state.index.iterate_sums().map(|stored| (stored.sum.key, stored.sum.digest));
     let engine = Engine::new(geometry, assigned.shape.clone(), limits, sealed, node.get_time());
-    LiveRound { engine, uploads: HashMap::new(), writers: HashMap::new(), spool_files: HashMap::new() }
+    LiveRound {
+        engine,
+        uploads: HashMap::new(),
+        writers: HashMap::new(),
+        spool_files: HashMap::new(),
+        has_filled_disk: false,
+    }
 }
 
 fn close_revoked_uploads(state: &mut State) {

@@ -181,7 +181,7 @@ fn start_spool_write(node: Arc<Node>, round: &mut LiveRound, address: BlockAddre
     let (round, offset) = (round.engine.get_round(), get_spool_offset(round.engine.get_geometry(), address));
     tokio::spawn(async move {
         let write = run_blocking(&node.spool_permits, move || {
-            file.add_used_bytes(buffer.get_pages().len() as u64);
+            file.reserve_bytes(buffer.get_pages().len() as u64)?;
             file.open()?.write_all_at(buffer.get_pages(), offset)
         });
         let is_written =

@@ -31,7 +31,8 @@ use crate::store::DataDirectory;
 /// `choose_thread_count` workers.
 pub async fn run_aggregator(config: AggregatorConfig) -> anyhow::Result<()> {
     let tls = TlsContext::new(&config.credentials)?;
-    let directory = DataDirectory::open(&config.data_directory, &config.credentials.ca_certificate)?;
+    let mut directory = DataDirectory::open(&config.data_directory, &config.credentials.ca_certificate)?;
+    directory.limit_bytes = config.disk_limit.unwrap_or(u64::MAX);
     let listener = bind_listener(config.listen).with_context(|| format!("cannot listen on {}", config.listen))?;
     let control = ControlClient::new(tls.clone(), config.coordinators.clone());
     let vector = control::fetch_vector(&control).await?;

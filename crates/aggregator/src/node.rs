@@ -81,6 +81,8 @@ pub struct LiveRound {
     pub uploads: HashMap<SiteId, UploadHandle>,
     pub writers: HashMap<TaskId, Arc<TaskWriter>>,
     pub spool_files: HashMap<SiteId, Arc<WorkFile>>,
+    /// A sum found no space, so the fold keeps only what the next checkpoint needs.
+    pub has_filled_disk: bool,
 }
 
 impl Node {
@@ -168,6 +170,9 @@ impl Node {
         tracing::error!(%error, "cannot store a sum");
         let mut state = self.state.lock();
         let has_spool = state.round.as_ref().is_some_and(|round| !round.spool_files.is_empty());
+        if let Some(round) = &mut state.round {
+            round.has_filled_disk |= error.kind() == io::ErrorKind::StorageFull;
+        }
         if error.kind() != io::ErrorKind::StorageFull || !has_spool {
             state.disk_failed_at = Some(Instant::now());
         }

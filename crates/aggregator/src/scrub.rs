@@ -44,7 +44,7 @@ fn record_unreadable_sum(state: &mut State, path: &Path, error: &io::Error) {
 async fn read_sum_file(node: &Node, path: PathBuf) -> anyhow::Result<Option<StoredSum>> {
     let file_path = path.clone();
     match node.run_disk_operation(move |staging| SumReader::open(&file_path, true)?.read_header(staging)).await {
-        Ok(sum) => return Ok(Some(StoredSum::from_file(sum, path))),
+        Ok(sum) => return Ok(Some(StoredSum::from_file(&node.directory, sum, path))),
         Err(error) if is_damage(&error) => {
             tracing::warn!(?path, %error, "deleting a damaged sum");
             std::fs::remove_file(&path)?;

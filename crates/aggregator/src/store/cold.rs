@@ -80,6 +80,10 @@ impl ColdStore {
 
     /// Counts the disk space of `stored` with the factor `sign`.
     pub fn add_used_bytes(&self, stored: &StoredSum, sign: i64) {
+        // The sum must not count twice while it moves here.
+        if let Location::Durable(_, charge) = &stored.location {
+            charge.release_bytes();
+        }
         self.used_bytes.fetch_add(sign * stored.count_disk_bytes() as i64, Ordering::Relaxed);
     }
 

@@ -33,6 +33,9 @@ pub struct DataDirectory {
     pub cold: Arc<ColdStore>,
     /// The bytes in `work/`.
     pub(super) work_bytes: AtomicU64,
+    /// The bytes of all `DiskCharge`s.
+    pub(super) charged_bytes: AtomicU64,
+    pub limit_bytes: u64,
     /// Holds the lock that keeps a second process out.
     root: File,
 }
@@ -70,7 +73,16 @@ impl DataDirectory {
         root.sync_all()?;
         open_direct(File::options().read(true), &record_path).context("its file system does not support direct I/O")?;
         let cold = Arc::new(ColdStore::open(path.join("cold"))?);
-        Ok(Self { disk, sums_path, work_path, cold, work_bytes: AtomicU64::new(0), root })
+        Ok(Self {
+            disk,
+            sums_path,
+            work_path,
+            cold,
+            work_bytes: AtomicU64::new(0),
+            charged_bytes: AtomicU64::new(0),
+            limit_bytes: u64::MAX,
+            root,
+        })
     }
 
     pub fn list_sum_files(&self) -> io::Result<impl Iterator<Item = io::Result<PathBuf>> + use<>> {

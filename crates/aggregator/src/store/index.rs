@@ -9,9 +9,11 @@ use shardfold_core::ids::SliceIndex;
 use shardfold_core::protocol::assignment::HeldSum;
 use shardfold_core::protocol::report::{ColdInventory, SUM_FILE_OVERHEAD_BYTES, SumChanges};
 
-use super::WorkFile;
+use super::charge::DiskCharge;
 use super::cold::ColdStore;
+use super::sum_file::get_file_bytes;
 use super::work_file::delete_in_background;
+use super::{DataDirectory, WorkFile};
 
 #[derive(Clone)]
 pub struct StoredSum {
@@ -21,20 +23,20 @@ pub struct StoredSum {
 
 #[derive(Clone)]
 pub(super) enum Location {
-    Durable(PathBuf),
+    Durable(PathBuf, Arc<DiskCharge>),
     Cold(PathBuf, Arc<ColdStore>),
     /// Not synced, so never reported or served.
     Work(Arc<WorkFile>),
 }
 
 impl StoredSum {
-    pub fn from_file(sum: HeldSum, path: PathBuf) -> Self {
-        Self { sum, location: Location::Durable(path) }
+    pub fn from_file(directory: &Arc<DataDirectory>, sum: HeldSum, path: PathBuf) -> Self {
+        Self { sum, location: Location::Durable(path, DiskCharge::new(directory, get_file_bytes(sum.byte_count))) }
     }
 
     pub fn get_path(&self) -> &Path {
         match &self.location {
-            Location::Durable(path) | Location::Cold(path, _) => path,
+            Location::Durable(path, _) | Location::Cold(path, _) => path,
             Location::Work(file) => &file.path,
         }
     }
@@ -52,12 +54,12 @@ impl StoredSum {
     }
 
     fn count_hot_bytes(&self) -> u64 {
-        if matches!(self.location, Location::Durable(_)) { self.count_disk_bytes() } else { 0 }
+        if matches!(self.location, Location::Durable(..)) { self.count_disk_bytes() } else { 0 }
     }
 
     pub fn delete(self) {
         match self.location.clone() {
-            Location::Durable(path) => delete_in_background(path, || ()),
+            Location::Durable(path, _) => delete_in_background(path, || ()),
             Location::Cold(_, store) => drop(tokio::task::spawn_blocking(move || store.delete_sum(&self))),
             Location::Work(_) => {}
         }

@@ -3,6 +3,7 @@
 //! `disk` names the directory, `sums/` has the sealed and synced sums, `cold/` those of old rounds, and `work/` all
 //! that a restart discards: unsealed sums, sums of passes that are not checkpoints, and the spool.
 
+mod charge;
 mod cold;
 mod directory;
 mod index;

@@ -23,7 +23,7 @@ use crate::buffer::{Buffer, PAGE_BYTES};
 
 const HEADER_BYTES: u64 = PAGE_BYTES as u64;
 
-fn get_file_bytes(content_bytes: u64) -> u64 {
+pub(super) fn get_file_bytes(content_bytes: u64) -> u64 {
     HEADER_BYTES + content_bytes.next_multiple_of(PAGE_BYTES as u64)
 }
 
@@ -79,11 +79,10 @@ impl SumWriter {
         if let Some(file) = self.file.get() {
             return Ok(file);
         }
+        self.work_file.reserve_bytes(get_file_bytes(self.byte_count))?;
         let file = self.work_file.open()?;
         match rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::empty(), 0, get_file_bytes(self.byte_count)) {
-            Ok(()) | Err(rustix::io::Errno::OPNOTSUPP) => {
-                self.work_file.add_used_bytes(get_file_bytes(self.byte_count))
-            }
+            Ok(()) | Err(rustix::io::Errno::OPNOTSUPP) => {}
             Err(error) => return Err(error.into()),
         }
         Ok(self.file.get_or_init(|| file))
@@ -152,7 +151,7 @@ impl SumWriter {
         let sums_path = &self.work_file.directory.sums_path;
         let path = sums_path.join(self.work_file.path.file_name().expect("a work file has a name"));
         fs::rename(&self.work_file.path, &path)?;
-        let stored = StoredSum { sum, location: Location::Durable(path) };
+        let stored = StoredSum { sum, location: Location::Durable(path, self.work_file.charge.clone()) };
         let synced = inject_fault("aggregator-after-rename")
             .and_then(|()| File::open(sums_path)?.sync_all())
             .and_then(|()| inject_fault("aggregator-before-report"));

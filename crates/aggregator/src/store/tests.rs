@@ -205,3 +205,20 @@ fn report_only_durable_sums_and_their_removal() {
     let changes = index.take_changes(false);
     assert_eq!((changes.added, changes.removed), (vec![], vec![durable.sum.key]));
 }
+
+#[test]
+fn refuse_a_sum_past_the_disk_limit_until_another_is_deleted() {
+    let root = tempfile::tempdir().unwrap();
+    let mut directory = DataDirectory::open(root.path(), CA_CERTIFICATE).unwrap();
+    directory.limit_bytes = 4 * PAGE_BYTES as u64;
+    let (directory, mut staging) = (Arc::new(directory), BufferPool::new(PAGE_BYTES, 0).take_buffer(PAGE_BYTES));
+    let name = SumName { round: RoundId(1), kind: SumKind::Final, prefix: Default::default() };
+    let mut store_sum = |slice| {
+        let writer = SumWriter::new(&directory, SumKey { name, slice: SliceIndex(slice) }, 100, PAGE_BYTES);
+        writer.append([&[0; 100][..]], &mut staging).and_then(|()| writer.seal(true, &mut staging))
+    };
+    let [first, _second] = [0, 1].map(|slice| store_sum(slice).unwrap());
+    assert_eq!(store_sum(2).err().map(|error| error.kind()), Some(std::io::ErrorKind::StorageFull));
+    first.delete();
+    assert!(store_sum(2).is_ok());
+}

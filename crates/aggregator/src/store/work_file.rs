@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use super::DataDirectory;
+use super::charge::DiskCharge;
 
 pub(super) fn open_direct(options: &mut OpenOptions, path: &Path) -> io::Result<File> {
     options.custom_flags(rustix::fs::OFlags::DIRECT.bits() as i32).open(path)
@@ -43,13 +44,19 @@ pub struct WorkFile {
     pub(super) directory: Arc<DataDirectory>,
     pub(super) path: PathBuf,
     used_bytes: AtomicU64,
+    pub(super) charge: Arc<DiskCharge>,
 }
 
 impl WorkFile {
     /// `label` starts with a prefix that `list_own_files` knows.
     pub fn new(directory: &Arc<DataDirectory>, label: &str) -> Self {
         let path = directory.work_path.join(format!("{label}-{:016x}", rand::random::<u64>()));
-        Self { directory: directory.clone(), path, used_bytes: AtomicU64::new(0) }
+        Self {
+            directory: directory.clone(),
+            path,
+            used_bytes: AtomicU64::new(0),
+            charge: DiskCharge::new(directory, 0),
+        }
     }
 
     /// Opens the file for direct I/O. A spool has too many files to keep each open.
@@ -57,9 +64,12 @@ impl WorkFile {
         open_direct(File::options().read(true).write(true).create(true), &self.path)
     }
 
-    pub fn add_used_bytes(&self, byte_count: u64) {
+    /// Call it before the file grows.
+    pub fn reserve_bytes(&self, byte_count: u64) -> io::Result<()> {
+        self.charge.reserve_bytes(byte_count)?;
         self.used_bytes.fetch_add(byte_count, Ordering::Relaxed);
         self.directory.work_bytes.fetch_add(byte_count, Ordering::Relaxed);
+        Ok(())
     }
 }
 

@@ -1,0 +1,44 @@
+//! Accounts for the files in `work/` and `sums/`, so that no write takes the data directory past `disk_limit`.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use super::DataDirectory;
+
+/// The disk space of one file. Dropping it frees the space.
+pub(super) struct DiskCharge {
+    directory: Arc<DataDirectory>,
+    byte_count: AtomicU64,
+}
+
+impl DiskCharge {
+    /// Charges the `byte_count` bytes that the file has already, whatever the limit.
+    pub fn new(directory: &Arc<DataDirectory>, byte_count: u64) -> Arc<Self> {
+        directory.charged_bytes.fetch_add(byte_count, Ordering::Relaxed);
+        Arc::new(Self { directory: directory.clone(), byte_count: AtomicU64::new(byte_count) })
+    }
+
+    /// Fails as a full file system does.
+    pub fn reserve_bytes(&self, byte_count: u64) -> io::Result<()> {
+        let DataDirectory { charged_bytes, limit_bytes, cold, .. } = &*self.directory;
+        let max_bytes = limit_bytes.saturating_sub(cold.get_used_bytes());
+        let add_bytes = |total_bytes| Some(total_bytes + byte_count).filter(|&total_bytes| total_bytes <= max_bytes);
+        charged_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_bytes).map_err(|_| {
+            let message = format!("{byte_count} more bytes would exceed disk_limit={limit_bytes}");
+            io::Error::new(io::ErrorKind::StorageFull, message)
+        })?;
+        self.byte_count.fetch_add(byte_count, Ordering::Relaxed);
+        Ok(())
+    }
+
+    pub fn release_bytes(&self) {
+        self.directory.charged_bytes.fetch_sub(self.byte_count.swap(0, Ordering::Relaxed), Ordering::Relaxed);
+    }
+}
+
+impl Drop for DiskCharge {
+    fn drop(&mut self) {
+        self.release_bytes();
+    }
+}
