@@ -8,20 +8,20 @@ use super::DataDirectory;
 
 /// The disk space of one file. Dropping it frees the space.
 pub(super) struct DiskCharge {
-    directory: Arc<DataDirectory>,
+    total_bytes: Arc<AtomicU64>,
     byte_count: AtomicU64,
 }
 
 impl DiskCharge {
     /// Charges the `byte_count` bytes that the file has already, whatever the limit.
-    pub fn new(directory: &Arc<DataDirectory>, byte_count: u64) -> Arc<Self> {
+    pub fn new(directory: &DataDirectory, byte_count: u64) -> Arc<Self> {
         directory.charged_bytes.fetch_add(byte_count, Ordering::Relaxed);
-        Arc::new(Self { directory: directory.clone(), byte_count: AtomicU64::new(byte_count) })
+        Arc::new(Self { total_bytes: directory.charged_bytes.clone(), byte_count: AtomicU64::new(byte_count) })
     }
 
     /// Fails as a full file system does.
-    pub fn reserve_bytes(&self, byte_count: u64) -> io::Result<()> {
-        let DataDirectory { charged_bytes, limit_bytes, cold, .. } = &*self.directory;
+    pub fn reserve_bytes(&self, directory: &DataDirectory, byte_count: u64) -> io::Result<()> {
+        let DataDirectory { charged_bytes, limit_bytes, cold, .. } = directory;
         let max_bytes = limit_bytes.saturating_sub(cold.get_used_bytes());
         let add_bytes = |total_bytes| Some(total_bytes + byte_count).filter(|&total_bytes| total_bytes <= max_bytes);
         charged_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_bytes).map_err(|_| {
@@ -33,7 +33,7 @@ impl DiskCharge {
     }
 
     pub fn release_bytes(&self) {
-        self.directory.charged_bytes.fetch_sub(self.byte_count.swap(0, Ordering::Relaxed), Ordering::Relaxed);
+        self.total_bytes.fetch_sub(self.byte_count.swap(0, Ordering::Relaxed), Ordering::Relaxed);
     }
 }
 

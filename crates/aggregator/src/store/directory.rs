@@ -34,7 +34,7 @@ pub struct DataDirectory {
     /// The bytes in `work/`.
     pub(super) work_bytes: AtomicU64,
     /// The bytes of all `DiskCharge`s.
-    pub(super) charged_bytes: AtomicU64,
+    pub(super) charged_bytes: Arc<AtomicU64>,
     pub limit_bytes: u64,
     /// Holds the lock that keeps a second process out.
     root: File,
@@ -79,7 +79,7 @@ impl DataDirectory {
             work_path,
             cold,
             work_bytes: AtomicU64::new(0),
-            charged_bytes: AtomicU64::new(0),
+            charged_bytes: Arc::default(),
             limit_bytes: u64::MAX,
             root,
         })

@@ -66,7 +66,7 @@ impl WorkFile {
 
     /// Call it before the file grows.
     pub fn reserve_bytes(&self, byte_count: u64) -> io::Result<()> {
-        self.charge.reserve_bytes(byte_count)?;
+        self.charge.reserve_bytes(&self.directory, byte_count)?;
         self.used_bytes.fetch_add(byte_count, Ordering::Relaxed);
         self.directory.work_bytes.fetch_add(byte_count, Ordering::Relaxed);
         Ok(())
