@@ -107,3 +107,15 @@ def test_outage_of_one_second_keeps_the_leader(start_cluster, workload):
         cluster.network.heal_partitions()
         time.sleep(3)
     assert count_leaderships(cluster) == leadership_count
+
+
+@pytest.mark.parametrize("blocked_count", [1, 2])
+def test_aggregators_that_reach_only_followers_commit(start_cluster, workload, blocked_count):
+    cluster = start_cluster(workload.model_path, workload.sites, aggregators=2, isolated=True)
+    leader = cluster.get_leader()
+    for node in cluster.list_nodes("aggregator")[:blocked_count]:
+        cluster.network.cut_link(node, cluster.get_listen_ports(leader))
+    workload.run_round(cluster)
+    cluster.wait_until_healthy()
+    cluster.kill_nodes(leader)
+    workload.run_round(cluster)

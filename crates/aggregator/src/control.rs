@@ -8,12 +8,13 @@ use std::time::{Duration, Instant};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::fold::{Engine, Limits};
 use shardfold_core::geometry::{Geometry, VectorSpec};
-use shardfold_core::ids::Holder;
+use shardfold_core::ids::{Holder, TimelineId};
 use shardfold_core::protocol::assignment::{Assignment, RoundAssignment};
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::data::UploadCommand;
 use shardfold_core::protocol::report::{AggregatorReport, REPORT_INTERVAL_MS};
 use shardfold_transport::ControlClient;
+use tokio::sync::watch;
 
 use crate::dispatch::update_state;
 use crate::node::{LiveRound, Node, State};
@@ -25,7 +26,7 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(REPORT_INTERVAL_MS);
 const MIN_REPORT_GAP: Duration = Duration::from_millis(2);
 
 /// Retries for as long as no leader answers.
-async fn call_leader(control: &ControlClient, request: &Request) -> Result<Response> {
+pub async fn call_leader(control: &ControlClient, request: &Request) -> Result<Response> {
     loop {
         match control.call(request, RETRY_DURATION).await {
             Err(error) if error.code.is_retryable() => tracing::warn!(%error, "no leader answers"),
@@ -34,7 +35,7 @@ async fn call_leader(control: &ControlClient, request: &Request) -> Result<Respo
     }
 }
 
-fn build_response_error(response: &Response) -> Error {
+pub fn build_response_error(response: &Response) -> Error {
     Error::new(ErrorCode::Unavailable, format!("the leader sent an unexpected response: {response:?}"))
 }
 
@@ -45,26 +46,41 @@ pub async fn fetch_vector(control: &ControlClient) -> Result<Arc<VectorSpec>> {
     }
 }
 
-/// Registers, and again whenever a later registration under this name supersedes it.
-pub async fn follow_leader(node: Arc<Node>) -> anyhow::Result<()> {
+/// Registers on each timeline, and again whenever the leader refuses or replaces the registration.
+pub async fn follow_leader(node: Arc<Node>, mut timelines: watch::Receiver<TimelineId>) -> anyhow::Result<()> {
+    let mut timeline = None;
     loop {
-        let disk = node.directory.disk;
-        let incarnation = match call_leader(&node.control, &Request::Register { disk, boot_id: rand::random() }).await?
-        {
-            Response::Registered(incarnation) => incarnation,
-            response => return Err(build_response_error(&response).into()),
-        };
-        tracing::info!(%incarnation, "registered");
-        let holder = Holder { node: node.config.name.clone(), disk, incarnation };
-        let Err(error) = tokio::select! {
-            result = send_reports(&node, &holder) => result,
-            result = poll_assignments(&node, &holder) => result,
-        };
+        tokio::select! {
+            Ok(()) = timelines.changed() => timeline = Some(*timelines.borrow_and_update()),
+            error = follow_timeline(&node, timeline) => return Err(error.into()),
+        }
+    }
+}
+
+async fn follow_timeline(node: &Arc<Node>, timeline: Option<TimelineId>) -> Error {
+    let Some(timeline) = timeline else { return std::future::pending().await };
+    loop {
+        let Err(error) = run_incarnation(node, timeline).await;
         if error.code != ErrorCode::Conflict {
-            return Err(error.into());
+            return error;
         }
         tracing::warn!(%error, "registering again");
         tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+}
+
+async fn run_incarnation(node: &Arc<Node>, timeline: TimelineId) -> Result<Infallible> {
+    let (disk, boot_id) = (node.directory.disk, rand::random());
+    node.state.lock().boot_id = boot_id;
+    let incarnation = match call_leader(&node.control, &Request::Register { disk, boot_id, timeline }).await? {
+        Response::Registered(incarnation) => incarnation,
+        response => return Err(build_response_error(&response)),
+    };
+    tracing::info!(%incarnation, "registered");
+    let holder = Holder { node: node.config.name.clone(), disk, incarnation };
+    tokio::select! {
+        result = send_reports(node, &holder) => result,
+        result = poll_assignments(node, &holder) => result,
     }
 }
 

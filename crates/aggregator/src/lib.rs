@@ -7,6 +7,7 @@ mod control;
 mod copy;
 mod dispatch;
 mod download;
+mod metadata;
 mod metrics;
 mod node;
 mod planted_bugs;
@@ -37,6 +38,8 @@ pub async fn run_aggregator(config: AggregatorConfig) -> anyhow::Result<()> {
     let control = ControlClient::new(tls.clone(), config.coordinators.clone());
     let vector = control::fetch_vector(&control).await?;
     let node = Arc::new(Node::new(config, tls, control, vector, directory)?);
+    let (timeline_sender, timelines) = tokio::sync::watch::channel(Default::default());
+    let mirror = tokio::spawn(metadata::mirror_metadata(node.clone(), timeline_sender));
     scrub::load_sums(&node).await?;
     metrics::start_metrics(&node)?;
     tokio::spawn(server::serve_connections(node.clone(), listener));
@@ -44,5 +47,9 @@ pub async fn run_aggregator(config: AggregatorConfig) -> anyhow::Result<()> {
     tokio::spawn(copy::run_copies(node.clone()));
     tokio::spawn(cold::maintain_cold_store(node.clone()));
     tokio::spawn(scrub::run_scrubber(node.clone()));
-    control::follow_leader(node).await
+    tokio::select! {
+        biased;
+        result = mirror => match result?? {},
+        result = control::follow_leader(node, timelines) => result,
+    }
 }

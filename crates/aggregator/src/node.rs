@@ -13,7 +13,7 @@ use shardfold_core::collect::Retention;
 use shardfold_core::fold::{Engine, TaskId};
 use shardfold_core::geometry::VectorSpec;
 use shardfold_core::identity::Revocations;
-use shardfold_core::ids::SiteId;
+use shardfold_core::ids::{SiteId, TimelineId};
 use shardfold_core::protocol::assignment::AssignmentCursor;
 use shardfold_transport::{ControlClient, RateLimiter, TlsContext};
 use tokio::sync::{Notify, Semaphore, watch};
@@ -62,6 +62,9 @@ pub struct Node {
 /// version deletes. No I/O happens under it.
 #[derive(Default)]
 pub struct State {
+    /// The timeline of `cursor`.
+    pub timeline: TimelineId,
+    pub boot_id: u64,
     pub cursor: AssignmentCursor,
     pub retention: Retention,
     pub revocations: Revocations,

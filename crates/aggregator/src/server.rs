@@ -18,7 +18,7 @@ use tokio::time::timeout;
 use crate::node::Node;
 use crate::store::StoredSum;
 use crate::sum_source::SumSource;
-use crate::{cold, copy, scrub, upload};
+use crate::{cold, copy, metadata, scrub, upload};
 
 pub const MAX_MESSAGE_BYTES: usize = 2048;
 /// How long a peer may take to send its first byte or its next request.
@@ -125,6 +125,13 @@ impl Server {
         }
         if let DataRequest::Stage { key } = request {
             return Box::pin(copy::serve_stage(&self.node, identity, key, reader, writer)).await;
+        }
+        if let DataRequest::GetBootId = request {
+            let boot_id = self.node.state.lock().boot_id;
+            return send_reply(&mut writer, Ok(boot_id)).await;
+        }
+        if let DataRequest::ReadMetadata(part) = request {
+            return Box::pin(metadata::serve_part(&self.node, &identity, part, writer)).await;
         }
         drop(waiting_permit);
         if let DataRequest::Copy(request) = request {

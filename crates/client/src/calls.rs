@@ -6,6 +6,7 @@ use shardfold_core::ids::{NodeName, RoundId, SiteId};
 use shardfold_core::protocol::control::{
     MAX_PAGE_LENGTH, NewSite, Request, Response, RoundChange, RoundOptions, Schedule,
 };
+use shardfold_core::protocol::metadata::RecoveryOptions;
 use shardfold_core::protocol::view::{
     ClusterStatus, Explanation, NodeStatus, RoundState, RoundSummary, RoundView, SiteInfo,
 };
@@ -118,6 +119,10 @@ impl Client {
 
     pub async fn get_status(&self) -> Result<ClusterStatus> {
         expect_response!(self.call(Request::GetStatus).await?, Response::Status(status) => *status)
+    }
+
+    pub async fn recover_state(&self, options: RecoveryOptions) -> Result<()> {
+        self.poll_until(Request::Recover(options), |response| *response != Response::Pending).await.map(drop)
     }
 
     pub async fn get_directory(&self) -> Result<(Vec<NodeSpec>, ClusterSettings)> {

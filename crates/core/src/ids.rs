@@ -52,6 +52,10 @@ define_id!(
     /// Names one aggregator process: the version of the log entry that registered it.
     Incarnation(u64)
 );
+define_id!(
+    /// A random number that names the log entries from one restart of all coordinators to the next.
+    TimelineId(u64)
+);
 
 /// A compressed set of round numbers.
 pub type RoundSet = roaring::RoaringTreemap;

@@ -18,7 +18,7 @@ use shardfold_core::error::{Error, ErrorCode};
 use tokio::signal::unix::{SignalKind, signal};
 
 pub use crate::commands::round::resolve_round_times;
-use crate::commands::{round, server, settings, status, transfer};
+use crate::commands::{recover, round, server, settings, status, transfer};
 pub use crate::context::{Context, build_self_command, set_self_command};
 use crate::output::{CommandResult, Output};
 
@@ -70,6 +70,8 @@ enum Command {
     /// Show or change the site timeout and the retention
     #[command(subcommand)]
     Settings(settings::SettingsCommand),
+    /// Resume a cluster whose coordinators were restored, with the later rounds that the aggregators hold
+    Recover(recover::RecoverArguments),
     #[command(flatten)]
     Deploy(deploy::DeployCommand),
     /// Run a coordinator node
@@ -155,6 +157,7 @@ async fn run_command(command: Command, context: &Context) -> CommandResult {
         Command::Schedule(command) => round::run_schedule_command(command, context).await,
         Command::Status => status::show_status(context).await,
         Command::Settings(command) => settings::run_settings_command(command, context).await,
+        Command::Recover(arguments) => recover::recover_cluster(arguments, context).await,
         Command::Deploy(command) => deploy::run_deploy_command(command, context).await,
         Command::Coordinator(arguments) => server::serve_coordinator(arguments, context).await,
         Command::Aggregator(arguments) => server::serve_aggregator(arguments, context).await,

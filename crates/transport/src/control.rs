@@ -2,16 +2,18 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardfold_config::Profile;
 use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::ids::NodeName;
 use shardfold_core::protocol::control::{LONG_POLL_MS, Request, Response};
 use shardfold_core::protocol::view::{ClusterStatus, NodeState};
 use shardfold_core::settings::{NodeRole, NodeSpec};
 use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::tls::{Dialer, run_with_timeout};
 use crate::{ExpectedPeer, FrameReader, FrameWriter, TlsContext};
@@ -29,6 +31,7 @@ const RESPONSE_TIME_DECAY: f64 = 0.8;
 const TIMEOUT_QUARANTINE: Duration = Duration::from_secs(1);
 const MIN_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
+const RELAY_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_IDLE_CONNECTION_COUNT: usize = 4;
 
 type Channel = (FrameReader, FrameWriter);
@@ -47,17 +50,21 @@ struct State {
     current_index: usize,
     /// Connections to the current endpoint.
     idle_channels: Vec<Channel>,
+    /// A leader that this node cannot reach, to which the followers relay its requests.
+    relayed_leader: Option<NodeName>,
+    leader_probe: Option<AbortOnDropHandle<()>>,
 }
 
 struct Endpoint {
     address: String,
     timed_out_at: Option<Instant>,
+    is_unreachable: bool,
     peak_response_time: Duration,
 }
 
 impl Endpoint {
     fn new(address: String) -> Self {
-        Self { address, timed_out_at: None, peak_response_time: Duration::ZERO }
+        Self { address, timed_out_at: None, is_unreachable: false, peak_response_time: Duration::ZERO }
     }
 }
 
@@ -101,7 +108,8 @@ impl ControlClient {
 
     fn with_dialer(dialer: Dialer, uses_private_addresses: bool, addresses: Vec<String>) -> Self {
         let endpoints = addresses.into_iter().map(Endpoint::new).collect();
-        let state = State { endpoints, current_index: 0, idle_channels: Vec::new() };
+        let state =
+            State { endpoints, current_index: 0, idle_channels: Vec::new(), relayed_leader: None, leader_probe: None };
         Self { dialer, uses_private_addresses, state: Arc::new(Mutex::new(state)) }
     }
 
@@ -136,8 +144,14 @@ impl ControlClient {
             let mut leader_index = None;
             failure.refusal = None;
             let attempted_at = Instant::now();
-            match self.attempt_call(&address, channel, request, timeout).await {
+            let relayed_leader = self.state.lock().relayed_leader.clone();
+            let relay = relayed_leader.map(|leader| Request::Relay { leader, request: Box::new(request.clone()) });
+            let result = self.attempt_call(&address, channel, relay.as_ref().unwrap_or(request), timeout).await;
+            self.state.lock().endpoints[index].is_unreachable = result.is_err();
+            match result {
+                Ok((Response::NotLeader(Some(leader)), _)) if relay.is_none() && self.start_relay(&leader) => continue,
                 Ok((Response::NotLeader(leader), _)) => {
+                    self.state.lock().relayed_leader = None;
                     failure.description = format!("{address} is not the leader");
                     leader_index = leader.map(|node| self.state.lock().find_or_add_endpoint(self.get_address(&node)));
                 }
@@ -179,7 +193,8 @@ impl ControlClient {
             let elapsed = std::mem::replace(&mut counted_until, Instant::now()).elapsed();
             remaining_time = remaining_time.saturating_sub(elapsed.min(MAX_BACKOFF + timeout));
             let is_out_of_time = remaining_time.is_zero() && !(is_untried && leader_index == Some(next_index));
-            if (is_out_of_time || failures.len() == endpoint_count)
+            // A redirect to a coordinator that has answered means that it is elected and does not serve.
+            if (is_out_of_time || failures.len() == endpoint_count || leader_index.is_some() && !is_untried)
                 && let Some(status) = leaderless_statuses.drain(..).reduce(merge_statuses)
             {
                 return Ok(Response::Status(Box::new(status)));
@@ -201,6 +216,18 @@ impl ControlClient {
     /// Sends `request` once to the coordinator at `address`, and returns its response unchanged.
     pub async fn call_address(&self, address: &str, request: &Request) -> io::Result<Response> {
         Ok(self.attempt_call(address, None, request, BASE_SILENCE_TIMEOUT).await?.0)
+    }
+
+    /// Returns whether this is a node whose last call to `leader` failed. It then uses a relay until it can connect.
+    fn start_relay(&self, leader: &NodeSpec) -> bool {
+        let mut state = self.state.lock();
+        let index = state.find_or_add_endpoint(self.get_address(leader));
+        let is_needed = self.uses_private_addresses && state.endpoints[index].is_unreachable;
+        if is_needed && state.relayed_leader.replace(leader.name.clone()).as_ref() != Some(&leader.name) {
+            let probe = probe_leader(Arc::downgrade(&self.state), self.dialer.clone(), leader.clone(), index);
+            state.leader_probe = Some(AbortOnDropHandle::new(tokio::spawn(probe)));
+        }
+        is_needed
     }
 
     async fn attempt_call(
@@ -242,6 +269,19 @@ impl ControlClient {
 
     fn get_address<'a>(&self, node: &'a NodeSpec) -> &'a str {
         node.get_address(self.uses_private_addresses)
+    }
+}
+
+/// Ends the relay once `leader`, the endpoint `index`, accepts a connection.
+async fn probe_leader(state: Weak<Mutex<State>>, dialer: Dialer, leader: NodeSpec, index: usize) {
+    while state.upgrade().is_some_and(|state| state.lock().relayed_leader.is_some()) {
+        if dialer.connect(&leader.private_address, ExpectedPeer::AnyCoordinator).await.is_ok()
+            && let Some(state) = state.upgrade()
+        {
+            let mut state = state.lock();
+            (state.relayed_leader, state.endpoints[index].is_unreachable) = (None, false);
+        }
+        tokio::time::sleep(RELAY_PROBE_INTERVAL).await;
     }
 }
 

@@ -1,5 +1,6 @@
 //! Answers the calls of other coordinators.
 
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use anyhow::{bail, ensure};
@@ -10,6 +11,7 @@ use shardfold_core::ids::NodeName;
 
 use super::Replica;
 use super::peer::{Envelope, PeerRequest, PeerResponse, RaftRequest};
+use crate::service::Service;
 use crate::storage::{decode_record, encode_record, verify_record};
 use crate::types::{self, NO_RAFT_ID, RaftId, Snapshot, Types, Vote};
 
@@ -26,13 +28,19 @@ impl PeerSession {
     }
 
     /// Returns the encoded response to an encoded request.
-    pub async fn handle_frame(&mut self, replica: &Replica, frame: &[u8]) -> Vec<u8> {
-        let result = self.handle_request(replica, frame).await;
+    pub async fn handle_frame(&mut self, service: &Service, frame: &[u8]) -> Vec<u8> {
+        let replica = service.get_replica();
+        let result = self.handle_request(service, &replica, frame).await;
         let message = result.unwrap_or_else(|error| PeerResponse::Refused(error.to_string()));
         encode_record(&Envelope { boot_id: replica.peers.boot_id, message })
     }
 
-    async fn handle_request(&mut self, replica: &Replica, frame: &[u8]) -> anyhow::Result<PeerResponse> {
+    async fn handle_request(
+        &mut self,
+        service: &Service,
+        replica: &Replica,
+        frame: &[u8],
+    ) -> anyhow::Result<PeerResponse> {
         let Envelope { boot_id, message: request } = decode_record(frame)?;
         if replica.peers.boot_ids.lock().is_replaced(boot_id) {
             return Ok(PeerResponse::Replaced);
@@ -41,12 +49,21 @@ impl PeerSession {
             replica.check_caller(&self.peer, boot_id).await?;
         }
         match request {
-            PeerRequest::Raft { target, caller_address, request } => {
+            PeerRequest::Raft { target, caller_address, is_state_confirmed, request } => {
                 self.check_revocation(replica)?;
                 *replica.leader_address.lock() = caller_address;
                 let is_ignored = replica.reachability.lock().is_ignored(&self.peer, Instant::now());
                 ensure!(!is_ignored, "{} cannot connect to {}. Check its firewall.", replica.name, self.peer);
-                self.handle_raft_request(replica, target, *request).await
+                let response = self.handle_raft_request(replica, target, *request).await?;
+                if matches!(response, PeerResponse::Appended(Ok(_))) {
+                    replica.peers.is_state_confirmed.store(is_state_confirmed, Ordering::Relaxed);
+                }
+                Ok(response)
+            }
+            PeerRequest::Relay { aggregator, request } => {
+                self.check_revocation(replica)?;
+                let response = service.handle_request(Some(&Identity::Aggregator(aggregator)), &request).await;
+                Ok(PeerResponse::Relayed(Box::new(response)))
             }
             PeerRequest::GetReport { fence_term } => {
                 self.check_revocation(replica)?;
@@ -88,7 +105,7 @@ impl PeerSession {
             bail!(warning.unwrap_or_else(|| format!("{} has restarted and does not vote yet.", replica.name)));
         };
         if let Some(warning) = replica.get_disk_warning() {
-            bail!(warning);
+            return Ok(PeerResponse::DiskHung(warning));
         }
         Ok(match request {
             RaftRequest::Append(request) => {

@@ -219,7 +219,7 @@ impl Replica {
                 membership.voter_ids().any(|voter| voter == *raft_id) && self.is_current(&metrics, *raft_id)
             };
             match self.peers.get_state(name) {
-                _ if name == self.name && self.get_disk_warning().is_some() => NodeState::CatchingUp,
+                _ if name == self.name && self.get_disk_warning().is_some() => NodeState::DiskFailing,
                 _ if name == self.name => NodeState::Up,
                 NodeState::Up if !members.all(is_settled) => NodeState::CatchingUp,
                 state => state,

@@ -9,6 +9,7 @@ mod membership;
 mod network;
 mod peer;
 mod reachability;
+mod relay;
 mod startup;
 
 use std::sync::atomic::AtomicBool;
@@ -20,7 +21,7 @@ pub use handover::ClientKind;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, RaftMetrics, ServerState};
 use parking_lot::Mutex;
-pub use peer::Peers;
+pub use peer::{PeerClient, Peers};
 use shardfold_core::gate::Floor;
 use shardfold_core::ids::NodeName;
 

@@ -1,6 +1,7 @@
 //! openraft's network, over the calls between coordinators.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
@@ -78,7 +79,9 @@ impl RaftClient {
     ) -> Result<PeerResponse, Unreachable<Types>> {
         let membership = self.storage.machine.get_membership();
         let caller_address = membership.get_node(&self.storage.log.get_raft_id()).map(|member| member.address.clone());
-        let request = PeerRequest::Raft { target: self.target, caller_address, request: Box::new(request) };
+        let is_state_confirmed = self.client.peers.is_state_confirmed.load(Ordering::Relaxed);
+        let request =
+            PeerRequest::Raft { target: self.target, caller_address, is_state_confirmed, request: Box::new(request) };
         let result = self.client.call_with_hedging(&request, option.soft_ttl()).await.map(|(_, response)| response);
         self.client.peers.record_response(&self.name, result.as_ref().ok());
         result.map_err(|error| {

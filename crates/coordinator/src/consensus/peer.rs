@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
@@ -17,6 +18,7 @@ use serde_bytes::ByteBuf;
 use shardfold_core::gate::Report;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{NodeName, Version};
+use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::view::NodeState;
 use shardfold_transport::{ExpectedPeer, FrameReader, FrameWriter, MAX_CONTROL_MESSAGE_BYTES, TlsContext};
 use tokio::time::timeout;
@@ -47,6 +49,8 @@ pub enum PeerRequest {
         target: RaftId,
         /// Lets a receiver with an empty disk find a leader that its configuration does not list.
         caller_address: Option<String>,
+        /// The caller's `Peers::is_state_confirmed`.
+        is_state_confirmed: bool,
         request: Box<RaftRequest>,
     },
     /// For the caller's restart gate. The receiver first raises its term to `fence_term`.
@@ -59,6 +63,11 @@ pub enum PeerRequest {
         is_new: bool,
     },
     Ping,
+    /// An aggregator's request to the leader.
+    Relay {
+        aggregator: NodeName,
+        request: Box<Request>,
+    },
     /// Asks for the leadership, because the caller has been redirecting clients of `kind` for `redirected_for`.
     /// The reply is `Pong`, whatever the decision.
     Handover {
@@ -91,6 +100,8 @@ pub enum RaftRequest {
 pub enum PeerResponse {
     /// Holds the reason, as a sentence for `status`.
     Refused(String),
+    /// Like `Refused`.
+    DiskHung(String),
     /// Another process has answered at the caller's address since the caller did.
     Replaced,
     Appended(StreamAppendResult<Types>),
@@ -106,6 +117,7 @@ pub enum PeerResponse {
     },
     Joined(JoinOutcome),
     Pong,
+    Relayed(Box<Response>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -123,6 +135,7 @@ pub enum JoinOutcome {
 
 struct Reply {
     received_at: Instant,
+    state: NodeState,
     refusal: Option<String>,
 }
 
@@ -133,6 +146,8 @@ pub struct Peers {
     pub(super) boot_ids: Mutex<BootIds>,
     /// Cancelled by the response `Replaced`.
     pub replaced: CancellationToken,
+    /// Whether the aggregators have confirmed, to this process or to its leader, that the log is not an old copy.
+    pub is_state_confirmed: AtomicBool,
     /// From the configuration file, which may be older than the membership.
     pub configured_addresses: Vec<String>,
     replies: Mutex<BTreeMap<NodeName, Reply>>,
@@ -146,6 +161,7 @@ impl Peers {
             boot_id: rand::random(),
             boot_ids: Mutex::default(),
             replaced: CancellationToken::new(),
+            is_state_confirmed: AtomicBool::new(false),
             configured_addresses,
             replies: Mutex::default(),
             logged_refusals: Mutex::default(),
@@ -161,20 +177,20 @@ impl Peers {
 
     pub(super) fn record_response(&self, name: &str, response: Option<&PeerResponse>) {
         let mut replies = self.replies.lock();
-        let refusal = match response {
+        let (state, refusal) = match response {
             None => return drop(replies.remove(name)),
-            Some(PeerResponse::Refused(reason)) => Some(reason.clone()),
-            Some(_) => None,
+            Some(PeerResponse::Refused(reason)) => (NodeState::CatchingUp, Some(reason.clone())),
+            Some(PeerResponse::DiskHung(reason)) => (NodeState::DiskFailing, Some(reason.clone())),
+            Some(_) => (NodeState::Up, None),
         };
-        replies.insert(name.to_owned(), Reply { received_at: Instant::now(), refusal });
+        replies.insert(name.to_owned(), Reply { received_at: Instant::now(), state, refusal });
     }
 
-    /// Returns `Up` for a peer that takes part in Raft, `CatchingUp` for one that refuses to, and otherwise `Down`.
+    /// Returns `Up` for a peer that takes part in Raft, and `Down` for one that does not answer.
     pub fn get_state(&self, name: &str) -> NodeState {
         match self.replies.lock().get(name).filter(|reply| reply.received_at.elapsed() < REPLY_LIFETIME) {
             None => NodeState::Down,
-            Some(Reply { refusal: Some(_), .. }) => NodeState::CatchingUp,
-            Some(_) => NodeState::Up,
+            Some(reply) => reply.state,
         }
     }
 

@@ -74,7 +74,6 @@ impl Leadership {
         let mut leader =
             Leader::new(replica.name.clone(), &replica.storage.machine.read_state(), now_ms, rand::random());
         leader.set_coordinator_states(replica.get_coordinator_states(raft));
-        tracing::info!(term = vote.leader_id.term, "leading");
         Ok(Self {
             replica: replica.clone(),
             raft: raft.clone(),
@@ -92,6 +91,7 @@ impl Leadership {
 
     /// Returns when the leadership ends.
     pub async fn run_until_lost(self: Arc<Self>, connections: &ConnectionTable) {
+        tracing::info!(term = self.vote.leader_id.term, "leading");
         let _end = self.ended.clone().drop_guard();
         // Ticks have a task of their own, because a long one must not delay reads.
         let leadership = self.clone();

@@ -1,7 +1,11 @@
 //! The control service: answers sites, operators and aggregators as the leader, or redirects them.
 
+mod aggregator_calls;
 mod connections;
 mod leadership;
+mod mirrors;
+mod recovery;
+mod restore_check;
 mod server;
 
 use std::sync::Arc;
@@ -9,7 +13,9 @@ use std::sync::Arc;
 use connections::ConnectionTable;
 pub use connections::compute_site_connection_limit;
 use leadership::Leadership;
+use mirrors::Mirrors;
 use parking_lot::RwLock;
+use restore_check::RestoreCheck;
 use rustix::process::{Resource, getrlimit};
 pub use server::serve_connections;
 use shardfold_core::error::Result;
@@ -20,7 +26,7 @@ use shardfold_core::protocol::view::{ClusterStatus, NodeState};
 use shardfold_core::settings::NodeRole;
 use shardfold_transport::pki::CertificateAuthority;
 
-use crate::consensus::{ClientKind, Replica};
+use crate::consensus::{ClientKind, PeerClient, Replica};
 use crate::monitor::Metrics;
 use crate::types::Raft;
 
@@ -28,6 +34,8 @@ pub struct Service {
     /// Replaced when the Raft ID is retired.
     replica: RwLock<Arc<Replica>>,
     leadership: RwLock<Option<Arc<Leadership>>>,
+    restore_check: RwLock<Option<Arc<RestoreCheck>>>,
+    mirrors: Mirrors,
     connections: ConnectionTable,
     pub authority: CertificateAuthority,
     pub metrics: Metrics,
@@ -37,7 +45,15 @@ impl Service {
     pub fn new(replica: Arc<Replica>, authority: CertificateAuthority, metrics: Metrics) -> Self {
         let descriptor_limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
         let connections = ConnectionTable::new(descriptor_limit);
-        Self { replica: RwLock::new(replica), leadership: RwLock::default(), connections, authority, metrics }
+        Self {
+            replica: RwLock::new(replica),
+            leadership: RwLock::default(),
+            restore_check: RwLock::default(),
+            mirrors: Mirrors::default(),
+            connections,
+            authority,
+            metrics,
+        }
     }
 
     pub fn get_replica(&self) -> Arc<Replica> {
@@ -46,6 +62,7 @@ impl Service {
 
     pub fn replace_replica(&self, replica: Arc<Replica>) {
         *self.leadership.write() = None;
+        *self.restore_check.write() = None;
         *self.replica.write() = replica;
     }
 
@@ -55,12 +72,22 @@ impl Service {
 
     /// Acts as the leader whenever `raft` elects this coordinator. Returns only if Raft has stopped.
     pub async fn lead_when_elected(&self, raft: &Raft) -> anyhow::Result<()> {
+        let replica = self.get_replica();
         loop {
-            let leadership = Arc::new(Leadership::acquire(&self.get_replica(), raft, &self.metrics).await?);
-            self.get_replica().client_traffic.record_election();
+            let leadership = Arc::new(Leadership::acquire(&replica, raft, &self.metrics).await?);
+            if RestoreCheck::is_needed(&replica) {
+                let check = self.restore_check.write().insert(Arc::new(RestoreCheck::new(replica.clone()))).clone();
+                check.run_until_decided(raft).await;
+                *self.restore_check.write() = None;
+                continue;
+            }
+            replica.client_traffic.record_election();
             *self.leadership.write() = Some(leadership.clone());
             self.metrics.leaderships.inc();
-            leadership.run_until_lost(&self.connections).await;
+            tokio::select! {
+                () = leadership.run_until_lost(&self.connections) => {}
+                () = RestoreCheck::wait_for_suspension(&replica) => {}
+            }
             *self.leadership.write() = None;
         }
     }
@@ -68,7 +95,13 @@ impl Service {
     /// `identity` is `None` for a peer without a certificate. `Leader` authorizes every request.
     pub async fn handle_request(&self, identity: Option<&Identity>, request: &Request) -> Response {
         let leadership = self.leadership.read().clone();
-        let Some(leadership) = leadership else { return self.redirect_request(identity, request) };
+        let Some(leadership) = leadership else { return self.handle_without_leadership(identity, request).await };
+        // Boxed, so that the tasks of site connections do not reserve the memory of this future.
+        if let Some(Identity::Aggregator(node)) = identity
+            && let Some(response) = Box::pin(self.mirrors.handle_request(&self.get_replica(), node, request)).await
+        {
+            return response;
+        }
         if let Err(error) = self.check_request(identity, request).await {
             return Response::Error(error);
         }
@@ -93,6 +126,21 @@ impl Service {
         }
     }
 
+    async fn handle_without_leadership(&self, identity: Option<&Identity>, request: &Request) -> Response {
+        let check = self.restore_check.read().clone();
+        match (check, identity, request) {
+            (None, ..) => self.redirect_request(identity, request),
+            (Some(check), Some(Identity::Operator), Request::GetStatus) => {
+                let mut status = build_own_status(&self.get_replica());
+                status.warnings.insert(0, check.build_refusal().message);
+                Response::Status(Box::new(status))
+            }
+            (Some(check), ..) => {
+                Box::pin(check.handle_request(identity, request)).await.unwrap_or_else(Response::Error)
+            }
+        }
+    }
+
     /// Makes the checks that need more than the replicated state.
     async fn check_request(&self, identity: Option<&Identity>, request: &Request) -> Result<()> {
         let replica = self.get_replica();
@@ -102,12 +150,24 @@ impl Service {
             (Some(Identity::Operator), Request::RemoveNode { node, .. }, Some(raft)) => {
                 replica.check_removal(raft, node).await
             }
+            (Some(Identity::Aggregator(node)), &Request::Register { boot_id, timeline, .. }, _) => {
+                aggregator_calls::check_registration(&replica, node, boot_id, timeline).await
+            }
             _ => Ok(()),
         }
     }
 
     /// Like `handle_request`, for a request from the network.
-    async fn handle_remote_request(&self, identity: Option<&Identity>, request: &Request) -> Response {
+    async fn handle_remote_request(
+        &self,
+        identity: Option<&Identity>,
+        request: &Request,
+        relay_client: &mut Option<Box<PeerClient>>,
+    ) -> Response {
+        if let (Some(Identity::Aggregator(node)), Request::Relay { leader, request }) = (identity, request) {
+            let response = Box::pin(self.get_replica().relay_request(relay_client, leader, node, request)).await;
+            return response.unwrap_or_else(|| self.redirect_request(identity, request));
+        }
         let kind = identity.and_then(ClientKind::from_identity);
         kind.inspect(|&kind| self.replica.read().client_traffic.record_request(kind));
         let response = self.handle_request(identity, request).await;
@@ -115,6 +175,9 @@ impl Service {
             && identity.is_some_and(|identity| !self.is_revoked(identity))
         {
             self.replica.read().client_traffic.record_redirect(kind);
+        }
+        if !identity.is_some_and(Identity::is_node) && self.is_leading() {
+            self.mirrors.wait_until_stored(&self.get_replica()).await;
         }
         response
     }
@@ -147,6 +210,7 @@ fn build_own_status(replica: &Replica) -> ClusterStatus {
             false => replica.peers.get_state(&node.name),
         };
     }
+    status.suspension = replica.storage.machine.read_state().get_suspension().cloned();
     status.warnings.extend(replica.list_warnings());
     status
 }

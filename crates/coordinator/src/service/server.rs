@@ -91,6 +91,7 @@ async fn serve_requests(
 ) -> io::Result<()> {
     let identity = connection.get_peer_identity().cloned();
     let (mut reader, mut writer) = connection.split();
+    let mut relay_client = None;
     loop {
         let response = match timeout(request_timeout, reader.read_message::<Request>(max_bytes)).await? {
             Err(error) if error.kind() == io::ErrorKind::Unsupported => {
@@ -102,7 +103,7 @@ async fn serve_requests(
             request => {
                 let request = request?;
                 service.metrics.requests.inc();
-                service.handle_remote_request(identity.as_ref(), &request).await
+                service.handle_remote_request(identity.as_ref(), &request, &mut relay_client).await
             }
         };
         writer.queue_message(&response)?;
@@ -118,7 +119,7 @@ async fn serve_peer(connection: Connection, service: &Service, mut session: Peer
     loop {
         let request: ByteBuf = timeout(REQUEST_TIMEOUT, reader.read_message(MAX_CONTROL_MESSAGE_BYTES)).await??;
         // Boxed, so that the tasks of site connections do not reserve the memory of this future.
-        let response = Box::pin(session.handle_frame(&service.get_replica(), &request)).await;
+        let response = Box::pin(session.handle_frame(service, &request)).await;
         timeout(RESPONSE_TIMEOUT, writer.send_message(&ByteBuf::from(response))).await??;
     }
 }

@@ -11,7 +11,8 @@ use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard};
 use serde::{Deserialize, Serialize};
 use shardfold_core::cluster::{ClusterState, History};
 use shardfold_core::ids::Version;
-use tokio::sync::Notify;
+use shardfold_core::protocol::metadata::Position;
+use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
 
 use super::record::{StorageError, decode_record, encode_record};
@@ -38,6 +39,7 @@ struct Shared {
     /// Locked while the file is replaced.
     snapshot_path: Mutex<PathBuf>,
     changed: Notify,
+    head_position: watch::Sender<Position>,
 }
 
 #[derive(Clone)]
@@ -65,6 +67,7 @@ impl StateMachine {
             snapshot: Mutex::new(snapshot),
             snapshot_path: Mutex::new(path.to_owned()),
             changed: Notify::new(),
+            head_position: Default::default(),
         })))
     }
 
@@ -89,6 +92,11 @@ impl StateMachine {
     /// Returns once entries were applied since the previous return. Only one task may wait.
     pub async fn wait_for_change(&self) {
         self.0.changed.notified().await;
+    }
+
+    /// The receiver is notified of each applied change that the aggregators must store.
+    pub fn watch_head(&self) -> watch::Receiver<Position> {
+        self.0.head_position.subscribe()
     }
 
     pub(super) fn get_snapshot_meta(&self) -> SnapshotMeta {
@@ -157,6 +165,8 @@ impl RaftStateMachine<Types> for StateMachine {
             }
         }
         self.0.changed.notify_one();
+        let position = self.read_state().get_head_position();
+        self.0.head_position.send_if_modified(|known| std::mem::replace(known, position) != position);
         Ok(())
     }
 

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::TimelineCommand;
 use crate::chain::{Offer, SumName};
 use crate::digest::Digest;
 use crate::error::Error;
@@ -70,6 +71,7 @@ pub enum Command {
     },
 
     // Decided by the leader.
+    Timeline(TimelineCommand),
     /// Opens the round after `last_round` with the schedule's options.
     OpenScheduled {
         last_round: RoundId,

@@ -193,6 +193,7 @@ impl ClusterState {
     }
 
     fn finish_round(&mut self, id: RoundId) {
+        self.timelines.mark_head_changed(self.version);
         let round = &self.rounds[&id];
         if round.state == RoundState::Committed {
             self.kept_changed_at = self.version;

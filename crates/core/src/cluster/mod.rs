@@ -10,11 +10,14 @@ mod groups;
 mod history;
 mod lifecycle;
 mod nodes;
+mod recovery;
 mod retention;
 mod round;
 mod sites;
 #[cfg(test)]
 pub(crate) mod tests;
+mod timeline;
+mod witnesses;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,10 +26,14 @@ pub use self::groups::build_groups;
 pub use command::{Acceptance, Command, Outcome, SliceCopies, SliceMove};
 pub use history::{History, HistoryStore, MemoryHistory};
 pub use nodes::{Node, Registration, Shard};
+pub use recovery::{Configuration, Recovery};
 use retention::ColdRounds;
 pub use round::Round;
 use serde::{Deserialize, Serialize};
 pub use sites::Site;
+pub use timeline::TimelineCommand;
+use timeline::Timelines;
+pub use witnesses::Witnesses;
 
 use crate::chain::SumName;
 use crate::error::{Error, ErrorCode, Result};
@@ -78,6 +85,8 @@ pub struct ClusterState {
     pub history: History,
     /// The last commit, deletion or eviction.
     pub(crate) kept_changed_at: Version,
+    #[serde(default)]
+    timelines: Timelines,
 }
 
 impl Default for ClusterState {
@@ -100,6 +109,7 @@ impl Default for ClusterState {
             cold: ColdRounds::default(),
             history: History::default(),
             kept_changed_at: Version::default(),
+            timelines: Timelines::default(),
         }
     }
 }
@@ -109,12 +119,14 @@ impl ClusterState {
     ///
     /// A refused offer returns an error and is recorded. Any other error leaves all but the version unchanged.
     pub fn apply(&mut self, version: Version, now_ms: UnixMillis, command: Command) -> Result<Outcome> {
-        self.version = version;
+        let previous_version = std::mem::replace(&mut self.version, version);
         self.applied_at_ms = now_ms;
         if !self.is_initialized() && !matches!(command, Command::Genesis(_)) {
             return Err(Error::new(ErrorCode::Unavailable, "the cluster is not initialized yet"));
         }
+        self.timelines.admit_command(version, &command)?;
         match command {
+            Command::Timeline(command) => self.apply_timeline_command(previous_version, command)?,
             Command::Register { node, disk, boot_id } => {
                 return self.register_aggregator(&node, disk, boot_id).map(Outcome::Registered);
             }
@@ -196,6 +208,10 @@ impl ClusterState {
 
     pub fn list_kept_results(&self) -> Vec<SumName> {
         self.iterate_kept_rounds().map(|(_, manifest)| manifest.name).collect()
+    }
+
+    pub fn get_vector(&self) -> Arc<VectorSpec> {
+        self.get_model().vector.clone()
     }
 
     /// Panics before the genesis entry.

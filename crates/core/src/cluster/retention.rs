@@ -13,6 +13,7 @@ use crate::identity::Identity;
 use crate::ids::{RoundId, RoundSet};
 use crate::leader::build_round_summary;
 use crate::protocol::control::RoundChange;
+use crate::protocol::metadata::RoundSets;
 use crate::protocol::view::{RoundState, RoundSummary};
 
 /// Aborted and deleted rounds become cold at whichever of these two limits comes first.
@@ -31,6 +32,24 @@ pub(crate) struct ColdRounds {
     pub kept: RoundSet,
     pinned: RoundSet,
     hidden: RoundSet,
+}
+
+impl ColdRounds {
+    fn insert_round(&mut self, round: &Round) {
+        let ColdRounds { recorded, committed, kept, pinned, hidden } = self;
+        for (set, is_member) in [
+            (recorded, true),
+            (committed, round.state == RoundState::Committed),
+            (kept, round.get_manifest().is_some()),
+            (pinned, round.is_pinned),
+            (hidden, round.is_hidden_from_sites),
+        ] {
+            if is_member {
+                set.insert(round.shape.round.0);
+                set.optimize();
+            }
+        }
+    }
 }
 
 impl ClusterState {
@@ -80,6 +99,15 @@ impl ClusterState {
         let mut rounds = self.cold.kept.clone();
         rounds.extend(self.iterate_kept_rounds().map(|(round, _)| round.shape.round.0));
         rounds
+    }
+
+    pub(super) fn collect_round_sets(&self) -> RoundSets {
+        let ColdRounds { committed, kept, pinned, hidden, .. } = {
+            let mut all = self.cold.clone();
+            self.rounds.values().for_each(|round| all.insert_round(round));
+            all
+        };
+        RoundSets { committed, kept, pinned, hidden }
     }
 
     /// Returns the rounds that have a record, hot or cold.
@@ -189,19 +217,7 @@ impl ClusterState {
     fn evict_rounds(&mut self, ids: Vec<RoundId>) {
         for id in ids {
             let round = self.rounds.remove(&id).expect("the caller found the round");
-            let ColdRounds { recorded, committed, kept, pinned, hidden } = &mut self.cold;
-            for (set, is_member) in [
-                (recorded, true),
-                (committed, round.state == RoundState::Committed),
-                (kept, round.get_manifest().is_some()),
-                (pinned, round.is_pinned),
-                (hidden, round.is_hidden_from_sites),
-            ] {
-                if is_member {
-                    set.insert(id.0);
-                    set.optimize();
-                }
-            }
+            self.cold.insert_round(&round);
             self.history.append_round(self.version, round);
         }
     }

@@ -227,7 +227,12 @@ impl Leader {
             Request::ListNodes => respond(Response::Nodes(self.list_nodes(state))),
             Request::GetStatus => respond(Response::Status(Box::new(self.build_status(state)))),
 
-            &Request::Register { disk, boot_id } => {
+            Request::Recover(_) => respond(Response::Done),
+            Request::PollMetadata(_) | Request::ReadMetadata { .. } | Request::Relay { .. } => {
+                return Err(Error::new(ErrorCode::Unauthorized, format!("{identity} may not make this request")));
+            }
+
+            &Request::Register { disk, boot_id, .. } => {
                 let Identity::Aggregator(node) = identity else { unreachable!("only aggregators may register") };
                 propose(Command::Register { node: node.clone(), disk, boot_id })
             }

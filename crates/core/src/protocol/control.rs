@@ -8,6 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::assignment::{Assignment, AssignmentCursor};
+use super::metadata::{MetadataChunk, MetadataHead, MetadataPart, Position, RecoveryOptions, Witness};
 use super::report::{AggregatorReport, SiteReport};
 use super::view::{ClusterStatus, Download, Explanation, NodeStatus, RoundSummary, RoundView, SiteInfo, SiteView};
 use crate::chain::Offer;
@@ -15,7 +16,7 @@ use crate::digest::Digest;
 use crate::error::Error;
 use crate::geometry::VectorSpec;
 use crate::identity::Identity;
-use crate::ids::{DiskId, Holder, Incarnation, NodeName, RoundId, SiteId};
+use crate::ids::{DiskId, Holder, Incarnation, NodeName, RoundId, SiteId, TimelineId};
 use crate::layout::Layout;
 use crate::settings::{ClusterSettings, NodeSpec};
 
@@ -92,10 +93,18 @@ pub enum Request {
     ListNodes,
     /// Replies `Status`. A coordinator that knows no leader answers for itself.
     GetStatus,
+    /// Ends a suspension, or the wait for aggregators after a restart. Replies `Pending`, and finally `Done`.
+    Recover(RecoveryOptions),
 
     // Aggregators.
-    /// `boot_id` is random for each process. Replies `Registered`.
-    Register { disk: DiskId, boot_id: u64 },
+    /// Replies `MetadataHead`, or `Pending` while the leader has not begun a timeline.
+    PollMetadata(Box<Witness>),
+    /// Reads a part as of `position` or later. Replies `MetadataChunk`.
+    ReadMetadata { part: MetadataPart, position: Position, offset: usize },
+    /// Asks a follower of `leader` for the leader's reply to `request`. Any other coordinator replies `NotLeader`.
+    Relay { leader: NodeName, request: Box<Request> },
+    /// `boot_id` is random, and `timeline` is from the last `MetadataHead`. Replies `Registered`.
+    Register { disk: DiskId, boot_id: u64, timeline: TimelineId },
     /// Replies `Reported`. `Conflict` means that a newer incarnation is registered.
     Report(Box<AggregatorReport>),
     /// Replies `Assignment`, or `Pending`.
@@ -134,6 +143,8 @@ pub enum Response {
     Sites(Vec<SiteInfo>),
     Nodes(Vec<NodeStatus>),
     Status(Box<ClusterStatus>),
+    MetadataHead(Box<MetadataHead>),
+    MetadataChunk(MetadataChunk),
     Registered(Incarnation),
     /// `is_resync_needed`: the leader lacks the previous report, so the next one must be complete.
     Reported {

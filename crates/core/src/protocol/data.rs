@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::metadata::MetadataPart;
 use crate::chain::SumKey;
 use crate::digest::SliceProof;
 use crate::error::Error;
@@ -25,6 +26,10 @@ pub enum DataRequest {
     Scrub { key: SumKey },
     /// The reply is `Ok(0)`.
     Probe,
+    /// The reply is the `boot_id` with which this process registers, and the connection ends.
+    GetBootId,
+    /// For coordinators. After `Ok(n)` come the part's `n` bytes, and the connection ends.
+    ReadMetadata(MetadataPart),
     /// An aggregator forwards a sum that it is still folding. After `Ok(window_bytes)` it sends the content, or a
     /// prefix of it, as for `Copy`.
     Stage { key: SumKey },

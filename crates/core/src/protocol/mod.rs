@@ -9,6 +9,7 @@ pub mod assignment;
 pub mod control;
 pub mod data;
 pub mod hello;
+pub mod metadata;
 pub mod records;
 pub mod report;
 pub mod view;

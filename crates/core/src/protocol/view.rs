@@ -189,6 +189,8 @@ pub struct ClusterStatus {
     pub health: Health,
     /// `health` is `Healthy`.
     pub healthy: bool,
+    /// Set while the coordinators' state is known to be an old copy.
+    pub suspension: Option<Error>,
     /// The leader's time, with which the other times compare.
     pub now_ms: Option<UnixMillis>,
     pub settings: Option<ClusterSettings>,

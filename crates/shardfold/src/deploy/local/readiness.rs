@@ -62,7 +62,12 @@ pub async fn start_until_ready(
     let started_at = Instant::now();
     let mut pending_nodes: Vec<_> = nodes.iter().collect();
     loop {
-        let status = if needs_status { fetch_leader_status(&control).await } else { None };
+        let status = if needs_status { fetch_status(&control).await } else { None };
+        if let Some(suspension) = status.as_ref().and_then(|status| status.suspension.clone()).filter(|_| needs_leader)
+        {
+            return Err(suspension);
+        }
+        let status = status.filter(|status| status.leader.is_some());
         let is_election_overdue = started_at.elapsed() > ELECTION_TIMEOUT;
         for node in std::mem::take(&mut pending_nodes) {
             let member = status.as_ref().map(|status| status.nodes.iter().find(|member| member.name == node.name));
@@ -97,9 +102,9 @@ pub async fn start_until_ready(
     }
 }
 
-async fn fetch_leader_status(control: &ControlClient) -> Option<ClusterStatus> {
+async fn fetch_status(control: &ControlClient) -> Option<ClusterStatus> {
     match control.call(&Request::GetStatus, Duration::ZERO).await {
-        Ok(Response::Status(status)) if status.leader.is_some() => Some(*status),
+        Ok(Response::Status(status)) => Some(*status),
         _ => None,
     }
 }

@@ -1,0 +1,65 @@
+//! The calls that a leader makes to an aggregator's private address.
+
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::ids::TimelineId;
+use shardfold_core::protocol::data::DataRequest;
+use shardfold_core::protocol::metadata::MetadataPart;
+use shardfold_transport::{ExpectedPeer, FrameReader, MAX_CONTROL_MESSAGE_BYTES};
+use tokio::time::timeout;
+
+use crate::consensus::Replica;
+use crate::storage::decode_record;
+
+const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
+const PART_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_REPLY_BYTES: usize = 4096;
+
+async fn call_aggregator(
+    replica: &Replica,
+    name: &str,
+    address: &str,
+    request: DataRequest,
+) -> anyhow::Result<(u64, FrameReader)> {
+    let call = async {
+        let connection = replica.peers.tls.connect(address, ExpectedPeer::Aggregator(name.into())).await?;
+        let (mut reader, mut writer) = connection.split();
+        writer.send_message(&request).await?;
+        Ok((reader.read_message::<Result<u64>>(MAX_REPLY_BYTES).await??, reader))
+    };
+    // Boxed, so that the tasks of site connections do not reserve the memory of a handshake.
+    timeout(REPLY_TIMEOUT, Box::pin(call)).await?
+}
+
+/// Only the process at an aggregator's address may register. A duplicate would hold copies that nobody can read.
+pub async fn check_registration(replica: &Replica, name: &str, boot_id: u64, timeline: TimelineId) -> Result<()> {
+    let (address, current_timeline) = {
+        let state = replica.storage.machine.read_state();
+        let node = state.iterate_nodes().find(|node| node.name == name);
+        (node.map(|node| node.private_address.clone()), state.get_head_position().timeline)
+    };
+    let Some(address) = address else { return Ok(()) };
+    let message = match call_aggregator(replica, name, &address, DataRequest::GetBootId).await {
+        Err(error) => format!("{} cannot connect to {name} at {address}: {error:#}", replica.name),
+        Ok((found_id, _)) if found_id != boot_id => {
+            format!("another process runs as {name} at its address {address}. Stop the duplicate.")
+        }
+        Ok(_) if timeline != current_timeline => format!("timeline {timeline} has ended"),
+        Ok(_) => return Ok(()),
+    };
+    Err(Error::new(ErrorCode::Conflict, message))
+}
+
+pub async fn read_part<T: DeserializeOwned>(
+    replica: &Replica,
+    name: &str,
+    address: &str,
+    part: MetadataPart,
+) -> anyhow::Result<T> {
+    let (byte_count, mut reader) = call_aggregator(replica, name, address, DataRequest::ReadMetadata(part)).await?;
+    let mut bytes = vec![0; MAX_CONTROL_MESSAGE_BYTES.min(byte_count as usize)];
+    timeout(PART_TIMEOUT, reader.read_payload(&mut bytes)).await??;
+    Ok(decode_record(&bytes)?)
+}

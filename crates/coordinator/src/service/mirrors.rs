@@ -1,0 +1,150 @@
+//! Serves the metadata that the aggregators store, and holds back replies until one of them has stored it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shardfold_core::cluster::{ClusterState, TimelineCommand};
+use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::identity::Identity;
+use shardfold_core::ids::Version;
+use shardfold_core::protocol::control::{LONG_POLL_MS, Request, Response};
+use shardfold_core::protocol::metadata::{MetadataChunk, MetadataPart, Position, Witness};
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use super::restore_check::propose_command;
+use crate::consensus::Replica;
+use crate::storage::encode_record;
+
+const CHUNK_BYTES: usize = 256 << 10;
+const CACHED_PART_COUNT: usize = 4;
+/// A cluster whose aggregators are all down must still answer. With a long poll, this is below a client's timeout.
+const STORE_TIMEOUT: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct Mirrors {
+    /// The latest head that an aggregator has stored, or that replies no longer wait for.
+    stored_version: watch::Sender<Version>,
+    /// Every aggregator reads the same parts at about the same time.
+    cache: Mutex<VecDeque<CachedPart>>,
+}
+
+struct CachedPart {
+    key: (MetadataPart, Position),
+    record: Arc<[u8]>,
+}
+
+/// Suspends the cluster if `witness` has seen entries that the log lacks.
+pub async fn check_witness(replica: &Replica, node: &str, witness: &Witness) -> Result<()> {
+    let is_suspect = {
+        let state = replica.storage.machine.read_state();
+        if state.get_revocations().is_revoked(&Identity::Aggregator(node.into())) {
+            return Err(build_identity_error(node));
+        }
+        state.get_suspension().is_none() && state.is_behind(witness)
+    };
+    // A deposed leader is behind too, but cannot commit.
+    if is_suspect {
+        propose_command(replica, TimelineCommand::Suspend { node: node.into(), witness: witness.clone().into() })
+            .await?;
+    }
+    Ok(())
+}
+
+fn build_identity_error(node: &str) -> Error {
+    Error::new(ErrorCode::Unauthorized, format!("the certificate of aggregator {node} is revoked or unknown"))
+}
+
+/// Returns the private address of an aggregator that may read the metadata of `state`.
+fn authorize_reader(state: &ClusterState, node: &str) -> Result<String> {
+    state.get_suspension().cloned().map_or(Ok(()), Err)?;
+    let spec = state.iterate_nodes().find(|spec| spec.name == node).ok_or_else(|| build_identity_error(node))?;
+    Ok(spec.private_address.clone())
+}
+
+impl Mirrors {
+    /// Returns `None` for a request that is not about the metadata.
+    pub async fn handle_request(&self, replica: &Replica, node: &str, request: &Request) -> Option<Response> {
+        let result = match request {
+            Request::PollMetadata(witness) => self.handle_poll(replica, node, witness).await,
+            &Request::ReadMetadata { part, position, offset } => self.read_chunk(replica, node, part, position, offset),
+            _ => return None,
+        };
+        Some(result.unwrap_or_else(Response::Error))
+    }
+
+    /// Waits until an aggregator has stored every change so far, so that no client learns of one that a recovery
+    /// would lose.
+    pub async fn wait_until_stored(&self, replica: &Replica) {
+        let version = {
+            let state = replica.storage.machine.read_state();
+            let version = state.get_head_position().version;
+            if *self.stored_version.borrow() >= version || !state.has_registered_aggregator() {
+                return;
+            }
+            version
+        };
+        let mut receiver = self.stored_version.subscribe();
+        if timeout(STORE_TIMEOUT, receiver.wait_for(|stored| *stored >= version)).await.is_err() {
+            self.raise_stored_version(version);
+        }
+    }
+
+    fn raise_stored_version(&self, version: Version) {
+        self.stored_version.send_if_modified(|stored| std::mem::replace(stored, version.max(*stored)) < version);
+    }
+
+    async fn handle_poll(&self, replica: &Replica, node: &str, witness: &Witness) -> Result<Response> {
+        check_witness(replica, node, witness).await?;
+        let machine = &replica.storage.machine;
+        let mut changes = machine.watch_head();
+        let current = machine.read_state().get_head_position();
+        if let Some(stored) = witness.stored.as_ref().filter(|head| head.position.timeline == current.timeline) {
+            self.raise_stored_version(stored.position.version.min(current.version));
+            if stored.position == current && witness.assigned.timeline == current.timeline {
+                let _ = timeout(Duration::from_millis(LONG_POLL_MS), changes.changed()).await;
+            }
+        }
+        let state = machine.read_state();
+        Ok(Response::MetadataHead(Box::new(state.build_metadata_head(authorize_reader(&state, node)?))))
+    }
+
+    fn read_chunk(
+        &self,
+        replica: &Replica,
+        node: &str,
+        part: MetadataPart,
+        position: Position,
+        offset: usize,
+    ) -> Result<Response> {
+        let state = replica.storage.machine.read_state();
+        authorize_reader(&state, node)?;
+        if !state.has_reached(position) {
+            let message = format!("this coordinator has not applied version {}", position.version);
+            return Err(Error::new(ErrorCode::Unavailable, message));
+        }
+        let record = self.encode_part(&state, part)?;
+        let rest = record.get(offset..).unwrap_or_default();
+        Ok(Response::MetadataChunk(MetadataChunk {
+            bytes: rest[..rest.len().min(CHUNK_BYTES)].to_vec().into(),
+            is_last: rest.len() <= CHUNK_BYTES,
+            checksum: u64::from_le_bytes(*record.last_chunk().expect("a record ends with its checksum")),
+        }))
+    }
+
+    fn encode_part(&self, state: &ClusterState, part: MetadataPart) -> Result<Arc<[u8]>> {
+        let (key, mut cache) = ((part, state.get_head_position()), self.cache.lock());
+        if let Some(cached) = cache.iter().find(|cached| cached.key == key) {
+            return Ok(cached.record.clone());
+        }
+        let record: Arc<[u8]> = match part {
+            MetadataPart::Configuration => encode_record(&state.build_configuration()).into(),
+            MetadataPart::Round(id) => encode_record(&state.load_round(id)?).into(),
+        };
+        cache.push_front(CachedPart { key, record: record.clone() });
+        cache.truncate(CACHED_PART_COUNT);
+        Ok(record)
+    }
+}

@@ -1,0 +1,179 @@
+//! Merges what the aggregators have stored into a state that was restored from an old copy.
+//!
+//! The restored state has *forked* if it began a timeline of its own before any aggregator showed that it was old. It
+//! then keeps its own settings and rounds wherever the two differ.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::timeline::{TimelineEnd, Timelines};
+use super::{ClusterState, Node, Round, Site};
+use crate::error::{Error, ErrorCode, Result};
+use crate::geometry::RoundKind;
+use crate::identity::Revocations;
+use crate::ids::{NodeName, RoundId, RoundSet, SiteId, TimelineId};
+use crate::protocol::control::{RoundChange, Schedule};
+use crate::protocol::metadata::{MetadataHead, RoundSets};
+use crate::settings::{ClusterSettings, NodeRole};
+
+const ABORT_REASON: &str = "it had not committed when the coordinators lost their state";
+
+/// The part of the state that operators and enrolling sites change.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Configuration {
+    timelines: Timelines,
+    settings: ClusterSettings,
+    schedule: Option<Schedule>,
+    sites: BTreeMap<SiteId, Site>,
+    pub(crate) nodes: BTreeMap<NodeName, Node>,
+    pub(crate) revocations: Revocations,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Recovery {
+    pub timeline: TimelineId,
+    /// `None` if the lost entries only advanced the live round.
+    pub source: Option<(MetadataHead, Configuration)>,
+}
+
+impl ClusterState {
+    pub fn build_configuration(&self) -> Configuration {
+        Configuration {
+            timelines: self.timelines.clone(),
+            settings: self.settings.clone(),
+            schedule: self.schedule.clone(),
+            sites: self.sites.clone(),
+            nodes: self.nodes.clone(),
+            revocations: self.revocations.clone(),
+        }
+    }
+
+    /// Returns the kept rounds of `head` that ended after its log and this one parted.
+    pub fn list_lost_rounds(&self, head: &MetadataHead, configuration: &Configuration) -> RoundSet {
+        let other = &configuration.timelines;
+        let shared = self.timelines.ends.iter().filter(|(timeline, _)| other.is_known(**timeline));
+        let last_shared_round = shared
+            .map(|(timeline, end)| end.last_ended_round.min(other.ends.get(timeline).unwrap_or(end).last_ended_round))
+            .max();
+        let mut rounds = head.rounds.kept.clone();
+        rounds.remove_range(..=last_shared_round.unwrap_or_default().0);
+        rounds
+    }
+
+    /// Rounds are imported in ascending order.
+    pub(super) fn import_round(&mut self, round: Arc<Round>) -> Result<()> {
+        let id = round.shape.round;
+        match self.load_round(id) {
+            Ok(known) if known.get_manifest() == round.get_manifest() => return Ok(()),
+            Ok(known) if !known.is_live() || known.opened_at_ms != round.opened_at_ms => {
+                let message = format!("the restored coordinators have used the number {id} for another round");
+                return Err(Error::new(ErrorCode::Conflict, message));
+            }
+            _ => {}
+        }
+        self.rounds.insert(id, round);
+        self.last_round = self.last_round.max(id);
+        if let Some(last_round) = self.find_eviction_limit() {
+            self.evict_kept_rounds(last_round);
+        }
+        Ok(())
+    }
+
+    pub(super) fn apply_recovery(&mut self, Recovery { timeline, source }: Recovery) {
+        let committed = source.as_ref().map(|(head, _)| head.rounds.committed.clone()).unwrap_or_default();
+        self.end_live_rounds(&committed);
+        if let Some((head, configuration)) = source {
+            let has_forked = !configuration.timelines.is_known(self.timelines.current);
+            self.timelines.fork_count = self.timelines.fork_count.max(head.fork_count) + u64::from(has_forked);
+            self.add_aborted_rounds(&head);
+            self.merge_round_sets(&head.rounds, has_forked);
+            self.merge_timelines(&head, &configuration.timelines);
+            self.merge_configuration(configuration, has_forked);
+        }
+        self.timelines.suspension = None;
+        self.timelines.ends.values_mut().for_each(|end| end.is_recovered = true);
+        (self.kept_changed_at, self.revocations_changed_at) = (self.version, self.version);
+        self.begin_timeline(timeline);
+    }
+
+    /// A round that committed in the lost entries and has no record any more stays without one.
+    fn end_live_rounds(&mut self, committed: &RoundSet) {
+        self.rounds.retain(|id, round| !round.is_live() || !committed.contains(id.0));
+        for round in self.rounds.values_mut().filter(|round| round.is_live()) {
+            abort_round(Arc::make_mut(round), self.applied_at_ms);
+        }
+    }
+
+    fn add_aborted_rounds(&mut self, head: &MetadataHead) {
+        let first_id = self.timelines.ends[&self.timelines.current].last_ended_round.0 + 1;
+        let recorded = self.collect_recorded_rounds() | &head.rounds.committed;
+        for id in (first_id..=head.last_round.0).filter(|&id| !recorded.contains(id)).map(RoundId) {
+            let mut round = Round { invited: Vec::new(), ..self.build_publish_round() };
+            (round.shape.round, round.shape.kind) = (id, RoundKind::Average);
+            abort_round(&mut round, self.applied_at_ms);
+            self.rounds.insert(id, Arc::new(round));
+        }
+        self.last_round = self.last_round.max(head.last_round);
+        self.evict_rounds_without_result();
+    }
+
+    fn merge_round_sets(&mut self, other: &RoundSets, has_forked: bool) {
+        let own = self.collect_round_sets();
+        let mut changes =
+            vec![(RoundChange::Pin, other.pinned.clone()), (RoundChange::HideFromSites, other.hidden.clone())];
+        if !has_forked {
+            changes.extend([
+                (RoundChange::Unpin, own.pinned - &other.pinned),
+                (RoundChange::Delete, &own.kept - &other.kept),
+            ]);
+        }
+        for (change, rounds) in changes {
+            for id in rounds & &own.kept {
+                self.change_round(RoundId(id), change).expect("the round is kept, and unpinned before its deletion");
+            }
+        }
+    }
+
+    fn merge_timelines(&mut self, head: &MetadataHead, other: &Timelines) {
+        let last_ended_round = RoundId(head.rounds.committed.max().unwrap_or_default());
+        let head_end = TimelineEnd { version: head.position.version, last_ended_round, is_recovered: true };
+        for (&timeline, &end) in other.ends.iter().chain([(&head.position.timeline, &head_end)]) {
+            let known = self.timelines.ends.entry(timeline).or_default();
+            *known = std::cmp::max_by_key(*known, end, |end| end.version);
+        }
+    }
+
+    fn merge_configuration(&mut self, other: Configuration, has_forked: bool) {
+        let Configuration { timelines: _, settings, schedule, sites, nodes, revocations } = other;
+        let Revocations { site_generations, mut removed_nodes } = revocations;
+        if !has_forked {
+            (self.settings, self.schedule) = (settings, schedule);
+        }
+        for (id, site) in sites {
+            let order = site_generations.get(&id).cmp(&self.revocations.site_generations.get(&id));
+            if order.is_gt() || order.is_eq() && !has_forked || !self.sites.contains_key(&id) {
+                self.sites.insert(id, site);
+                self.revocations.site_generations.extend(site_generations.get_key_value(&id));
+            }
+        }
+
+        // The restored coordinators stay. One that was added later has the lost log, so it must never vote here.
+        removed_nodes.retain(|name| self.nodes.get(name).is_none_or(|node| node.spec.role != NodeRole::Coordinator));
+        for (name, node) in nodes {
+            match (node.spec.role, self.nodes.contains_key(&name)) {
+                (NodeRole::Coordinator, false) => _ = removed_nodes.insert(name),
+                (NodeRole::Aggregator, is_known) if !is_known || !has_forked => _ = self.nodes.insert(name, node),
+                _ => {}
+            }
+        }
+        self.revocations.removed_nodes.append(&mut removed_nodes);
+        self.nodes.retain(|name, _| !self.revocations.removed_nodes.contains(name));
+    }
+}
+
+fn abort_round(round: &mut Round, now_ms: u64) {
+    round.abort(ABORT_REASON.into()).expect("a live round can abort");
+    (round.ended_at_ms, round.member_changes) = (Some(now_ms), Vec::new());
+}

@@ -1,0 +1,174 @@
+//! Tells the states that this log has passed through from those of a log that was lost.
+//!
+//! A leader that may have been restored from an old copy begins a timeline, under a random ID, before any other entry.
+//! That fixes the end of the previous one. A position beyond that end, or on an unknown timeline, is from entries that
+//! this log lacks, however long the log has become since.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterState, Command, Recovery, Round};
+use crate::error::{Error, ErrorCode, Result};
+use crate::ids::{Incarnation, NodeName, RoundId, TimelineId, Version};
+use crate::protocol::metadata::{MetadataHead, Position, Witness};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum TimelineCommand {
+    Begin(TimelineId),
+    /// Refuses every other kind of command from now on, if `witness` has seen entries that this log lacks.
+    Suspend {
+        node: NodeName,
+        witness: Box<Witness>,
+    },
+    /// Adds a round that committed in the lost entries.
+    ImportRound(Arc<Round>),
+    /// Ends the suspension.
+    Recover(Box<Recovery>),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Timelines {
+    pub current: TimelineId,
+    pub ends: BTreeMap<TimelineId, TimelineEnd>,
+    /// How many recoveries found that both timelines had gone on.
+    pub fork_count: u64,
+    /// Why the cluster is suspended.
+    pub suspension: Option<Error>,
+    head_changed_at: Version,
+    configuration_changed_at: Version,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct TimelineEnd {
+    pub version: Version,
+    pub last_ended_round: RoundId,
+    /// A recovery gave up the live round, and with it all that an assignment has beyond a head.
+    pub is_recovered: bool,
+}
+
+impl Timelines {
+    pub fn is_known(&self, timeline: TimelineId) -> bool {
+        self.current == timeline || self.ends.contains_key(&timeline)
+    }
+
+    /// Refuses `command` during a suspension, and otherwise notes what the aggregators must store because of it.
+    pub fn admit_command(&mut self, version: Version, command: &Command) -> Result<()> {
+        match command {
+            Command::Timeline(_) => {}
+            _ if let Some(suspension) = &self.suspension => return Err(suspension.clone()),
+            Command::Register { .. }
+            | Command::Offer { .. }
+            | Command::Decline { .. }
+            | Command::MoveSlices(_)
+            | Command::ExtendDeadline { .. }
+            | Command::EvictRounds { .. } => {}
+            Command::OpenRound { .. }
+            | Command::OpenPublish { .. }
+            | Command::OpenScheduled { .. }
+            | Command::ChangeRound { .. }
+            | Command::DropSites { .. }
+            | Command::Accept(_)
+            | Command::Abort { .. }
+            | Command::ExpireRounds(_) => self.mark_head_changed(version),
+            _ => (self.head_changed_at, self.configuration_changed_at) = (version, version),
+        }
+        Ok(())
+    }
+
+    pub fn mark_head_changed(&mut self, version: Version) {
+        self.head_changed_at = version;
+    }
+}
+
+impl ClusterState {
+    pub fn get_suspension(&self) -> Option<&Error> {
+        self.timelines.suspension.as_ref()
+    }
+
+    /// Returns the last change that the aggregators must store.
+    pub fn get_head_position(&self) -> Position {
+        Position { timeline: self.timelines.current, version: self.timelines.head_changed_at }
+    }
+
+    pub fn build_metadata_head(&self, address: String) -> MetadataHead {
+        let Timelines { current, ends, fork_count, configuration_changed_at, .. } = &self.timelines;
+        MetadataHead {
+            position: self.get_head_position(),
+            timeline_count: ends.len() as u64,
+            fork_count: *fork_count,
+            configuration: Position { timeline: *current, version: *configuration_changed_at },
+            last_round: self.last_round,
+            rounds: self.collect_round_sets(),
+            address,
+        }
+    }
+
+    pub fn has_reached(&self, position: Position) -> bool {
+        match self.timelines.ends.get(&position.timeline) {
+            Some(end) => position.version <= end.version,
+            None => position.timeline == self.timelines.current && position.version <= self.version,
+        }
+    }
+
+    pub fn is_behind(&self, witness: &Witness) -> bool {
+        let is_recovered = self.timelines.ends.get(&witness.assigned.timeline).is_some_and(|end| end.is_recovered);
+        witness.stored.as_ref().is_some_and(|head| !self.has_reached(head.position))
+            || !is_recovered && !self.has_reached(witness.assigned)
+    }
+
+    /// `previous_version` is the state's version before this entry.
+    pub(super) fn apply_timeline_command(&mut self, previous_version: Version, command: TimelineCommand) -> Result<()> {
+        match (command, self.timelines.suspension.clone()) {
+            (TimelineCommand::Begin(_), Some(suspension)) => return Err(suspension),
+            (TimelineCommand::Begin(timeline), None) => {
+                self.end_timeline(previous_version);
+                self.begin_timeline(timeline);
+            }
+            (TimelineCommand::Suspend { node, witness }, None) => {
+                // First, because the witness cannot have seen this entry, but may have seen another of its version.
+                self.end_timeline(previous_version);
+                if self.is_behind(&witness) {
+                    self.timelines.suspension = Some(self.build_suspension_error(&node, &witness));
+                    self.timelines.mark_head_changed(self.version);
+                } else {
+                    self.timelines.ends.remove(&self.timelines.current);
+                }
+            }
+            (TimelineCommand::Suspend { .. }, _) => {}
+            (TimelineCommand::ImportRound(round), Some(_)) => self.import_round(round)?,
+            (TimelineCommand::Recover(recovery), Some(_)) => self.apply_recovery(*recovery),
+            (_, None) => return Err(Error::new(ErrorCode::Unavailable, "the cluster is no longer suspended")),
+        }
+        Ok(())
+    }
+
+    fn build_suspension_error(&self, node: &str, witness: &Witness) -> Error {
+        let seen_round = witness.stored.as_ref().map_or(self.last_round, |head| head.last_round);
+        let message = format!(
+            "the cluster is suspended, because the coordinators (last round {}) were restored from a copy that lacks \
+             what {node} has seen (last round {seen_round}); start them on their latest disks, or run `shardfold \
+             recover`",
+            self.last_round
+        );
+        Error::new(ErrorCode::Unavailable, message)
+    }
+
+    fn end_timeline(&mut self, version: Version) {
+        let last_ended_round = RoundId(self.last_round.0 - u64::from(self.get_live_round().is_some()));
+        self.timelines
+            .ends
+            .insert(self.timelines.current, TimelineEnd { version, last_ended_round, is_recovered: false });
+    }
+
+    /// No aggregator gets an assignment until it has shown its witness and registered on the new timeline.
+    pub(super) fn begin_timeline(&mut self, timeline: TimelineId) {
+        self.timelines.current = timeline;
+        (self.timelines.head_changed_at, self.timelines.configuration_changed_at) = (self.version, self.version);
+        for registration in self.nodes.values_mut().filter_map(|node| node.registration.as_mut()) {
+            registration.incarnation = Incarnation::default();
+        }
+        self.nodes_changed_at = self.version;
+    }
+}

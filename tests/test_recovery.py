@@ -1,0 +1,154 @@
+"""All coordinators return with old disks, and the aggregators show what those lack."""
+
+import time
+
+import pytest
+
+from tests.support.command import EXIT_REFUSED, EXIT_UNAVAILABLE, wait_until
+from tests.support.disks import save_disk
+from tests.support.duplicates import start_duplicate
+from tests.support.recovery import restore_coordinators, save_coordinators, wait_for_warning
+from tests.support.workload import Workload
+
+
+def list_results(cluster):
+    return sorted(cluster.directory.glob("nodes/aggregator-*/data/sums/*-final-*"))
+
+
+def expect_unavailable(cluster, *arguments, site=None):
+    cluster.run_command(*arguments, site=site, leader_timeout="300ms").expect_error(EXIT_UNAVAILABLE)
+
+
+def list_round_states(cluster):
+    return {
+        entry["round"]: entry["state"]
+        for entry in cluster.run_command("round", "list").expect_success()["rounds"]
+    }
+
+
+@pytest.fixture
+def other_workload(tmp_path, workload):
+    return Workload(tmp_path / "updates", workload.sites[:3], seed=1)
+
+
+@pytest.mark.parametrize("aggregators", ["running", "restarted"])
+def test_restored_coordinators_wait_for_the_operator_and_lose_nothing(
+    cluster, workload, other_workload, aggregators
+):
+    for _ in range(2):
+        workload.run_round(cluster)
+    snapshots = save_coordinators(cluster)
+    assert other_workload.run_round(cluster) == 3
+    cluster.run_command("round", "abort", cluster.open_round()).expect_success()
+    assert workload.run_round(cluster) == 5
+    for arguments in [("round", "pin", 1), ("round", "delete", 2), ("site", "revoke", 4)]:
+        cluster.run_command(*arguments).expect_success()
+    # The aggregators seal round 6's result as if site 3 will not offer, but the round is still open.
+    other_workload.start_submits(cluster, cluster.open_round(), [1, 2])
+    wait_until(lambda: list(cluster.directory.glob("nodes/*/data/sums/*round-6-*")), "a sum of round 6")
+    if aggregators == "restarted":
+        cluster.kill_nodes(*cluster.list_nodes())
+    results = [path for path in list_results(cluster) if "round-6-" not in path.name]
+    restore_coordinators(cluster, snapshots)
+    cluster.start_nodes(*cluster.list_nodes("aggregator"))
+
+    wait_for_warning(cluster, "suspended")
+    expect_unavailable(cluster, "fetch", cluster.get_output_path(), site=4)
+    expect_unavailable(cluster, "round", "open")
+    assert all(path.exists() for path in results)
+
+    assert cluster.run_command("recover").expect_success()["latest_committed_round"] == 5
+    assert [number for number, state in list_round_states(cluster).items() if state != "committed"] == [4, 6]
+    assert cluster.show_round(1)["is_pinned"] and cluster.show_round(2)["is_deleted"]
+    other_workload.check_output(cluster.fetch_round(3, site=1))
+    workload.check_output(cluster.fetch_round(5, site=1))
+    cluster.run_command("fetch", cluster.get_output_path(), site=4).expect_error(EXIT_REFUSED, "revoked")
+    assert other_workload.run_round(cluster) == 7
+    cluster.wait_until_healthy()
+
+
+def test_latest_disks_end_a_suspension(cluster, workload):
+    old_snapshots = save_coordinators(cluster)
+    workload.run_round(cluster)
+    latest_snapshots = save_coordinators(cluster)
+    restore_coordinators(cluster, old_snapshots)
+    wait_for_warning(cluster, "suspended")
+    restore_coordinators(cluster, latest_snapshots)
+    workload.check_output(cluster.fetch_round(1))
+    assert workload.run_round(cluster) == 2
+
+
+def test_round_that_was_live_in_the_copy_is_recovered_as_committed(cluster, workload):
+    round_number = cluster.open_round()
+    submits = workload.start_submits(cluster, round_number, [1, 2])
+    cluster.wait_for_offers(round_number, submits)
+    snapshots = save_coordinators(cluster)
+    workload.check_commit(
+        cluster, round_number, submits | workload.start_submits(cluster, round_number, [3, 4])
+    )
+    restore_coordinators(cluster, snapshots)
+    cluster.run_command("recover").expect_success()
+    assert cluster.wait_for_commit(round_number)["accepted"] == workload.sites
+    workload.check_output(cluster.fetch_round(round_number))
+
+
+def test_late_witnesses_suspend_a_log_that_has_grown_past_theirs(cluster, workload, other_workload):
+    """Two aggregators miss rounds 1 and 2, and the operator goes on without the two that have them."""
+    stale, witnesses = cluster.list_nodes("aggregator")[:2], cluster.list_nodes("aggregator")[2:]
+    snapshots = save_coordinators(cluster)
+    cluster.kill_nodes(*stale)
+    for _ in range(2):
+        workload.run_round(cluster)
+    cluster.run_command("site", "revoke", 4).expect_success()
+    cluster.kill_nodes(*witnesses)
+    results = list_results(cluster)
+    restore_coordinators(cluster, snapshots)
+    cluster.spawn_nodes(stale)
+    wait_for_warning(cluster, f"start {', '.join(witnesses)}, or")
+    cluster.run_command("recover").expect_error(EXIT_REFUSED, *witnesses, "--skip-silent")
+    expect_unavailable(cluster, "round", "open")
+
+    cluster.run_command("recover", "--skip-silent").expect_success()
+    assert other_workload.run_round(cluster) == 1
+    for count in range(100, 160):
+        cluster.run_command("settings", "set", keep_rounds=count).expect_success()
+    cluster.spawn_nodes(witnesses)
+    wait_for_warning(cluster, "suspended")
+    expect_unavailable(cluster, "round", "open")
+    wait_until(
+        lambda: cluster.run_command("recover").expect_error(EXIT_REFUSED)["message"],
+        "refusal of the reused number",
+        lambda message: "round 1" in message and "--discard-unrecoverable" in message,
+    )
+    assert all(path.exists() for path in results)
+
+    cluster.run_command("recover", "--discard-unrecoverable").expect_success()
+    other_workload.check_output(cluster.fetch_round(1))
+    workload.check_output(cluster.fetch_round(2))
+    cluster.run_command("round", "list", site=4).expect_error(EXIT_REFUSED, "revoked")
+    assert cluster.run_command("settings", "show").expect_success()["keep_rounds"] == 159
+    assert other_workload.run_round(cluster) == 3
+    cluster.wait_until_healthy()
+
+
+def test_restarted_coordinators_go_on_without_one_aggregator(cluster, workload):
+    workload.run_round(cluster)
+    cluster.kill_nodes("aggregator-0", *cluster.list_nodes("coordinator"))
+    cluster.start_nodes(*cluster.list_nodes("coordinator"))
+    assert workload.run_round(cluster) == 2
+
+
+@pytest.mark.parametrize("original", ["running", "stopped"])
+def test_duplicate_of_an_aggregator_gets_no_work(start_cluster, workload, original):
+    cluster = start_cluster(workload.model_path, workload.sites, aggregators=3)
+    snapshot_directory = save_disk(cluster, "aggregator-0")
+    if original == "stopped":
+        cluster.kill_nodes("aggregator-0")
+    duplicate = start_duplicate(cluster, "aggregator-0", snapshot_directory)
+    time.sleep(2)
+    round_number = workload.run_round(cluster)
+    log = duplicate.kill().stderr
+    assert ("Stop the duplicate" if original == "running" else "cannot connect to aggregator-0") in log
+    assert '"registered"' not in log
+    cluster.kill_nodes("aggregator-1")
+    workload.check_output(cluster.fetch_round(round_number))
