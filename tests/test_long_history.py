@@ -1,6 +1,7 @@
 """Old rounds leave every node's memory, and can still be read, changed, repaired and drained."""
 
 import shutil
+import subprocess
 import time
 
 import pytest
@@ -16,9 +17,18 @@ ROUND_COUNT = 7
 MEMORY_LIMIT_BYTES = 64_000_000
 
 
-def run_synthetic_rounds(cluster, round_count):
-    options = {"site_profiles": cluster.directory / "sites", "sites": 2, "rounds": round_count}
-    cluster.run_command("bench", timeout_seconds=60 + round_count, **options).expect_success()
+def run_rounds(cluster, workload, round_numbers):
+    """Like `Cluster.run_round`, without its polling and its record of each process."""
+
+    def start_command(site, *arguments):
+        command = [cluster.binary, *map(str, arguments), "--json", "--profile", cluster.get_profile(site)]
+        return subprocess.Popen(command, stdout=subprocess.DEVNULL)
+
+    for round_number in round_numbers:
+        assert start_command(None, "round", "open").wait() == 0
+        paths = workload.paths.items()
+        submits = [start_command(site, "submit", path, "--round", round_number) for site, path in paths]
+        assert [submit.wait() for submit in submits] == [0, 0]
 
 
 def list_cold_files(cluster, round_number, slice_index="*"):
@@ -119,13 +129,20 @@ def test_schedule_requires_the_last_base_after_every_round_is_deleted(start_clus
     assert cluster.submit_update(1, workload.paths[1], 2, base=7).last_line["error"] == "stale_base"
 
 
+LARGE = [pytest.mark.large, pytest.mark.timeout(0)]
+
+
 @pytest.mark.parametrize(
-    "round_count", [400, pytest.param(50_000, marks=[pytest.mark.large, pytest.mark.timeout(0)])]
+    ("round_count", "aggregator_count", "slice_count"),
+    [(100, 2, 32), pytest.param(5000, 4, 32, marks=LARGE), pytest.param(50_000, 2, 8, marks=LARGE)],
 )
-def test_memory_does_not_grow_with_kept_rounds(start_cluster, tmp_path, round_count):
+def test_memory_does_not_grow_with_kept_rounds(
+    start_cluster, tmp_path, round_count, aggregator_count, slice_count
+):
     """Afterwards every node restarts, and every coordinator gets the records again from the others."""
-    workload = Workload(tmp_path, [1, 2], 32_000)
-    cluster = start_cluster(workload.model_path, workload.sites, memory_limit=MEMORY_LIMIT_BYTES)
+    workload = Workload(tmp_path, [1, 2], 1000 * slice_count)
+    options = {"aggregators": aggregator_count, "slices": slice_count, "memory_limit": MEMORY_LIMIT_BYTES}
+    cluster = start_cluster(workload.model_path, workload.sites, **options)
     first_round, aborted_round = workload.run_round(cluster), cluster.open_round()
     cluster.run_command("round", "abort", aborted_round).expect_success()
     started_at = time.monotonic()
@@ -139,12 +156,12 @@ def test_memory_does_not_grow_with_kept_rounds(start_cluster, tmp_path, round_co
         assert peak_bytes["aggregator"] <= MEMORY_LIMIT_BYTES
         return peak_bytes
 
-    samples = []
-    for index in range(1, 11):
-        run_synthetic_rounds(cluster, round_count // 10)
-        samples.append(measure_peak_bytes(f"{index * round_count // 10} rounds"))
+    samples, step = [], round_count // 10
+    for start in range(aborted_round + 1, aborted_round + round_count, step):
+        run_rounds(cluster, workload, range(start, start + step))
+        samples.append(measure_peak_bytes(f"round {start + step - 1}"))
     for node in cluster.list_nodes("aggregator"):
-        assert len(list(cluster.get_data_directory(node).glob("sums/*"))) <= 96 * 16
+        assert len(list(cluster.get_data_directory(node).glob("sums/*"))) <= 64 * slice_count
     cluster.kill_nodes(*cluster.list_nodes())
     cluster.start_nodes(*cluster.list_nodes())
     wait_until(cluster.get_status, "check of all rounds", lambda status: status.get("healthy"), 600)

@@ -14,14 +14,17 @@ from tests.support.resources import list_descriptors, list_files
 # A sum's file starts with a magic number, a format version and the length of the JSON header that follows.
 _PREAMBLE = struct.Struct("<8sII")
 _PAYLOAD_OFFSET = 4096
-_RESULT_PATH = re.compile(r"sums/round-(?P<round>\d+)-slice-(?P<slice>\d+)-final-\w+")
+_RESULT_PATH = re.compile(
+    r"(?:sums/round-|cold/\d+/)(?P<round>\d+)(?:-slice-|/)(?P<slice>\d+)-[fF]inal-[\w-]+"
+)
 
 
 def list_copies(cluster: Cluster, round_number: int) -> list[dict]:
     """Returns the `node`, `slice`, `byte_count` and SHA-256 `digest` of each stored slice of a result."""
     copies = []
     for node in cluster.list_nodes("aggregator"):
-        for path in cluster.get_data_directory(node).glob(f"sums/round-{round_number}-slice-*-final-*"):
+        patterns = [f"sums/round-{round_number}-slice-*-final-*", f"cold/*/{round_number}/*-Final-*"]
+        for path in (path for pattern in patterns for path in cluster.get_data_directory(node).glob(pattern)):
             # A file that is being deleted, or whose header has a flipped bit, is no copy.
             with contextlib.suppress(FileNotFoundError, KeyError, ValueError):
                 copies.append({"node": node, **_read_copy(path)})

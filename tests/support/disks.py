@@ -46,8 +46,9 @@ class FlippedBit:
     damaged_byte: bytes
 
     def is_present(self) -> bool:
-        """Says whether the file still exists and has not been repaired. Sealing moves it to `sums/`."""
-        for path in (self.path, *self.path.parents[1].glob("sums/*")):
+        """Says whether the file still exists and has not been repaired. It may have moved."""
+        directory = self.path.parents[1]
+        for path in (self.path, *directory.glob("sums/*"), *directory.glob("cold/*/*/*")):
             with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
                 if path == self.path or os.fstat(file.fileno()).st_ino == self.inode:
                     return os.pread(file.fileno(), 1, self.offset) == self.damaged_byte
