@@ -1,0 +1,41 @@
+# Failure domains and disk space
+
+## Problem
+
+Only the choice of a destination knew about failure domains, and only as a preference: it was dropped after two timeouts, or
+while no other domain was up. A new leader that had heard from one host first was enough. Acceptance, repair, drain and status
+counted any two aggregators, so nothing noticed afterwards.
+
+Admission had a model of its own: every aggregator owns an average share and receives as many replicas. One full disk
+therefore refused every round, an added node changed nothing, and the lone aggregator of a domain, which receives a replica of
+every other slice, passed its limit.
+
+## One predicate
+
+`core::failure_domain` decides everywhere. The simulator's and the fault harness's checkers have their own notion of a machine,
+and the planted bug `bug-one-domain` shows that the harness catches a violation.
+
+An old log entry must replay to the outcome that it had.
+
+| Option | Verdict |
+|---|---|
+| Check domains only in the leader | The log would no longer guard the promise |
+| A flag in the acceptance | It would be stored in every manifest, and an entry without it would be lenient |
+| **A new name for the entry** | The stored `Accept` keeps the rule of two nodes, and nothing writes it any more |
+
+The checks for opening, draining and removing are in the leader. A race between two of them makes rounds wait, and loses nothing.
+
+## One plan
+
+Count the slots of each domain: the slices that it owns, and the replicas that fit beside them. A domain can use at most one slot
+for each slice. A placement exists when these capped counts add up to twice the slice count. Admission, rebalancing and the choice
+of replicas use that test, and a unit test compares them with it on 1,024 combinations of disk sizes.
+
+Shares follow speed first. If the replicas then do not fit, slices move to the domains with spare slots, because owning a slice
+takes more space than replicating it.
+
+The store also refuses a write past `disk_limit`, as a full file system would. The plan does not cover staged copies or second
+destinations after a timeout, and the limit should not depend on it.
+
+Moving stored rounds to an added node would let one new node resolve full disks, where two domains are needed now. It requires
+deleting a copy of a kept round, which no message can do, so it was left out.
