@@ -21,6 +21,10 @@ def get_disk_bytes(cluster, role):
     )
 
 
+def get_metadata_bytes(cluster):
+    return sum(sum(list_files(path).values()) for path in cluster.directory.glob("nodes/*/data/metadata"))
+
+
 def start_slow_fetch(cluster, workload, round_number, download_seconds=10):
     """Returns a `fetch` that has received part of the round, and its output path."""
     output_path = cluster.get_output_path()
@@ -47,7 +51,7 @@ def test_only_kept_and_pinned_rounds_remain(start_cluster, tmp_path, element_cou
     def wait_for_two_copies(round_count):
         copy_bytes = workload.update_bytes + SLICE_COUNT * FILE_OVERHEAD_BYTES
         wait_until(
-            lambda: get_disk_bytes(cluster, "aggregator"),
+            lambda: get_disk_bytes(cluster, "aggregator") - get_metadata_bytes(cluster),
             f"two copies of {round_count} rounds",
             lambda byte_count: workload.update_bytes <= byte_count / (2 * round_count) <= copy_bytes,
         )
@@ -63,6 +67,11 @@ def test_only_kept_and_pinned_rounds_remain(start_cluster, tmp_path, element_cou
         assert result.expect_error(EXIT_REFUSED)["error"] == "expired"
     cluster.run_command("round", "unpin", 1).expect_success()
     wait_for_two_copies(2)
+    wait_until(
+        lambda: {path.name for path in cluster.directory.glob("nodes/*/data/metadata/round-*")},
+        "records of the kept rounds",
+        lambda names: names == {"round-5", "round-6"},
+    )
 
 
 def test_running_reader_keeps_its_round_and_its_output(start_cluster, tmp_path):

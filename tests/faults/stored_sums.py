@@ -39,6 +39,12 @@ def _read_copy(path: Path) -> dict:
     return {"slice": header["key"]["slice"], "byte_count": header["byte_count"], "digest": digest}
 
 
+def _is_needed_metadata(name: str, kept_rounds: Container[int]) -> bool:
+    if record := re.fullmatch(r"metadata/round-(\d+)", name):
+        return int(record[1]) in kept_rounds
+    return name in ("disk", "metadata/head", "metadata/configuration")
+
+
 def list_leftover_files(cluster: Cluster, kept_rounds: Container[int]) -> list[str]:
     """Returns what takes disk space between rounds, apart from one copy of each slice of `kept_rounds`."""
     leftover_files = []
@@ -49,7 +55,7 @@ def list_leftover_files(cluster: Cluster, kept_rounds: Container[int]) -> list[s
             result = _RESULT_PATH.fullmatch(str(path.relative_to(directory)))
             if result and int(result["round"]) in kept_rounds and result.groups() not in stored_slices:
                 stored_slices.add(result.groups())
-            elif path.name != "disk":
+            elif not _is_needed_metadata(str(path.relative_to(directory)), kept_rounds):
                 leftover_files.append(str(path))
         descriptors = list_descriptors(cluster.get_pid(node))
         leftover_files += [target for target in descriptors if target.endswith("(deleted)")]
