@@ -1,8 +1,11 @@
 """The binary under test runs the cluster directories that each release wrote (tests/fixtures)."""
 
+import fcntl
 import json
+import socket
 import subprocess
 import time
+import tomllib
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -10,7 +13,7 @@ import pytest
 from safetensors.numpy import load_file
 
 from tests.support.cluster import Cluster
-from tests.support.command import EXIT_REFUSED
+from tests.support.command import EXIT_REFUSED, wait_until
 from tests.support.network import can_isolate_network
 from tests.support.reference import assert_same_tensors, compute_model_mean
 
@@ -19,16 +22,29 @@ VERSIONS = ["0.1.0"]
 TEST_DURATION_SECONDS = 3600
 
 
+def can_bind_addresses(cluster: Cluster) -> bool:
+    configs = [tomllib.loads(path.read_text()) for path in cluster.directory.glob("nodes/*/config.toml")]
+    for address in [value for config in configs for key, value in config.items() if key.endswith("listen")]:
+        host, port = address.rsplit(":", 1)
+        try:
+            socket.create_server((host, int(port))).close()
+        except OSError:
+            return False
+    return True
+
+
 @pytest.fixture(params=VERSIONS)
 def stored_cluster(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Cluster]:
-    """A stopped copy of a stored cluster, in a network namespace where the addresses in its log are free."""
-    if not can_isolate_network():
-        pytest.skip("needs nftables and the right to create a network namespace")
+    """A stopped copy of a stored cluster. Without a network namespace, one copy runs at a time."""
     archive_path = FIXTURE_DIRECTORY / f"{request.param}.tar.xz"
     subprocess.run(["tar", "--extract", "--file", archive_path, "--directory", tmp_path], check=True)
-    cluster = Cluster(tmp_path / "cluster", isolated=True)
-    yield cluster
-    cluster.close()
+    cluster = Cluster(tmp_path / "cluster", isolated=can_isolate_network())
+    with archive_path.open("rb") as archive:
+        if not cluster.network:
+            fcntl.flock(archive, fcntl.LOCK_EX)
+            wait_until(lambda: can_bind_addresses(cluster), "release of the addresses in the stored log")
+        yield cluster
+        cluster.close()
 
 
 def renew_certificates(cluster):
