@@ -9,6 +9,7 @@ use shardfold_core::error::Result;
 use shardfold_core::ids::{NodeName, RoundId, SiteId};
 use shardfold_core::layout::{LaneType, Layout};
 use shardfold_core::protocol::control::{RoundChange, RoundOptions, Schedule};
+use shardfold_core::step::OptimizerOptions;
 
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -20,6 +21,7 @@ pub enum Call {
     WaitNextRound { after: RoundId },
     DeclineRound { round: RoundId },
     OpenRound { options: RoundArguments, base: Option<RoundId> },
+    RollBack { round: RoundId },
     ChangeRound { round: RoundId, change: RoundChange },
     ExplainRound { round: RoundId },
     SetSchedule { every: String, options: RoundArguments, is_base_latest: bool },
@@ -39,13 +41,22 @@ pub struct RoundArguments {
     cutoff: Option<String>,
     deadline: Option<String>,
     min_sites: u32,
+    optimizer: Option<OptimizerOptions>,
 }
 
 impl RoundArguments {
     fn build_options(self, base: Option<RoundId>) -> Result<RoundOptions> {
         let parse_time = |text: Option<String>| text.as_deref().map(parse_duration).transpose();
         let (cutoff_ms, deadline_ms) = resolve_round_times(parse_time(self.cutoff)?, parse_time(self.deadline)?);
-        Ok(RoundOptions { sites: self.sites, cutoff_ms, deadline_ms, min_sites: self.min_sites, base, pass_size: None })
+        Ok(RoundOptions {
+            sites: self.sites,
+            cutoff_ms,
+            deadline_ms,
+            min_sites: self.min_sites,
+            base,
+            pass_size: None,
+            optimizer: self.optimizer.unwrap_or_default().build_optimizer()?,
+        })
     }
 }
 
@@ -58,6 +69,7 @@ pub async fn run_call(client: Client, call: Call) -> Result<Value> {
         Call::WaitNextRound { after } => json!(client.wait_next_round(after).await?),
         Call::DeclineRound { round } => json!(client.decline_round(round).await?),
         Call::OpenRound { options, base } => json!(client.open_round(options.build_options(base)?).await?),
+        Call::RollBack { round } => json!(client.roll_back(round).await?),
         Call::ChangeRound { round, change } => json!(client.change_round(round, change).await?),
         Call::ExplainRound { round } => json!(client.explain_round(round).await?),
         Call::SetSchedule { every, options, is_base_latest } => {

@@ -10,6 +10,7 @@ use shardfold_config::{AggregatorConfig, SpoolPolicy};
 use shardfold_core::fold::Limits;
 
 use crate::buffer::HUGE_PAGE_BYTES;
+use crate::step::STEP_BYTES;
 
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
@@ -78,6 +79,8 @@ pub struct Budget {
     pub send_buffer_bytes: Option<u64>,
     /// Concurrent disk operations on sums, and on the spool.
     pub disk_operation_count: usize,
+    /// Slices whose optimizer step runs at once.
+    pub step_count: usize,
 }
 
 fn validate_memory_limit(memory_limit: u64) -> anyhow::Result<()> {
@@ -112,6 +115,7 @@ impl Budget {
         let upload_connection_count = upload_connection_limit * 5 / 4;
         let handshake_count = upload_connection_limit / 4;
         let disk_operation_count = (memory_limit / 32_000_000).clamp(2, 12);
+        let step_count = disk_operation_count / 2;
         let copy_count = (memory_limit / 64_000_000).clamp(1, 8);
         let forward_count = copy_count - 1;
         let copy_window_bytes = (memory_limit / 200).clamp(MIN_COPY_WINDOW_BYTES, AUTOTUNED_SEND_BYTES);
@@ -130,6 +134,7 @@ impl Budget {
             + 2 * slab_bytes as u64 // Blocks and disk chunks may each have a slab that is mostly unused.
             + copy_count * (COPY_USER_BYTES + 2 * DISK_CHUNK_BYTES as u64)
             + 2 * (copy_count + forward_count) * copy_window_bytes
+            + step_count * STEP_BYTES
             + disk_operation_count * DISK_CHUNK_BYTES as u64;
         // A requested block has a buffer, and may also sit in the socket with a quarter of packet overhead.
         let bytes_per_block = (block_bytes + block_bytes * 5 / 4) as u64;
@@ -152,6 +157,7 @@ impl Budget {
             forward_count: forward_count as usize,
             copy_window_bytes,
             send_buffer_bytes: (send_buffer_bytes < AUTOTUNED_SEND_BYTES).then_some(send_buffer_bytes),
+            step_count: step_count as usize,
             disk_operation_count: disk_operation_count as usize,
         })
     }

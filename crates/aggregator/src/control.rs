@@ -162,6 +162,9 @@ fn apply_assignment(node: &Node, state: &mut State, assignment: Assignment) {
     state.retention.apply_assignment(&assignment, live_names);
     state.index.delete_garbage(|name| state.retention.is_garbage(name));
     state.cursor = assignment.cursor;
+    if node.step_order.borrow().as_deref() != assignment.step.as_ref() {
+        node.step_order.send_replace(assignment.step.map(Arc::new));
+    }
     state.surplus_replica_bytes = assignment.surplus_replica_bytes;
     node.copies.set_orders(assignment.copies, assignment.replicas);
     if let Some(revocations) = assignment.revocations {

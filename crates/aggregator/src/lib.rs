@@ -14,6 +14,7 @@ mod planted_bugs;
 mod resources;
 mod scrub;
 mod server;
+mod step;
 mod store;
 mod sum_source;
 mod upload;
@@ -46,6 +47,7 @@ pub async fn run_aggregator(config: AggregatorConfig) -> anyhow::Result<()> {
     tokio::spawn(dispatch::run_ticks(node.clone()));
     tokio::spawn(copy::run_copies(node.clone()));
     tokio::spawn(cold::maintain_cold_store(node.clone()));
+    tokio::spawn(step::run_steps(node.clone()));
     tokio::spawn(scrub::run_scrubber(node.clone()));
     tokio::select! {
         biased;

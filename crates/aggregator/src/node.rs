@@ -15,6 +15,7 @@ use shardfold_core::geometry::VectorSpec;
 use shardfold_core::identity::Revocations;
 use shardfold_core::ids::{SiteId, TimelineId};
 use shardfold_core::protocol::assignment::AssignmentCursor;
+use shardfold_core::step::StepOrder;
 use shardfold_transport::{ControlClient, RateLimiter, TlsContext};
 use tokio::sync::{Notify, Semaphore, watch};
 
@@ -53,6 +54,7 @@ pub struct Node {
     pub report_signal: Notify,
     /// Changes with each applied assignment.
     pub assignment_signal: watch::Sender<()>,
+    pub step_order: watch::Sender<Option<Arc<StepOrder>>>,
     pub state: Mutex<State>,
     disk_permits: Arc<Semaphore>,
     started_at: Instant,
@@ -111,6 +113,7 @@ impl Node {
             received_bytes: AtomicU64::new(0),
             ingress_bytes: AtomicU64::new(0),
             report_signal: Notify::new(),
+            step_order: watch::Sender::new(None),
             assignment_signal: watch::Sender::new(()),
             state: Mutex::default(),
             started_at: Instant::now(),

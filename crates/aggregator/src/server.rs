@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shardfold_core::chain::SumKey;
+use shardfold_core::chain::{SumKey, SumKind};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
 use shardfold_core::protocol::data::DataRequest;
@@ -79,8 +79,11 @@ pub fn check_revocation(node: &Node, identity: &Identity) -> Result<()> {
 
 impl SumSource for Arc<Node> {
     fn get_sum(&self, identity: &Identity, key: SumKey) -> Result<StoredSum> {
-        let is_allowed =
-            matches!(identity, Identity::Aggregator(_)) || self.state.lock().retention.is_kept_result(&key.name);
+        let is_allowed = match identity {
+            Identity::Aggregator(_) => true,
+            Identity::Site { .. } if key.name.kind != SumKind::Final => false,
+            _ => self.state.lock().retention.is_kept_result(&key.name),
+        };
         is_allowed.then(|| cold::find_durable_sum(self, key)).flatten().ok_or_else(|| {
             let (name, SumKey { slice, name: sum_name }) = (&self.config.name, key);
             Error::new(

@@ -19,6 +19,12 @@ impl Client {
         self.call_for_round(Request::OpenRound { request_id: rand::random(), options }).await
     }
 
+    /// Commits the result and the optimizer state of `base` as the next round, and returns that round once it has ended.
+    pub async fn roll_back(&self, base: RoundId) -> Result<RoundView> {
+        self.wait_round(self.call_for_round(Request::OpenRollback { request_id: rand::random(), base }).await?.round)
+            .await
+    }
+
     pub async fn change_round(&self, round: RoundId, change: RoundChange) -> Result<RoundView> {
         self.call_for_round(Request::ChangeRound { round, change }).await
     }

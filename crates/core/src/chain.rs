@@ -36,6 +36,9 @@ pub struct RoundShape {
     pub round: RoundId,
     pub kind: RoundKind,
     pub groups: Vec<Group>,
+    /// How many sums the step makes of the last pass's totals. With 0 there is no step, and that pass yields the result.
+    #[serde(default)]
+    pub step_output_count: u32,
 }
 
 /// A site that has offered in a round.
@@ -55,6 +58,12 @@ pub enum SumKind {
     Partial,
     /// The result's bytes. The content digest is their BLAKE3 hash.
     Final,
+    // Optimizer state: one float32 for each lane. The content digest is the BLAKE3 hash.
+    Velocity,
+    FirstMoment,
+    SecondMoment,
+    /// The result before it is rounded to 16 bits.
+    MasterWeights,
 }
 
 /// Names one pass's output across all slices.
@@ -109,7 +118,12 @@ pub fn build_chain(shape: &RoundShape, members: &Members, excluded: &[SiteId]) -
         }
         let is_final = group_index + 1 == shape.groups.len();
         if !sites.is_empty() || (is_final && !chain.is_empty()) {
-            let kind = if is_final { SumKind::Final } else { SumKind::Partial };
+            let (kind, prefix) = match (is_final, shape.step_output_count) {
+                (false, _) => (SumKind::Partial, prefix),
+                (true, 0) => (SumKind::Final, prefix),
+                // A last pass without sites would otherwise have the name of its upstream.
+                (true, _) => (SumKind::Partial, Digest::hash_parts(&[b"totals", &prefix.0])),
+            };
             let name = SumName { round: shape.round, kind, prefix };
             let upstream = chain.last().map(|pass| pass.name);
             chain.push(Pass {

@@ -29,6 +29,7 @@ impl Retention {
         self.cold_results = assignment.cold_results.iter().copied().collect();
         self.listed_rounds = self.hot_results.iter().chain(&self.cold_results).map(|name| name.round.0).collect();
         self.live_names = live_names;
+        self.live_names.extend(assignment.step.iter().flat_map(|order| &order.outputs));
     }
 
     /// Returns the kept rounds whose sums the leader expects in the reports.
@@ -84,6 +85,7 @@ mod tests {
                 cold_results: vec![],
                 revocations: None,
                 round: None,
+                step: None,
                 copies: vec![],
                 replicas: vec![],
                 surplus_replica_bytes: 0,

@@ -131,10 +131,14 @@ impl Geometry {
     }
 
     pub fn count_sum_bytes(&self, key: SumKey) -> u64 {
-        let lanes = self.get_slice_lanes(key.slice);
-        match key.name.kind {
-            SumKind::Partial => get_length(&lanes) as u64 * 4,
-            SumKind::Final => get_length(&self.get_output_range(lanes)) as u64,
+        self.count_lane_bytes(key.name.kind, self.get_slice_lanes(key.slice))
+    }
+
+    pub fn count_lane_bytes(&self, kind: SumKind, lanes: Range<u64>) -> u64 {
+        if kind == SumKind::Final {
+            get_length(&self.get_output_range(lanes)) as u64
+        } else {
+            get_length(&lanes) as u64 * 4
         }
     }
 

@@ -18,3 +18,4 @@ pub mod leader;
 pub mod lease;
 pub mod protocol;
 pub mod settings;
+pub mod step;

@@ -70,6 +70,7 @@ impl Default for Config {
                 min_sites: 1,
                 base: None,
                 pass_size: None,
+                optimizer: None,
             },
             max_latency: MILLISECOND,
             max_disk_latency: MILLISECOND,
@@ -140,6 +141,7 @@ impl Config {
                 cutoff_ms: random.random_range(1500..8000),
                 min_sites: random.random_range(1..=2),
                 pass_size,
+                optimizer: None,
                 ..defaults.round_options.clone()
             },
             max_latency: choose_value(random, &[1, 10, 60]) * MILLISECOND,

@@ -179,7 +179,10 @@ impl SumReader {
     }
 
     pub fn read_at(&self, buffer: &mut Buffer, offset: u64) -> io::Result<()> {
-        let bytes = if self.is_direct { buffer.get_pages_mut() } else { buffer.get_bytes_mut() };
+        self.read_bytes_at(if self.is_direct { buffer.get_pages_mut() } else { buffer.get_bytes_mut() }, offset)
+    }
+
+    pub fn read_bytes_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
         self.file.read_exact_at(bytes, HEADER_BYTES + offset)
     }
 

@@ -88,6 +88,8 @@ impl MockCluster {
             SliceLocation { digest: Digest::hash_parts(&[&bytes]), holders }
         };
         let download = Download {
+            step: None,
+            state: Vec::new(),
             name: SumName { round: RoundId(1), kind: SumKind::Final, prefix: Digest::default() },
             kind: RoundKind::Average,
             layout_id: vector.layout_id,
@@ -137,6 +139,8 @@ impl MockCluster {
                 Response::Model { vector: self.vector.clone(), layout: with_layout.then(|| self.layout.clone()) }
             }
             Request::GetRound { round } => Response::Round(RoundView {
+                optimizer: None,
+                is_rollback: false,
                 round,
                 state: RoundState::Open,
                 kind: RoundKind::Average,

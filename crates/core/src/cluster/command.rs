@@ -55,6 +55,10 @@ pub enum Command {
     OpenPublish {
         request_id: u64,
     },
+    OpenRollback {
+        request_id: u64,
+        base: RoundId,
+    },
     ChangeRound {
         round: RoundId,
         change: RoundChange,
@@ -112,12 +116,20 @@ pub struct Acceptance {
     pub holders: Vec<Holder>,
     /// One for each slice, in order.
     pub slices: Vec<SliceCopies>,
+    /// The optimizer state that commits with this result.
+    #[serde(default)]
+    pub state: Vec<Acceptance>,
 }
 
 impl Acceptance {
     /// Returns the names of the sums that must be kept.
     pub fn iterate_names(&self) -> impl Iterator<Item = SumName> {
-        std::iter::once(self.name)
+        self.iterate_sums().map(|sum| sum.name)
+    }
+
+    /// Returns this sum, and then its state.
+    pub fn iterate_sums(&self) -> impl Iterator<Item = &Self> {
+        std::iter::once(self).chain(&self.state)
     }
 
     /// Returns the BLAKE3 hash of the concatenated slice digests.

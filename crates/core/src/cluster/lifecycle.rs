@@ -26,19 +26,16 @@ impl ClusterState {
         self.rounds.values().rev().map(Arc::as_ref).find(|round| round.request_id == Some(request_id))
     }
 
-    pub(super) fn open_round(&mut self, request_id: u64, options: &RoundOptions) -> Result<RoundId> {
+    pub(super) fn open_round(
+        &mut self,
+        request_id: u64,
+        build: impl FnOnce(&Self) -> Result<Round>,
+    ) -> Result<RoundId> {
         if let Some(round) = self.find_opened_round(request_id) {
             return Ok(round.shape.round);
         }
-        let round = self.build_round(options)?;
+        let round = build(self)?;
         self.insert_round(Round { request_id: Some(request_id), ..round })
-    }
-
-    pub(super) fn open_publish_round(&mut self, request_id: u64) -> Result<RoundId> {
-        if let Some(round) = self.find_opened_round(request_id) {
-            return Ok(round.shape.round);
-        }
-        self.insert_round(Round { request_id: Some(request_id), ..self.build_publish_round() })
     }
 
     pub(super) fn open_scheduled_round(
@@ -59,7 +56,10 @@ impl ClusterState {
     pub(super) fn set_schedule(&mut self, schedule: Option<Schedule>) -> Result<()> {
         if let Some(schedule) = &schedule {
             check_argument(schedule.every_ms > 0, || "the schedule's interval must be above 0".into())?;
-            self.build_round(&schedule.options)?;
+            self.build_round(&RoundOptions { optimizer: None, ..schedule.options.clone() })?;
+            if let Some(optimizer) = &schedule.options.optimizer {
+                self.check_scheduled_optimizer(optimizer, schedule.is_base_latest)?;
+            }
         } else {
             self.scheduled_at_ms = None;
         }
@@ -107,7 +107,11 @@ impl ClusterState {
         self.check_base(
             base.filter(|&base| !self.get_round(base).is_err_and(|error| error.code == ErrorCode::Expired)),
         )?;
-        Ok(self.assemble_round(RoundKind::Average, invited, options))
+        let round = self.assemble_round(RoundKind::Average, invited, options);
+        match &options.optimizer {
+            Some(optimizer) => self.add_optimizer(round, optimizer),
+            None => Ok(round),
+        }
     }
 
     pub(crate) fn check_base(&self, base: Option<RoundId>) -> Result<()> {
@@ -117,7 +121,15 @@ impl ClusterState {
 
     pub(crate) fn build_publish_round(&self) -> Round {
         let (cutoff_ms, deadline_ms) = (PUBLISH_CUTOFF_MS, PUBLISH_DEADLINE_MS);
-        let options = RoundOptions { sites: None, cutoff_ms, deadline_ms, min_sites: 1, base: None, pass_size: None };
+        let options = RoundOptions {
+            sites: None,
+            cutoff_ms,
+            deadline_ms,
+            min_sites: 1,
+            base: None,
+            pass_size: None,
+            optimizer: None,
+        };
         self.assemble_round(RoundKind::Publish, vec![PUBLISHER_SITE], &options)
     }
 
@@ -126,7 +138,7 @@ impl ClusterState {
             |site| self.sites.get(&site).is_some_and(|site| site.consecutive_drop_count >= UNRELIABLE_DROP_COUNT);
         let groups = build_groups(&invited, options.pass_size, is_unreliable);
         Round {
-            shape: RoundShape { round: RoundId(self.last_round.0 + 1), kind, groups },
+            shape: RoundShape { round: RoundId(self.last_round.0 + 1), kind, groups, step_output_count: 0 },
             request_id: None,
             state: RoundState::Open,
             base: options.base,
@@ -145,6 +157,7 @@ impl ClusterState {
             accepted_group_count: 0,
             accepted_count: 0,
             acceptance: None,
+            step: None,
             abort_reason: None,
             is_pinned: false,
             is_deleted: false,
@@ -233,6 +246,11 @@ impl ClusterState {
         acceptance: Acceptance,
         are_independent: fn(&NodeSpec, &NodeSpec) -> bool,
     ) -> Result<()> {
+        acceptance.iterate_sums().try_for_each(|sum| self.check_holders(sum, are_independent))?;
+        self.update_round(acceptance.name.round, |round, _| round.accept(acceptance))
+    }
+
+    fn check_holders(&self, acceptance: &Acceptance, are_independent: fn(&NodeSpec, &NodeSpec) -> bool) -> Result<()> {
         if let Some(holder) = acceptance.holders.iter().find(|holder| !self.is_current_holder(holder)) {
             let message = format!("incarnation {} of {} is not current", holder.incarnation, holder.node);
             return Err(Error::new(ErrorCode::Conflict, message));
@@ -245,7 +263,7 @@ impl ClusterState {
         if acceptance.slices.len() != self.shards.len() || !acceptance.slices.iter().all(|s| is_replicated(s.holders)) {
             return Err(Error::new(ErrorCode::Conflict, "every slice needs holders in two failure domains"));
         }
-        self.update_round(acceptance.name.round, |round, _| round.accept(acceptance))
+        Ok(())
     }
 
     pub(super) fn change_round(&mut self, id: RoundId, change: RoundChange) -> Result<()> {
@@ -253,6 +271,7 @@ impl ClusterState {
         let build_conflict = |cause: &str| Err(Error::new(ErrorCode::Conflict, format!("round {id} {cause}")));
         match change {
             RoundChange::Delete if round.is_live() => return build_conflict("is still running; abort it instead"),
+            RoundChange::Delete if self.is_step_base(id) => return build_conflict("is the base of the running round"),
             RoundChange::Delete if round.is_pinned => return build_conflict("is pinned; unpin it first"),
             RoundChange::Pin if round.state == RoundState::Aborted => return Err(round.build_abort_error()),
             RoundChange::Pin if round.is_deleted => {

@@ -14,6 +14,7 @@ mod recovery;
 mod retention;
 mod round;
 mod sites;
+mod steps;
 #[cfg(test)]
 pub(crate) mod tests;
 mod timeline;
@@ -131,9 +132,14 @@ impl ClusterState {
                 return self.register_aggregator(&node, disk, boot_id).map(Outcome::Registered);
             }
             Command::OpenRound { request_id, options } => {
-                return self.open_round(request_id, &options).map(Outcome::Opened);
+                return self.open_round(request_id, |state| state.build_round(&options)).map(Outcome::Opened);
             }
-            Command::OpenPublish { request_id } => return self.open_publish_round(request_id).map(Outcome::Opened),
+            Command::OpenPublish { request_id } => {
+                return self.open_round(request_id, |state| Ok(state.build_publish_round())).map(Outcome::Opened);
+            }
+            Command::OpenRollback { request_id, base } => {
+                return self.open_round(request_id, |state| state.build_rollback_round(base)).map(Outcome::Opened);
+            }
             Command::OpenScheduled { last_round, deleted_base } => {
                 return self.open_scheduled_round(last_round, deleted_base).map(Outcome::Opened);
             }

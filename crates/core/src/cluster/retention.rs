@@ -155,7 +155,7 @@ impl ClusterState {
         let hot = self.iterate_kept_rounds().map(|(round, _)| round.shape.round);
         let kept = self.cold.kept.iter().map(RoundId).chain(hot);
         let old = kept.take(self.count_kept_rounds().saturating_sub(keep_count) as usize);
-        old.filter(|&id| !self.is_pinned(id) && is_candidate(id)).take(limit).collect()
+        old.filter(|&id| !self.is_pinned(id) && !self.is_step_base(id) && is_candidate(id)).take(limit).collect()
     }
 
     pub(super) fn expire_rounds(&mut self, rounds: &[RoundId]) {

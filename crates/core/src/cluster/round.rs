@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +13,7 @@ use crate::error::{Error, ErrorCode, Result};
 use crate::identity::Identity;
 use crate::ids::{RoundId, SiteId, UnixMillis, Version};
 use crate::protocol::view::{RoundState, SiteOutcome};
+use crate::step::Step;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Round {
@@ -20,6 +22,8 @@ pub struct Round {
     pub request_id: Option<u64>,
     pub state: RoundState,
     pub base: Option<RoundId>,
+    #[serde(default)]
+    pub step: Option<Arc<Step>>,
     pub min_sites: u32,
     pub opened_at_ms: UnixMillis,
     #[serde(default)]
@@ -273,6 +277,10 @@ impl Round {
         };
         if !self.is_live() {
             return build_error("the round has ended");
+        }
+        if acceptance.iterate_names().eq(self.list_due_step_outputs()) {
+            (self.state, self.acceptance) = (RoundState::Committed, Some(acceptance));
+            return Ok(());
         }
         let chain = build_chain(&self.shape, &self.members, &[]);
         let Some(index) = chain.iter().position(|pass| pass.name == acceptance.name) else {

@@ -22,7 +22,15 @@ pub(crate) fn build_offer(site: u64) -> Offer {
 }
 
 pub(crate) fn build_options(pass_size: Option<u32>) -> RoundOptions {
-    RoundOptions { sites: None, cutoff_ms: CUTOFF_MS, deadline_ms: CUTOFF_MS, min_sites: 1, base: None, pass_size }
+    RoundOptions {
+        sites: None,
+        cutoff_ms: CUTOFF_MS,
+        deadline_ms: CUTOFF_MS,
+        min_sites: 1,
+        base: None,
+        pass_size,
+        optimizer: None,
+    }
 }
 
 /// A cluster of sites 1 to `site_count`, with its aggregators registered.
@@ -114,6 +122,7 @@ impl Fixture {
                 .map(|entry| entry.unwrap().1.get_holder().unwrap())
                 .into(),
             slices,
+            state: Vec::new(),
         }
     }
 

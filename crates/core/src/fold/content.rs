@@ -13,7 +13,7 @@ impl ContentHasher {
     pub fn new(kind: SumKind, block_bytes: usize) -> Self {
         match kind {
             SumKind::Partial => Self::Partial { checksum: SliceChecksum::default(), block_bytes, next_block: 0 },
-            SumKind::Final => Self::Final(Box::default()),
+            _ => Self::Final(Box::default()),
         }
     }
 

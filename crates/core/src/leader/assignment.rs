@@ -30,6 +30,11 @@ impl Leader {
             cold_results: self.cold.listed_results.clone(),
             revocations: is_unknown(state.revocations_changed_at).then(|| state.revocations.clone()),
             round: state.get_live_round().map(|round| self.build_round_assignment(round, aggregator, known.version)),
+            step: self
+                .live
+                .as_ref()
+                .zip(state.get_live_round())
+                .and_then(|(live, round)| live.build_step_order(round, &aggregator.slices)),
             copies: aggregator.copies.clone(),
             replicas: self.aggregators.list_replicas(aggregator),
             surplus_replica_bytes: self.aggregators.count_surplus_replica_bytes(aggregator),

@@ -42,7 +42,7 @@ pub(super) fn authorize_request(state: &ClusterState, identity: &Identity, reque
         | Request::ListRoundsBefore { .. }
         | Request::GetDownload { .. }
         | Request::ReleaseDownload { .. } => matches!(identity, Identity::Operator | Identity::Site { .. }),
-        Request::Register { .. } => matches!(identity, Identity::Aggregator(_)),
+        Request::FailStep { .. } | Request::Register { .. } => matches!(identity, Identity::Aggregator(_)),
         Request::Report(report) => is_aggregator(&report.holder.node),
         Request::PollAssignment { holder, .. } => is_aggregator(&holder.node),
         _ => *identity == Identity::Operator,

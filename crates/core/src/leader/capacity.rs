@@ -33,12 +33,18 @@ impl SliceCosts {
         let partial_bytes = 4 * geometry.lane_count.div_ceil(slice_count) + SUM_FILE_OVERHEAD_BYTES;
         let spans = shape.groups.split_inclusive(|group| group.is_checkpoint).map(|span| span.len() as u64);
         let longest_span = spans.clone().max().unwrap_or(1);
-        let (owner_count, replica_count) =
-            if spans.count() > 1 { (longest_span + 1, 2) } else { (longest_span - 1, 0) };
+        let (owner_count, replica_count) = if spans.count() > 1 || shape.step_output_count > 0 {
+            (longest_span + 1, 2)
+        } else {
+            (longest_span - 1, 0)
+        };
+        let state_bytes = u64::from(shape.step_output_count.saturating_sub(1)) * partial_bytes;
         Self {
-            owner_bytes: largest_bytes + owner_count * partial_bytes,
-            replica_bytes: largest_bytes + replica_count * partial_bytes,
-            result_bytes: geometry.get_output_range(0..geometry.lane_count).end / slice_count + SUM_FILE_OVERHEAD_BYTES,
+            owner_bytes: largest_bytes + state_bytes + owner_count * partial_bytes,
+            replica_bytes: largest_bytes + state_bytes + replica_count * partial_bytes,
+            result_bytes: state_bytes
+                + geometry.get_output_range(0..geometry.lane_count).end / slice_count
+                + SUM_FILE_OVERHEAD_BYTES,
         }
     }
 }
@@ -49,7 +55,8 @@ impl Aggregator {
     pub(super) fn get_available_bytes(&self) -> u64 {
         let live_round = self.progress.as_ref().map(|progress| progress.round);
         let sums = self.copies.iter().map(|order| order.sum);
-        let repairs = sums.filter(|sum| sum.key.name.kind == SumKind::Final && Some(sum.key.name.round) != live_round);
+        let repairs =
+            sums.filter(|sum| sum.key.name.kind != SumKind::Partial && Some(sum.key.name.round) != live_round);
         let repair_bytes = repairs.map(|sum| sum.byte_count + SUM_FILE_OVERHEAD_BYTES).sum();
         self.resources
             .as_ref()
@@ -128,6 +135,7 @@ impl ClusterState {
                 min_sites: 1,
                 base: None,
                 pass_size: None,
+                optimizer: None,
             }),
         };
         round.unwrap_or_else(|_| self.build_publish_round()).shape

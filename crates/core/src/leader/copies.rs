@@ -50,14 +50,19 @@ pub(super) struct Replication {
     next_plan_at: u64,
 }
 
-pub(super) fn iterate_digests(sum: &Acceptance) -> impl Iterator<Item = (SumKey, Digest)> {
-    let slices = sum.slices.iter().enumerate();
-    slices.map(|(index, copies)| (SumKey { name: sum.name, slice: SliceIndex(index as u32) }, copies.digest))
+/// Returns every slice of the sum, and then those of its optimizer state.
+pub(super) fn iterate_digests(acceptance: &Acceptance) -> impl Iterator<Item = (SumKey, Digest)> {
+    acceptance.iterate_sums().flat_map(|sum| {
+        (0..)
+            .zip(&sum.slices)
+            .map(|(index, copies)| (SumKey { name: sum.name, slice: SliceIndex(index) }, copies.digest))
+    })
 }
 
 /// Returns the digest of a slice of a kept round.
 pub(super) fn find_kept_digest(state: &ClusterState, key: SumKey) -> Option<Digest> {
-    let manifest = state.rounds.get(&key.name.round)?.get_manifest().filter(|manifest| manifest.name == key.name)?;
+    let manifest =
+        state.rounds.get(&key.name.round)?.get_manifest()?.iterate_sums().find(|sum| sum.name == key.name)?;
     Some(manifest.slices[key.slice.0 as usize].digest)
 }
 
@@ -245,7 +250,6 @@ impl Leader {
             let costs = *aggregators.replica_plan.costs.get_or_insert_with(|| SliceCosts::new(state, &round.shape));
             aggregators.plan_replicas(costs);
         }
-        let base = state.get_live_round().and_then(|round| round.acceptance.as_ref());
         let mut planner = Planner {
             aggregators,
             ring: aggregators.build_ring(),
@@ -256,10 +260,12 @@ impl Leader {
             orders: BTreeMap::new(),
             unreachable_sources: BTreeSet::new(),
         };
-        if let Some(base) = base {
-            planner.plan_base(base);
-        }
-        if let Some(live) = &self.live {
+        if let (Some(live), Some(round)) = (&self.live, state.get_live_round()) {
+            live.iterate_inputs(round).for_each(|input| planner.plan_base(input));
+            let outputs = round.list_due_step_outputs().into_iter();
+            outputs
+                .flat_map(|name| aggregators.iterate_reported_keys(name))
+                .for_each(|key| planner.plan_checkpoint(key, 0));
             planner.plan_checkpoints(live);
         }
         let unreachable_sources = std::mem::take(&mut planner.unreachable_sources);

@@ -149,12 +149,15 @@ impl Leader {
         if self.is_round_waiting_for_space() {
             findings.push("The round is waiting for disk space: no aggregator can take a slice or its copy.".into());
         }
-        let mut base = round.acceptance.iter().flat_map(iterate_digests);
+        if !round.list_due_step_outputs().is_empty() {
+            findings.push("The aggregators are computing and copying the result and the optimizer state.".into());
+        }
+        let mut base = self.live.iter().flat_map(|live| live.iterate_inputs(round)).flat_map(iterate_digests);
         if let Some((key, _)) =
             base.find(|&(key, digest)| self.aggregators.iterate_valid_copies(key, digest).next().is_none())
         {
             findings.push(format!(
-                "No holder of slice {} of the accepted partial sum is up. Start one, or abort the round.",
+                "No holder of slice {} of the accepted partial sum or the base round is up. Start one, or abort the round.",
                 key.slice
             ));
         }

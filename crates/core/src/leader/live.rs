@@ -7,11 +7,12 @@ use super::aggregators::{AggregatorIndex, Aggregators, SumCopy};
 use super::clock::Clock;
 use super::copies::iterate_digests;
 use super::leases::SiteMonitor;
+use super::step::load_step_inputs;
 use crate::chain::{Pass, SumKey, SumName, build_chain};
 use crate::cluster::{Acceptance, ClusterState, Round, SliceCopies};
 use crate::failure_domain::find_independent_pair;
 use crate::geometry::Geometry;
-use crate::ids::{RoundId, SiteId, SliceIndex, UnixMillis, Version};
+use crate::ids::{RoundId, SiteId, UnixMillis, Version};
 use crate::protocol::view::RoundState;
 
 /// The time without an offer after which passes run past absent sites. It doubles when an offer invalidates them.
@@ -52,6 +53,7 @@ pub(super) struct LiveState {
     offer_burst_ends_at: Option<u64>,
     deadline_reviewed_at: u64,
     base_missing_since: Option<u64>,
+    pub step_inputs: Option<Acceptance>,
 }
 
 impl LiveState {
@@ -81,6 +83,7 @@ impl LiveState {
             offer_burst_ends_at: (!is_inherited).then_some(now + MAX_OFFER_BURST_MS),
             deadline_reviewed_at: now,
             base_missing_since: None,
+            step_inputs: load_step_inputs(state, round),
         }
     }
 
@@ -159,15 +162,22 @@ impl LiveState {
         if self.plan_inputs != Some(Self::get_plan_inputs(round)) {
             return None;
         }
+        if let Some((&result, state)) = round.list_due_step_outputs().split_first() {
+            let build = |name| self.build_acceptance(name, Version::default(), aggregators);
+            return Some(Acceptance {
+                state: state.iter().copied().map(build).collect::<Option<_>>()?,
+                ..build(result)?
+            });
+        }
         let decided = self.checkpoints.iter().filter(|pass| pass.group_index < self.decided_group_count);
-        decided.rev().find_map(|pass| self.build_acceptance(pass, aggregators))
+        decided.rev().find_map(|pass| self.build_acceptance(pass.name, pass.changed_at, aggregators))
     }
 
-    fn build_acceptance(&self, pass: &Pass, aggregators: &Aggregators) -> Option<Acceptance> {
+    fn build_acceptance(&self, name: SumName, changed_at: Version, aggregators: &Aggregators) -> Option<Acceptance> {
         let mut holder_indexes: BTreeMap<AggregatorIndex, u32> = BTreeMap::new();
         let (mut holders, mut slices) = (Vec::new(), Vec::new());
         for slice in self.geometry.iterate_slices() {
-            let copies = find_matching_copies(aggregators, pass, slice)?;
+            let copies = find_matching_copies(aggregators, SumKey { name, slice }, changed_at)?;
             let indexes = copies.map(|copy| {
                 *holder_indexes.entry(copy.holder).or_insert_with(|| {
                     holders.push(aggregators[copy.holder].holder.clone().expect("a reporter is registered"));
@@ -176,7 +186,7 @@ impl LiveState {
             });
             slices.push(SliceCopies { digest: copies[0].digest, holders: indexes });
         }
-        Some(Acceptance { name: pass.name, holders, slices })
+        Some(Acceptance { name, holders, slices, state: Vec::new() })
     }
 
     /// Returns the index in `checkpoints` of the last decided one whose slices are all sealed, or 0. Its acceptance
@@ -198,13 +208,18 @@ impl LiveState {
     /// Returns the reason to abort, once no aggregator has a slice of the accepted sum.
     pub fn find_lost_base(&mut self, round: &Round, aggregators: &Aggregators, now: u64) -> Option<String> {
         let are_all_up = aggregators.iterate_entries().all(|(_, aggregator)| aggregator.is_up());
-        let mut slices = round.acceptance.iter().filter(|_| are_all_up).flat_map(iterate_digests);
+        let inputs = self.iterate_inputs(round).filter(|_| are_all_up);
         let is_lost = |&(key, digest): &_| aggregators.iterate_valid_copies(key, digest).next().is_none();
-        let lost_slice = slices.find(is_lost).map(|(key, _)| key.slice);
-        self.base_missing_since = lost_slice.map(|_| self.base_missing_since.unwrap_or(now));
-        let slice =
-            lost_slice.filter(|_| self.base_missing_since.is_some_and(|at| now - at >= LOSS_CONFIRMATION_MS))?;
-        Some(format!("every copy of slice {slice} of the accepted partial sum is lost"))
+        let lost_key = inputs.flat_map(iterate_digests).find(is_lost).map(|(key, _)| key);
+        self.base_missing_since = lost_key.map(|_| self.base_missing_since.unwrap_or(now));
+        let SumKey { name, slice } =
+            lost_key.filter(|_| self.base_missing_since.is_some_and(|at| now - at >= LOSS_CONFIRMATION_MS))?;
+        let sum = if name.round == self.round {
+            "the accepted partial sum".into()
+        } else {
+            format!("base round {}", name.round)
+        };
+        Some(format!("every copy of slice {slice} of {sum} is lost"))
     }
 
     pub fn extend_deadline(&mut self, lost_ms: u64) {
@@ -226,10 +241,10 @@ impl LiveState {
 
 /// Returns copies with equal digests in two failure domains. A report from before `changed_at` does not count: the name
 /// may have left the chain in between, and the aggregator then deletes the sum.
-fn find_matching_copies(aggregators: &Aggregators, pass: &Pass, slice: SliceIndex) -> Option<[SumCopy; 2]> {
-    let copies = aggregators.iterate_copies(SumKey { name: pass.name, slice }).filter(|copy| {
+fn find_matching_copies(aggregators: &Aggregators, key: SumKey, changed_at: Version) -> Option<[SumCopy; 2]> {
+    let copies = aggregators.iterate_copies(key).filter(|copy| {
         let holder = &aggregators[copy.holder];
-        holder.can_store() && holder.applied_version >= pass.changed_at
+        holder.can_store() && holder.applied_version >= changed_at
     });
     copies.clone().find_map(|first| {
         let matching = copies.clone().filter(|copy| copy.digest == first.digest);

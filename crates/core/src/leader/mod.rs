@@ -18,6 +18,7 @@ mod replicas;
 mod requests;
 mod retention;
 mod status;
+mod step;
 mod targets;
 #[cfg(test)]
 mod tests;

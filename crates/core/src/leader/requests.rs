@@ -1,6 +1,7 @@
 //! Maps each request to a reply or a command.
 
 use super::authorization::{authorize_request, get_participant, is_known};
+use super::step::build_step_abort;
 use super::views::{build_round_view, list_rounds, list_sites};
 use super::{Leader, Step, Topic};
 use crate::cluster::{ClusterState, Command, Outcome, Round};
@@ -194,6 +195,13 @@ impl Leader {
             &Request::OpenPublish { request_id } => {
                 let command = Command::OpenPublish { request_id };
                 self.handle_opening(state, request_id, || Ok(state.build_publish_round()), command, may_wait)?
+            }
+            &Request::OpenRollback { request_id, base } => {
+                let command = Command::OpenRollback { request_id, base };
+                self.handle_opening(state, request_id, || state.build_rollback_round(base), command, may_wait)?
+            }
+            &Request::FailStep { result, lane } => {
+                build_step_abort(state, result, lane).map_or(respond(Response::Done), propose)
             }
             &Request::ChangeRound { round, change } => propose(Command::ChangeRound { round, change }),
             Request::ExplainRound { round } => {

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 
 use super::Leader;
 use super::copies::iterate_digests;
-use crate::cluster::{ClusterState, Round};
+use crate::cluster::{Acceptance, ClusterState, Round};
 use crate::error::{Error, ErrorCode, Result};
 use crate::geometry::RoundKind;
 use crate::identity::Identity;
@@ -31,6 +31,8 @@ pub(super) fn build_round_view(round: &Round, reader: &Identity) -> RoundView {
         state: round.state,
         kind: round.shape.kind,
         base: round.base,
+        optimizer: round.step.as_ref().and_then(|step| step.optimizer.clone()),
+        is_rollback: round.step.as_ref().is_some_and(|step| step.optimizer.is_none()),
         min_sites: round.min_sites,
         opened_at_ms: round.opened_at_ms,
         first_offer_at_ms: round.first_offer_at_ms,
@@ -118,34 +120,50 @@ impl Leader {
         })?;
         let mut endpoints: Vec<Endpoint> = Vec::new();
         let mut endpoint_indexes = BTreeMap::new();
-        let mut slices = Vec::with_capacity(manifest.slices.len());
-        for ((key, digest), recorded) in iterate_digests(manifest).zip(&manifest.slices) {
-            let mut holders: Vec<_> = self.aggregators.iterate_valid_copies(key, digest).map(|c| c.holder).collect();
-            if holders.is_empty() {
-                let names = recorded.holders.iter().map(|&index| &manifest.holders[index as usize].node);
-                holders.extend(names.filter_map(|name| self.aggregators.find_index(name)));
+        let mut locate_slices = |manifest: &Acceptance| {
+            let mut slices = Vec::with_capacity(manifest.slices.len());
+            for ((key, digest), recorded) in iterate_digests(manifest).zip(&manifest.slices) {
+                let mut holders: Vec<_> =
+                    self.aggregators.iterate_valid_copies(key, digest).map(|c| c.holder).collect();
+                if holders.is_empty() {
+                    let names = recorded.holders.iter().map(|&index| &manifest.holders[index as usize].node);
+                    holders.extend(names.filter_map(|name| self.aggregators.find_index(name)));
+                }
+                // No holder tells the reader that the slice is lost, but a copy may be missing from the reports.
+                if holders.is_empty() {
+                    let unreported = self.aggregators.iterate_entries().find(|(_, entry)| {
+                        entry.may_have_unreported_sum() || state.cold.kept.contains(id.0) && !entry.cold.has_indexed(id)
+                    });
+                    holders.extend(unreported.map(|(index, _)| index));
+                }
+                let get_endpoint_index = |holder| {
+                    *endpoint_indexes.entry(holder).or_insert_with(|| {
+                        endpoints.push(self.aggregators[holder].get_endpoint());
+                        endpoints.len() as u32 - 1
+                    })
+                };
+                slices.push(SliceLocation { digest, holders: holders.into_iter().map(get_endpoint_index).collect() });
             }
-            // No holder tells the reader that the slice is lost, but a copy may be missing from the reports.
-            if holders.is_empty() {
-                let unreported = self.aggregators.iterate_entries().find(|(_, entry)| {
-                    entry.may_have_unreported_sum() || state.cold.kept.contains(id.0) && !entry.cold.has_indexed(id)
-                });
-                holders.extend(unreported.map(|(index, _)| index));
-            }
-            let get_endpoint_index = |holder| {
-                *endpoint_indexes.entry(holder).or_insert_with(|| {
-                    endpoints.push(self.aggregators[holder].get_endpoint());
-                    endpoints.len() as u32 - 1
-                })
-            };
-            slices.push(SliceLocation { digest, holders: holders.into_iter().map(get_endpoint_index).collect() });
-        }
-        let mut accepted = Vec::new();
+            slices
+        };
+        let slices = locate_slices(manifest);
+        let (mut accepted, mut step, mut state_sums) = (Vec::new(), None, Vec::new());
         if *reader == Identity::Operator {
             let members = round.members.iter().filter(|(_, member)| !member.is_dropped);
+            step.clone_from(&round.step);
+            state_sums.extend(manifest.state.iter().map(|sum| (sum.name, locate_slices(sum))));
             accepted.extend(members.map(|(&site, member)| (site, member.offer)));
         }
         let layout_id = state.get_model().vector.layout_id;
-        Ok(Download { name: manifest.name, kind: round.shape.kind, layout_id, accepted, endpoints, slices })
+        Ok(Download {
+            name: manifest.name,
+            kind: round.shape.kind,
+            layout_id,
+            accepted,
+            endpoints,
+            slices,
+            step,
+            state: state_sums,
+        })
     }
 }

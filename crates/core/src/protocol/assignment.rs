@@ -6,6 +6,7 @@ use crate::chain::{Member, RoundShape, SumKey, SumName};
 use crate::digest::Digest;
 use crate::identity::Revocations;
 use crate::ids::{NodeName, RoundId, RoundSet, SiteId, SliceIndex, Version};
+use crate::step::StepOrder;
 
 /// Identifies the assignment that an aggregator has applied. The default means none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -28,6 +29,7 @@ pub struct Assignment {
     /// `None` when unchanged since the request's cursor.
     pub revocations: Option<Revocations>,
     pub round: Option<RoundAssignment>,
+    pub step: Option<StepOrder>,
     /// The sums to copy from other aggregators, most urgent first.
     pub copies: Vec<CopyOrder>,
     /// Where the live round's sums of each owned slice will be ordered to, unless an aggregator fails meanwhile.

@@ -11,7 +11,7 @@ use super::assignment::{Assignment, AssignmentCursor};
 use super::metadata::{MetadataChunk, MetadataHead, MetadataPart, Position, RecoveryOptions, Witness};
 use super::report::{AggregatorReport, SiteReport};
 use super::view::{ClusterStatus, Download, Explanation, NodeStatus, RoundSummary, RoundView, SiteInfo, SiteView};
-use crate::chain::Offer;
+use crate::chain::{Offer, SumName};
 use crate::digest::Digest;
 use crate::error::Error;
 use crate::geometry::VectorSpec;
@@ -19,6 +19,7 @@ use crate::identity::Identity;
 use crate::ids::{DiskId, Holder, Incarnation, NodeName, RoundId, SiteId, TimelineId};
 use crate::layout::Layout;
 use crate::settings::{ClusterSettings, NodeSpec};
+use crate::step::Optimizer;
 
 pub const LONG_POLL_MS: u64 = 1000;
 /// The most rounds or actions in one reply.
@@ -65,6 +66,8 @@ pub enum Request {
     OpenRound { request_id: u64, options: RoundOptions },
     /// Opens a publish round. Replies `Round`.
     OpenPublish { request_id: u64 },
+    /// Opens a round that commits the result and the optimizer state of `base` again. Replies `Round`.
+    OpenRollback { request_id: u64, base: RoundId },
     /// Replies `Round`.
     ChangeRound { round: RoundId, change: RoundChange },
     /// Replies `Explanation`.
@@ -107,6 +110,8 @@ pub enum Request {
     Register { disk: DiskId, boot_id: u64, timeline: TimelineId },
     /// Replies `Reported`. `Conflict` means that a newer incarnation is registered.
     Report(Box<AggregatorReport>),
+    /// Aborts the round of `result`, because its step is not finite in `lane`. Replies `Done`.
+    FailStep { result: SumName, lane: u64 },
     /// Replies `Assignment`, or `Pending`.
     PollAssignment { holder: Holder, cursor: AssignmentCursor },
 }
@@ -171,6 +176,8 @@ pub struct RoundOptions {
     pub base: Option<RoundId>,
     /// Sites per pass. `None` chooses from the site count.
     pub pass_size: Option<u32>,
+    #[serde(default)]
+    pub optimizer: Option<Optimizer>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -1,5 +1,7 @@
 //! What coordinators show to sites and operators. The field names are the keys of the commands' JSON output.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use super::control::Schedule;
@@ -10,6 +12,7 @@ use crate::error::{Error, ErrorCode};
 use crate::geometry::RoundKind;
 use crate::ids::{NodeName, RoundId, SiteId, SliceIndex, UnixMillis};
 use crate::settings::{ClusterSettings, NodeRole};
+use crate::step::{Optimizer, Step};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -61,6 +64,9 @@ pub struct RoundView {
     pub state: RoundState,
     pub kind: RoundKind,
     pub base: Option<RoundId>,
+    pub optimizer: Option<Optimizer>,
+    /// The round has no sites, and commits the result and the optimizer state of `base` again.
+    pub is_rollback: bool,
     pub min_sites: u32,
     pub opened_at_ms: UnixMillis,
     pub first_offer_at_ms: Option<UnixMillis>,
@@ -100,6 +106,10 @@ pub struct Download {
     pub accepted: Vec<(SiteId, Offer)>,
     pub endpoints: Vec<Endpoint>,
     pub slices: Vec<SliceLocation>,
+    /// `None` unless the caller is an operator.
+    pub step: Option<Arc<Step>>,
+    /// The optimizer state. Empty unless the caller is an operator.
+    pub state: Vec<(SumName, Vec<SliceLocation>)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -201,6 +201,7 @@ impl<'a> Driver<'a> {
             min_sites: 1,
             base,
             pass_size: self.arguments.rounds.pass_size,
+            optimizer: None,
         };
         match self.arguments.existing.share.index {
             0 => self.get_operator().open_round(options).await,

@@ -10,6 +10,7 @@ use shardfold_core::ids::{RoundId, SiteId};
 use shardfold_core::protocol::control::{RoundChange, RoundOptions, Schedule};
 use shardfold_core::protocol::view::{RoundState, RoundView};
 
+use super::optimizer::OptimizerArguments;
 use super::round_text::{format_explanation, format_round, format_round_list, format_schedule};
 use crate::context::Context;
 use crate::output::CommandResult;
@@ -83,6 +84,8 @@ pub struct RoundArguments {
     /// Sites per pass [default: chosen from the site count]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
     pass_size: Option<u32>,
+    #[command(flatten)]
+    optimizer: OptimizerArguments,
 }
 
 /// Applies the defaults, and returns the cutoff and the deadline in milliseconds.
@@ -94,16 +97,17 @@ pub fn resolve_round_times(cutoff: Option<Duration>, deadline: Option<Duration>)
 }
 
 impl RoundArguments {
-    fn build_options(self, base: Option<RoundId>) -> RoundOptions {
+    fn build_options(self, base: Option<RoundId>) -> Result<RoundOptions, Error> {
         let (cutoff_ms, deadline_ms) = resolve_round_times(self.cutoff, self.deadline);
-        RoundOptions {
+        Ok(RoundOptions {
             sites: self.sites,
             cutoff_ms,
             deadline_ms,
             min_sites: self.min_sites,
             base,
             pass_size: self.pass_size,
-        }
+            optimizer: self.optimizer.build_optimizer()?,
+        })
     }
 }
 
@@ -115,7 +119,7 @@ pub enum ScheduleCommand {
         #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
         every: Duration,
         #[command(flatten)]
-        options: RoundArguments,
+        options: Box<RoundArguments>,
         /// Refuse updates that were not trained from the latest committed round
         #[arg(long, value_name = "latest", value_parser = ["latest"], num_args = 0..=1, default_missing_value = "latest")]
         base: Option<String>,
@@ -127,7 +131,7 @@ pub enum ScheduleCommand {
 pub async fn run_round_command(command: RoundCommand, context: &Context) -> CommandResult {
     let (client, output) = (context.create_client()?, context.output);
     let view = match command {
-        RoundCommand::Open { options, base } => client.open_round(options.build_options(base)).await?,
+        RoundCommand::Open { options, base } => client.open_round(options.build_options(base)?).await?,
         RoundCommand::Cutoff(number) => client.change_round(number.round, RoundChange::Cutoff).await?,
         RoundCommand::Abort(number) => client.change_round(number.round, RoundChange::Abort).await?,
         RoundCommand::Pin(number) => client.change_round(number.round, RoundChange::Pin).await?,
@@ -167,7 +171,7 @@ pub async fn run_schedule_command(command: ScheduleCommand, context: &Context) -
     let schedule = match command {
         ScheduleCommand::Set { every, options, base } => Some(Schedule {
             every_ms: every.as_millis() as u64,
-            options: options.build_options(None),
+            options: options.build_options(None)?,
             is_base_latest: base.is_some(),
         }),
         ScheduleCommand::Clear => None,

@@ -12,17 +12,18 @@ pub fn format_round(view: &RoundView) -> String {
     let retention = format_retention(view.is_pinned, view.is_deleted);
     let mut lines = vec![
         format!("Round {}: {} {retention}", view.round, format_variant(&view.state)).trim_end().to_owned(),
-        format!("  kind      {}", format_variant(&view.kind)),
+        format!("  kind      {}", if view.is_rollback { "rollback".into() } else { format_variant(&view.kind) }),
         format!("  opened    {}", format_time(view.opened_at_ms)),
     ];
     // The one site of a published round stands for the operator, who chose neither its ID nor the times.
-    let has_sites = view.kind == RoundKind::Average;
+    let has_sites = view.kind == RoundKind::Average && !view.is_rollback;
     if has_sites {
         lines.push(format!("  cutoff    after {}", format_offset(view.cutoff_at_ms)));
         lines.push(format!("  deadline  after {}", format_offset(view.deadline_at_ms)));
     }
     lines.extend(view.ended_at_ms.map(|time_ms| format!("  ended     after {}", format_offset(time_ms))));
     lines.extend(view.base.map(|base| format!("  base      round {base}")));
+    lines.extend(view.optimizer.as_ref().map(|optimizer| format!("  optimizer {optimizer}")));
     for (label, sites) in [("invited", &view.invited), ("offered", &view.offered), ("accepted", &view.accepted)] {
         lines.extend(has_sites.then(|| format!("  {label:9} {}", format_sites(sites))));
     }
@@ -94,12 +95,13 @@ pub fn format_stragglers(stragglers: &[Straggler]) -> Option<String> {
 pub fn format_schedule(schedule: Option<&Schedule>) -> String {
     let Some(Schedule { every_ms, options, is_base_latest }) = schedule else { return "Schedule: none".to_owned() };
     format!(
-        "Schedule: every {}, sites {}, cutoff {}, deadline {}, at least {} sites{}",
+        "Schedule: every {}, sites {}, cutoff {}, deadline {}, at least {} sites{}{}",
         format_millis(*every_ms),
         options.sites.as_deref().map_or_else(|| "all".to_owned(), format_sites),
         format_millis(options.cutoff_ms),
         format_millis(options.deadline_ms),
         options.min_sites,
         if *is_base_latest { ", based on the latest committed round" } else { "" },
+        options.optimizer.as_ref().map(|optimizer| format!("; optimizer {optimizer}")).unwrap_or_default(),
     )
 }

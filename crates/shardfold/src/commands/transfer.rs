@@ -13,6 +13,8 @@ use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::{RoundId, SiteId};
 use shardfold_core::protocol::control::RoundSelector;
 
+use super::round::get_abort_error;
+use super::round_text::format_round;
 use crate::context::Context;
 use crate::output::{CommandResult, format_millis, format_sites, sanitize_text};
 use crate::progress::{ProgressDisplay, ProgressSample};
@@ -55,7 +57,13 @@ enum Milestone {
 
 #[derive(Subcommand)]
 pub enum ModelCommand {
-    /// Commit a file, bit for bit, as the next round: initial weights or a rollback (operator)
+    /// Commit a kept round's result and optimizer state again, as the next round (operator)
+    Rollback {
+        /// The round to return to
+        #[arg(value_name = "N")]
+        round: RoundId,
+    },
+    /// Commit a file, bit for bit, as the next round, without optimizer state (operator)
     Publish {
         /// A safetensors file, a sharded checkpoint directory, or a flat .npy or .f32 vector
         file: PathBuf,
@@ -135,9 +143,15 @@ pub async fn submit_update(arguments: SubmitArguments, context: &Context) -> Com
 }
 
 pub async fn run_model_command(command: ModelCommand, context: &Context) -> CommandResult {
-    let ModelCommand::Publish { file, transfer } = command;
-    let options = SubmitOptions { max_rate: transfer.max_rate, ..Default::default() };
     let client = context.create_client()?;
+    let (file, transfer) = match command {
+        ModelCommand::Publish { file, transfer } => (file, transfer),
+        ModelCommand::Rollback { round } => {
+            let view = client.roll_back(round).await?;
+            return context.output.finish_command(&view, format_round(&view), get_abort_error(&view));
+        }
+    };
+    let options = SubmitOptions { max_rate: transfer.max_rate, ..Default::default() };
     let upload = client.publish(Update::Path(file), &options);
     let receipt = transfer.show_progress(context, "bytes_sent", &options.progress, upload).await?;
     print_receipt(&receipt, "Model", context)

@@ -1,0 +1,101 @@
+//! Opening and committing the rounds that have a step: those with a server optimizer, and rollbacks.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::{Acceptance, ClusterState, Round, check_argument};
+use crate::chain::{SumKind, SumName};
+use crate::error::{Error, ErrorCode, Result};
+use crate::ids::RoundId;
+use crate::layout::{LaneType, Layout};
+use crate::protocol::view::RoundState;
+use crate::step::{Optimizer, Step};
+
+fn find_unstepped_lanes(layout: &Layout, globs: &[String]) -> Result<Vec<Range<u64>>> {
+    let parse_glob = |text: &String| {
+        let build_error =
+            |error| Error::new(ErrorCode::InvalidArgument, format!("no_step {text:?} is not a glob: {error}"));
+        glob::Pattern::new(text).map_err(build_error)
+    };
+    let patterns = globs.iter().map(parse_glob).collect::<Result<Vec<_>>>()?;
+    let (mut ranges, mut start) = (Vec::new(), 0);
+    for tensor in &layout.tensors {
+        let lanes = start..start + tensor.get_lane_count();
+        start = lanes.end;
+        if !lanes.is_empty() && patterns.iter().any(|pattern| pattern.matches(&tensor.name)) {
+            ranges.push(lanes);
+        }
+    }
+    Ok(ranges)
+}
+
+impl ClusterState {
+    fn load_step_base(&self, base: RoundId) -> Result<(Arc<Round>, Acceptance)> {
+        self.check_base(Some(base))?;
+        let round = self.load_round(base)?;
+        let manifest = round.get_manifest().cloned();
+        let build_error =
+            || Error::new(ErrorCode::Expired, format!("round {base} is deleted, so no round can continue from it"));
+        Ok((round, manifest.ok_or_else(build_error)?))
+    }
+
+    pub(super) fn add_optimizer(&self, round: Round, optimizer: &Optimizer) -> Result<Round> {
+        let Some(base) = round.base else {
+            let message = "an optimizer needs a base round; `model publish` commits the initial weights";
+            return Err(Error::new(ErrorCode::InvalidArgument, message));
+        };
+        let ((base, manifest), model) = (self.load_step_base(base)?, self.get_model());
+        let is_rounded = !model.vector.is_output_f32
+            && model.vector.segments.iter().any(|segment| matches!(segment.lane_type, LaneType::BF16 | LaneType::F16));
+        let mut kinds = vec![SumKind::Final];
+        kinds.extend(optimizer.algorithm.get_moments());
+        kinds.extend(is_rounded.then_some(SumKind::MasterWeights));
+        let unstepped_lanes = find_unstepped_lanes(&model.layout, &optimizer.unstepped_globs)?;
+        let step =
+            Step::new(Some(optimizer.clone()), unstepped_lanes, base.shape.kind, manifest.iterate_names(), kinds);
+        Ok(round.add_step(step))
+    }
+
+    /// Returns a round without sites that commits the result and the state of `base` again.
+    pub(crate) fn build_rollback_round(&self, base: RoundId) -> Result<Round> {
+        let (base, manifest) = self.load_step_base(base)?;
+        let mut round = Round {
+            state: RoundState::Closed,
+            base: Some(base.shape.round),
+            min_sites: 0,
+            cutoff_at_ms: self.applied_at_ms,
+            invited: Vec::new(),
+            is_hidden_from_sites: base.is_hidden_from_sites,
+            ..self.build_publish_round()
+        };
+        (round.shape.kind, round.shape.groups) = (base.shape.kind, Vec::new());
+        let kinds = manifest.iterate_names().map(|name| name.kind).collect();
+        Ok(round.add_step(Step::new(None, Vec::new(), base.shape.kind, manifest.iterate_names(), kinds)))
+    }
+
+    pub(super) fn check_scheduled_optimizer(&self, optimizer: &Optimizer, is_base_latest: bool) -> Result<()> {
+        check_argument(is_base_latest, || "a schedule with an optimizer needs the base `latest`".into())?;
+        let round = Round { base: self.get_latest_kept_round(), ..self.build_publish_round() };
+        self.add_optimizer(round, optimizer).map(drop)
+    }
+
+    /// Returns whether the live round's step reads round `id`, which must then not be deleted.
+    pub(super) fn is_step_base(&self, id: RoundId) -> bool {
+        self.get_live_round().is_some_and(|round| round.step.is_some() && round.base == Some(id))
+    }
+}
+
+impl Round {
+    fn add_step(mut self, step: Step) -> Self {
+        self.shape.step_output_count = step.output_kinds.len() as u32;
+        Self { step: Some(Arc::new(step)), ..self }
+    }
+
+    /// Returns the names of the step's outputs while the round waits for nothing else.
+    pub fn list_due_step_outputs(&self) -> Vec<SumName> {
+        let is_due = self.is_live() && self.accepted_group_count as usize == self.shape.groups.len();
+        let totals = self.acceptance.as_ref().map(|totals| totals.name);
+        let step = self.step.as_ref().filter(|_| is_due);
+        step.map(|step| step.list_output_names(self.shape.round, totals)).unwrap_or_default()
+    }
+}

@@ -1,0 +1,156 @@
+//! The specified optimizer arithmetic (docs/optimizer.md) on one range of lanes. Each operation rounds once.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use super::{Algorithm, Constant, Optimizer, Step, UpdateKind};
+use crate::arithmetic::{InvalidLane, write_mean};
+use crate::chain::SumKind;
+use crate::geometry::{Geometry, RoundKind, VectorSpec, get_length};
+use crate::half_float::{widen_bf16, widen_f16};
+use crate::layout::LaneType;
+
+/// Holds one range of lanes of each sum. For each range, the caller calls `start_range`, fills every input through
+/// `get_input_mut`, calls `apply_step`, and takes every output from `get_output`.
+pub struct StepBuffers {
+    geometry: Geometry,
+    base_geometry: Geometry,
+    lanes: Range<u64>,
+    /// `Partial` has the totals. Any other has the base round's sum before the step, and the new one after it.
+    buffers: BTreeMap<SumKind, Vec<f32>>,
+}
+
+impl StepBuffers {
+    /// The totals, the result, the master weights and two moments.
+    pub const MAX_BYTES_PER_LANE: usize = 5 * size_of::<f32>();
+
+    pub fn new(vector: &VectorSpec, step: &Step) -> Self {
+        let kind = if step.optimizer.is_some() { RoundKind::Average } else { step.base_kind };
+        let kinds = step.output_kinds.iter().copied().chain([SumKind::Partial, SumKind::MasterWeights]);
+        Self {
+            geometry: Geometry::new(vector, kind),
+            base_geometry: Geometry::new(vector, step.base_kind),
+            lanes: 0..0,
+            buffers: kinds.map(|kind| (kind, Vec::new())).collect(),
+        }
+    }
+
+    pub fn get_geometry(&self) -> &Geometry {
+        &self.geometry
+    }
+
+    /// A moment that the base round lacks stays zero.
+    pub fn start_range(&mut self, lanes: Range<u64>) {
+        for buffer in self.buffers.values_mut() {
+            buffer.clear();
+            buffer.resize(get_length(&lanes), 0.0);
+        }
+        self.lanes = lanes;
+    }
+
+    pub fn get_input_mut(&mut self, kind: SumKind) -> &mut [u8] {
+        let byte_count = self.base_geometry.count_lane_bytes(kind, self.lanes.clone()) as usize;
+        &mut bytemuck::cast_slice_mut(self.buffers.get_mut(&kind).expect("every input has a buffer"))[..byte_count]
+    }
+
+    pub fn get_output(&self, kind: SumKind) -> &[u8] {
+        &bytemuck::cast_slice(&self.buffers[&kind])[..self.geometry.count_lane_bytes(kind, self.lanes.clone()) as usize]
+    }
+
+    /// Returns a lane whose result or state is not finite as the error.
+    pub fn apply_step(&mut self, step: &Step, total_weight: u64) -> Result<(), InvalidLane> {
+        let Some(optimizer) = &step.optimizer else { return Ok(()) };
+        let mut buffers: Vec<&mut [f32]> = self.buffers.values_mut().map(Vec::as_mut_slice).collect();
+        let [totals, result, moments @ .., weights] = &mut buffers[..] else { unreachable!("sorted by `SumKind`") };
+        let (lanes, result) = (self.lanes.clone(), bytemuck::cast_slice_mut(result));
+        if step.inputs.iter().all(|input| input.kind != SumKind::MasterWeights) {
+            widen_result(&self.base_geometry, lanes.clone(), result, weights);
+        }
+        for run in self.geometry.iterate_runs(lanes.clone()) {
+            let (mut start, end) = (run.lane_offset as usize, (run.lane_offset + run.lane_count) as usize);
+            while start < end && run.lane_type != LaneType::Byte {
+                let (is_stepped, lane_count) = find_span(&step.unstepped_lanes, lanes.start + start as u64);
+                let span = start..start + lane_count.min((end - start) as u64) as usize;
+                let (values, weights) = (&mut totals[span.clone()], &mut weights[span.clone()]);
+                values.iter_mut().for_each(|total| *total /= total_weight as f32);
+                match (is_stepped, optimizer.updates) {
+                    (true, _) => {
+                        let moments = moments.iter_mut().map(|moment| &mut moment[span.clone()]);
+                        step_weights(optimizer, values, moments, weights);
+                    }
+                    (false, UpdateKind::Weights) => weights.copy_from_slice(values),
+                    (false, UpdateKind::Deltas) => {
+                        weights.iter_mut().zip(&*values).for_each(|(base, mean)| *base += mean)
+                    }
+                }
+                values.copy_from_slice(weights);
+                start = span.end;
+            }
+        }
+        // Dividing by 1 is exact, so this only rounds to each dtype and keeps the copied lanes.
+        write_mean(&self.geometry, lanes.clone(), totals, 1, result);
+        widen_result(&self.geometry, lanes.clone(), result, totals);
+        let mut outputs = moments.iter().chain([&*weights, &*totals]);
+        let index = outputs.find_map(|values| values.iter().position(|value| !value.is_finite()));
+        index.map_or(Ok(()), |index| Err(InvalidLane(lanes.start + index as u64)))
+    }
+}
+
+/// Returns whether `lane` is stepped, and how many lanes from it on are treated alike.
+fn find_span(unstepped_lanes: &[Range<u64>], lane: u64) -> (bool, u64) {
+    match unstepped_lanes.get(unstepped_lanes.partition_point(|range| range.end <= lane)) {
+        Some(range) if range.start <= lane => (false, range.end - lane),
+        Some(range) => (true, range.start - lane),
+        None => (true, u64::MAX),
+    }
+}
+
+/// A copied lane becomes 0.
+fn widen_result(geometry: &Geometry, lanes: Range<u64>, result: &[u8], values: &mut [f32]) {
+    fn decode_lanes<const WIDTH: usize>(bytes: &[u8], values: &mut [f32], decode: impl Fn([u8; WIDTH]) -> f32) {
+        values.iter_mut().zip(bytes.as_chunks().0).for_each(|(value, &bytes)| *value = decode(bytes));
+    }
+    for run in geometry.iterate_runs(lanes) {
+        let bytes = &result[run.output_offset as usize..];
+        let values = &mut values[run.lane_offset as usize..][..run.lane_count as usize];
+        match run.output_type {
+            LaneType::F32 => decode_lanes(bytes, values, f32::from_le_bytes),
+            LaneType::BF16 => decode_lanes(bytes, values, |bytes| widen_bf16(u16::from_le_bytes(bytes))),
+            LaneType::F16 => decode_lanes(bytes, values, |bytes| widen_f16(u16::from_le_bytes(bytes))),
+            LaneType::Byte => values.fill(0.0),
+        }
+    }
+}
+
+/// `values` starts as the mean, and holds the gradient and then the step.
+fn step_weights<'a>(
+    optimizer: &Optimizer,
+    values: &mut [f32],
+    mut moments: impl Iterator<Item = &'a mut [f32]>,
+    weights: &mut [f32],
+) {
+    for (value, base) in values.iter_mut().zip(&*weights) {
+        *value = if optimizer.updates == UpdateKind::Weights { base - *value } else { -*value };
+    }
+    let mut take_moment = || moments.next().expect("each of the algorithm's moments has a buffer");
+    match optimizer.algorithm {
+        Algorithm::Sgd { momentum: Constant(momentum) } | Algorithm::Nesterov { momentum: Constant(momentum) } => {
+            let is_nesterov = matches!(optimizer.algorithm, Algorithm::Nesterov { .. });
+            for (value, velocity) in values.iter_mut().zip(take_moment()) {
+                *velocity = momentum * *velocity + *value;
+                *value = if is_nesterov { *value + momentum * *velocity } else { *velocity };
+            }
+        }
+        Algorithm::Adam { beta1: Constant(beta1), beta2: Constant(beta2), epsilon: Constant(epsilon) } => {
+            for ((value, first_moment), second_moment) in values.iter_mut().zip(take_moment()).zip(take_moment()) {
+                let gradient = *value;
+                *first_moment = beta1 * *first_moment + (1.0 - beta1) * gradient;
+                *second_moment = beta2 * *second_moment + (1.0 - beta2) * (gradient * gradient);
+                *value = *first_moment / (second_moment.sqrt() + epsilon);
+            }
+        }
+    }
+    for (weight, step) in weights.iter_mut().zip(&*values) {
+        *weight -= optimizer.learning_rate.0 * step;
+    }
+}

@@ -1,0 +1,77 @@
+//! The step: what turns a base round and the accepted totals into a result and optimizer state.
+//!
+//! In a round with a step, the last pass yields totals like any other checkpoint. Once they are accepted, each slice's
+//! owner computes the outputs, they are copied, and one more acceptance commits them together. A rollback is a round
+//! without sites whose step copies its base.
+//!
+//! Invariant: the outputs' names cover every input, so equal keys mean equal bytes here too.
+
+mod arithmetic;
+mod optimizer;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+pub use arithmetic::StepBuffers;
+pub use optimizer::{Algorithm, Constant, Optimizer, OptimizerKind, OptimizerOptions, UpdateKind};
+use serde::{Deserialize, Serialize};
+
+use crate::chain::{SumKey, SumKind, SumName};
+use crate::digest::Digest;
+use crate::geometry::RoundKind;
+use crate::ids::{RoundId, SliceIndex};
+
+/// It is fixed when the round opens.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Step {
+    /// `None` in a rollback.
+    pub optimizer: Option<Optimizer>,
+    /// The lanes of the tensors that match `unstepped_globs`, in ascending order.
+    pub unstepped_lanes: Vec<Range<u64>>,
+    /// Decides the dtypes of the base round's result.
+    pub base_kind: RoundKind,
+    /// The base round's sums that the step reads.
+    pub inputs: Vec<SumName>,
+    /// The result first.
+    pub output_kinds: Vec<SumKind>,
+    /// Covers the fields above.
+    input_hash: Digest,
+}
+
+impl Step {
+    /// The step reads those of `base_names` whose kind it also writes.
+    pub fn new(
+        optimizer: Option<Optimizer>,
+        unstepped_lanes: Vec<Range<u64>>,
+        base_kind: RoundKind,
+        base_names: impl Iterator<Item = SumName>,
+        output_kinds: Vec<SumKind>,
+    ) -> Self {
+        let inputs: Vec<SumName> = base_names.filter(|name| output_kinds.contains(&name.kind)).collect();
+        let mut words: Vec<u64> = optimizer.iter().flat_map(Optimizer::encode_words).map(u64::from).collect();
+        words.extend(unstepped_lanes.iter().flat_map(|lanes| [lanes.start, lanes.end]));
+        let hash = Digest::hash_parts(&[&words.iter().flat_map(|word| word.to_le_bytes()).collect::<Vec<u8>>()]);
+        let input_hash = inputs.iter().fold(hash, |hash, name| {
+            Digest::hash_parts(&[&hash.0, &name.round.0.to_le_bytes(), &[name.kind as u8], &name.prefix.0])
+        });
+        Self { optimizer, unstepped_lanes, base_kind, inputs, output_kinds, input_hash }
+    }
+
+    /// `totals` is `None` in a rollback.
+    pub fn list_output_names(&self, round: RoundId, totals: Option<SumName>) -> Vec<SumName> {
+        let prefix =
+            Digest::hash_parts(&[b"step", &self.input_hash.0, &totals.map(|name| name.prefix).unwrap_or_default().0]);
+        self.output_kinds.iter().map(|&kind| SumName { round, kind, prefix }).collect()
+    }
+}
+
+/// An aggregator's part of the step, from the acceptance of the totals until the round ends.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StepOrder {
+    pub step: Arc<Step>,
+    pub total_weight: u64,
+    /// The result first.
+    pub outputs: Vec<SumName>,
+    /// Each owned slice, with its inputs and their content digests.
+    pub slices: Vec<(SliceIndex, Vec<(SumKey, Digest)>)>,
+}

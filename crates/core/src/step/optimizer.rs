@@ -1,0 +1,170 @@
+//! A server optimizer's options, their defaults and their limits.
+
+use std::fmt;
+use std::hash::{Hash, Hasher};
+
+use serde::{Deserialize, Serialize};
+
+use crate::chain::SumKind;
+use crate::error::{Error, ErrorCode, Result};
+
+/// BatchNorm's statistics are estimates, not parameters: momentum could make a variance negative.
+const DEFAULT_UNSTEPPED_GLOBS: [&str; 4] = ["*running_mean", "*running_var", "*moving_mean", "*moving_variance"];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OptimizerKind {
+    Sgd,
+    Nesterov,
+    Adam,
+}
+
+/// What sites submit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum UpdateKind {
+    #[default]
+    Weights,
+    /// Trained weights minus the base.
+    Deltas,
+}
+
+/// A finite float32 that is compared by its bits.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Constant(pub f32);
+
+impl PartialEq for Constant {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.to_bits() == other.0.to_bits()
+    }
+}
+
+impl Eq for Constant {}
+
+impl Hash for Constant {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.0.to_bits().hash(hasher);
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Algorithm {
+    Sgd { momentum: Constant },
+    Nesterov { momentum: Constant },
+    Adam { beta1: Constant, beta2: Constant, epsilon: Constant },
+}
+
+impl Algorithm {
+    pub fn get_moments(self) -> &'static [SumKind] {
+        match self {
+            Self::Sgd { .. } | Self::Nesterov { .. } => &[SumKind::Velocity],
+            Self::Adam { .. } => &[SumKind::FirstMoment, SumKind::SecondMoment],
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Optimizer {
+    pub algorithm: Algorithm,
+    pub updates: UpdateKind,
+    pub learning_rate: Constant,
+    /// The tensors that are averaged and not stepped.
+    pub unstepped_globs: Vec<String>,
+}
+
+impl Optimizer {
+    /// Returns all that the arithmetic depends on.
+    pub(super) fn encode_words(&self) -> Vec<u32> {
+        let (kind, constants) = match self.algorithm {
+            Algorithm::Sgd { momentum } => (OptimizerKind::Sgd, vec![momentum]),
+            Algorithm::Nesterov { momentum } => (OptimizerKind::Nesterov, vec![momentum]),
+            Algorithm::Adam { beta1, beta2, epsilon } => (OptimizerKind::Adam, vec![beta1, beta2, epsilon]),
+        };
+        let constants = constants.into_iter().chain([self.learning_rate]).map(|constant| constant.0.to_bits());
+        [kind as u32, self.updates as u32].into_iter().chain(constants).collect()
+    }
+}
+
+impl fmt::Display for Optimizer {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.algorithm {
+            Algorithm::Sgd { momentum } => write!(formatter, "sgd, momentum {}", momentum.0),
+            Algorithm::Nesterov { momentum } => write!(formatter, "nesterov, momentum {}", momentum.0),
+            Algorithm::Adam { beta1, beta2, epsilon } => {
+                write!(formatter, "adam, beta1 {}, beta2 {}, epsilon {}", beta1.0, beta2.0, epsilon.0)
+            }
+        }?;
+        let updates = if self.updates == UpdateKind::Weights { "weights" } else { "deltas" };
+        write!(formatter, ", learning rate {}, on {updates}", self.learning_rate.0)
+    }
+}
+
+/// What a user gave on the command line or in Python.
+#[derive(Clone, Debug, Default, Deserialize)]
+pub struct OptimizerOptions {
+    pub optimizer: Option<OptimizerKind>,
+    pub updates: Option<UpdateKind>,
+    pub learning_rate: Option<f64>,
+    pub momentum: Option<f64>,
+    pub beta1: Option<f64>,
+    pub beta2: Option<f64>,
+    pub epsilon: Option<f64>,
+    pub no_step: Option<Vec<String>>,
+}
+
+fn build_option_error<T>(message: String) -> Result<T> {
+    Err(Error::new(ErrorCode::InvalidArgument, message))
+}
+
+fn take_decay(name: &str, option: &mut Option<f64>, default: f64) -> Result<Constant> {
+    match option.take().unwrap_or(default) as f32 {
+        value @ 0.0..1.0 => Ok(Constant(value)),
+        value => build_option_error(format!("{name} is {value} as a float32, but must be at least 0 and below 1")),
+    }
+}
+
+fn take_positive(name: &str, option: &mut Option<f64>, default: f64) -> Result<Constant> {
+    match option.take().unwrap_or(default) as f32 {
+        value if value > 0.0 && value.is_finite() => Ok(Constant(value)),
+        value => build_option_error(format!("{name} is {value} as a float32, but must be finite and above 0")),
+    }
+}
+
+impl OptimizerOptions {
+    /// Applies the defaults. An option that the chosen optimizer does not use is an error.
+    pub fn build_optimizer(mut self) -> Result<Option<Optimizer>> {
+        let optimizer = self.optimizer.map(|kind| self.take_optimizer(kind)).transpose()?;
+        let unused_options = [
+            (self.updates.is_some(), "updates needs an optimizer"),
+            (self.learning_rate.is_some(), "learning_rate needs an optimizer"),
+            (self.no_step.is_some(), "no_step needs an optimizer"),
+            (self.momentum.is_some(), "momentum needs the optimizer sgd or nesterov"),
+            (self.beta1.or(self.beta2).or(self.epsilon).is_some(), "beta1, beta2 and epsilon need the optimizer adam"),
+        ];
+        match unused_options.into_iter().find(|(is_given, _)| *is_given) {
+            Some((_, message)) => build_option_error(message.into()),
+            None => Ok(optimizer),
+        }
+    }
+
+    fn take_optimizer(&mut self, kind: OptimizerKind) -> Result<Optimizer> {
+        let mut take_momentum = || take_decay("momentum", &mut self.momentum, 0.9);
+        let (algorithm, default_learning_rate) = match kind {
+            OptimizerKind::Sgd => (Algorithm::Sgd { momentum: take_momentum()? }, 1.0),
+            OptimizerKind::Nesterov => (Algorithm::Nesterov { momentum: take_momentum()? }, 0.7),
+            OptimizerKind::Adam => {
+                let beta1 = take_decay("beta1", &mut self.beta1, 0.9)?;
+                let beta2 = take_decay("beta2", &mut self.beta2, 0.99)?;
+                (Algorithm::Adam { beta1, beta2, epsilon: take_positive("epsilon", &mut self.epsilon, 1e-3)? }, 0.01)
+            }
+        };
+        Ok(Optimizer {
+            algorithm,
+            updates: self.updates.take().unwrap_or_default(),
+            learning_rate: take_positive("learning_rate", &mut self.learning_rate, default_learning_rate)?,
+            unstepped_globs: self.no_step.take().unwrap_or_else(|| DEFAULT_UNSTEPPED_GLOBS.map(String::from).into()),
+        })
+    }
+}

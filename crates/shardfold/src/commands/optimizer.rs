@@ -1,0 +1,49 @@
+//! The server optimizer's options of `round open` and `schedule set`.
+
+use clap::Args;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use serde::de::DeserializeOwned;
+use shardfold_core::error::Result;
+use shardfold_core::step::{Optimizer, OptimizerKind, OptimizerOptions, UpdateKind};
+
+fn build_variant_parser<T: DeserializeOwned + Clone + Send + Sync + 'static>(
+    names: &[&'static str],
+) -> impl TypedValueParser<Value = T> + use<T> {
+    PossibleValuesParser::new(names).try_map(|name| serde_json::from_value(name.into()))
+}
+
+#[derive(Args, Clone, Debug)]
+pub struct OptimizerArguments {
+    /// Commit one optimizer step from the base instead of the mean; needs --base
+    #[arg(long, value_parser = build_variant_parser::<OptimizerKind>(&["sgd", "nesterov", "adam"]))]
+    optimizer: Option<OptimizerKind>,
+    /// What sites submit; a delta is trained weights minus the base [default: weights]
+    #[arg(long, value_parser = build_variant_parser::<UpdateKind>(&["weights", "deltas"]))]
+    updates: Option<UpdateKind>,
+    /// The step size [default: 1 for sgd, 0.7 for nesterov, 0.01 for adam]
+    #[arg(long, value_name = "X")]
+    learning_rate: Option<f64>,
+    /// The decay of the velocity of sgd and nesterov [default: 0.9]
+    #[arg(long, value_name = "X")]
+    momentum: Option<f64>,
+    /// The decay of adam's first moment [default: 0.9]
+    #[arg(long, value_name = "X")]
+    beta1: Option<f64>,
+    /// The decay of adam's second moment [default: 0.99]
+    #[arg(long, value_name = "X")]
+    beta2: Option<f64>,
+    /// What adam adds to the root of its second moment [default: 0.001]
+    #[arg(long, value_name = "X")]
+    epsilon: Option<f64>,
+    /// Average the matching tensors without a step; repeatable [default: BatchNorm's statistics]
+    #[arg(long, value_name = "GLOB")]
+    no_step: Option<Vec<String>>,
+}
+
+impl OptimizerArguments {
+    pub fn build_optimizer(self) -> Result<Option<Optimizer>> {
+        let Self { optimizer, updates, learning_rate, momentum, beta1, beta2, epsilon, no_step } = self;
+        OptimizerOptions { optimizer, updates, learning_rate, momentum, beta1, beta2, epsilon, no_step }
+            .build_optimizer()
+    }
+}

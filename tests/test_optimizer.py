@@ -1,0 +1,178 @@
+"""The server optimizer: exact bits, and state that commits, survives and rolls back with its round."""
+
+import numpy as np
+import pytest
+from safetensors.numpy import load_file, save_file
+
+from tests.support.command import EXIT_ABORTED, EXIT_REFUSED, EXIT_USAGE, FAILPOINTS_BINARY, wait_until
+from tests.support.models import generate_model, save_models
+from tests.support.optimizer import ReferenceRound
+from tests.support.reference import assert_same_tensors, generate_vector
+
+SGD = {"optimizer": "sgd", "updates": "weights", "learning_rate": 0.3, "momentum": 0.8}
+NESTEROV = {"optimizer": "nesterov", "updates": "deltas", "learning_rate": 0.7, "momentum": 0.9}
+ADAM = {
+    "optimizer": "adam",
+    "updates": "weights",
+    "learning_rate": 0.1,
+    "beta1": 0.9,
+    "beta2": 0.99,
+    "epsilon": 1e-3,
+}
+WEIGHTS = {1: 3, 2: 1000, 3: 17}
+
+
+def generate_update(seed):
+    extra = {
+        "large": generate_vector([seed, 5], 300_001),
+        "norm.running_var": generate_vector([seed, 6], 777),
+    }
+    return generate_model(seed) | extra
+
+
+class Federation:
+    """Runs rounds on a cluster and on the reference."""
+
+    def __init__(self, start_cluster, directory, **options):
+        self.directory, self.is_output_f32 = directory, options.get("output_dtype") == "f32"
+        self.references = {1: ReferenceRound(generate_update(0))}
+        save_file(self.references[1].result, directory / "model.safetensors")
+        self.cluster = start_cluster(directory / "model.safetensors", WEIGHTS, **options)
+        self.cluster.run_command("model", "publish", directory / "model.safetensors").expect_success()
+
+    def start_submits(self, round_number, base, options, sites=WEIGHTS):
+        updates = {site: generate_update(10 * round_number + site) for site in sites}
+        self.paths = save_models(self.directory, updates)
+        with np.errstate(all="ignore"):
+            self.references[round_number] = self.references[base].apply_step(
+                updates, WEIGHTS, is_output_f32=self.is_output_f32, **options
+            )
+        return [
+            self.cluster.start_submit(site, path, round_number, weight=WEIGHTS[site], base=base)
+            for site, path in self.paths.items()
+        ]
+
+    def check_round(self, round_number, submits=()):
+        for submit in submits:
+            submit.wait_for_exit().expect_success()
+        fetched = load_file(self.cluster.fetch_round(round_number, ".safetensors", site=1))
+        assert_same_tensors(fetched, self.references[round_number].result)
+        return round_number
+
+    def run_round(self, base, options):
+        round_number = self.cluster.open_round(base=base, **options)
+        return self.check_round(round_number, self.start_submits(round_number, base, options))
+
+
+@pytest.fixture
+def federation(start_cluster, tmp_path):
+    return Federation(start_cluster, tmp_path)
+
+
+@pytest.mark.parametrize("options", [{"slices": 2}, {"output_dtype": "f32", "keep_rounds": 1}])
+def test_steps_equal_the_reference(start_cluster, tmp_path, options):
+    federation, base = Federation(start_cluster, tmp_path, **options), 1
+    for optimizer in [SGD, ADAM, NESTEROV]:
+        for updates in ["weights", "deltas", "weights"]:
+            base = federation.run_round(base, optimizer | {"updates": updates})
+
+
+def test_step_follows_a_last_group_without_sites(federation):
+    round_number = federation.cluster.open_round(base=1, pass_size=1, **ADAM)
+    federation.cluster.run_command("round", "decline", round_number, site=3).expect_success()
+    federation.check_round(round_number, federation.start_submits(round_number, 1, ADAM, [1, 2]))
+
+
+def test_rollback_restores_the_state(federation):
+    kept = federation.run_round(1, ADAM)
+    federation.run_round(kept, ADAM)
+    federation.run_round(kept, ADAM)
+    for target in [1, kept]:
+        restored = federation.cluster.run_command("model", "rollback", target).expect_success()["round"]
+        federation.references[restored] = federation.references[target]
+        federation.check_round(restored)
+    federation.cluster.run_command("round", "delete", kept).expect_success()
+    federation.run_round(restored, ADAM)
+
+
+def test_schedule_steps_from_the_latest_round(federation):
+    cluster = federation.cluster
+    cluster.run_command("schedule", "set", every="1s", **NESTEROV).expect_error(EXIT_USAGE)
+    cluster.run_command(
+        "schedule", "set", every="1s", cutoff="5m", base="latest", **NESTEROV
+    ).expect_success()
+    for base in [1, 2, 3]:
+        opened = cluster.run_command("round", "next", after=base, site=1).expect_success()
+        assert opened["optimizer"]["updates"] == "deltas"
+        federation.check_round(opened["round"], federation.start_submits(opened["round"], base, NESTEROV))
+
+
+@pytest.mark.parametrize("learning_rate", [1e4, 3e38], ids=["float16", "float32"])
+def test_overflow_aborts_the_round_and_changes_nothing(federation, learning_rate):
+    base, options = federation.run_round(1, SGD), SGD | {"learning_rate": learning_rate}
+    round_number = federation.cluster.open_round(base=base, **options)
+    for submit in federation.start_submits(round_number, base, options):
+        assert "not finite in tensor" in submit.wait_for_exit().expect_error(EXIT_ABORTED)["message"]
+    federation.run_round(base, SGD)
+
+
+def test_state_survives_the_loss_of_each_disk_in_turn(federation):
+    cluster, base = federation.cluster, federation.run_round(1, ADAM)
+    for node in cluster.list_nodes("aggregator"):
+        cluster.wipe_disk(node)
+        cluster.start_nodes(node)
+        cluster.wait_until_healthy()
+    cluster.kill_nodes(*cluster.list_nodes())
+    cluster.start_nodes(*(set(cluster.list_nodes()) - {"aggregator-0"}))
+    federation.run_round(base, ADAM)
+
+
+def test_damaged_state_enters_no_result(federation):
+    base = federation.run_round(1, ADAM)
+    paths = list(federation.cluster.get_data_directory("aggregator-1").glob("sums/*moment*"))
+    assert paths
+    for path in paths:
+        with path.open("r+b") as file:
+            file.seek(5000)
+            file.write(b"\xff" * 8)
+    federation.run_round(base, ADAM)
+
+
+def test_lost_base_aborts_the_round(federation):
+    cluster, aggregators = federation.cluster, federation.cluster.list_nodes("aggregator")
+    round_number = cluster.open_round(base=1, **SGD)
+    cluster.run_command("round", "delete", 1).expect_error(EXIT_REFUSED)
+    for node in aggregators:
+        cluster.wipe_disk(node)
+    cluster.start_nodes(*aggregators)
+    assert (
+        "base round 1 is lost"
+        in cluster.run_command("round", "wait", round_number).expect_error(EXIT_ABORTED)["message"]
+    )
+
+
+def test_owner_and_leader_die_during_the_step(start_cluster, tmp_path):
+    """An aggregator with one slice syncs its totals and one replica of totals before any output."""
+    federation = Federation(start_cluster, tmp_path, binary=FAILPOINTS_BINARY, slices=4)
+    cluster, base = federation.cluster, federation.run_round(1, ADAM)
+    cluster.kill_nodes("aggregator-1")
+    cluster.start_nodes("aggregator-1", failpoints="aggregator-before-report=3*off->panic")
+    round_number = cluster.open_round(base=base, **ADAM)
+    submits = federation.start_submits(round_number, base, ADAM)
+    wait_until(lambda: cluster.get_pid("aggregator-1") is None, "crash")
+    cluster.kill_nodes(cluster.get_leader())
+    federation.run_round(federation.check_round(round_number, submits), ADAM)
+
+
+def test_bad_options_are_refused(federation):
+    for options, expected in [
+        ({"optimizer": "sgd"}, "needs a base"),
+        ({"base": 1, "learning_rate": 0.5}, "needs an optimizer"),
+        ({"base": 1, "optimizer": "adam", "momentum": 0.5}, "sgd or nesterov"),
+        ({"base": 1, "optimizer": "sgd", "momentum": 1}, "below 1"),
+        ({"base": 1, "optimizer": "adam", "epsilon": 1e-60}, "above 0"),
+        ({"base": 1, "optimizer": "sgd", "learning_rate": "nan"}, "finite"),
+        ({"base": 1, "optimizer": "sgd", "no_step": "["}, "glob"),
+    ]:
+        error = federation.cluster.run_command("round", "open", **options).expect_error(EXIT_USAGE)
+        assert expected in error["message"]
