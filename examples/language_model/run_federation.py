@@ -34,27 +34,31 @@ def wait_for_commit(
     sys.exit(f"a site process ended during round {round}")
 
 
-def run_federation(output_directory: Path, site_count: int, round_count: int, step_count: int) -> None:
+def run_federation(
+    output_directory: Path, site_count: int, round_count: int, step_count: int, is_diloco: bool
+) -> None:
     sites = range(1, site_count + 1)
     model = load_model()
     validation = torch.cat([tokenize_text(generate_text(site, 12, "validation")) for site in sites])
 
     with shardfold.LocalCluster(model.state_dict(), sites) as cluster, ExitStack() as cleanup:
-        processes = []
-        for site in sites:
-            processes.append(
-                cleanup.enter_context(start_site(cluster.get_site_profile(site), step_count, site_count))
-            )
-            cleanup.callback(processes[-1].terminate)
-
+        processes: list[subprocess.Popen[bytes]] = []
         operator = cluster.connect_operator()
         base = operator.publish(model.state_dict())["round"]
         print(
             f"round {base}: initial weights, validation loss {compute_loss(model, validation):.3f}",
             flush=True,
         )
-        for _ in range(round_count):
-            round = operator.open_round(base=base, cutoff="15m")["round"]
+        optimizer = shardfold.Optimizer("nesterov", learning_rate=0.7, momentum=0.9) if is_diloco else None
+        for round_index in range(round_count):
+            # The momentum is on the cluster, so a site that joins late needs only the latest round.
+            present_sites = sites[:-1] if is_diloco and round_index < round_count - 1 else sites
+            for site in present_sites[len(processes) :]:
+                processes.append(
+                    cleanup.enter_context(start_site(cluster.get_site_profile(site), step_count, site_count))
+                )
+                cleanup.callback(processes[-1].terminate)
+            round = operator.open_round(present_sites, base=base, cutoff="15m", optimizer=optimizer)["round"]
             accepted_count = wait_for_commit(operator, round, processes)
             base = operator.fetch_into(model.state_dict(), round)
             loss = compute_loss(model, validation)
@@ -74,5 +78,10 @@ if __name__ == "__main__":
     parser.add_argument("--sites", type=int, default=3)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--steps", type=int, default=3, help="optimizer steps per site and round")
+    parser.add_argument(
+        "--diloco", action="store_true", help="Nesterov outer steps; the last site joins late"
+    )
     arguments = parser.parse_args()
-    run_federation(arguments.output_directory, arguments.sites, arguments.rounds, arguments.steps)
+    run_federation(
+        arguments.output_directory, arguments.sites, arguments.rounds, arguments.steps, arguments.diloco
+    )

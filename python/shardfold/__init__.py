@@ -18,6 +18,7 @@ from shardfold.errors import (
     UnavailableError,
 )
 from shardfold.local import LocalCluster
+from shardfold.optimizer import Optimizer
 
 __all__ = [
     "AbortedError",
@@ -30,6 +31,7 @@ __all__ = [
     "LocalCluster",
     "MissedRoundError",
     "Operator",
+    "Optimizer",
     "Progress",
     "RefusedError",
     "ShardfoldError",

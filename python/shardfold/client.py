@@ -23,6 +23,7 @@ from shardfold._tensors import (
     convert_update,
 )
 from shardfold.errors import AbortedError, build_argument_error
+from shardfold.optimizer import Optimizer
 from shardfold.views import (
     ClusterStatus,
     Explanation,
@@ -371,10 +372,15 @@ class Operator(Client):
         deadline: Duration | None = None,
         min_sites: int = 2,
         base: int | None = None,
+        optimizer: Optimizer | None = None,
     ) -> RoundView:
         """Opens the next round for `sites`, or for all. `cutoff` and `deadline` count from the opening."""
-        options = _build_round_options(sites, cutoff, deadline, min_sites)
+        options = _build_round_options(sites, cutoff, deadline, min_sites, optimizer)
         return cast(RoundView, self._call("open_round", options=options, base=base))
+
+    def roll_back(self, round: int) -> RoundView:
+        """Commits the result and the optimizer state of `round` again, as the next round."""
+        return self.wait_for_round(self._call("roll_back", round=round)["round"])
 
     def _change_round(self, round: int, change: str) -> RoundView:
         return cast(RoundView, self._call("change_round", round=round, change=change))
@@ -418,11 +424,12 @@ class Operator(Client):
         deadline: Duration | None = None,
         min_sites: int = 2,
         base: Literal["latest"] | None = None,
+        optimizer: Optimizer | None = None,
     ) -> None:
         """Opens a round at most once in `every`. `base="latest"` bases each on the latest committed round."""
         if base not in ("latest", None):
             raise build_argument_error(f"base={base!r}; expected 'latest' or None")
-        options = _build_round_options(sites, cutoff, deadline, min_sites)
+        options = _build_round_options(sites, cutoff, deadline, min_sites, optimizer)
         self._call("set_schedule", every=_format_duration(every), options=options, is_base_latest=bool(base))
 
     def clear_schedule(self) -> None:
@@ -453,11 +460,16 @@ class Operator(Client):
 
 
 def _build_round_options(
-    sites: Iterable[int] | None, cutoff: Duration | None, deadline: Duration | None, min_sites: int
+    sites: Iterable[int] | None,
+    cutoff: Duration | None,
+    deadline: Duration | None,
+    min_sites: int,
+    optimizer: Optimizer | None,
 ) -> dict[str, object]:
     return {
         "sites": None if sites is None else list(sites),
         "cutoff": _format_duration(cutoff),
         "deadline": _format_duration(deadline),
         "min_sites": min_sites,
+        "optimizer": optimizer and {"optimizer": optimizer.name, **vars(optimizer)},
     }

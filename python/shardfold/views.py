@@ -44,6 +44,8 @@ class RoundView(_RoundBase):
     """A site sees only its own ID in the lists."""
 
     base: int | None
+    optimizer: dict[str, object] | None
+    is_rollback: bool
     min_sites: int
     first_offer_at_ms: int | None
     cutoff_at_ms: int

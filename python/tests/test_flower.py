@@ -103,7 +103,14 @@ def start_flower(directory, cluster):
         yield run_app
 
 
-def test_app_with_three_changed_lines_matches_fedavg(tmp_path):
+@pytest.mark.parametrize(
+    ("strategy", "arguments"),
+    [("FedAvg", ""), ("FedAvgM", "server_learning_rate=0.5, server_momentum=0.7, "), ("FedAdam", "")],
+)
+def test_app_with_three_changed_lines_matches_flower(tmp_path, strategy, arguments):
+    def replace_strategy(source):
+        return source.replace("FedAvg(", f"FedAvg({arguments}").replace("FedAvg", strategy)
+
     original_source = (
         EXAMPLE_SOURCE.replace(
             "shardfold.flower import ShardfoldFedAvg, offload_arrays", "flwr.serverapp.strategy import FedAvg"
@@ -119,8 +126,8 @@ def test_app_with_three_changed_lines_matches_fedavg(tmp_path):
         shardfold.LocalCluster(model_path, SITES, aggregators=2) as cluster,
         start_flower(tmp_path, cluster) as run_app,
     ):
-        expected = np.load(run_app("original", original_source))
-        actual = np.load(run_app("offloaded", EXAMPLE_SOURCE))
+        expected = np.load(run_app("original", replace_strategy(original_source)))
+        actual = np.load(run_app("offloaded", replace_strategy(EXAMPLE_SOURCE)))
         operator = cluster.connect_operator()
         rounds = sorted(
             (summary["round"], summary["kind"], summary["accepted_count"])

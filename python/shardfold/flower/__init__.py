@@ -5,6 +5,7 @@ mod. They exchange one extra `ConfigRecord`, which the app's own functions never
 """
 
 from shardfold.flower._client_mod import offload_arrays
+from shardfold.flower._optimizers import ShardfoldFedAdam, ShardfoldFedAvgM
 from shardfold.flower._strategy import ShardfoldFedAvg
 
-__all__ = ["ShardfoldFedAvg", "offload_arrays"]
+__all__ = ["ShardfoldFedAdam", "ShardfoldFedAvg", "ShardfoldFedAvgM", "offload_arrays"]

@@ -17,6 +17,7 @@ from shardfold.errors import AbortedError, ShardfoldError, build_argument_error
 from shardfold.flower._grid import observe_grid
 from shardfold.flower._records import RECORD_KEY, fetch_record, find_stored_names, view_record
 from shardfold.flower._wrappers import inspect_callers
+from shardfold.optimizer import Optimizer
 from shardfold.views import RoundView
 
 
@@ -69,6 +70,10 @@ class ShardfoldFedAvg(FedAvg):
         """
         with self._round_cleanup:
             return super().start(*arguments, **options)
+
+    def build_optimizer(self, server_round: int) -> Optimizer | None:
+        """Returns the step that the cluster applies in `server_round`. `None` commits the mean."""
+        return None
 
     def _cut_off_when_decided(self, pending_nodes: set[int]) -> None:
         """Sites reply after acceptance, which needs the cutoff if another site failed before its offer."""
@@ -136,6 +141,9 @@ class ShardfoldFedAvg(FedAvg):
         timeout_seconds, adds_noise = inspect_callers()
         if adds_noise and not self.fetch_results:
             raise build_argument_error("fetch_results=False leaves the wrapper no mean to add noise to")
+        optimizer = self.build_optimizer(server_round)
+        if adds_noise and optimizer:
+            raise build_argument_error("the wrapper's noise is calibrated for a mean, not an optimizer step")
         if server_round == 1:
             self._base = None
         messages = list(super().configure_train(server_round, ArrayRecord(), config, grid))
@@ -158,6 +166,7 @@ class ShardfoldFedAvg(FedAvg):
             deadline=2 * timeout_seconds,
             min_sites=self.min_sites,
             base=self._base,
+            optimizer=optimizer,
         )["round"]
         self._open_round = round
         self._round_cleanup.callback(setattr, self, "_open_round", None)

@@ -1,0 +1,23 @@
+"""The options of the server optimizer."""
+
+from collections.abc import Sequence
+from dataclasses import KW_ONLY, dataclass
+from typing import Literal
+
+
+@dataclass(frozen=True)
+class Optimizer:
+    """Makes a round commit one optimizer step from its base instead of the mean.
+
+    `None` takes the default of `round open`. `no_step` lists the globs of tensors that are only averaged.
+    """
+
+    name: Literal["sgd", "nesterov", "adam"]
+    _: KW_ONLY
+    updates: Literal["weights", "deltas"] = "weights"
+    learning_rate: float | None = None
+    momentum: float | None = None
+    beta1: float | None = None
+    beta2: float | None = None
+    epsilon: float | None = None
+    no_step: Sequence[str] | None = None
