@@ -19,7 +19,7 @@ from tests.faults.history import (
     StoredCopies,
     read_history,
 )
-from tests.faults.machine_faults import KIND_WEIGHTS
+from tests.faults.machine_faults import ALL_KIND_WEIGHTS
 from tests.faults.remote import Share, record_share
 
 
@@ -117,7 +117,7 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--seed", type=int, default=1, help="of the first cluster; each next one adds 1")
     run.add_argument("--rounds-per-cluster", type=int, default=20)
     run.add_argument("--parallel", type=int, default=1, help="clusters that run at once")
-    run.add_argument("--kinds", nargs="+", choices=list(KIND_WEIGHTS), default=list(KIND_WEIGHTS))
+    run.add_argument("--kinds", nargs="+", choices=list(ALL_KIND_WEIGHTS), default=list(ALL_KIND_WEIGHTS))
     run.add_argument(
         "--slices", type=int, nargs="+", default=Options.slice_counts, help="counts to choose from"
     )

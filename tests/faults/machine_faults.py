@@ -12,9 +12,11 @@ from pathlib import Path
 
 from tests.faults.history import HistoryWriter, Incident, MachineFault, Repair
 from tests.support.cluster import Cluster, format_options
-from tests.support.command import wait_until
+from tests.support.command import Process, wait_until
 from tests.support.disks import FlippedBit, flip_bits, restore_disk, save_disk
+from tests.support.duplicates import start_duplicate
 from tests.support.network import DIRECTIONS
+from tests.support.recovery import restore_coordinators, save_coordinators
 
 # Relative frequencies. Every kind but "cluster-restart" affects one machine.
 KIND_WEIGHTS = {
@@ -39,8 +41,11 @@ BASIC_KINDS = tuple(
     for kind in KIND_WEIGHTS
     if kind not in ("repeated-pause", "site-partition", "peer-partition", "reset", "replace")
 )
+# A second process with a node's identity, a change of the voters, and old disks for all coordinators.
+MEMBERSHIP_KINDS = ("duplicate", "replace-coordinator", "rollback")
+ALL_KIND_WEIGHTS = KIND_WEIGHTS | dict.fromkeys(MEMBERSHIP_KINDS, 2)
 _DISK_EFFECTS = {
-    **dict.fromkeys(["wipe", "restore", "replace"], "lost"),
+    **dict.fromkeys(["wipe", "restore", "replace", "replace-coordinator"], "lost"),
     **dict.fromkeys(["flip", "flip-and-restart"], "corrupt"),
 }
 _LEADER_PAUSE_SECONDS = 3
@@ -54,6 +59,8 @@ _DETAILS = {
     # The aggregator cannot dial the others, they cannot dial it, or it is cut off from one of them.
     "peer-partition": ("dial", "accept", "one peer"),
     "replace": ("drained", "lost"),
+    "replace-coordinator": ("running", "lost"),
+    "duplicate": ("copied disk", "empty disk", "copied disk, original paused"),
 }
 
 # The failpoints around each durable step, by role. "panic" crashes the node; "return" is an I/O error.
@@ -106,6 +113,8 @@ class FaultInjector:
         # The aggregators of each host that has several.
         self.hosts: list[list[str]] = []
         self._snapshots: dict[str, Path] = {}
+        self._coordinator_snapshots: dict[str, Path] = {}
+        self._duplicate: Process | None = None
         self._corrupt_node = ""
         self._flipped_bits: list[FlippedBit] = []
         self._start: float | None = None
@@ -113,9 +122,9 @@ class FaultInjector:
 
     def choose_fault(self, generator: random.Random, upload_seconds: float, is_basic: bool) -> FaultPlan:
         """With `is_basic`, a failpoint is a crash or an error at a durable step."""
-        (kind,) = generator.choices(self.kinds, [KIND_WEIGHTS[kind] for kind in self.kinds])
+        (kind,) = generator.choices(self.kinds, [ALL_KIND_WEIGHTS[kind] for kind in self.kinds])
         is_aggregator = generator.random() < 0.6 or kind in _AGGREGATOR_KINDS
-        role = "aggregator" if is_aggregator else "coordinator"
+        role = "aggregator" if is_aggregator and kind != "replace-coordinator" else "coordinator"
         node = generator.choice(self.cluster.list_nodes(role))
         if role == "coordinator" and generator.random() < 0.5:
             node = self.cluster.get_leader()
@@ -133,7 +142,7 @@ class FaultInjector:
         duration_seconds = generator.choice([generator.uniform(0, 0.5), generator.uniform(0.5, 8), None])
         if kind == "cluster-restart":
             duration_seconds = generator.uniform(0, 3)
-        elif kind == "kill-after-commit":
+        elif kind in ("kill-after-commit", "rollback"):
             duration_seconds = None
         elif len(self.hosts) == 2 and duration_seconds is None:
             # No round commits while one of two hosts is down.
@@ -146,6 +155,8 @@ class FaultInjector:
         self._start, self._has_crashed = None, False
         if plan.kind == "restore" and (plan.node not in self._snapshots or plan.seed % 2):
             self._snapshots[plan.node] = save_disk(self.cluster, plan.node)
+        elif plan.kind == "rollback" and (not self._coordinator_snapshots or plan.seed % 2):
+            self._coordinator_snapshots = save_coordinators(self.cluster)
         elif plan.kind == "failpoint":
             self._start = time.time()
             self.cluster.kill_nodes(plan.node)
@@ -175,6 +186,11 @@ class FaultInjector:
                 cluster.wipe_disk(wiped_node)
         elif plan.kind == "restore":
             restore_disk(cluster, node, self._snapshots[node])
+        elif plan.kind == "duplicate":
+            snapshot_directory = save_disk(cluster, node) if "copied" in plan.detail else None
+            self._duplicate = start_duplicate(cluster, node, snapshot_directory)
+            if "paused" in plan.detail:
+                self._signal_nodes(plan, signal.SIGSTOP)
         elif plan.kind == "cluster-restart":
             cluster.kill_nodes(*cluster.list_nodes())
         if _DISK_EFFECTS.get(plan.kind) == "corrupt":
@@ -204,8 +220,14 @@ class FaultInjector:
             self._signal_nodes(plan, signal.SIGCONT)
         elif plan.kind in _PARTITION_KINDS:
             self.cluster.network.heal_partitions()
-        elif plan.kind == "replace":
-            self._replace_aggregator(plan)
+        elif plan.kind in ("replace", "replace-coordinator"):
+            self._replace_node(plan)
+        elif plan.kind == "duplicate":
+            self._duplicate.kill()
+            self._signal_nodes(plan, signal.SIGCONT)
+        elif plan.kind == "rollback":
+            restore_coordinators(self.cluster, self._coordinator_snapshots)
+            self.cluster.run_command("recover").expect_success()
         elif plan.kind not in ("flip", "repeated-pause", "reset"):
             if plan.kind == "failpoint":
                 self._has_crashed = self.cluster.get_pid(plan.node) is None
@@ -277,13 +299,13 @@ class FaultInjector:
         if plan.detail != "dial":
             self._cut_links(peers, [plan.node])
 
-    def _replace_aggregator(self, plan: FaultPlan) -> None:
+    def _replace_node(self, plan: FaultPlan) -> None:
         """Follows the operator's steps for a retired or a lost machine."""
         cluster, previous_nodes = self.cluster, self.cluster.list_nodes()
         config = tomllib.loads((cluster.directory / "nodes" / plan.node / "config.toml").read_text())
         limits = {name: config.get(name) for name in ("memory_limit", "spool_limit", "max_ingress")}
         cluster.spawn(
-            "node", "add", cluster.directory, *format_options(limits)
+            "node", "add", cluster.directory, *format_options({"role": plan.node.split("-")[0], **limits})
         ).wait_for_exit().expect_success()
         # A partition rule identifies a node by the group ID that it is started with.
         (new_node,) = set(cluster.list_nodes()) - set(previous_nodes)
@@ -298,6 +320,8 @@ class FaultInjector:
         )
         cluster.wipe_disk(plan.node)
         os.renames(cluster.directory / "nodes" / plan.node, cluster.directory / "removed-nodes" / plan.node)
+        if plan.node in self._coordinator_snapshots:
+            self._coordinator_snapshots = {}
         if plan.node == self._corrupt_node:
             self._flipped_bits = []
 
@@ -314,4 +338,6 @@ class FaultInjector:
     def _list_affected_nodes(self, plan: FaultPlan) -> list[str]:
         if plan.kind in HOST_KINDS:
             return next((nodes for nodes in self.hosts if plan.node in nodes), [plan.node])
+        if plan.kind == "rollback":
+            return self.cluster.list_nodes("coordinator")
         return self.cluster.list_nodes() if plan.kind == "cluster-restart" else [plan.node]

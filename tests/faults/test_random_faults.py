@@ -5,7 +5,7 @@ import pytest
 from tests.faults.checker import check_history
 from tests.faults.harness import Options, record_history
 from tests.faults.history import MachineFault, read_history
-from tests.faults.machine_faults import BASIC_KINDS, HOST_KINDS
+from tests.faults.machine_faults import BASIC_KINDS, HOST_KINDS, MEMBERSHIP_KINDS
 
 # Each slice has over 4 MiB, so it is forwarded to its replica during the fold.
 FORWARDED = {"round_count": 4, "element_count": 3_200_003, "slice_counts": (2, 3)}
@@ -20,6 +20,8 @@ CASES = {
     "unequal aggregators": Options(9, round_count=2, ingress_rates=("500kB/s", "4MB/s", "8MB/s")),
     "two hosts": Options(10, round_count=4, host_count=2, kinds=HOST_KINDS),
     "three hosts": Options(11, round_count=4, host_count=3, kinds=HOST_KINDS),
+    "membership": Options(12, round_count=6, kinds=MEMBERSHIP_KINDS),
+    "rollbacks": Options(13, round_count=5, kinds=("rollback", "replace")),
 }
 
 
