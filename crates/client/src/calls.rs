@@ -6,7 +6,7 @@ use shardfold_core::ids::{NodeName, RoundId, SiteId};
 use shardfold_core::protocol::control::{
     MAX_PAGE_LENGTH, NewSite, Request, Response, RoundChange, RoundOptions, Schedule,
 };
-use shardfold_core::protocol::metadata::RecoveryOptions;
+use shardfold_core::protocol::metadata::{BackupCursor, BackupRecord, RecoveryOptions};
 use shardfold_core::protocol::view::{
     ClusterStatus, Explanation, NodeStatus, RoundState, RoundSummary, RoundView, SiteInfo,
 };
@@ -125,6 +125,10 @@ impl Client {
 
     pub async fn get_status(&self) -> Result<ClusterStatus> {
         expect_response!(self.call(Request::GetStatus).await?, Response::Status(status) => *status)
+    }
+
+    pub async fn read_backup(&self, cursor: Option<BackupCursor>) -> Result<BackupRecord> {
+        expect_response!(self.call(Request::ReadBackup(cursor)).await?, Response::BackupRecord(record) => record)
     }
 
     pub async fn recover_state(&self, options: RecoveryOptions) -> Result<()> {

@@ -20,6 +20,7 @@ use shardfold_core::settings::Genesis;
 use shardfold_transport::pki::CertificateAuthority;
 use shardfold_transport::{TlsContext, bind_listener};
 use storage::{Storage, StorageError};
+pub use storage::{restore_backup, write_backup_header, write_backup_record};
 
 /// Writes the first state of a new cluster to `config.data_directory`. Call it once for each coordinator in `genesis`.
 ///

@@ -28,6 +28,7 @@ use shardfold_transport::pki::CertificateAuthority;
 
 use crate::consensus::{ClientKind, PeerClient, Replica};
 use crate::monitor::Metrics;
+use crate::storage::build_backup_record;
 use crate::types::Raft;
 
 pub struct Service {
@@ -113,6 +114,11 @@ impl Service {
             }
             Some(Step::Respond(Response::Done)) if let Request::RemoveNode { node, .. } = request => {
                 self.get_replica().wait_for_removal(node).await.map_or_else(Response::Error, |()| Response::Done)
+            }
+            Some(Step::Respond(Response::Done)) if let Request::ReadBackup(cursor) = *request => {
+                let machine = self.get_replica().storage.machine.clone();
+                let record = tokio::task::spawn_blocking(move || build_backup_record(&machine, cursor)).await;
+                record.map_or(Response::NotLeader(None), Response::BackupRecord)
             }
             Some(Step::Respond(response)) => response,
             Some(Step::Sign { identity, request_pem }) => match self.authority.sign_request(&request_pem, &identity) {

@@ -1,5 +1,6 @@
 //! A coordinator's durable state: `raft/log.redb`, `raft/snapshot` and `raft/history.redb` in its data directory.
 
+mod backup;
 mod database;
 mod history;
 mod log_store;
@@ -14,6 +15,7 @@ use std::io;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
+pub use backup::{build_backup_record, restore_backup, write_backup_header, write_backup_record};
 use database::{Change, Database, Header};
 pub use history::{HistoryFile, HistoryRow};
 pub use log_store::LogStore;
@@ -102,21 +104,28 @@ impl Storage {
 /// Writes the first state of the cluster `genesis` for its coordinator `name`: a snapshot that is the same on every
 /// coordinator, and an empty log after it.
 pub fn format_directory(data_directory: &Path, name: &str, genesis: &Genesis) -> anyhow::Result<()> {
-    let coordinators = genesis.nodes.iter().filter(|node| node.role == NodeRole::Coordinator);
-    let members = coordinators.map(|node| Member { name: node.name.clone(), address: node.private_address.clone() });
-    let members: BTreeMap<RaftId, Member> = (1..).zip(members).collect();
-    let own = members.iter().find(|(_, member)| member.name == name);
-    let raft_id = *own.with_context(|| format!("{name} is not one of the cluster's first coordinators"))?.0;
-
     let log_id = LogId::new(Vote::new(0, NO_RAFT_ID).leader_id, 1);
     let mut state = ClusterState::default();
     state.apply(Version(log_id.index), 0, Command::Genesis(genesis.clone()))?;
+    write_first_state(data_directory, name, state, Version::default(), log_id, 1)
+}
+
+/// The coordinators of `state` become the voters, with consecutive Raft IDs.
+fn write_first_state(
+    data_directory: &Path,
+    name: &str,
+    state: ClusterState,
+    history_version: Version,
+    log_id: LogId,
+    first_raft_id: RaftId,
+) -> anyhow::Result<()> {
+    let coordinators = state.iterate_nodes().filter(|node| node.role == NodeRole::Coordinator);
+    let members = coordinators.map(|node| Member { name: node.name.clone(), address: node.private_address.clone() });
+    let members: BTreeMap<RaftId, Member> = (first_raft_id..).zip(members).collect();
+    let own = members.iter().find(|(_, member)| member.name == name);
+    let raft_id = *own.with_context(|| format!("it lists no coordinator {name}"))?.0;
     let last_membership = StoredMembership::new(Some(log_id), Membership::from(members));
-    let applied = Applied {
-        meta: SnapshotMeta { last_log_id: Some(log_id), last_membership },
-        state,
-        history_version: Version::default(),
-    };
+    let applied = Applied { meta: SnapshotMeta { last_log_id: Some(log_id), last_membership }, state, history_version };
 
     let directory = data_directory.join(RAFT_DIRECTORY);
     ensure!(!directory.try_exists()?, "{} already exists", directory.display());

@@ -103,6 +103,14 @@ impl StateMachine {
         self.0.snapshot.lock().as_ref().map(|snapshot| snapshot.meta.clone()).unwrap_or_default()
     }
 
+    /// Returns the current state, once the history file has the records that it needs. It blocks.
+    pub(super) fn prepare_snapshot(&self) -> Applied {
+        let mut applied = self.0.applied.read().clone();
+        applied.history_version = applied.state.get_version();
+        self.0.history.flush_buffer(applied.history_version);
+        applied
+    }
+
     /// Replaces the snapshot file, unless a later snapshot was installed while this one was built.
     fn store_snapshot(&self, snapshot: Snapshot) {
         let path = self.0.snapshot_path.lock();
@@ -121,9 +129,7 @@ impl RaftSnapshotBuilder<Types> for StateMachine {
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let machine = self.clone();
         let build = move || {
-            let mut applied = machine.0.applied.read().clone();
-            applied.history_version = applied.state.get_version();
-            machine.0.history.flush_buffer(applied.history_version);
+            let applied = machine.prepare_snapshot();
             let snapshot = Snapshot { snapshot: encode_record(&applied).into(), meta: applied.meta };
             machine.store_snapshot(snapshot.clone());
             snapshot

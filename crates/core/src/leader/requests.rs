@@ -236,6 +236,8 @@ impl Leader {
             Request::GetStatus => respond(Response::Status(Box::new(self.build_status(state)))),
 
             Request::Recover(_) => respond(Response::Done),
+            // The coordinator reads its storage after this authorization.
+            Request::ReadBackup(_) => respond(Response::Done),
             Request::PollMetadata(_) | Request::ReadMetadata { .. } | Request::Relay { .. } => {
                 return Err(Error::new(ErrorCode::Unauthorized, format!("{identity} may not make this request")));
             }

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::assignment::{Assignment, AssignmentCursor};
-use super::metadata::{MetadataChunk, MetadataHead, MetadataPart, Position, RecoveryOptions, Witness};
+use super::metadata::{
+    BackupCursor, BackupRecord, MetadataChunk, MetadataHead, MetadataPart, Position, RecoveryOptions, Witness,
+};
 use super::report::{AggregatorReport, SiteReport};
 use super::view::{ClusterStatus, Download, Explanation, NodeStatus, RoundSummary, RoundView, SiteInfo, SiteView};
 use crate::chain::{Offer, SumName};
@@ -98,6 +100,8 @@ pub enum Request {
     GetStatus,
     /// Ends a suspension, or the wait for aggregators after a restart. Replies `Pending`, and finally `Done`.
     Recover(RecoveryOptions),
+    /// Replies `BackupRecord`: the first one, or the one after the cursor.
+    ReadBackup(Option<BackupCursor>),
 
     // Aggregators.
     /// Replies `MetadataHead`, or `Pending` while the leader has not begun a timeline.
@@ -148,6 +152,7 @@ pub enum Response {
     Sites(Vec<SiteInfo>),
     Nodes(Vec<NodeStatus>),
     Status(Box<ClusterStatus>),
+    BackupRecord(BackupRecord),
     MetadataHead(Box<MetadataHead>),
     MetadataChunk(MetadataChunk),
     Registered(Incarnation),

@@ -70,3 +70,13 @@ pub struct RecoveryOptions {
     /// Give up the rounds that cannot be recovered.
     pub discard_unrecoverable: bool,
 }
+
+/// The key of the last history row that a backup has.
+pub type BackupCursor = (Version, RoundId);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BackupRecord {
+    pub bytes: ByteBuf,
+    /// `None` in the last record.
+    pub next: Option<BackupCursor>,
+}

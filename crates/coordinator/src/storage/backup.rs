@@ -1,0 +1,108 @@
+//! The backup file: `MAGIC`, then records that each follow their length as a little-endian `u64`.
+//!
+//! The records are the CA's certificate, a snapshot, batches of history rows, and an empty batch. No key is among them.
+
+use std::fs::{self, File};
+use std::io::{self, BufReader, Read, Write};
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use shardfold_config::CoordinatorConfig;
+use shardfold_core::cluster::ClusterState;
+use shardfold_core::gate::FENCE_TERM_MARGIN;
+use shardfold_core::protocol::metadata::{BackupCursor, BackupRecord};
+
+use super::state_machine::Applied;
+use super::{
+    HISTORY_FILE, HistoryFile, HistoryRow, RAFT_DIRECTORY, RANDOM_RAFT_IDS, StateMachine, StorageError, decode_record,
+    discard_directory, encode_record, open_database, write_first_state,
+};
+use crate::types::{LogId, NO_RAFT_ID, Vote};
+
+const MAGIC: &[u8; 16] = b"shardfold backup";
+const BATCH_BYTES: usize = 4 << 20;
+
+/// Returns the snapshot, or else the rows after `cursor`. It blocks.
+pub fn build_backup_record(machine: &StateMachine, cursor: Option<BackupCursor>) -> BackupRecord {
+    // The leader may have changed since the snapshot was read, so each call writes the buffered rows.
+    let applied = machine.prepare_snapshot();
+    let Some(after) = cursor else {
+        return BackupRecord { bytes: encode_record(&applied).into(), next: Some(BackupCursor::default()) };
+    };
+    let rows = machine.get_history().read_rows(after, BATCH_BYTES);
+    BackupRecord { bytes: encode_record(&rows).into(), next: rows.last().map(|row| row.key) }
+}
+
+pub fn write_backup_header(file: &mut impl Write, ca_certificate: &str) -> io::Result<()> {
+    file.write_all(MAGIC)?;
+    write_backup_record(file, &encode_record(&ca_certificate))
+}
+
+pub fn write_backup_record(file: &mut impl Write, record: &[u8]) -> io::Result<()> {
+    file.write_all(&(record.len() as u64).to_le_bytes())?;
+    file.write_all(record)
+}
+
+fn read_bytes(file: &mut impl Read, byte_count: u64) -> anyhow::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    ensure!(file.take(byte_count).read_to_end(&mut bytes)? as u64 == byte_count, "the file is truncated");
+    Ok(bytes)
+}
+
+fn read_record(file: &mut impl Read) -> anyhow::Result<Vec<u8>> {
+    let length = read_bytes(file, 8)?.try_into().expect("8 bytes were read");
+    read_bytes(file, u64::from_le_bytes(length))
+}
+
+/// Writes the state in the backup `path` to the data directory of `config`, and returns it. A failure changes nothing.
+///
+/// With `should_replace`, Raft state that is there already moves to `raft.discarded`.
+pub fn restore_backup(path: &Path, config: &CoordinatorConfig, should_replace: bool) -> anyhow::Result<ClusterState> {
+    let (data_directory, directory) = (&config.data_directory, config.data_directory.join(RAFT_DIRECTORY));
+    let has_state = directory.try_exists()?;
+    ensure!(should_replace || !has_state, "{} exists; pass --replace to move it aside", directory.display());
+    let _lock = match has_state.then(|| open_database(data_directory)) {
+        None | Some(Err(StorageError::Corrupt(_))) => None,
+        Some(database) => Some(database.with_context(|| format!("stop {} first", config.name))?),
+    };
+    fs::create_dir_all(data_directory)?;
+    let staging = tempfile::tempdir_in(data_directory)?;
+    let state = write_state(&mut BufReader::new(File::open(path)?), config, staging.path())?;
+    if has_state {
+        discard_directory(data_directory)?;
+    }
+    fs::rename(staging.path().join(RAFT_DIRECTORY), &directory)?;
+    [&directory, data_directory].iter().try_for_each(|path| File::open(path)?.sync_all())?;
+    Ok(state)
+}
+
+fn write_state(
+    file: &mut impl Read,
+    config: &CoordinatorConfig,
+    data_directory: &Path,
+) -> anyhow::Result<ClusterState> {
+    ensure!(read_bytes(file, MAGIC.len() as u64)? == MAGIC, "it is not from `shardfold backup create`");
+    let ca_certificate: String = decode_record(&read_record(file)?)?;
+    let is_own = ca_certificate.split_whitespace().eq(config.credentials.ca_certificate.split_whitespace());
+    ensure!(is_own, "it is from a cluster with another CA");
+    let snapshot = read_record(file)?;
+    let Applied { meta, state, history_version } = decode_record(&snapshot)?;
+
+    // With a far higher term and new Raft IDs, a disk of the lost log can neither lead nor vote. Its coordinator joins
+    // as if it were empty. Both values follow from the backup, so all restored coordinators agree on them.
+    let last_log_id = meta.last_log_id.context("its snapshot is empty")?;
+    let vote = Vote::new(last_log_id.leader_id.term + FENCE_TERM_MARGIN * 1000, NO_RAFT_ID);
+    let checksum = u64::from_le_bytes(*snapshot.last_chunk().expect("a record ends with its checksum"));
+    let (log_id, first_raft_id) = (LogId::new(vote.leader_id, last_log_id.index), RANDOM_RAFT_IDS.start + checksum / 2);
+    write_first_state(data_directory, &config.name, state.clone(), history_version, log_id, first_raft_id)?;
+
+    let history = HistoryFile::open_file(&data_directory.join(RAFT_DIRECTORY).join(HISTORY_FILE))?;
+    loop {
+        let rows: Vec<HistoryRow> = decode_record(&read_record(file)?)?;
+        if rows.is_empty() {
+            history.flush_buffer(history_version);
+            return Ok(state);
+        }
+        history.import_rows(rows.into_iter().filter(|row| row.key.0 <= history_version).collect());
+    }
+}

@@ -1,0 +1,101 @@
+"""`backup create` and `backup restore`."""
+
+from tests.support.command import EXIT_REFUSED, EXIT_USAGE, run_shardfold
+from tests.support.recovery import wait_for_warning
+
+
+def create_backup(cluster):
+    path = cluster.get_output_path(".backup")
+    assert cluster.run_command("backup", "create", path).expect_success()["bytes"] == path.stat().st_size
+    return path
+
+
+def restore_backup(cluster, path, node, *arguments):
+    config_path = cluster.directory / "nodes" / node / "config.toml"
+    return run_shardfold("backup", "restore", path, "--config", config_path, *arguments)
+
+
+def publish_rounds(cluster, path, count):
+    for _ in range(count):
+        cluster.run_command("model", "publish", path).expect_success()
+
+
+def test_restore_recovers_what_followed_the_backup(start_cluster, workload):
+    # With this many slices, the coordinators keep only the last 4 to 8 rounds in memory.
+    cluster = start_cluster(workload.model_path, [1, 2, 3, 9], aggregators=2, slices=256)
+    publish_rounds(cluster, workload.paths[1], 9)
+    backup_path = create_backup(cluster)
+    assert b"PRIVATE KEY" not in backup_path.read_bytes()
+    cluster.run_command("site", "add", 4).expect_success()
+    cluster.run_command("site", "revoke", 9).expect_success()
+    cluster.run_command("settings", "set", keep_rounds=50).expect_success()
+    cluster.run_command("node", "add", cluster.directory).expect_success()
+    assert workload.run_round(cluster) == 10
+    publish_rounds(cluster, workload.paths[2], 8)
+    expected_rounds = cluster.run_command("round", "list").expect_success()
+
+    coordinators = cluster.list_nodes("coordinator")
+    cluster.kill_nodes(*cluster.list_nodes())
+    for node in coordinators:
+        cluster.wipe_disk(node)
+        assert restore_backup(cluster, backup_path, node).expect_success()["latest_committed_round"] == 9
+    assert "shardfold recover" in run_shardfold("local", "start", cluster.directory).last_line["message"]
+    assert cluster.run_command("recover").expect_success()["latest_committed_round"] == 18
+
+    assert cluster.run_command("round", "list").expect_success() == expected_rounds
+    assert cluster.run_command("settings", "show").expect_success()["keep_rounds"] == 50
+    cluster.run_command("round", "list", site=9).expect_error(EXIT_REFUSED, "revoked")
+    workload.check_output(cluster.fetch_round(10, site=4))
+    for round_number, site in [(1, 1), (18, 2)]:
+        assert cluster.fetch_round(round_number, ".f32").read_bytes() == workload.vectors[site].tobytes()
+    assert workload.run_round(cluster) == 19
+    cluster.wait_until_healthy()
+    assert len(cluster.get_status()["nodes"]) == 6
+
+
+def test_coordinator_that_was_not_restored_joins_the_restored_ones(cluster, workload):
+    backup_path = create_backup(cluster)
+    workload.run_round(cluster)
+    survivor = cluster.get_leader()
+    restored = sorted(set(cluster.list_nodes("coordinator")) - {survivor})
+    cluster.kill_nodes(*restored)
+    for node in restored:
+        restore_backup(cluster, backup_path, node, "--replace").expect_success()
+    cluster.start_nodes(*restored)
+    wait_for_warning(cluster, "suspended")
+    cluster.run_command("recover").expect_success()
+    cluster.wait_until_healthy()
+    cluster.kill_nodes(restored[0])
+    workload.check_output(cluster.fetch_round(1))
+
+
+def test_one_restored_coordinator_rejoins_a_running_cluster(cluster, workload):
+    backup_path = create_backup(cluster)
+    workload.run_round(cluster)
+    cluster.kill_nodes("coordinator-0")
+    restore_backup(cluster, backup_path, "coordinator-0", "--replace").expect_success()
+    cluster.start_nodes("coordinator-0")
+    cluster.wait_until_healthy()
+    assert workload.run_round(cluster) == 2
+
+
+def test_refused_restore_changes_nothing(start_cluster, cluster, workload):
+    node, backup_path = "coordinator-0", create_backup(cluster)
+    cluster.run_command("backup", "create", backup_path, site=1).expect_error(EXIT_REFUSED)
+    assert list(backup_path.parent.iterdir()) == [backup_path]
+    restore_backup(cluster, backup_path, node).expect_error(EXIT_USAGE, "--replace")
+    restore_backup(cluster, backup_path, node, "--replace").expect_error(EXIT_USAGE, f"stop {node}")
+
+    cluster.kill_nodes(node)
+    content, paths = backup_path.read_bytes(), set(cluster.get_data_directory(node).rglob("*"))
+    other_cluster = start_cluster(workload.model_path, workload.sites, coordinators=1, aggregators=2)
+    middle = len(content) // 2
+    for damaged, cause in [
+        (content[:-1], "truncated"),
+        (content[:middle] + bytes([content[middle] ^ 1]) + content[middle + 1 :], "checksum"),
+        (workload.model_path.read_bytes(), "not from"),
+        (create_backup(other_cluster).read_bytes(), "another CA"),
+    ]:
+        backup_path.write_bytes(damaged)
+        restore_backup(cluster, backup_path, node, "--replace").expect_error(EXIT_USAGE, cause)
+    assert set(cluster.get_data_directory(node).rglob("*")) == paths
