@@ -1,5 +1,6 @@
 //! Raft replication of metadata and the control service.
 
+mod clock;
 mod consensus;
 mod monitor;
 mod service;
@@ -86,6 +87,8 @@ async fn run_replica(
         result = service.lead_when_elected(raft) => result,
         () = replica.ping_voters(raft) => Ok(()),
         () = replica.probe_disk(raft, data_directory) => Ok(()),
+        () = replica.follow_clock() => Ok(()),
+        () = replica.clock.store_periodically() => Ok(()),
         () = replica.request_handovers() => Ok(()),
     };
     consensus::get_metrics(raft).running_state?;
@@ -110,5 +113,6 @@ async fn open_replica(
     };
     let storage = tokio::task::spawn_blocking(open).await?;
     let storage = storage.with_context(|| format!("cannot use data_directory={}", config.data_directory.display()))?;
-    Ok(Arc::new(Replica::new(config.name.clone(), storage, peers.clone())))
+    let clock = clock::ClusterClock::load(&config.data_directory).context("cannot read the kernel's boot ID")?;
+    Ok(Arc::new(Replica::new(config.name.clone(), storage, clock, peers.clone())))
 }

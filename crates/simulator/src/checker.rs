@@ -108,7 +108,8 @@ impl Simulation {
             _ => {}
         }
         if let Some(previous) = previous {
-            self.check_transition(&previous, now_ms);
+            let waited_ms = if let Command::Offer { waited_ms, .. } = command { waited_ms } else { 0 };
+            self.check_transition(&previous, now_ms - if previous.outage_ms > 0 { waited_ms } else { 0 });
         }
         let last_round = self.history.get_last_round();
         if let Some(round) = self.get_state().get_live_round().filter(|round| round.shape.round > last_round) {
@@ -231,9 +232,10 @@ impl Simulation {
     }
 
     pub(crate) fn trace_stalled_state(&mut self) {
-        let (term, now_ms, round) = (self.control.term, self.events.get_now_ms(), self.history.get_last_round());
+        let (term, round) = (self.control.term, self.history.get_last_round());
         for request in &[Request::GetStatus, Request::ExplainRound { round }] {
             if self.control.has_leader() {
+                let now_ms = self.get_leader_time(term);
                 let step = self.control.with_leader(term, |leader, state| {
                     leader.handle_request(state, now_ms, Some(&Identity::Operator), request, false)
                 });

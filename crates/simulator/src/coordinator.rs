@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
 use rand::Rng;
-use shardfold_core::cluster::{ClusterState, Command};
+use shardfold_core::cluster::{ClusterState, Command, Resumption};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::Version;
 use shardfold_core::leader::{Leader, ProposalId, Step, TICK_INTERVAL_MS, Topic, is_linearizable};
@@ -38,6 +38,7 @@ enum Proposer {
 
 struct Coordinator {
     leader: Leader,
+    clock_offset_ms: i64,
     /// The state at which it was deposed.
     stale_state: Option<ClusterState>,
     /// The long polls by call ID.
@@ -48,6 +49,9 @@ struct Coordinator {
 pub(crate) struct ControlPlane {
     pub state: ClusterState,
     pub term: u64,
+    /// The next leader's wall clock minus the virtual time, which is the cluster clock.
+    pub wall_offset_ms: u64,
+    served_until_ms: u64,
     coordinators: BTreeMap<u64, Coordinator>,
     uncommitted: VecDeque<(u64, Command, Proposer)>,
     callbacks: BTreeMap<u64, (Process, Callback)>,
@@ -57,7 +61,15 @@ impl ControlPlane {
     pub fn new(genesis: Genesis) -> Self {
         let mut state = ClusterState::default();
         state.apply(Version(1), 0, Command::Genesis(genesis)).expect("the genesis entry applies");
-        Self { state, term: 0, coordinators: BTreeMap::new(), uncommitted: VecDeque::new(), callbacks: BTreeMap::new() }
+        Self {
+            state,
+            term: 0,
+            wall_offset_ms: 0,
+            served_until_ms: 0,
+            coordinators: BTreeMap::new(),
+            uncommitted: VecDeque::new(),
+            callbacks: BTreeMap::new(),
+        }
     }
 
     fn get_coordinator(&mut self, term: u64) -> (&mut Coordinator, &ClusterState) {
@@ -76,12 +88,27 @@ impl ControlPlane {
 }
 
 impl Simulation {
+    pub(crate) fn get_leader_time(&self, term: u64) -> u64 {
+        self.events.get_now_ms().saturating_add_signed(self.control.coordinators[&term].clock_offset_ms)
+    }
+
     pub(crate) fn elect_leader(&mut self) {
         let snapshot = postcard::to_stdvec(&self.control.state).expect("the state serializes");
         let restored: ClusterState = postcard::from_bytes(&snapshot).expect("the snapshot deserializes");
         assert!(restored == self.control.state, "a snapshot does not restore the state");
-        let leader = Leader::new("coordinator".into(), &restored, self.events.get_now_ms(), self.random.random());
-        let coordinator = Coordinator { leader, stale_state: None, waiters: BTreeMap::new(), is_tick_scheduled: false };
+        let (cluster_ms, state) = (self.events.get_now_ms(), &self.control.state);
+        let clock_offset_ms = state.choose_clock_offset_ms(cluster_ms, cluster_ms + self.control.wall_offset_ms);
+        let [now_ms, served_until_ms] =
+            [cluster_ms, self.control.served_until_ms].map(|time_ms| time_ms.saturating_add_signed(clock_offset_ms));
+        let mut leader = Leader::new("coordinator".into(), state, now_ms, self.random.random());
+        leader.resume_service(state, Resumption { clock_offset_ms, served_until_ms });
+        let coordinator = Coordinator {
+            leader,
+            clock_offset_ms,
+            stale_state: None,
+            waiters: BTreeMap::new(),
+            is_tick_scheduled: false,
+        };
         self.control.coordinators.insert(self.control.term, coordinator);
         self.run_periodic_tick(self.control.term);
     }
@@ -126,8 +153,11 @@ impl Simulation {
     }
 
     fn run_tick(&mut self, term: u64) {
-        let now_ms = self.events.get_now_ms();
+        let now_ms = self.get_leader_time(term);
         let actions = self.control.with_leader(term, |leader, state| leader.handle_tick(state, now_ms));
+        if term == self.control.term && !self.control.coordinators[&term].leader.is_resuming() {
+            self.control.served_until_ms = self.events.get_now_ms();
+        }
         for (proposal, command) in actions.proposals {
             self.append_entry(term, command, Proposer::Leader(proposal));
         }
@@ -142,7 +172,7 @@ impl Simulation {
 
     fn append_entry(&mut self, term: u64, command: Command, proposer: Proposer) {
         if term == self.control.term {
-            self.control.uncommitted.push_back((self.events.get_now_ms(), command, proposer));
+            self.control.uncommitted.push_back((self.get_leader_time(term), command, proposer));
             let delay = self.draw_latency() + self.draw_disk_latency();
             self.events.schedule(Process::Leader(term), delay, move |simulation| simulation.commit_entry(term));
         }
@@ -194,9 +224,16 @@ impl Simulation {
         request: Request,
         callback: impl FnOnce(&mut Simulation, Response) + 'static,
     ) {
+        let sent_at_ms = self.events.get_now_ms();
         self.call_leader(caller, identity.clone(), request.clone(), move |simulation, response| match response {
             Some(response) => callback(simulation, response),
-            None => simulation.call_until_answered(caller, identity, request, callback),
+            None => {
+                let mut request = request;
+                if let Request::Offer { waited_ms, .. } = &mut request {
+                    *waited_ms += simulation.events.get_now_ms() - sent_at_ms;
+                }
+                simulation.call_until_answered(caller, identity, request, callback)
+            }
         });
     }
 
@@ -223,7 +260,7 @@ impl Simulation {
         if term != self.control.term && is_linearizable(&call.request) {
             return self.follow_step(term, call, Step::Respond(Response::NotLeader(None)));
         }
-        let now_ms = self.events.get_now_ms();
+        let now_ms = self.get_leader_time(term);
         let step = self.control.with_leader(term, |leader, state| {
             leader.handle_request(state, now_ms, Some(&call.identity), &call.request, may_wait)
         });

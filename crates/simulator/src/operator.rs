@@ -111,7 +111,8 @@ impl Simulation {
                 self.events.schedule(Process::Operator, delay + SECOND, move |simulation| {
                     if simulation.get_state().get_round(id).is_ok_and(|round| round.members.contains_key(&site)) {
                         let layout_id = simulation.vector.layout_id;
-                        let request = Request::Offer { round: id, offer: conflicting_offer, layout_id, base: None };
+                        let request =
+                            Request::Offer { round: id, offer: conflicting_offer, layout_id, base: None, waited_ms: 0 };
                         simulation.call_leader(Process::Operator, identity, request, |_, response| match response {
                             Some(Response::Error(error)) if error.code == ErrorCode::Conflict => {}
                             response => assert_eq!(response, None, "P3: a conflicting offer was not refused"),

@@ -72,7 +72,7 @@ impl Simulation {
         self.crash_site(index);
         let Some(submission) = self.sites[index].submission.clone() else { return };
         let (round, offer) = (submission.round, submission.update.offer);
-        let request = Request::Offer { round, offer, layout_id: self.vector.layout_id, base: None };
+        let request = Request::Offer { round, offer, layout_id: self.vector.layout_id, base: None, waited_ms: 0 };
         self.events.schedule(Process::Site(index), delay, move |simulation| {
             let identity = get_identity(index, &submission);
             simulation.call_until_answered(Process::Site(index), identity, request, move |simulation, response| {

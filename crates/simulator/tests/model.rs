@@ -131,7 +131,7 @@ impl State {
 
     fn offer_update(&mut self, site: SiteId) -> Option<()> {
         let offer = Offer { weight: 1, digest: Digest::default() };
-        self.change_round(Command::Offer { round: ROUND, site, offer, base: None })
+        self.change_round(Command::Offer { round: ROUND, site, offer, base: None, waited_ms: 0 })
     }
 
     fn check_invariant(&mut self, condition: bool, violation: &'static str) {

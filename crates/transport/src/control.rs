@@ -1,5 +1,6 @@
 //! Calls to the coordinators: finds the leader, reuses connections and retries.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 use std::io;
 use std::sync::{Arc, Weak};
@@ -50,6 +51,8 @@ struct State {
     current_index: usize,
     /// Connections to the current endpoint.
     idle_channels: Vec<Channel>,
+    /// For how much longer than `LONG_POLL_MS` the leader holds a poll.
+    added_poll_time: Duration,
     /// A leader that this node cannot reach, to which the followers relay its requests.
     relayed_leader: Option<NodeName>,
     leader_probe: Option<AbortOnDropHandle<()>>,
@@ -108,8 +111,14 @@ impl ControlClient {
 
     fn with_dialer(dialer: Dialer, uses_private_addresses: bool, addresses: Vec<String>) -> Self {
         let endpoints = addresses.into_iter().map(Endpoint::new).collect();
-        let state =
-            State { endpoints, current_index: 0, idle_channels: Vec::new(), relayed_leader: None, leader_probe: None };
+        let state = State {
+            endpoints,
+            current_index: 0,
+            idle_channels: Vec::new(),
+            added_poll_time: Duration::ZERO,
+            relayed_leader: None,
+            leader_probe: None,
+        };
         Self { dialer, uses_private_addresses, state: Arc::new(Mutex::new(state)) }
     }
 
@@ -124,6 +133,15 @@ impl ControlClient {
     /// the next failure ends the call with `Unavailable`. Any other `Response::Error` is returned as `Err`.
     /// A status without a leader is returned only after every coordinator was asked, and merges their answers.
     pub async fn call(&self, request: &Request, retry_for: Duration) -> Result<Response> {
+        self.call_with(|| Cow::Borrowed(request), retry_for).await
+    }
+
+    /// Like `call`, for a request that is built anew just before each attempt sends it.
+    pub async fn call_with<'a>(
+        &self,
+        build_request: impl Fn() -> Cow<'a, Request>,
+        retry_for: Duration,
+    ) -> Result<Response> {
         if self.state.lock().endpoints.is_empty() {
             return Err(Error::new(ErrorCode::InvalidArgument, "the list of coordinators is empty"));
         }
@@ -145,11 +163,16 @@ impl ControlClient {
             failure.refusal = None;
             let attempted_at = Instant::now();
             let relayed_leader = self.state.lock().relayed_leader.clone();
-            let relay = relayed_leader.map(|leader| Request::Relay { leader, request: Box::new(request.clone()) });
-            let result = self.attempt_call(&address, channel, relay.as_ref().unwrap_or(request), timeout).await;
+            let build_attempt = || match relayed_leader.clone() {
+                Some(leader) => Cow::Owned(Request::Relay { leader, request: Box::new(build_request().into_owned()) }),
+                None => build_request(),
+            };
+            let result = self.attempt_call(&address, channel, &build_attempt, timeout).await;
             self.state.lock().endpoints[index].is_unreachable = result.is_err();
             match result {
-                Ok((Response::NotLeader(Some(leader)), _)) if relay.is_none() && self.start_relay(&leader) => continue,
+                Ok((Response::NotLeader(Some(leader)), _)) if relayed_leader.is_none() && self.start_relay(&leader) => {
+                    continue;
+                }
                 Ok((Response::NotLeader(leader), _)) => {
                     self.state.lock().relayed_leader = None;
                     failure.description = format!("{address} is not the leader");
@@ -215,7 +238,7 @@ impl ControlClient {
 
     /// Sends `request` once to the coordinator at `address`, and returns its response unchanged.
     pub async fn call_address(&self, address: &str, request: &Request) -> io::Result<Response> {
-        Ok(self.attempt_call(address, None, request, BASE_SILENCE_TIMEOUT).await?.0)
+        Ok(self.attempt_call(address, None, &|| Cow::Borrowed(request), BASE_SILENCE_TIMEOUT).await?.0)
     }
 
     /// Returns whether this is a node whose last call to `leader` failed. It then uses a relay until it can connect.
@@ -230,15 +253,15 @@ impl ControlClient {
         is_needed
     }
 
-    async fn attempt_call(
+    async fn attempt_call<'a>(
         &self,
         address: &str,
         idle_channel: Option<Channel>,
-        request: &Request,
+        build_request: &impl Fn() -> Cow<'a, Request>,
         timeout: Duration,
     ) -> io::Result<(Response, Channel)> {
         if let Some(channel) = idle_channel {
-            match exchange_messages(channel, request, timeout).await {
+            match self.exchange_messages(channel, &build_request(), timeout).await {
                 // The coordinator may have closed the idle connection, which says nothing about its health.
                 Err(error) if error.kind() != io::ErrorKind::TimedOut => {}
                 result => return result,
@@ -246,11 +269,34 @@ impl ControlClient {
         }
         let connecting = Box::pin(self.dialer.connect(address, ExpectedPeer::AnyCoordinator));
         let connection = run_with_timeout(timeout, "the handshake", connecting).await?;
-        exchange_messages(connection.split(), request, timeout).await
+        self.exchange_messages(connection.split(), &build_request(), timeout).await
+    }
+
+    /// `timeout` applies to each fragment of the response, so that a large one can cross a slow link.
+    async fn exchange_messages(
+        &self,
+        mut channel: Channel,
+        request: &Request,
+        timeout: Duration,
+    ) -> io::Result<(Response, Channel)> {
+        channel.1.queue_message(request)?;
+        run_with_timeout(timeout, "the request", channel.1.flush()).await?;
+        let timeout = timeout + self.state.lock().added_poll_time;
+        loop {
+            let reading = channel.0.read_fragment(MAX_CONTROL_MESSAGE_BYTES);
+            match run_with_timeout(timeout, "the response", reading).await? {
+                None => {}
+                Some(Response::PollTime(poll_ms)) => {
+                    self.state.lock().added_poll_time = Duration::from_millis(poll_ms.saturating_sub(LONG_POLL_MS));
+                }
+                Some(response) => return Ok((response, channel)),
+            }
+        }
     }
 
     fn finish_call(&self, index: usize, channel: Channel, response: Response, elapsed: Duration) -> Result<Response> {
         let mut state = self.state.lock();
+        let elapsed = elapsed.saturating_sub(state.added_poll_time);
         let peak_time = &mut state.endpoints[index].peak_response_time;
         *peak_time = elapsed.max(peak_time.mul_f64(RESPONSE_TIME_DECAY));
         if state.current_index == index && state.idle_channels.len() < MAX_IDLE_CONNECTION_COUNT {
@@ -313,22 +359,6 @@ fn merge_statuses(mut merged: ClusterStatus, mut other: ClusterStatus) -> Cluste
     other.warnings.retain(|warning| !merged.warnings.contains(warning));
     merged.warnings.extend(other.warnings);
     merged
-}
-
-/// `timeout` applies to each fragment of the response, so that a large one can cross a slow link.
-async fn exchange_messages(
-    mut channel: Channel,
-    request: &Request,
-    timeout: Duration,
-) -> io::Result<(Response, Channel)> {
-    channel.1.queue_message(request)?;
-    run_with_timeout(timeout, "the request", channel.1.flush()).await?;
-    loop {
-        let reading = channel.0.read_fragment(MAX_CONTROL_MESSAGE_BYTES);
-        if let Some(response) = run_with_timeout(timeout, "the response", reading).await? {
-            return Ok((response, channel));
-        }
-    }
 }
 
 /// Returns the code and summary of a handshake failure that no retry can fix.

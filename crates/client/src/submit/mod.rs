@@ -6,6 +6,7 @@ mod prepare;
 mod session;
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use shardfold_core::chain::Offer;
 use shardfold_core::digest::Digest;
@@ -17,7 +18,7 @@ use shardfold_core::protocol::control::{Request, RoundChange};
 use shardfold_core::protocol::view::RoundState;
 
 pub use self::prepare::PreparedUpdate;
-use self::prepare::{check_weight, count_update_bytes};
+use self::prepare::check_weight;
 use crate::client::Client;
 use crate::files::check_latest_save;
 use crate::parallel::run_blocking;
@@ -68,11 +69,13 @@ impl Client {
             let path = path.clone();
             run_blocking(move || check_latest_save(&path)).await?;
         }
+        let started_at = Instant::now();
         let source = self.open_update(update).await?;
         let has_offered = self.check_admission(round, options).await?;
+        let leader_wait = started_at.elapsed();
         let resumed_bytes = if has_offered { self.resume_from_cache(round, source.clone(), options).await? } else { 0 };
         let prepared = self.prepare_source(source, RoundKind::Average, options.weight, &options.progress).await?;
-        let receipt = self.submit_prepared(round, &prepared, options).await?;
+        let receipt = session::run_session(self, round, &prepared, options, leader_wait).await?;
         Ok(Receipt { bytes_sent: resumed_bytes + receipt.bytes_sent, ..receipt })
     }
 
@@ -104,8 +107,7 @@ impl Client {
         update: &PreparedUpdate,
         options: &SubmitOptions,
     ) -> Result<Receipt> {
-        options.progress.set_total_bytes(count_update_bytes(&update.geometry));
-        session::run_session(self, round, update, options).await
+        session::run_session(self, round, update, options, Duration::ZERO).await
     }
 
     /// Commits `update`, bit for bit, as the next round.
@@ -138,6 +140,6 @@ impl Client {
         // records the refusal for the operator, and returns the coordinator's own reason.
         let offer = Offer { weight: options.weight, digest: Digest::default() };
         let layout_id = self.get_vector().await?.layout_id;
-        self.call(Request::Offer { round, offer, layout_id, base: options.base }).await.map(|_| false)
+        self.call(Request::Offer { round, offer, layout_id, base: options.base, waited_ms: 0 }).await.map(|_| false)
     }
 }

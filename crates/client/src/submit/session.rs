@@ -1,5 +1,6 @@
 //! One site's part in one round after its update is prepared: the offer, the heartbeat and the set of connections.
 
+use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -55,7 +56,9 @@ pub(super) async fn run_session(
     round: RoundId,
     update: &PreparedUpdate,
     options: &SubmitOptions,
+    leader_wait: Duration,
 ) -> Result<Receipt> {
+    options.progress.set_total_bytes(count_update_bytes(&update.geometry));
     let session = Arc::new(Session {
         client: client.clone(),
         round,
@@ -65,7 +68,7 @@ pub(super) async fn run_session(
         handshake_permits: Semaphore::new(MAX_HANDSHAKE_COUNT),
         bytes_sent: AtomicU64::new(0),
     });
-    session.send_offer().await?;
+    session.send_offer(leader_wait).await?;
     options.progress.set_phase(Phase::Transferring);
     let targets = Targets::default();
     let (failure_sender, mut failures) = mpsc::unbounded_channel();
@@ -104,7 +107,7 @@ async fn follow_outcome(
             // The view is from a deposed leader. Repeating an offer is harmless, and finds the current one.
             SiteOutcome::NotOffered => {
                 sleep(REPEATED_OFFER_DELAY).await;
-                session.send_offer().await?;
+                session.send_offer(Duration::ZERO).await?;
             }
         }
         let endpoints: HashSet<_> = view.targets.into_iter().collect();
@@ -152,13 +155,18 @@ impl Session {
         self.client.ranks.as_deref().filter(|group| group.is_follower())
     }
 
-    async fn send_offer(&self) -> Result<()> {
+    /// The submit has already waited `leader_wait` for the coordinators.
+    async fn send_offer(&self, leader_wait: Duration) -> Result<()> {
         if self.get_followed_group().is_some() {
             return Ok(());
         }
         let PreparedUpdate { offer, layout_id, .. } = self.update;
-        let request = Request::Offer { round: self.round, offer, layout_id, base: self.options.base };
-        let response = self.client.control.call(&request, self.client.get_outage_timeout()).await;
+        let started_at = Instant::now();
+        let build_request = || {
+            let waited_ms = (leader_wait + started_at.elapsed()).as_millis() as u64;
+            Cow::Owned(Request::Offer { round: self.round, offer, layout_id, base: self.options.base, waited_ms })
+        };
+        let response = self.client.control.call_with(build_request, self.client.get_outage_timeout()).await;
         expect_response!(response.map_err(|error| self.explain_failure(error))?, Response::Done => ())
     }
 
@@ -192,7 +200,9 @@ impl Session {
     }
 
     fn build_report(&self, targets: &Targets) -> SiteReport {
-        let mut report = SiteReport { bytes_sent: self.get_bytes_sent(), ..SiteReport::default() };
+        let update_bytes = count_update_bytes(&self.update.geometry);
+        let min_upload_ms = self.limiter.get_rate().map_or(0, |rate| update_bytes * 1000 / rate);
+        let mut report = SiteReport { bytes_sent: self.get_bytes_sent(), min_upload_ms, ..SiteReport::default() };
         for (endpoint, target) in targets.lock().iter() {
             match target.liveness.is_reachable() {
                 Some(true) => report.reachable_count += 1,

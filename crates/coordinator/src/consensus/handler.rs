@@ -73,6 +73,7 @@ impl PeerSession {
                 let (report, members) = replica.storage.build_report().await?;
                 Ok(PeerResponse::Report { report, members })
             }
+            PeerRequest::GetClock => Ok(PeerResponse::Clock(replica.clock.get_reading())),
             PeerRequest::Ping => Ok(PeerResponse::Pong),
             PeerRequest::Handover { raft_id, kind, redirected_for } => {
                 self.check_revocation(replica)?;

@@ -1,5 +1,6 @@
 //! One coordinator's part in Raft: the restart gate, the calls between coordinators, and membership.
 
+mod clock_sync;
 mod disk;
 mod duplicates;
 mod elections;
@@ -25,6 +26,7 @@ pub use peer::{PeerClient, Peers};
 use shardfold_core::gate::Floor;
 use shardfold_core::ids::NodeName;
 
+use crate::clock::ClusterClock;
 use crate::storage::Storage;
 use crate::types::{Member, Raft, Types};
 
@@ -39,6 +41,7 @@ pub const LEADER_TIMEOUT: Duration = Duration::from_millis(ELECTION_TIMEOUT_MS.e
 pub struct Replica {
     pub name: NodeName,
     pub storage: Storage,
+    pub clock: ClusterClock,
     pub peers: Arc<Peers>,
     pub client_traffic: handover::ClientTraffic,
     /// Set when the restart gate opens.
@@ -56,10 +59,11 @@ pub struct Replica {
 }
 
 impl Replica {
-    pub fn new(name: NodeName, storage: Storage, peers: Arc<Peers>) -> Self {
+    pub fn new(name: NodeName, storage: Storage, clock: ClusterClock, peers: Arc<Peers>) -> Self {
         Self {
             name,
             storage,
+            clock,
             peers,
             client_traffic: Default::default(),
             running: OnceLock::new(),

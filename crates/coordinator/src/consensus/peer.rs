@@ -26,6 +26,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::ClientKind;
 use super::duplicates::{BootId, BootIds};
+use crate::clock::ClockReading;
 use crate::storage::{HistoryRow, decode_record, encode_record};
 use crate::types::{Member, RaftId, SnapshotMeta, Types, Vote};
 
@@ -63,6 +64,7 @@ pub enum PeerRequest {
         is_new: bool,
     },
     Ping,
+    GetClock,
     /// An aggregator's request to the leader.
     Relay {
         aggregator: NodeName,
@@ -117,6 +119,7 @@ pub enum PeerResponse {
     },
     Joined(JoinOutcome),
     Pong,
+    Clock(ClockReading),
     Relayed(Box<Response>),
 }
 

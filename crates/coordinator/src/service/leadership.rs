@@ -2,23 +2,25 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use openraft::ReadPolicy;
 use openraft::async_runtime::WatchReceiver;
-use shardfold_core::cluster::{ClusterState, Command, Outcome};
+use shardfold_core::cluster::{ClusterState, Command, Outcome, Resumption};
 use shardfold_core::error::Result;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::UnixMillis;
 use shardfold_core::leader::{self, Leader, Step, TICK_INTERVAL_MS, Topic};
-use shardfold_core::protocol::control::{LONG_POLL_MS, Request};
+use shardfold_core::protocol::control::Request;
 use tokio::sync::{Mutex, Notify, Semaphore, oneshot, watch};
 use tokio::time::{sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use super::connections::ConnectionTable;
+use crate::clock::{ClockSample, get_boot_time, get_wall_time};
 use crate::consensus::{LEADER_TIMEOUT, Replica};
 use crate::monitor::Metrics;
 use crate::types::{Proposal, Raft, Vote};
@@ -47,7 +49,10 @@ pub struct Leadership {
     decisions: Mutex<Decisions>,
     /// Sites wait here before they wait for `decisions`, so that reports and ticks do not queue behind them all.
     site_permits: Semaphore,
-    started_at: (Instant, UnixMillis),
+    /// The time in log entries minus this machine's boot clock.
+    boot_offset_ms: u64,
+    /// When a quorum last confirmed the leadership, on the cluster clock.
+    confirmed_at_ms: AtomicU64,
     tick_needed: Notify,
     /// The reads that wait for the next confirmation.
     reads: parking_lot::Mutex<Vec<oneshot::Sender<()>>>,
@@ -70,9 +75,14 @@ impl Leadership {
                 sleep(RETRY_DELAY).await;
             }
         };
-        let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as UnixMillis;
+        let ClockSample { reading, received_at, .. } = replica.take_over_clock().await;
+        let clock_offset_ms =
+            replica.storage.machine.read_state().choose_clock_offset_ms(reading.now_ms, get_wall_time());
+        let [now_ms, served_until_ms] =
+            [reading.now_ms, reading.served_until_ms].map(|time_ms| time_ms.saturating_add_signed(clock_offset_ms));
         let mut leader =
             Leader::new(replica.name.clone(), &replica.storage.machine.read_state(), now_ms, rand::random());
+        leader.resume_service(&replica.storage.machine.read_state(), Resumption { clock_offset_ms, served_until_ms });
         leader.set_coordinator_states(replica.get_coordinator_states(raft));
         Ok(Self {
             replica: replica.clone(),
@@ -81,7 +91,8 @@ impl Leadership {
             metrics: metrics.clone(),
             decisions: Mutex::new(Decisions { leader, topics: HashMap::new() }),
             site_permits: Semaphore::new(SITE_PERMIT_COUNT),
-            started_at: (Instant::now(), now_ms),
+            boot_offset_ms: now_ms.wrapping_sub(received_at),
+            confirmed_at_ms: AtomicU64::new(0),
             tick_needed: Notify::new(),
             reads: Default::default(),
             read_added: Notify::new(),
@@ -99,18 +110,19 @@ impl Leadership {
         tokio::select! {
             result = ticks => drop(result.inspect_err(|error| tracing::error!("the leader failed: {error}"))),
             () = self.confirm_reads() => {}
+            () = self.wait_for_clock_step() => tracing::info!("restarting the leadership to follow the wall clock"),
             () = self.maintain_membership(connections) => {}
         }
         tracing::info!(term = self.vote.leader_id.term, "no longer leading");
     }
 
     /// Returns `Step::Respond` or `Step::Sign`, or `None` if the leadership ends first.
-    pub async fn handle_request(&self, identity: Option<&Identity>, request: &Request) -> Option<Step> {
-        self.ended.run_until_cancelled(self.run_steps(identity, request)).await.flatten()
+    pub async fn handle_request(&self, identity: Option<&Identity>, request: &Request, poll_ms: u64) -> Option<Step> {
+        self.ended.run_until_cancelled(self.run_steps(identity, request, poll_ms)).await.flatten()
     }
 
-    async fn run_steps(&self, identity: Option<&Identity>, request: &Request) -> Option<Step> {
-        let poll_deadline = tokio::time::Instant::now() + Duration::from_millis(LONG_POLL_MS);
+    async fn run_steps(&self, identity: Option<&Identity>, request: &Request, poll_ms: u64) -> Option<Step> {
+        let poll_deadline = tokio::time::Instant::now() + Duration::from_millis(poll_ms);
         if leader::is_linearizable(request) {
             let (sender, receiver) = oneshot::channel();
             self.reads.lock().push(sender);
@@ -167,7 +179,20 @@ impl Leadership {
 
     /// Advances with the monotonic clock, so that a step of the system clock cannot expire a timer.
     fn get_time(&self) -> UnixMillis {
-        self.started_at.1 + self.started_at.0.elapsed().as_millis() as UnixMillis
+        get_boot_time().wrapping_add(self.boot_offset_ms)
+    }
+
+    /// Returns between two rounds, once the log's time differs from the wall clock.
+    async fn wait_for_clock_step(&self) {
+        let is_step_due = |decisions: &mut Decisions, state: &ClusterState, _| {
+            let offset_ms = state.choose_clock_offset_ms(self.replica.clock.get_reading().now_ms, get_wall_time());
+            offset_ms != state.get_clock_offset_ms()
+                && state.get_live_round().is_none()
+                && !decisions.leader.is_resuming()
+        };
+        while !self.update_decisions(is_step_due).await {
+            sleep(CONFIRMATION_INTERVAL).await;
+        }
     }
 
     /// Returns the result of applying `command`, or `None` if its outcome is unknown.
@@ -197,6 +222,10 @@ impl Leadership {
                 let started_at = Instant::now();
                 finished.drain(..).for_each(|proposal| decisions.leader.finish_proposal(proposal));
                 let actions = decisions.leader.handle_tick(state, now_ms);
+                // An outage that is not logged yet must remain visible to a successor.
+                if !decisions.leader.is_resuming() {
+                    self.replica.clock.record_service(self.confirmed_at_ms.load(Ordering::Relaxed));
+                }
                 actions.changed_topics.iter().for_each(|topic| drop(decisions.topics.remove(topic)));
                 (actions.proposals, actions.log_messages, started_at.elapsed())
             };
@@ -255,6 +284,7 @@ impl Leadership {
                 }
                 sleep(RETRY_DELAY).await;
             }
+            self.confirmed_at_ms.store(self.replica.clock.get_reading().now_ms, Ordering::Relaxed);
             reads.into_iter().for_each(|read| _ = read.send(()));
         }
     }

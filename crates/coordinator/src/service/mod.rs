@@ -20,8 +20,8 @@ use rustix::process::{Resource, getrlimit};
 pub use server::serve_connections;
 use shardfold_core::error::Result;
 use shardfold_core::identity::Identity;
-use shardfold_core::leader::{Step, build_leaderless_status};
-use shardfold_core::protocol::control::{Request, Response};
+use shardfold_core::leader::{Step, build_leaderless_status, compute_site_poll_ms};
+use shardfold_core::protocol::control::{LONG_POLL_MS, Request, Response};
 use shardfold_core::protocol::view::{ClusterStatus, NodeState};
 use shardfold_core::settings::NodeRole;
 use shardfold_transport::pki::CertificateAuthority;
@@ -95,6 +95,11 @@ impl Service {
 
     /// `identity` is `None` for a peer without a certificate. `Leader` authorizes every request.
     pub async fn handle_request(&self, identity: Option<&Identity>, request: &Request) -> Response {
+        self.handle_poll(identity, request, LONG_POLL_MS).await
+    }
+
+    /// Like `handle_request`, and waits up to `poll_ms` for a change.
+    async fn handle_poll(&self, identity: Option<&Identity>, request: &Request, poll_ms: u64) -> Response {
         let leadership = self.leadership.read().clone();
         let Some(leadership) = leadership else { return self.handle_without_leadership(identity, request).await };
         // Boxed, so that the tasks of site connections do not reserve the memory of this future.
@@ -106,7 +111,7 @@ impl Service {
         if let Err(error) = self.check_request(identity, request).await {
             return Response::Error(error);
         }
-        match leadership.handle_request(identity, request).await {
+        match leadership.handle_request(identity, request, poll_ms).await {
             None => self.redirect_request(identity, request),
             Some(Step::Respond(Response::Status(mut status))) => {
                 status.warnings.extend(self.get_replica().list_warnings());
@@ -168,6 +173,7 @@ impl Service {
         &self,
         identity: Option<&Identity>,
         request: &Request,
+        poll_ms: u64,
         relay_client: &mut Option<Box<PeerClient>>,
     ) -> Response {
         if let (Some(Identity::Aggregator(node)), Request::Relay { leader, request }) = (identity, request) {
@@ -176,7 +182,7 @@ impl Service {
         }
         let kind = identity.and_then(ClientKind::from_identity);
         kind.inspect(|&kind| self.replica.read().client_traffic.record_request(kind));
-        let response = self.handle_request(identity, request).await;
+        let response = self.handle_poll(identity, request, poll_ms).await;
         if let (Some(kind), Response::NotLeader(Some(_))) = (kind, &response)
             && identity.is_some_and(|identity| !self.is_revoked(identity))
         {
@@ -186,6 +192,13 @@ impl Service {
             self.mirrors.wait_until_stored(&self.get_replica()).await;
         }
         response
+    }
+
+    fn choose_poll_ms(&self, identity: Option<&Identity>) -> u64 {
+        match identity {
+            Some(Identity::Site { .. }) => compute_site_poll_ms(&self.replica.read().storage.machine.read_state()),
+            _ => LONG_POLL_MS,
+        }
     }
 
     fn is_revoked(&self, identity: &Identity) -> bool {

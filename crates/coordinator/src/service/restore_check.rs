@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use shardfold_core::cluster::{Command, TimelineCommand, Witnesses};
 use shardfold_core::error::{Error, ErrorCode, Result};
@@ -36,7 +36,8 @@ pub struct RestoreCheck {
 }
 
 pub async fn propose_command(replica: &Replica, command: TimelineCommand) -> Result<()> {
-    let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    let offset_ms = replica.storage.machine.read_state().get_clock_offset_ms();
+    let now_ms = replica.clock.get_reading().now_ms.saturating_add_signed(offset_ms);
     let proposal = Proposal { now_ms, command: Arc::new(Command::Timeline(command)) };
     let response = replica.get_raft().expect("a leader runs Raft").client_write(proposal).await;
     let result = response.ok().and_then(|response| response.data);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde_bytes::ByteBuf;
 use shardfold_core::error::{Error, ErrorCode};
 use shardfold_core::identity::Identity;
-use shardfold_core::protocol::control::{Request, Response};
+use shardfold_core::protocol::control::{LONG_POLL_MS, Request, Response};
 use shardfold_transport::{Connection, MAX_CONTROL_MESSAGE_BYTES, TlsContext};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
@@ -92,6 +92,7 @@ async fn serve_requests(
     let identity = connection.get_peer_identity().cloned();
     let (mut reader, mut writer) = connection.split();
     let mut relay_client = None;
+    let mut poll_ms = LONG_POLL_MS;
     loop {
         let response = match timeout(request_timeout, reader.read_message::<Request>(max_bytes)).await? {
             Err(error) if error.kind() == io::ErrorKind::Unsupported => {
@@ -103,9 +104,13 @@ async fn serve_requests(
             request => {
                 let request = request?;
                 service.metrics.requests.inc();
-                service.handle_remote_request(identity.as_ref(), &request, &mut relay_client).await
+                service.handle_remote_request(identity.as_ref(), &request, poll_ms, &mut relay_client).await
             }
         };
+        let announced_ms = std::mem::replace(&mut poll_ms, service.choose_poll_ms(identity.as_ref()));
+        if poll_ms != announced_ms {
+            writer.queue_message(&Response::PollTime(poll_ms))?;
+        }
         writer.queue_message(&response)?;
         timeout(RESPONSE_TIMEOUT, writer.flush()).await??;
         if identity.as_ref().is_none_or(|identity| service.is_revoked(identity)) {

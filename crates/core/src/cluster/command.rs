@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::Resumption;
 use super::TimelineCommand;
 use crate::chain::{Offer, SumName};
 use crate::digest::Digest;
@@ -68,6 +69,9 @@ pub enum Command {
         site: SiteId,
         offer: Offer,
         base: Option<RoundId>,
+        /// For how long the site has waited for a leader.
+        #[serde(default)]
+        waited_ms: u64,
     },
     Decline {
         round: RoundId,
@@ -97,6 +101,7 @@ pub enum Command {
         reason: String,
     },
     MoveSlices(Vec<SliceMove>),
+    Resume(Resumption),
     ExtendDeadline {
         round: RoundId,
         deadline_at_ms: u64,

@@ -147,6 +147,7 @@ impl ClusterState {
             cutoff_at_ms: self.applied_at_ms.saturating_add(options.cutoff_ms),
             deadline_at_ms: self.applied_at_ms.saturating_add(options.deadline_ms),
             first_offer_at_ms: None,
+            outage_ms: 0,
             ended_at_ms: None,
             invited,
             members: BTreeMap::new(),
@@ -189,7 +190,7 @@ impl ClusterState {
         let was_live = self.get_round(id)?.is_live();
         let now_ms = self.applied_at_ms;
         let round = Arc::make_mut(self.rounds.get_mut(&id).expect("the round was just found"));
-        if now_ms >= round.cutoff_at_ms {
+        if now_ms >= round.get_closing_time() {
             round.close(now_ms);
         }
         let result = update(round, self.version);
@@ -230,6 +231,7 @@ impl ClusterState {
         site: SiteId,
         offer: Offer,
         base: Option<RoundId>,
+        waited_ms: u64,
     ) -> Result<()> {
         check_argument((1..=MAX_WEIGHT).contains(&offer.weight), || {
             format!("weight is {}, but must be from 1 to {MAX_WEIGHT}", offer.weight)
@@ -238,7 +240,13 @@ impl ClusterState {
             RoundKind::Average => self.get_site(site)?.max_weight,
             RoundKind::Publish => None,
         };
-        self.update_round(id, |round, version| round.add_offer(version, site, offer, base, max_weight))
+        let ready_at_ms = self.applied_at_ms.saturating_sub(waited_ms);
+        self.update_round(id, |round, version| {
+            if round.state == RoundState::Open && ready_at_ms >= round.cutoff_at_ms {
+                round.withdraw_site(site, round.build_late_error(site));
+            }
+            round.add_offer(version, site, offer, base, max_weight)
+        })
     }
 
     pub(super) fn accept_pass(

@@ -18,6 +18,7 @@ mod steps;
 #[cfg(test)]
 pub(crate) mod tests;
 mod timeline;
+mod timers;
 mod witnesses;
 
 use std::collections::BTreeMap;
@@ -34,6 +35,7 @@ use serde::{Deserialize, Serialize};
 pub use sites::Site;
 pub use timeline::TimelineCommand;
 use timeline::Timelines;
+pub use timers::Resumption;
 pub use witnesses::Witnesses;
 
 use crate::chain::SumName;
@@ -63,6 +65,12 @@ pub struct ClusterState {
     pub(crate) version: Version,
     /// The time in the last applied entry.
     pub(crate) applied_at_ms: UnixMillis,
+    /// The time in log entries minus the cluster clock.
+    #[serde(default)]
+    pub(crate) clock_offset_ms: i64,
+    /// The time in the last `Command::Resume`.
+    #[serde(default)]
+    pub(crate) resumed_at_ms: UnixMillis,
     model: Option<Model>,
     pub(crate) settings: ClusterSettings,
     pub(crate) schedule: Option<Schedule>,
@@ -95,6 +103,8 @@ impl Default for ClusterState {
         Self {
             version: Version::default(),
             applied_at_ms: 0,
+            clock_offset_ms: 0,
+            resumed_at_ms: 0,
             model: None,
             settings: ClusterSettings { site_timeout_ms: 0, keep_rounds: None },
             schedule: None,
@@ -155,7 +165,9 @@ impl ClusterState {
             Command::RemoveNode { node } => self.remove_node(&node)?,
             Command::MoveSlices(moves) => self.move_slices(moves),
             Command::ChangeRound { round, change } => self.change_round(round, change)?,
-            Command::Offer { round, site, offer, base } => self.record_offer(round, site, offer, base)?,
+            Command::Offer { round, site, offer, base, waited_ms } => {
+                self.record_offer(round, site, offer, base, waited_ms)?
+            }
             Command::Decline { round, site } => self.update_round(round, |round, _| round.decline(site))?,
             Command::DropSites { round, drops } => self.update_round(round, |round, version| {
                 drops.into_iter().for_each(|(site, reason)| round.drop_site(version, site, reason));
@@ -166,6 +178,7 @@ impl ClusterState {
                 self.accept_pass(acceptance, |first, second| first.name != second.name)?
             }
             Command::Abort { round, reason } => self.update_round(round, |round, _| round.abort(reason))?,
+            Command::Resume(resumption) => self.resume_timers(resumption),
             Command::ExtendDeadline { round, deadline_at_ms } => self.update_round(round, |round, _| {
                 round.deadline_at_ms = round.deadline_at_ms.max(deadline_at_ms);
                 Ok(())

@@ -27,6 +27,8 @@ pub struct Configuration {
     settings: ClusterSettings,
     schedule: Option<Schedule>,
     sites: BTreeMap<SiteId, Site>,
+    /// Of the invitations' expiry times.
+    clock_offset_ms: i64,
     pub(crate) nodes: BTreeMap<NodeName, Node>,
     pub(crate) revocations: Revocations,
 }
@@ -45,6 +47,7 @@ impl ClusterState {
             settings: self.settings.clone(),
             schedule: self.schedule.clone(),
             sites: self.sites.clone(),
+            clock_offset_ms: self.clock_offset_ms,
             nodes: self.nodes.clone(),
             revocations: self.revocations.clone(),
         }
@@ -146,12 +149,13 @@ impl ClusterState {
     }
 
     fn merge_configuration(&mut self, other: Configuration, has_forked: bool) {
-        let Configuration { timelines: _, settings, schedule, sites, nodes, revocations } = other;
+        let Configuration { timelines: _, settings, schedule, sites, clock_offset_ms, nodes, revocations } = other;
         let Revocations { site_generations, mut removed_nodes } = revocations;
         if !has_forked {
             (self.settings, self.schedule) = (settings, schedule);
         }
-        for (id, site) in sites {
+        for (id, mut site) in sites {
+            site.shift_invitation(self.clock_offset_ms - clock_offset_ms);
             let order = site_generations.get(&id).cmp(&self.revocations.site_generations.get(&id));
             if order.is_gt() || order.is_eq() && !has_forked || !self.sites.contains_key(&id) {
                 self.sites.insert(id, site);

@@ -31,6 +31,9 @@ pub struct Round {
     /// The planned time while the round is open, and the actual time afterwards.
     pub cutoff_at_ms: UnixMillis,
     pub deadline_at_ms: UnixMillis,
+    /// The time without a leader while the round was open.
+    #[serde(default)]
+    pub outage_ms: u64,
     pub ended_at_ms: Option<UnixMillis>,
     /// In ascending order.
     pub invited: Vec<SiteId>,
@@ -39,7 +42,7 @@ pub struct Round {
     pub member_changes: Vec<(Version, SiteId)>,
     /// The last refusal of each site that is dropped or is not a member.
     pub refusals: BTreeMap<SiteId, Error>,
-    /// The invited sites that declined or were revoked before they offered.
+    /// The invited sites that declined, were revoked, or were late while the round was open.
     pub withdrawn_count: u32,
     pub dropped_count: u32,
     pub accepted_group_count: u32,
@@ -163,7 +166,7 @@ impl Round {
     fn is_withdrawn(&self, site: SiteId) -> bool {
         self.refusals
             .get(&site)
-            .is_some_and(|error| matches!(error.code, ErrorCode::Declined | ErrorCode::Unauthorized))
+            .is_some_and(|error| matches!(error.code, ErrorCode::Declined | ErrorCode::Unauthorized | ErrorCode::Late))
     }
 
     pub(super) fn add_offer(
@@ -197,7 +200,7 @@ impl Round {
         let round = self.shape.round;
         self.check_invitation(site)?;
         if self.state != RoundState::Open {
-            return Err(Error::new(ErrorCode::Late, format!("site {site} offered after the cutoff of round {round}")));
+            return Err(self.build_late_error(site));
         }
         if let Some(expected) = self.base.filter(|&expected| Some(expected) != base) {
             let actual = base.map_or("no base".into(), |base| format!("base {base}"));
@@ -209,6 +212,10 @@ impl Round {
             return Err(Error::new(ErrorCode::WeightLimit, message));
         }
         Ok(())
+    }
+
+    pub(super) fn build_late_error(&self, site: SiteId) -> Error {
+        Error::new(ErrorCode::Late, format!("site {site} offered after the cutoff of round {}", self.shape.round))
     }
 
     fn check_invitation(&self, site: SiteId) -> Result<()> {

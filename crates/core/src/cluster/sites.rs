@@ -35,6 +35,12 @@ impl Site {
     pub fn has_open_invitation(&self, now_ms: UnixMillis) -> bool {
         self.invitation.as_ref().is_some_and(|stored| stored.request_hash.is_none() && now_ms < stored.expires_at_ms)
     }
+
+    pub(super) fn shift_invitation(&mut self, step_ms: i64) {
+        if let Some(stored) = &mut self.invitation {
+            stored.expires_at_ms = stored.expires_at_ms.saturating_add_signed(step_ms);
+        }
+    }
 }
 
 fn check_max_weight(max_weight: Option<u64>) -> Result<()> {

@@ -93,7 +93,13 @@ impl Fixture {
     }
 
     fn build_offer_command(&self, site: u64) -> Command {
-        Command::Offer { round: self.state.last_round, site: SiteId(site), offer: build_offer(site), base: None }
+        Command::Offer {
+            round: self.state.last_round,
+            site: SiteId(site),
+            offer: build_offer(site),
+            base: None,
+            waited_ms: 0,
+        }
     }
 
     pub fn offer_updates(&mut self, sites: impl IntoIterator<Item = u64>) {
@@ -259,7 +265,8 @@ fn count_repeated_offer_once_and_refuse_other_bytes() {
     let mut fixture = Fixture::new(3, 2, 2);
     fixture.open_round(build_options(None));
     fixture.offer_updates(1..=2);
-    let conflicting = Command::Offer { round: RoundId(1), site: SiteId(1), offer: build_offer(9), base: None };
+    let conflicting =
+        Command::Offer { round: RoundId(1), site: SiteId(1), offer: build_offer(9), base: None, waited_ms: 0 };
     let steps: [fn(&mut Fixture); 3] = [|_| {}, |f| f.change_round(RoundChange::Cutoff), |f| f.accept_pass(0)];
     for step in steps {
         step(&mut fixture);
@@ -290,7 +297,7 @@ fn let_site_correct_its_base_and_weight_but_not_a_decline() {
     fixture.open_round(RoundOptions { base: Some(RoundId(1)), ..build_options(None) });
     let build_command = |site, weight, base: Option<u64>| {
         let offer = Offer { weight, ..build_offer(site) };
-        Command::Offer { round: RoundId(2), site: SiteId(site), offer, base: base.map(RoundId) }
+        Command::Offer { round: RoundId(2), site: SiteId(site), offer, base: base.map(RoundId), waited_ms: 0 }
     };
     assert_eq!(fixture.get_error_code(build_command(1, 5, None)), ErrorCode::StaleBase);
     assert_eq!(fixture.get_error_code(build_command(1, 6, Some(1))), ErrorCode::WeightLimit);

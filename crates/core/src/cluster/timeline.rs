@@ -62,6 +62,7 @@ impl Timelines {
             | Command::Offer { .. }
             | Command::Decline { .. }
             | Command::MoveSlices(_)
+            | Command::Resume(_)
             | Command::ExtendDeadline { .. }
             | Command::EvictRounds { .. } => {}
             Command::OpenRound { .. }

@@ -222,17 +222,13 @@ impl LiveState {
         Some(format!("every copy of slice {slice} of {sum} is lost"))
     }
 
-    pub fn extend_deadline(&mut self, lost_ms: u64) {
-        self.deadline_at_ms = self.deadline_at_ms.saturating_add(lost_ms);
-    }
-
     /// Extends the deadline while a slice has no working owner or replica. Returns the deadline to log, if any.
     pub fn review_deadline(&mut self, round: &Round, aggregators: &Aggregators, now: u64) -> Option<UnixMillis> {
         let elapsed_ms = now - std::mem::replace(&mut self.deadline_reviewed_at, now);
         let lacks_owner =
             aggregators.owners.iter().any(|owner| owner.is_none_or(|owner| !aggregators[owner].can_own()));
         if lacks_owner || !aggregators.can_replicate() {
-            self.extend_deadline(elapsed_ms);
+            self.deadline_at_ms = self.deadline_at_ms.saturating_add(elapsed_ms);
         }
         let unlogged_ms = self.deadline_at_ms.saturating_sub(round.deadline_at_ms);
         (unlogged_ms >= MIN_LOGGED_EXTENSION_MS).then_some(self.deadline_at_ms)

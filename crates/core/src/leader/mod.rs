@@ -13,6 +13,7 @@ mod copies;
 mod explain;
 mod leases;
 mod live;
+mod outages;
 mod placement;
 mod replicas;
 mod requests;
@@ -31,6 +32,7 @@ use aggregators::Aggregators;
 use clock::Clock;
 use cold::ColdMonitor;
 use copies::Replication;
+pub use leases::compute_site_poll_ms;
 use live::LiveState;
 use placement::PlacementTimers;
 pub use requests::is_linearizable;
@@ -41,7 +43,7 @@ pub use views::build_round_summary;
 use crate::cluster::{ClusterState, Command, Round};
 use crate::identity::Identity;
 use crate::ids::{NodeName, RoundId, SiteId, UnixMillis, Version};
-use crate::protocol::control::{LONG_POLL_MS, Response, RoundChange};
+use crate::protocol::control::{Response, RoundChange};
 use crate::protocol::view::{Explanation, NodeState, RoundState};
 
 /// The longest time between two calls of `Leader::handle_tick`.
@@ -72,7 +74,7 @@ pub enum Step {
     Respond(Response),
     /// Log the command, and pass the result of applying it to `Leader::complete_request`.
     Propose(Command),
-    /// Handle the request again when `handle_tick` lists the topic, or with `may_wait` unset once it is `LONG_POLL_MS` old.
+    /// Handle the request again when `handle_tick` lists the topic, or with `may_wait` unset once its poll time is over.
     Wait(Topic),
     /// Sign the certificate request and reply `Certificate`.
     Sign {
@@ -91,6 +93,7 @@ pub enum ProposalId {
     Abort,
     Move,
     Extend,
+    Resume,
     Expire,
     Evict,
 }
@@ -107,6 +110,7 @@ pub struct Actions {
 pub struct Leader {
     name: NodeName,
     clock: Clock,
+    pending_resumption: Option<outages::PendingResumption>,
     /// The state that `aggregators` and `live` reflect.
     synced_version: Option<Version>,
     /// The last round, and whether it was live, at `synced_version`.
@@ -134,6 +138,7 @@ impl Leader {
         let mut leader = Self {
             name,
             clock: Clock::new(now_ms),
+            pending_resumption: None,
             synced_version: None,
             synced_round: (state.last_round, false),
             ticked_version: state.version,
@@ -153,10 +158,6 @@ impl Leader {
             next_publish_ms: 0,
         };
         leader.sync_state(state);
-        if let Some(live) = &mut leader.live {
-            // The last entry is the last proof that a leader existed.
-            live.extend_deadline(now_ms.saturating_sub(state.applied_at_ms));
-        }
         leader
     }
 
@@ -177,7 +178,8 @@ impl Leader {
         let is_inventory_changed = self.aggregators.take_inventory_change();
         (self.ticked_version, self.has_urgent_work) = (state.version, false);
 
-        if let Some(round) = state.get_live_round() {
+        self.propose_resumption();
+        if let Some(round) = state.get_live_round().filter(|_| !self.is_resuming()) {
             self.advance_round(state, round, is_review_due, is_state_changed || is_inventory_changed);
         }
         if is_review_due || is_state_changed || is_inventory_changed {
@@ -228,11 +230,11 @@ impl Leader {
 
     fn advance_to(&mut self, state: &ClusterState, now_ms: UnixMillis) {
         let stalled_ms = self.clock.advance_time(now_ms);
-        if let Some(live) = self.live.as_mut().filter(|_| stalled_ms > 0) {
-            live.extend_deadline(stalled_ms);
-            live.sites.forget_heartbeats();
-        }
         self.sync_state(state);
+        self.finish_resumption(state);
+        if stalled_ms > 0 {
+            self.record_stall(state, stalled_ms);
+        }
     }
 
     /// Follows the applied entries. The cost is proportional to the change, not to the number of sites.
@@ -319,7 +321,7 @@ impl Leader {
         let limits = leases::Limits {
             site_timeout_ms: state.settings.site_timeout_ms,
             deadline_at_ms: live.deadline_at_ms,
-            poll_ms: LONG_POLL_MS,
+            poll_ms: compute_site_poll_ms(state),
             can_accept: self.aggregators.can_replicate(),
         };
         let decisions = live.sites.evaluate_sites(round, &mut self.aggregators, &limits, &self.clock);
@@ -341,7 +343,7 @@ impl Leader {
     fn propose_scheduled_round(&mut self, state: &ClusterState) {
         let Some(schedule) = state.schedule.as_ref().filter(|_| self.live.is_none()) else { return };
         let due_at_ms = state.scheduled_at_ms.map_or(0, |at_ms| at_ms.saturating_add(schedule.every_ms));
-        if self.clock.get_wall_time() < due_at_ms || !self.has_current_reports(state) {
+        if self.is_resuming() || self.clock.get_wall_time() < due_at_ms || !self.has_current_reports(state) {
             return;
         }
         // `status` shows the error.

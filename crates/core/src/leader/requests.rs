@@ -38,8 +38,10 @@ fn build_directory(state: &ClusterState, identity: &Identity) -> Response {
     Response::Directory { nodes, settings: state.settings.clone() }
 }
 
-fn handle_offer(state: &ClusterState, identity: &Identity, request: &Request) -> Result<Step> {
-    let &Request::Offer { round: id, offer, layout_id, base } = request else { unreachable!("the caller matched") };
+fn handle_offer(state: &ClusterState, now_ms: UnixMillis, identity: &Identity, request: &Request) -> Result<Step> {
+    let &Request::Offer { round: id, offer, layout_id, base, waited_ms } = request else {
+        unreachable!("the caller matched")
+    };
     let expected_id = state.get_model().vector.layout_id;
     if layout_id != expected_id {
         let message = format!("the update has layout {layout_id:?}, but the model has layout {expected_id:?}");
@@ -54,7 +56,15 @@ fn handle_offer(state: &ClusterState, identity: &Identity, request: &Request) ->
     if state.get_round(id).is_err() {
         round.check_offer(site, offer, base, None)?;
     }
-    Ok(Step::Propose(Command::Offer { round: id, site, offer, base }))
+    if state.is_offer_age_uncertain(round, now_ms, waited_ms) {
+        return Err(build_resumption_error());
+    }
+    Ok(Step::Propose(Command::Offer { round: id, site, offer, base, waited_ms }))
+}
+
+/// The caller repeats its request to this coordinator.
+fn build_resumption_error() -> Error {
+    Error::new(ErrorCode::Overloaded, "the leader is resuming after an outage")
 }
 
 fn handle_enrollment(
@@ -105,6 +115,7 @@ impl Leader {
     ) -> Step {
         self.advance_to(state, now_ms);
         let result = match (identity, request) {
+            (_, Request::Enroll { .. }) if self.is_resuming() => Err(build_resumption_error()),
             (_, Request::Enroll { site, secret, request_pem }) => {
                 handle_enrollment(state, now_ms, *site, secret, request_pem)
             }
@@ -112,7 +123,12 @@ impl Leader {
             (Some(identity), _) => authorize_request(state, identity, request)
                 .and_then(|()| self.dispatch_request(state, identity, request, may_wait)),
         };
-        result.unwrap_or_else(|error| Step::Respond(Response::Error(error)))
+        match result {
+            Ok(Step::Propose(_)) if self.is_resuming() => {
+                wait_or_respond(may_wait, Topic::Reports, || Response::Error(build_resumption_error()))
+            }
+            result => result.unwrap_or_else(|error| Step::Respond(Response::Error(error))),
+        }
     }
 
     /// Turns the result of a proposed request into `Respond` or `Sign`.
@@ -155,7 +171,7 @@ impl Leader {
             }
             Request::Enroll { .. } => unreachable!("handle_request handles enrollment"),
 
-            Request::Offer { .. } => handle_offer(state, identity, request)?,
+            Request::Offer { .. } => handle_offer(state, self.clock.get_wall_time(), identity, request)?,
             &Request::Decline { round } => {
                 propose(Command::Decline { round, site: get_participant(state.get_round(round)?, identity)? })
             }

@@ -23,6 +23,7 @@ use crate::layout::Layout;
 use crate::settings::{ClusterSettings, NodeSpec};
 use crate::step::Optimizer;
 
+/// The time for which a coordinator holds a poll, unless it has announced a longer one with `Response::PollTime`.
 pub const LONG_POLL_MS: u64 = 1000;
 /// The most rounds or actions in one reply.
 pub const MAX_PAGE_LENGTH: usize = 256;
@@ -38,8 +39,8 @@ pub enum Request {
     RenewCertificate { request_pem: String },
 
     // Sites and operators. An operator offers and polls only in a publish round, as `PUBLISHER_SITE`.
-    /// Replies `Done`.
-    Offer { round: RoundId, offer: Offer, layout_id: Digest, base: Option<RoundId> },
+    /// Replies `Done`. After an outage, the `waited_ms` for which the site waited for a leader do not make it late.
+    Offer { round: RoundId, offer: Offer, layout_id: Digest, base: Option<RoundId>, waited_ms: u64 },
     /// Replies `Done`.
     Decline { round: RoundId },
     /// The heartbeat. Replies `Site`, at once if `known_serial` is not the view's.
@@ -133,6 +134,8 @@ pub enum Response {
     NotLeader(Option<NodeSpec>),
     Done,
     Pending,
+    /// Precedes a response. Later polls on this connection are held for this many milliseconds.
+    PollTime(u64),
     Model {
         vector: Arc<VectorSpec>,
         layout: Option<Arc<Layout>>,

@@ -13,7 +13,7 @@ use self::columns::Columns;
 use self::rows::Row;
 use super::aggregators::{AggregatorIndex, Aggregators};
 use super::clock::Clock;
-use crate::cluster::Round;
+use crate::cluster::{ClusterState, Round};
 use crate::error::{Error, ErrorCode};
 use crate::ids::{SiteId, UnixMillis};
 use crate::protocol::control::LONG_POLL_MS;
@@ -22,6 +22,19 @@ use crate::protocol::view::{SiteOutcome, Straggler};
 
 /// A lease lasts this many times longer while most of the others are delayed too.
 const COMMON_DELAY_FACTOR: u64 = 4;
+
+/// Each poll costs the leader about the same CPU time, so polls grow longer to stay at this rate,
+const POLLS_PER_SECOND: u64 = 1000;
+/// up to this duration, after which a site notices a hung leader,
+const MAX_POLL_MS: u64 = 5000;
+/// and as long as this many heartbeats fit in `site_timeout`.
+const MIN_POLLS_PER_TIMEOUT: u64 = 6;
+
+/// Returns for how long the leader holds the polls of sites, which are also their heartbeats.
+pub fn compute_site_poll_ms(state: &ClusterState) -> u64 {
+    let poll_ms = state.sites.len() as u64 * 1000 / POLLS_PER_SECOND;
+    poll_ms.min(state.settings.site_timeout_ms / MIN_POLLS_PER_TIMEOUT).clamp(LONG_POLL_MS, MAX_POLL_MS)
+}
 
 /// Returns whether an observer hears from at least half of the peers other than the one that it waits for.
 fn is_hearing_others(heard_count: usize, expected_count: usize) -> bool {
@@ -99,12 +112,13 @@ impl SiteMonitor {
         }
     }
 
-    pub fn renew_leases(&mut self) {
+    fn renew_leases(&mut self) {
         self.records.values_mut().for_each(|record| (record.absent_ms, record.silent_ms) = (0, None));
     }
 
     /// After an outage the sites must find the leader again.
-    pub fn forget_heartbeats(&mut self) {
+    pub fn restart_leases(&mut self, now: u64) {
+        self.reviewed_at = now;
         self.records.values_mut().for_each(|record| record.heartbeat_at = None);
         self.renew_leases();
     }

@@ -90,8 +90,10 @@ fn keep_site_without_heartbeat_that_nobody_waits_for() {
 fn restart_timers_and_extend_deadline_after_time_without_a_leader() {
     let mut harness = start_harness();
     let deadline_at_ms = harness.fixture.get_round().deadline_at_ms;
+    let resumption = crate::cluster::Resumption { clock_offset_ms: 0, served_until_ms: harness.fixture.now_ms };
     harness.fixture.now_ms += 120_000;
     harness.replace_leader();
+    harness.leader.resume_service(&harness.fixture.state, resumption);
     harness.run_scripted(20, |harness, elapsed_ms| harness.set_waits(&[2], 120_000 + elapsed_ms, 0, 1));
     assert_eq!(harness.list_drops(), []);
     assert!(harness.fixture.get_round().deadline_at_ms >= deadline_at_ms + 120_000);

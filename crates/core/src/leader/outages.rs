@@ -1,0 +1,59 @@
+//! Logs an outage or a clock step before anything that depends on the time.
+//!
+//! Any entry about a round closes it once its time has come. Without this order, the first offer after an outage
+//! would close the round and be refused.
+
+use super::{Leader, ProposalId};
+use crate::cluster::{ClusterState, Command, Resumption};
+use crate::ids::UnixMillis;
+
+pub(super) struct PendingResumption {
+    resumption: Resumption,
+    detected_at_ms: UnixMillis,
+    /// The live round's logged deadline before the resumption.
+    deadline_at_ms: Option<UnixMillis>,
+}
+
+impl Leader {
+    /// Tells a new leader where its predecessor stopped. Call it before the first tick or request.
+    pub fn resume_service(&mut self, state: &ClusterState, resumption: Resumption) {
+        let detected_at_ms = self.clock.get_wall_time();
+        if let Some(pending) = &mut self.pending_resumption {
+            pending.detected_at_ms = detected_at_ms;
+        } else if self.live.is_some() || resumption.clock_offset_ms != state.clock_offset_ms {
+            let deadline_at_ms = state.get_live_round().map(|round| round.deadline_at_ms);
+            self.pending_resumption = Some(PendingResumption { resumption, detected_at_ms, deadline_at_ms });
+            self.has_urgent_work = true;
+        }
+    }
+
+    /// Returns whether an outage or a clock step has yet to be logged.
+    pub fn is_resuming(&self) -> bool {
+        self.pending_resumption.is_some()
+    }
+
+    pub(super) fn record_stall(&mut self, state: &ClusterState, stalled_ms: u64) {
+        let served_until_ms = self.clock.get_wall_time() - stalled_ms;
+        self.resume_service(state, Resumption { clock_offset_ms: state.clock_offset_ms, served_until_ms });
+    }
+
+    pub(super) fn propose_resumption(&mut self) {
+        if let Some(pending) = &self.pending_resumption {
+            self.propose(ProposalId::Resume, Command::Resume(pending.resumption));
+        }
+    }
+
+    pub(super) fn finish_resumption(&mut self, state: &ClusterState) {
+        let is_logged = |pending: &mut PendingResumption| {
+            state.clock_offset_ms == pending.resumption.clock_offset_ms && state.resumed_at_ms >= pending.detected_at_ms
+        };
+        let Some(pending) = self.pending_resumption.take_if(is_logged) else { return };
+        self.changed_topics.insert(super::Topic::Reports);
+        if let (Some(live), Some(round), Some(previous_ms)) =
+            (&mut self.live, state.get_live_round(), pending.deadline_at_ms)
+        {
+            live.deadline_at_ms = round.deadline_at_ms.saturating_add(live.deadline_at_ms.saturating_sub(previous_ms));
+            live.sites.restart_leases(self.clock.get_now());
+        }
+    }
+}

@@ -1,0 +1,47 @@
+# Progress leases
+
+**Problem.** A site lagged whenever it was overdue and the aggregator received less than 70% of the highest rate that it had
+seen. When a link of the cluster fell to a fifth, every site lagged and was dropped. Silence had five more states: hung,
+unreachable, mass silence, network down and overload ([overload.md](overload.md)). The old code is `leader/drops` at 2cfa670.
+
+## Whose slowness is it?
+
+These were compared on paper. Only the last was built.
+
+| A site is charged | Counterexample |
+|---|---|
+| While the ingress is below its peak | The link slows down |
+| With 1/k of the time in which k sites are awaited | 18 sites that are each 3 times too slow are never dropped |
+| While its rate is below half of the median | On a full link, TCP gives a distant site less than that |
+| **While every awaited site is below half of the median** | Most sites have finished, and then all links slow down |
+
+If the slow sites filled the link, their rates would rise above the median once the others finish, so the last rule needs no
+capacity. Its counterexample is met by forgetting the finished sites' rates when several sites slow down together. A drop also needs
+most owners to agree, so one slow aggregator drops nobody.
+
+The old rule extrapolated a pause as if it were a rate. A wait that is far longer than the site's own block time is now a stall,
+which counts once.
+
+## Whose silence is it?
+
+An observer that hears from half of the other sites charges silence in full, and otherwise at a quarter. Aggregators hear blocks and
+pongs, and the leader hears heartbeats. 0.1.0 took only silence *with* heartbeats for an overload, so sites that a starved machine or
+a busy leader kept from both were dropped at the timeout. A quarter instead of nothing bounds the wait for sites that are all gone.
+
+**Wrong guess.** Silence was first reset whenever a site stopped being awaited. In simulator seed 42 the horizon moved back and forth
+over a dead site, which then never reached its timeout. Only a connection or a block resets it now.
+
+## Results
+
+`tests/test_slow_links.py`, real processes under `tc`, one run each:
+
+| Case | 0.1.0 | Leases |
+|---|---|---|
+| One, or all, of four links fall from 75 to 15 Mbit/s | `dropped_slow` | All accepted |
+| A 7 s pause after a deadline that the aggregators missed, timeout 10 s | `dropped_slow` | All accepted |
+| Two sites with 3 Mbit/s uplinks | Those two dropped | The same |
+| All sites with a `--max-rate` that misses the deadline | Commits late | Dropped at the deadline |
+
+**Not solved.** If most sites are equally slow in the network, nothing that is observed passively tells them from slow aggregator
+links, and the round runs past its deadline. Conversely, a minority of sites whose turn comes only after all links have slowed down
+looks slow. Telling these apart needs a probe that withholds credit from some sites.

@@ -1,0 +1,75 @@
+"""A slow link of the cluster drops no site, and a site's own slow link drops only that site."""
+
+import signal
+import time
+
+import pytest
+
+from tests.support.command import EXIT_ABORTED, EXIT_REFUSED
+from tests.support.workload import Workload
+
+
+@pytest.fixture
+def workload(tmp_path):
+    return Workload(tmp_path / "updates", range(1, 9), element_count=4_000_037)
+
+
+def limit_ingress(cluster, nodes, megabits):
+    for node in nodes:
+        cluster.network.limit_ingress(cluster.get_listen_ports(node), megabits)
+
+
+@pytest.mark.parametrize("slow_count", [1, 4])
+def test_aggregator_links_that_slow_down_drop_no_site(start_cluster, workload, slow_count):
+    """The round would take 4 s. At a fifth of the rate it takes about 14 s, against a deadline of 5 s."""
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, site_timeout="10s")
+    aggregators = cluster.list_nodes("aggregator")
+    limit_ingress(cluster, aggregators, 75)
+    round_number = cluster.open_round(cutoff="5s", deadline="5s")
+    submits = workload.start_submits(cluster, round_number)
+    submits[1].wait_for_bytes_sent(0.4 * workload.update_bytes)
+    limit_ingress(cluster, aggregators[:slow_count], 15)
+    workload.check_commit(cluster, round_number, submits)
+
+
+def test_site_may_pause_after_a_deadline_that_the_aggregators_missed(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, site_timeout="10s")
+    limit_ingress(cluster, cluster.list_nodes("aggregator"), 30)
+    round_number = cluster.open_round(cutoff="4s", deadline="4s")
+    submits = workload.start_submits(cluster, round_number)
+    time.sleep(5)
+    submits[3].send_signal(signal.SIGSTOP)
+    time.sleep(7)
+    submits[3].send_signal(signal.SIGCONT)
+    workload.check_commit(cluster, round_number, submits)
+
+
+def test_sites_with_slow_uplinks_are_dropped(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, site_timeout="10s")
+    slow_sites = [2, 5]
+    for site in slow_sites:
+        cluster.network.limit_uplink(f"site-{site}", 3)
+    round_number = cluster.open_round(cutoff="8s", deadline="8s")
+    submits = workload.start_submits(cluster, round_number)
+    for site in slow_sites:
+        assert submits.pop(site).wait_for_exit().expect_error(EXIT_REFUSED)["error"] == "dropped_slow"
+    workload.check_commit(cluster, round_number, submits)
+
+
+def test_equal_rate_limits_do_not_pass_the_deadline(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, aggregators=2)
+    round_number = cluster.open_round(cutoff="4s", deadline="4s")
+    submits = workload.start_submits(cluster, round_number, max_rate=workload.get_rate(6))
+    for submit in submits.values():
+        assert submit.wait_for_exit().expect_error(EXIT_REFUSED)["error"] == "dropped_slow"
+    cluster.run_command("round", "wait", round_number).expect_error(EXIT_ABORTED)
+
+
+def test_slices_move_when_only_aggregators_cannot_dial_their_owner(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True)
+    owner, *peers = cluster.list_nodes("aggregator")
+    for peer in peers:
+        cluster.network.cut_link(peer, cluster.get_listen_ports(owner))
+    workload.run_round(cluster)
+    log = (cluster.directory / "nodes" / cluster.get_leader() / "log").read_text()
+    assert f"{owner} is unreachable for the rest of the round: 0 sites and" in log
