@@ -182,7 +182,7 @@ impl Client {
         max_rate: Option<String>,
         on_poll: PollCallback<'_>,
     ) -> PyResult<()> {
-        let options = FetchOptions { max_rate: parse_max_rate(max_rate)?, progress: Progress::default() };
+        let options = FetchOptions { max_rate: parse_max_rate(max_rate)?, ..Default::default() };
         let (client, result, progress) = (self.clone_client(), result.0.clone(), options.progress.clone());
         match target {
             Participant::Rank(arguments) => {
@@ -199,6 +199,8 @@ impl Client {
             Participant::Process(Location::Memory(set)) => {
                 let lease = set.get().acquire_lease();
                 let sink = bind_targets(lease.build_tensors(), &result.layout).map_err(convert_error)?;
+                let tensors = lease.build_tensors().into_iter().map(|(tensor, _)| tensor).collect();
+                let options = FetchOptions { reference: Some(Update::Tensors(tensors)), ..options };
                 let future = async move { client.fetch_to_sink(&result, sink, &options).await };
                 self.wait_for_future(py, future, &progress, on_poll)
             }

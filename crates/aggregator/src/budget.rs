@@ -20,14 +20,6 @@ pub const MIN_MEMORY_LIMIT: u64 = 64_000_000;
 pub const DISK_CHUNK_BYTES: usize = 1 << 20;
 /// The source of a copy reads this much at a time from its disk.
 pub const COPY_CHUNK_BYTES: usize = 512 << 10;
-/// A download reads this much at a time from the page cache, which makes one socket write.
-pub const READER_CHUNK_BYTES: usize = 64 << 10;
-/// A download's chunk, the ciphertext that waits for the socket, and its file.
-pub const READER_USER_BYTES: u64 = 2 * READER_CHUNK_BYTES as u64 + 16 * KIB;
-/// The least send buffer of a download.
-pub const MIN_SEND_BYTES: u64 = 96 * KIB;
-/// The most unsent data in a download's socket, and so what a peer that never reads can pin.
-pub const UNSENT_BYTES: u64 = 128 * KIB;
 /// The least that a copy may have in its sockets and on the network.
 pub const MIN_COPY_WINDOW_BYTES: u64 = 512 * KIB;
 
@@ -41,8 +33,8 @@ const CONNECTION_BYTES: u64 = 48 * KIB;
 const READER_CONNECTION_BYTES: u64 = 8 * KIB;
 /// A copy source's two chunks and the ciphertext that waits for the socket.
 const COPY_USER_BYTES: u64 = 2 * COPY_CHUNK_BYTES as u64 + 80 * KIB;
-/// Linux's default ceiling for a send buffer that it tunes itself.
-pub const AUTOTUNED_SEND_BYTES: u64 = 4 * MIB;
+/// Linux's default ceiling for a send buffer.
+const MAX_COPY_WINDOW_BYTES: u64 = 4 * MIB;
 /// A lower limit cannot spare partly used huge pages.
 const MIN_HUGE_PAGE_MEMORY_LIMIT: u64 = 200_000_000;
 /// A row of the largest pass: 128 sites, the totals and the upstream block.
@@ -75,8 +67,8 @@ pub struct Budget {
     pub forward_count: usize,
     /// What one copy or forwarded sum may have in its sockets and on the network.
     pub copy_window_bytes: u64,
-    /// The largest send buffer of a download. `None` leaves it to the kernel.
-    pub send_buffer_bytes: Option<u64>,
+    /// The further connections of distant sites' uploads.
+    pub stripe_count: usize,
     /// Concurrent disk operations on sums, and on the spool.
     pub disk_operation_count: usize,
     /// Slices whose optimizer step runs at once.
@@ -118,10 +110,10 @@ impl Budget {
         let step_count = disk_operation_count / 2;
         let copy_count = (memory_limit / 64_000_000).clamp(1, 8);
         let forward_count = copy_count - 1;
-        let copy_window_bytes = (memory_limit / 200).clamp(MIN_COPY_WINDOW_BYTES, AUTOTUNED_SEND_BYTES);
+        let copy_window_bytes = (memory_limit / 200).clamp(MIN_COPY_WINDOW_BYTES, MAX_COPY_WINDOW_BYTES);
         let download_bytes = memory_limit * 4 / 25;
-        let reader_connection_count = (memory_limit / 300_000).min(4096);
-        let send_buffer_bytes = (download_bytes / 80).clamp(400 * KIB, AUTOTUNED_SEND_BYTES);
+        let reader_connection_count = (memory_limit / 300_000).min(20_000);
+        let stripe_count = (memory_limit / 4_000_000).min(2048);
         let slab_bytes = if memory_limit >= MIN_HUGE_PAGE_MEMORY_LIMIT { HUGE_PAGE_BYTES } else { 0 };
 
         let fixed_bytes = BASE_BYTES
@@ -129,6 +121,7 @@ impl Budget {
             + memory_limit / 50 // Metadata grows with the rounds that a larger machine takes on.
             + thread_count as u64 * THREAD_BYTES
             + (upload_connection_count + handshake_count) * CONNECTION_BYTES
+            + stripe_count * CONNECTION_BYTES
             + reader_connection_count * READER_CONNECTION_BYTES
             + download_bytes
             + 2 * slab_bytes as u64 // Blocks and disk chunks may each have a slab that is mostly unused.
@@ -156,7 +149,7 @@ impl Budget {
             copy_count: copy_count as usize,
             forward_count: forward_count as usize,
             copy_window_bytes,
-            send_buffer_bytes: (send_buffer_bytes < AUTOTUNED_SEND_BYTES).then_some(send_buffer_bytes),
+            stripe_count: stripe_count as usize,
             step_count: step_count as usize,
             disk_operation_count: disk_operation_count as usize,
         })

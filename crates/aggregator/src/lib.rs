@@ -16,6 +16,7 @@ mod scrub;
 mod server;
 mod step;
 mod store;
+mod stripes;
 mod sum_source;
 mod upload;
 

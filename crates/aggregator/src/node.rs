@@ -101,13 +101,13 @@ impl Node {
         let block_bytes = vector.block_lane_count as usize * 4;
         let budget = Budget::new(config.memory_limit, choose_thread_count(&config), block_bytes)?;
         tracing::info!(?budget, block_bytes, disk = %directory.disk, "starting");
-        let egress = RateLimiter::new(config.max_egress);
+        let (egress, directory) = (RateLimiter::new(config.max_egress), Arc::new(directory));
         Ok(Self {
             block_pool: BufferPool::new(block_bytes, budget.slab_bytes),
             disk_chunk_pool: BufferPool::new(DISK_CHUNK_BYTES, budget.slab_bytes),
             ingress: RateLimiter::new(config.max_ingress),
             spool_permits: Arc::new(Semaphore::new(budget.disk_operation_count)),
-            downloads: Downloads::new(&budget, egress.clone()),
+            downloads: Downloads::start(&budget, egress.clone(), directory.clone()),
             copies: Copies::new(&budget, egress),
             disk_permits: Arc::new(Semaphore::new(budget.disk_operation_count)),
             received_bytes: AtomicU64::new(0),
@@ -117,7 +117,7 @@ impl Node {
             assignment_signal: watch::Sender::new(()),
             state: Mutex::default(),
             started_at: Instant::now(),
-            directory: Arc::new(directory),
+            directory,
             config,
             tls,
             control,

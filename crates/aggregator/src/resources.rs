@@ -37,7 +37,7 @@ pub fn measure_usage(node: &Node) -> io::Result<()> {
     let limit_bytes = node.config.disk_limit.unwrap_or(u64::MAX).saturating_sub(node.directory.cold.get_used_bytes());
     let stored_bytes = node.directory.get_work_bytes() + state.index.count_hot_bytes(|_| true);
 
-    // Sockets hold at most the outstanding credit, and a send buffer for each download.
+    // Sockets hold at most the outstanding credit, and what downloads have queued.
     let credit_count = state.round.as_ref().map_or(0, |round| round.engine.count_requested_blocks());
     let socket_bytes = (credit_count * node.get_block_bytes()) as u64 + node.downloads.get_socket_bytes();
     let memory_bytes = status.vmrss.unwrap_or(0) * 1024 + socket_bytes;
@@ -48,6 +48,8 @@ pub fn measure_usage(node: &Node) -> io::Result<()> {
         cpu_seconds: cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9,
         disk_written_bytes,
     };
+    let unused_bytes = state.usage.disk_capacity_bytes.saturating_sub(stored_bytes);
+    node.downloads.evict_encodings(unused_bytes, |key| state.retention.is_kept_result(&key.name));
     Ok(())
 }
 
@@ -76,5 +78,6 @@ pub fn describe_resources(node: &Node, state: &State) -> Resources {
         received_bytes: node.received_bytes.load(Ordering::Relaxed),
         ingress_rate,
         ingress_capacity,
+        egress_capacity: node.downloads.estimate_capacity(),
     }
 }

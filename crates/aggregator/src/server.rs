@@ -10,19 +10,20 @@ use shardfold_core::chain::{SumKey, SumKind};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
 use shardfold_core::protocol::data::DataRequest;
-use shardfold_transport::FrameWriter;
+use shardfold_transport::{FrameReader, FrameWriter};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use crate::node::Node;
 use crate::store::StoredSum;
+use crate::stripes::Stripes;
 use crate::sum_source::SumSource;
 use crate::{cold, copy, metadata, scrub, upload};
 
 pub const MAX_MESSAGE_BYTES: usize = 2048;
 /// How long a peer may take to send its first byte or its next request.
-pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a peer may leave its socket full.
 pub const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Accepted sockets that have not sent their first request. Each holds a few kilobytes, except in its handshake.
@@ -33,6 +34,7 @@ const MAX_CONNECTIONS_PER_SITE: usize = 64;
 struct Server {
     node: Arc<Node>,
     handshake_permits: Arc<Semaphore>,
+    stripes: Stripes,
     site_permits: Mutex<HashMap<Identity, Arc<Semaphore>>>,
 }
 
@@ -41,6 +43,7 @@ pub async fn serve_connections(node: Arc<Node>, listener: TcpListener) {
     let waiting_permits = create_semaphore(MAX_WAITING_SOCKETS);
     let server = Arc::new(Server {
         handshake_permits: create_semaphore(node.budget.handshake_count),
+        stripes: Stripes::new(node.budget.stripe_count),
         site_permits: Mutex::default(),
         node,
     });
@@ -60,6 +63,10 @@ pub async fn serve_connections(node: Arc<Node>, listener: TcpListener) {
             }
         }
     }
+}
+
+async fn read_request(reader: &mut FrameReader) -> io::Result<DataRequest> {
+    timeout(REQUEST_TIMEOUT, reader.read_message(MAX_MESSAGE_BYTES)).await?
 }
 
 pub async fn send_reply(writer: &mut FrameWriter, reply: Result<u64>) -> io::Result<()> {
@@ -121,7 +128,12 @@ impl Server {
             Ok(permit) => permit,
             Err(error) => return send_reply(&mut writer, Err(error)).await,
         };
-        let request: DataRequest = timeout(REQUEST_TIMEOUT, reader.read_message(MAX_MESSAGE_BYTES)).await??;
+        let (mut request, mut _stripes) = (read_request(&mut reader).await?, None);
+        if let DataRequest::Stripe { stream, count } = request {
+            request = read_request(&mut reader).await?;
+            _stripes =
+                self.stripes.register_stream((identity.clone(), stream), count, &mut reader, &mut writer).await?;
+        }
         if let DataRequest::Upload { round } = request {
             // Boxed, so that the tasks of readers do not reserve the memory of this future.
             return Box::pin(upload::serve_upload(&self.node, identity, round, reader, writer, waiting_permit)).await;
@@ -137,10 +149,26 @@ impl Server {
             return Box::pin(metadata::serve_part(&self.node, &identity, part, writer)).await;
         }
         drop(waiting_permit);
-        if let DataRequest::Copy(request) = request {
-            return Box::pin(self.node.copies.serve_copy(&self.node, &identity, request, reader, writer)).await;
+        let node = &self.node;
+        match request {
+            DataRequest::Copy(request) => {
+                Box::pin(node.copies.serve_copy(node, &identity, request, reader, writer)).await
+            }
+            DataRequest::Download(request) => {
+                Box::pin(node.downloads.serve_reader(node, &identity, request, reader, writer)).await
+            }
+            DataRequest::Join { stream } => {
+                Box::pin(self.stripes.join_stream((identity, stream), reader, writer)).await
+            }
+            DataRequest::Scrub { key } => {
+                send_reply(&mut writer, node.downloads.scrub_sum(node, &identity, key).await).await
+            }
+            DataRequest::Probe => send_reply(&mut writer, Ok(0)).await,
+            request => {
+                let error = Error::new(ErrorCode::InvalidArgument, format!("{request:?} cannot follow Stripe"));
+                send_reply(&mut writer, Err(error)).await
+            }
         }
-        Box::pin(self.node.downloads.serve_reader(&self.node, &identity, request, reader, writer)).await
     }
 
     fn admit_identity(&self, identity: &Identity) -> Result<Option<OwnedSemaphorePermit>> {

@@ -11,6 +11,7 @@ mod parallel;
 mod progress;
 mod ranks;
 mod source;
+mod stripes;
 mod submit;
 mod verify;
 

@@ -37,6 +37,7 @@ pub struct Progress(Arc<Counters>);
 #[derive(Default)]
 struct Counters {
     transferred_bytes: AtomicU64,
+    wire_bytes: AtomicU64,
     total_bytes: AtomicU64,
     phase: Mutex<Phase>,
 }
@@ -45,6 +46,11 @@ impl Progress {
     /// Returns the payload bytes sent or received, resends included.
     pub fn get_transferred_bytes(&self) -> u64 {
         self.0.transferred_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Returns the payload bytes as they travelled, after compression.
+    pub fn get_wire_bytes(&self) -> u64 {
+        self.0.wire_bytes.load(Ordering::Relaxed)
     }
 
     /// Returns the size of the update or result, or 0 before it is known.
@@ -58,6 +64,10 @@ impl Progress {
 
     pub(crate) fn add_transferred_bytes(&self, byte_count: u64) {
         self.0.transferred_bytes.fetch_add(byte_count, Ordering::Relaxed);
+    }
+
+    pub(crate) fn add_wire_bytes(&self, byte_count: u64) {
+        self.0.wire_bytes.fetch_add(byte_count, Ordering::Relaxed);
     }
 
     pub(crate) fn set_total_bytes(&self, byte_count: u64) {

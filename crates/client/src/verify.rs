@@ -50,7 +50,7 @@ impl Client {
         }
         let reader = rand::random();
         let mut download = self.get_download(RoundSelector::Exactly(round), reader).await?;
-        self.release_download(round, reader).await;
+        self.release_download(round, reader, None).await;
         download.accepted.sort_by_key(|&(site, _)| site);
         let sites: Vec<_> = download.accepted.iter().map(|&(site, _)| site).collect();
         let missing: Vec<_> = sites.iter().filter(|site| !updates.contains_key(site)).map(SiteId::to_string).collect();

@@ -5,6 +5,7 @@ pub mod chain;
 pub mod cluster;
 pub mod collect;
 pub mod digest;
+pub mod download;
 pub mod error;
 pub mod failure_domain;
 pub mod fold;

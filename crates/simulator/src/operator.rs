@@ -69,7 +69,11 @@ impl Simulation {
             Some(Response::Download(download)) => {
                 assert!(Some(download.name.round) >= latest_round, "P1: a reader got a round older than the latest");
                 simulation.check_download(&download);
-                simulation.call_as_operator(Request::ReleaseDownload { round: download.name.round, reader: 0 });
+                simulation.call_as_operator(Request::ReleaseDownload {
+                    round: download.name.round,
+                    reader: 0,
+                    report: None,
+                });
             }
             Some(response) => assert!(latest_round.is_none(), "P1: GetDownload got {response:?}"),
             None => {}

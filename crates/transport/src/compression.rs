@@ -8,7 +8,7 @@ use tokio::net::TcpStream;
 use crate::read_tcp_info;
 
 /// About the rate at which one thread reads, encodes and encrypts.
-const CODEC_BYTES_PER_SECOND: u64 = 500_000_000;
+pub const CODEC_BYTES_PER_SECOND: u64 = 500_000_000;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// Above this utilization of the runtime's threads, tasks queue for them.
 const MAX_UTILIZATION: f64 = 0.85;

@@ -107,6 +107,11 @@ impl FrameReader {
         sender
     }
 
+    /// Returns the socket, for its options.
+    pub fn get_socket(&self) -> &tokio::net::TcpStream {
+        self.input.stream.get_socket()
+    }
+
     pub(crate) fn into_stream(self) -> StreamReader {
         self.input.stream
     }

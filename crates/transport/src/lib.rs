@@ -15,7 +15,7 @@ mod stripe;
 mod tls;
 mod upgrade_notice;
 
-pub use compression::{CpuGovernor, is_link_slower_than_codec};
+pub use compression::{CODEC_BYTES_PER_SECOND, CpuGovernor, is_link_slower_than_codec};
 pub use control::{ControlClient, MAX_CONTROL_MESSAGE_BYTES};
 pub use frame::{FrameDecoder, FrameReader, FrameWriter};
 pub use gcm::GcmKey;

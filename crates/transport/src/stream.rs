@@ -108,6 +108,10 @@ impl StreamReader {
         Self { socket, cipher, surplus: Backlog::default(), partial_record: Backlog::default(), failure: None }
     }
 
+    pub fn get_socket(&self) -> &TcpStream {
+        self.socket.as_ref()
+    }
+
     /// Reads at least one byte into `output`, which must not be empty, and may overwrite the rest.
     pub fn poll_read_some(&mut self, context: &mut Context, output: &mut [u8]) -> Poll<io::Result<usize>> {
         CIPHERTEXT_BUFFER.with_borrow_mut(|buffer| self.poll_read(context, buffer, output))

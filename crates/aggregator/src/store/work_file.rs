@@ -64,6 +64,10 @@ impl WorkFile {
         open_direct(File::options().read(true).write(true).create(true), &self.path)
     }
 
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
     /// Call it before the file grows.
     pub fn reserve_bytes(&self, byte_count: u64) -> io::Result<()> {
         self.charge.reserve_bytes(&self.directory, byte_count)?;

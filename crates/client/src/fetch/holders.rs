@@ -1,168 +1,142 @@
-//! Where a round's slices are, and which holder to ask next.
+//! Where a round's slices are, and how each holder has behaved. No I/O.
 
 use std::collections::HashMap;
-use std::io;
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use shardfold_core::chain::SumKey;
-use shardfold_core::digest::Digest;
-use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::SliceIndex;
-use shardfold_core::protocol::control::{READER_PIN_MS, ReaderId, RoundSelector};
-use shardfold_core::protocol::data::DataRequest;
 use shardfold_core::protocol::view::{Download, Endpoint};
-use shardfold_transport::{FrameReader, FrameWriter};
-use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::Instant;
 
-use crate::client::{Client, MAX_DATA_MESSAGE_BYTES};
+use super::slices::HolderIndex;
 
-const PIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(READER_PIN_MS / 6);
-const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(250);
-/// A holder that failed is the last choice for this long.
-const FAILURE_PENALTY: Duration = Duration::from_secs(30);
-/// A read leaves its holder only for one that is expected to be this many times faster.
-const MIN_SPEEDUP: f64 = 4.0;
+/// How long a holder may send nothing. It grows with each failure, in case the holder is only busy.
+pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(4);
+const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(30);
+const BACKOFF_STEP: Duration = Duration::from_millis(25);
+const MAX_BACKOFF: Duration = Duration::from_millis(500);
+/// A holder that is out of connections has seconds of work, and each attempt costs it a handshake.
+const OVERLOAD_BACKOFF_STEP: Duration = Duration::from_millis(500);
+const MAX_OVERLOAD_BACKOFF: Duration = Duration::from_secs(3);
 
-/// A connection to a holder.
-pub(super) struct Channel {
+pub(super) struct Holder {
     pub endpoint: Endpoint,
-    pub reader: FrameReader,
-    writer: FrameWriter,
+    pub stream_count: usize,
+    pub current_slice: Option<SliceIndex>,
+    pub retry_at: Instant,
+    failure_count: u32,
+    overload_count: u32,
+    failure: Option<Failure>,
 }
 
-pub(super) struct Holders {
-    pub client: Client,
-    state: Mutex<State>,
-    refresh_request: Notify,
+/// An unbroken series of failed attempts.
+struct Failure {
+    first_at: Instant,
+    last_at: Instant,
+    cause: String,
 }
 
-struct State {
-    download: Download,
-    usage: HashMap<Endpoint, Usage>,
+impl Failure {
+    fn extend_series(previous: Option<Self>, cause: String) -> Self {
+        let last_at = Instant::now();
+        Self { first_at: previous.map_or(last_at, |failure| failure.first_at), last_at, cause }
+    }
+}
+
+impl Holder {
+    pub fn get_stall_timeout(&self) -> Duration {
+        (STALL_TIMEOUT * (1 + self.failure_count / 2)).min(MAX_STALL_TIMEOUT)
+    }
+
+    pub fn is_failing(&self) -> bool {
+        self.failure.is_some()
+    }
+
+    pub fn record_answer(&mut self) {
+        (self.failure_count, self.failure) = (0, None);
+    }
+
+    pub fn record_failure(&mut self, cause: String) {
+        self.failure = Some(Failure::extend_series(self.failure.take(), cause));
+        self.failure_count += 1;
+        self.delay_retry((BACKOFF_STEP * self.failure_count).min(MAX_BACKOFF));
+    }
+
+    /// Waiting behind other readers is no failure, however long it takes.
+    pub fn record_overload(&mut self) {
+        self.record_answer();
+        self.overload_count += 1;
+        self.delay_retry((OVERLOAD_BACKOFF_STEP * self.overload_count).min(MAX_OVERLOAD_BACKOFF));
+    }
+
+    /// The jitter keeps sites that failed together from retrying together.
+    fn delay_retry(&mut self, backoff: Duration) {
+        self.retry_at = Instant::now() + backoff.mul_f64(rand::random_range(0.5..1.0));
+    }
 }
 
 #[derive(Default)]
-struct Usage {
-    active_count: u32,
-    failed_at: Option<Instant>,
-    /// Bytes per second on one stream, as last measured. A failure or a refusal sets it to 0.
-    rate: Option<f64>,
+pub(super) struct Holders {
+    /// Every holder that the leader has listed during this download.
+    pub entries: Vec<Holder>,
+    /// The current holders of each slice.
+    listed: Vec<Vec<HolderIndex>>,
+    /// The holders that refused a slice or sent it wrong.
+    refusals: HashMap<(SliceIndex, HolderIndex), Failure>,
 }
 
 impl Holders {
-    pub fn new(client: Client, download: Download) -> Self {
-        let state = State { download, usage: HashMap::new() };
-        Self { client, state: Mutex::new(state), refresh_request: Notify::new() }
+    pub fn update_locations(&mut self, download: &Download) {
+        let indexes: Vec<_> = download.endpoints.iter().map(|endpoint| self.register_endpoint(endpoint)).collect();
+        let convert =
+            |holders: &[u32]| holders.iter().filter_map(|&index| indexes.get(index as usize)).copied().collect();
+        self.listed = download.slices.iter().map(|location| convert(&location.holders)).collect();
     }
 
-    pub fn get_key_and_digest(&self, slice: SliceIndex) -> (SumKey, Digest) {
-        let download = &self.state.lock().download;
-        (SumKey { name: download.name, slice }, download.slices[slice.0 as usize].digest)
+    pub fn register_endpoint(&mut self, endpoint: &Endpoint) -> HolderIndex {
+        self.entries.iter().position(|holder| holder.endpoint == *endpoint).unwrap_or_else(|| {
+            self.entries.push(Holder {
+                endpoint: endpoint.clone(),
+                stream_count: 0,
+                current_slice: None,
+                retry_at: Instant::now(),
+                failure_count: 0,
+                overload_count: 0,
+                failure: None,
+            });
+            self.entries.len() - 1
+        })
     }
 
-    /// Renews the reader's pin and follows moved slices. Returns only when the round can no longer be read.
-    pub async fn refresh_locations(&self, reader: ReaderId) -> Error {
-        let name = self.state.lock().download.name;
-        loop {
-            sleep(MIN_REFRESH_INTERVAL).await;
-            timeout(PIN_RENEWAL_INTERVAL, self.refresh_request.notified()).await.unwrap_or_default();
-            match self.client.get_download(RoundSelector::Exactly(name.round), reader).await {
-                Ok(download) if download.name == name => self.state.lock().download = download,
-                Ok(_) => return Error::new(ErrorCode::Expired, format!("round {} now has another result", name.round)),
-                // The holders serve reads without the coordinators.
-                Err(error) if error.code.is_retryable() => tracing::debug!("cannot refresh the locations: {error}"),
-                Err(error) => return error,
-            }
-        }
+    pub fn is_listed(&self, slice: SliceIndex) -> bool {
+        !self.listed[slice.0 as usize].is_empty()
     }
 
-    /// Removes the last of `slices` that the `connected` holder has, or else the last one. Staying with a holder
-    /// saves a TLS handshake for each slice, and another wait for one of the holder's reader connections.
-    pub fn take_next_slice(&self, slices: &mut Vec<SliceIndex>, connected: Option<&Endpoint>) -> Option<SliceIndex> {
-        let download = &self.state.lock().download;
-        let holder_index = download.endpoints.iter().position(|endpoint| Some(endpoint) == connected);
-        let position = holder_index.and_then(|index| {
-            slices.iter().rposition(|slice| download.slices[slice.0 as usize].holders.contains(&(index as u32)))
-        });
-        position.map(|position| slices.swap_remove(position)).or_else(|| slices.pop())
+    pub fn record_refusal(&mut self, slice: SliceIndex, holder: HolderIndex, cause: String) {
+        let failure = Failure::extend_series(self.refusals.remove(&(slice, holder)), cause);
+        self.refusals.insert((slice, holder), failure);
     }
 
-    /// Chooses the holder of `slice` that failed least recently, then the `connected` one, and then the one with the
-    /// fewest reads from this process. The caller must call `release_holder`.
-    pub fn acquire_holder(&self, slice: SliceIndex, connected: Option<&Endpoint>) -> Option<Endpoint> {
-        let State { download, usage, .. } = &mut *self.state.lock();
-        let holders = download.slices[slice.0 as usize].holders.iter();
-        let chosen = holders.filter_map(|&index| download.endpoints.get(index as usize)).min_by_key(|&endpoint| {
-            let Usage { active_count, failed_at, .. } = *usage.entry(endpoint.clone()).or_default();
-            let failed_at = failed_at.filter(|time| time.elapsed() < FAILURE_PENALTY);
-            (failed_at, Some(endpoint) != connected, active_count, rand::random::<u32>())
-        });
-        let Some(endpoint) = chosen else {
-            self.refresh_request.notify_one();
-            return None;
+    pub fn clear_refusal(&mut self, slice: SliceIndex, holder: HolderIndex) {
+        self.refusals.remove(&(slice, holder));
+    }
+
+    /// Leaves out the holders that have just refused `slice`.
+    pub fn list_usable(&self, slice: SliceIndex) -> Vec<HolderIndex> {
+        let is_usable = |&holder: &HolderIndex| {
+            self.refusals.get(&(slice, holder)).is_none_or(|failure| failure.last_at.elapsed() >= MAX_BACKOFF)
         };
-        usage.entry(endpoint.clone()).or_default().active_count += 1;
-        Some(endpoint.clone())
+        self.listed[slice.0 as usize].iter().copied().filter(is_usable).collect()
     }
 
-    pub fn release_holder(&self, endpoint: &Endpoint) {
-        self.state.lock().usage.entry(endpoint.clone()).or_default().active_count -= 1;
-    }
-
-    pub fn record_failure(&self, endpoint: &Endpoint) {
-        self.record_rate(endpoint, 0.0);
-        self.demote_holder(endpoint);
-        self.refresh_request.notify_one();
-    }
-
-    /// Makes `endpoint` the last choice for `FAILURE_PENALTY`.
-    pub fn demote_holder(&self, endpoint: &Endpoint) {
-        self.state.lock().usage.entry(endpoint.clone()).or_default().failed_at = Some(Instant::now());
-    }
-
-    pub fn record_rate(&self, endpoint: &Endpoint, rate: f64) {
-        self.state.lock().usage.entry(endpoint.clone()).or_default().rate = Some(rate);
-    }
-
-    /// Returns whether another holder of `slice` is expected to be much faster than the `rate` of `current`.
-    ///
-    /// A holder without a measurement is expected to be like the median of the others, so a slow link at the site
-    /// causes no switch once any second holder is measured.
-    pub fn has_faster_holder(&self, slice: SliceIndex, current: &Endpoint, rate: f64) -> bool {
-        let State { download, usage, .. } = &*self.state.lock();
-        let others = usage.iter().filter(|(endpoint, _)| *endpoint != current);
-        let mut rates: Vec<f64> = others.filter_map(|(_, usage)| usage.rate).filter(|&rate| rate > 0.0).collect();
-        rates.sort_by(f64::total_cmp);
-        let median_rate = rates.get(rates.len() / 2).copied().unwrap_or(f64::INFINITY);
-        let estimate_rate = |endpoint| usage.get(endpoint).and_then(|usage| usage.rate).unwrap_or(median_rate);
-        let holders = download.slices[slice.0 as usize].holders.iter();
-        holders
-            .filter_map(|&index| download.endpoints.get(index as usize))
-            .any(|endpoint| endpoint != current && estimate_rate(endpoint) > MIN_SPEEDUP * rate)
-    }
-
-    /// Sends `request`, on `idle_channel` if that leads to `endpoint`. The reply is the count of payload bytes that
-    /// follow on the returned connection.
-    pub async fn send_request(
-        &self,
-        endpoint: &Endpoint,
-        idle_channel: Option<Channel>,
-        request: &DataRequest,
-    ) -> io::Result<(Channel, Result<u64>)> {
-        let exchange_messages = async |mut channel: Channel| {
-            channel.writer.send_message(request).await?;
-            let reply = channel.reader.read_message(MAX_DATA_MESSAGE_BYTES).await?;
-            Ok((channel, reply))
+    /// Returns the cause once every holder of `slice` has failed for `timeout`.
+    pub fn explain_outage(&self, slice: SliceIndex, timeout: Duration) -> Option<String> {
+        let describe_failure = |&index: &HolderIndex| {
+            let Holder { endpoint, failure, .. } = &self.entries[index];
+            let mut failures = failure.iter().chain(self.refusals.get(&(slice, index)));
+            let failure = failures.find(|failure| failure.last_at - failure.first_at >= timeout)?;
+            Some(format!("{} at {}: {}", endpoint.node, endpoint.address, failure.cause))
         };
-        // The holder may have closed an idle connection, which says nothing about its health.
-        if let Some(channel) = idle_channel.filter(|channel| channel.endpoint == *endpoint)
-            && let Ok(exchanged) = exchange_messages(channel).await
-        {
-            return Ok(exchanged);
-        }
-        let (reader, writer) = self.client.connect_aggregator(endpoint).await?;
-        exchange_messages(Channel { endpoint: endpoint.clone(), reader, writer }).await
+        let causes: Vec<_> = self.listed[slice.0 as usize].iter().map(describe_failure).collect::<Option<_>>()?;
+        (!causes.is_empty()).then(|| causes.join("; "))
     }
 }

@@ -1,37 +1,55 @@
 //! Fetching a committed round: the manifest, then every slice from any holder, each verified with BLAKE3.
 
+pub(crate) mod channel;
+mod decoding;
 mod holders;
-mod read;
+mod local;
+mod rate;
+mod scheduler;
+mod slices;
 mod stream;
 mod transfer;
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, ErrorCode, Result};
-use shardfold_core::geometry::{Geometry, RoundKind, get_length};
+use shardfold_core::geometry::{Geometry, RoundKind};
 use shardfold_core::ids::{RoundId, SliceIndex};
 use shardfold_core::layout::{LaneType, Layout};
 use shardfold_core::protocol::control::{ReaderId, Request, Response, RoundSelector};
+use shardfold_core::protocol::download::DownloadReport;
 use shardfold_core::protocol::view::Download;
 
-use self::holders::Holders;
-use self::transfer::Transfer;
+use self::local::{LocalCopy, open_reference};
+use self::transfer::{Destination, Transfer};
 use crate::client::{Client, expect_response};
 use crate::files::StagedOutput;
-use crate::parallel::{map_parallel, run_blocking};
+use crate::parallel::run_blocking;
 use crate::progress::{Phase, Progress};
-use crate::source::{RangeSink, RangeSource};
-
-const READ_BACK_BYTES: usize = 1 << 20;
+use crate::source::{RangeSink, RangeSource, Update};
 
 #[derive(Clone, Default)]
 pub struct FetchOptions {
-    /// Bytes per second, over all connections.
+    /// Bytes per second after compression, over all connections.
     pub max_rate: Option<u64>,
     pub progress: Progress,
+    /// A result that the reader has. The previous round makes the download smaller, the same round makes it
+    /// unnecessary, and anything else does no harm. The default of `fetch_to_path` is the output that it replaces.
+    pub reference: Option<Update>,
+    pub is_uncompressed: bool,
+}
+
+/// What a fetch has to write.
+struct FetchPlan {
+    geometry: Arc<Geometry>,
+    slices: Vec<SliceIndex>,
+    reference: Option<Arc<dyn RangeSource>>,
+    /// Those of `slices` that the reference already has.
+    current_slices: Vec<SliceIndex>,
 }
 
 /// A committed round.
@@ -74,10 +92,18 @@ impl Client {
         let content_id = Digest::hash_parts(&[&result.download.layout_id.0, &slice_digests.concat()]);
         let (path, layout) = (output.to_owned(), result.layout.clone());
         let staged = Arc::new(run_blocking(move || StagedOutput::open(&path, &layout, content_id)).await?);
-        let mut outcome = self.download_slices(result, staged.clone(), Some(staged.clone()), options).await;
+        let writing = async {
+            let plan = self.plan_fetch(result, options, Some(output)).await?;
+            if options.reference.is_none() && plan.current_slices == plan.slices {
+                return Ok(false);
+            }
+            self.download_slices(result, plan, staged.clone(), Some(staged.clone()), options).await.map(|()| true)
+        };
+        let is_written = writing.await;
         run_blocking(move || {
-            outcome = outcome.and_then(|()| staged.commit());
-            if outcome.as_ref().is_err_and(|error| !error.code.is_retryable()) {
+            let is_current = is_written == Ok(false);
+            let outcome = is_written.and_then(|is_written| if is_written { staged.commit() } else { Ok(()) });
+            if is_current || outcome.as_ref().is_err_and(|error| !error.code.is_retryable()) {
                 staged.discard();
             }
             outcome
@@ -94,7 +120,7 @@ impl Client {
         sink: Arc<dyn RangeSink>,
         options: &FetchOptions,
     ) -> Result<()> {
-        self.download_slices(result, sink, None, options).await?;
+        self.download_slices(result, self.plan_fetch(result, options, None).await?, sink, None, options).await?;
         options.progress.set_phase(Phase::Finished);
         Ok(())
     }
@@ -112,66 +138,83 @@ impl Client {
     }
 
     /// Lets retention delete `round` now. If the call fails, the reader's pin expires by itself.
-    pub(crate) async fn release_download(&self, round: RoundId, reader: ReaderId) {
-        if let Err(error) = self.control.call(&Request::ReleaseDownload { round, reader }, Duration::ZERO).await {
+    pub(crate) async fn release_download(&self, round: RoundId, reader: ReaderId, report: Option<DownloadReport>) {
+        if let Err(error) = self.control.call(&Request::ReleaseDownload { round, reader, report }, Duration::ZERO).await
+        {
             tracing::debug!("cannot release round {round}: {error}");
         }
+    }
+
+    async fn plan_fetch(
+        &self,
+        result: &RoundResult,
+        options: &FetchOptions,
+        output: Option<&Path>,
+    ) -> Result<FetchPlan> {
+        options.progress.set_total_bytes(result.byte_count);
+        let geometry = Arc::new(Geometry::new(&*self.get_vector().await?, result.download.kind));
+        let slices: Vec<_> = geometry.iterate_slices().filter(|&slice| self.is_own_slice(slice)).collect();
+        let (reference, output, layout) =
+            (options.reference.clone(), output.map(Path::to_owned), result.layout.clone());
+        if reference.is_some() || output.is_some() {
+            options.progress.set_phase(Phase::Checking);
+        }
+        let reference = run_blocking(move || match reference {
+            Some(reference) => Ok(open_reference(reference, &layout)
+                .inspect_err(|error| tracing::warn!("downloading without the reference: {error}"))
+                .ok()),
+            None => Ok(output.and_then(|path| open_reference(Update::Path(path), &layout).ok())),
+        });
+        let (reference, mut current_slices) = (reference.await?, Vec::new());
+        if let Some(source) = reference.clone() {
+            let copy = LocalCopy { source, geometry: &geometry, download: &result.download };
+            current_slices = copy.find_current_slices(&slices).await?;
+        }
+        Ok(FetchPlan { geometry, slices, reference, current_slices })
     }
 
     async fn download_slices(
         &self,
         result: &RoundResult,
+        plan: FetchPlan,
         sink: Arc<dyn RangeSink>,
         staged: Option<Arc<StagedOutput>>,
         options: &FetchOptions,
     ) -> Result<()> {
-        options.progress.set_total_bytes(result.byte_count);
-        let geometry = Arc::new(Geometry::new(&*self.get_vector().await?, result.download.kind));
-        let holders = Arc::new(Holders::new(self.clone(), result.download.clone()));
+        let FetchPlan { geometry, mut slices, reference, current_slices } = plan;
+        let (download, mut report) = (&result.download, None);
         let downloading = async {
-            let mut slices: Vec<_> = geometry.iterate_slices().filter(|&slice| self.is_own_slice(slice)).collect();
-            if let Some(staged) = &staged {
-                options.progress.set_phase(Phase::Checking);
-                let intact_slices = find_intact_slices(staged.clone(), geometry.clone(), &result.download).await?;
-                slices.retain(|slice| intact_slices.binary_search(slice).is_err());
+            let open_copy = |source| LocalCopy { source, geometry: &geometry, download };
+            let mut intact_slices = BTreeSet::new();
+            if let Some(source) = reference.clone() {
+                intact_slices.extend(open_copy(source).find_intact_slices(&current_slices, Some(sink.clone())).await?);
             }
+            if let Some(staged) = staged.clone() {
+                let resumable = Vec::from_iter(staged.resumable_slices.iter().copied());
+                intact_slices.extend(open_copy(staged).find_intact_slices(&resumable, None).await?);
+            }
+            slices.retain(|slice| !intact_slices.contains(slice));
             options.progress.set_phase(Phase::Transferring);
-            let transfer = Transfer::new(holders.clone(), geometry.clone(), sink, staged.clone(), options);
+            let destination = Destination { sink, staged, reference };
+            let create_transfer = |download: &Download, slices: &[SliceIndex]| {
+                Transfer::new(self, download, geometry.clone(), slices, destination.clone(), options)
+            };
             #[cfg(feature = "failpoints")]
-            if fail::eval("bug-torn-read", |_| ()).is_some() {
-                return transfer.download_torn(self, slices).await;
+            if let Some(previous) = download.previous.filter(|_| fail::eval("bug-torn-read", |_| ()).is_some()) {
+                // The planted bug: odd slices come from the previous round, and are checked against its manifest.
+                let odd_slices: Vec<_> = slices.extract_if(.., |slice| slice.0 % 2 == 1).collect();
+                let earlier = self.get_download(RoundSelector::Exactly(previous.round), result.reader).await?;
+                create_transfer(&earlier, &odd_slices).download_slices(result.reader).await?;
             }
-            transfer.download_slices(slices).await
+            let transfer = create_transfer(download, &slices);
+            let outcome = transfer.download_slices(result.reader).await;
+            report = Some(transfer.build_report());
+            outcome
         };
-        let outcome = tokio::select! {
-            outcome = downloading => outcome,
-            error = holders.refresh_locations(result.reader) => Err(error),
-        };
-        self.release_download(result.round, result.reader).await;
+        let outcome = downloading.await;
+        self.release_download(result.round, result.reader, report).await;
         outcome
     }
-}
-
-/// Returns the slices of an interrupted fetch whose staged bytes match the manifest, in ascending order.
-async fn find_intact_slices(
-    staged: Arc<StagedOutput>,
-    geometry: Arc<Geometry>,
-    download: &Download,
-) -> Result<Vec<SliceIndex>> {
-    let get_digest = |&slice: &SliceIndex| Some((slice, download.slices.get(slice.0 as usize)?.digest));
-    let candidates = staged.resumable_slices.iter().filter_map(get_digest).collect();
-    let checked = map_parallel(candidates, move |&(slice, expected_digest), worker| {
-        let range = geometry.get_output_range(geometry.get_slice_lanes(slice));
-        let mut hasher = blake3::Hasher::new();
-        for offset in range.clone().step_by(READ_BACK_BYTES) {
-            worker.check_cancellation()?;
-            worker.buffer.resize(get_length(&(offset..range.end)).min(READ_BACK_BYTES), 0);
-            staged.read_range(offset, &mut worker.buffer)?;
-            hasher.update(&worker.buffer);
-        }
-        Ok((Digest::from(hasher.finalize()) == expected_digest).then_some(slice))
-    });
-    Ok(checked.await?.into_iter().flatten().collect())
 }
 
 /// Returns the layout of a result under `--output-dtype f32`.

@@ -1,217 +1,302 @@
-//! Moves slices from their holders to a sink, with failover and verification.
+//! Moves slices from their holders to a sink: starts the streams, verifies, and stays in touch with the leader.
 
+use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rand::seq::SliceRandom;
 use shardfold_core::chain::SumKey;
-use shardfold_core::digest::Digest;
+use shardfold_core::download::order::{Priority, Ticket};
+use shardfold_core::download::tree::locate_blocks;
 use shardfold_core::error::{Error, ErrorCode, Result};
-use shardfold_core::geometry::Geometry;
+use shardfold_core::geometry::{Geometry, get_length};
 use shardfold_core::ids::SliceIndex;
+use shardfold_core::protocol::control::{READER_PIN_MS, ReaderId, Request, Response, RoundSelector};
 use shardfold_core::protocol::data::DataRequest;
-use shardfold_core::protocol::view::Endpoint;
+use shardfold_core::protocol::download::{DownloadReport, ReadRequest};
+use shardfold_core::protocol::view::{Download, Endpoint};
 use shardfold_transport::RateLimiter;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::FetchOptions;
-use super::holders::Holders;
-use super::read::{ReadError, SliceRead};
-use super::stream::Stream;
-use crate::client::sleep_with_jitter;
+use super::decoding::{Decoding, choose_format};
+use super::holders::STALL_TIMEOUT;
+use super::rate::{PeakRate, RecentBytes};
+use super::scheduler::Scheduler;
+use super::slices::{HolderIndex, Piece, Verdict};
+use super::stream::{ReceivedBlocks, run_stream};
+use crate::client::{Client, MAX_DATA_MESSAGE_BYTES};
 use crate::files::StagedOutput;
 use crate::parallel::unwrap_join;
 use crate::progress::Progress;
-use crate::source::RangeSink;
+use crate::source::{RangeSink, RangeSource};
 
-/// How many slices are read at once. An aggregator admits 8 connections from a site, its upload included.
-const MAX_STREAM_COUNT: u64 = 6;
-/// A reader with a rate limit opens one stream for this many bytes per second, since holders have few to give.
-const RATE_PER_STREAM: u64 = 25_000_000;
-/// How long a holder may send nothing. It grows with each failure of a slice, in case all holders are only busy.
-const STALL_TIMEOUT: Duration = Duration::from_secs(4);
-const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(30);
-const BACKOFF_STEP: Duration = Duration::from_millis(25);
-const MAX_BACKOFF: Duration = Duration::from_millis(500);
-/// A holder that takes this long to reply `Overloaded` has queued the connection, which then asks again at once.
-const MIN_QUEUE_DURATION: Duration = Duration::from_millis(900);
-/// A holder whose queue is full has seconds of work, and each attempt costs it a handshake.
-const OVERLOAD_BACKOFF_STEP: Duration = Duration::from_millis(500);
-const MAX_OVERLOAD_BACKOFF: Duration = Duration::from_secs(3);
+const TICK_INTERVAL: Duration = Duration::from_millis(50);
+const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
+const PIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(READER_PIN_MS / 6);
+/// The time between reports doubles between these bounds, because the leader learns most at the start.
+const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(8);
 /// Enough for a corrupt copy, a read that mixed it with a good one, and a repair that is still under way.
 const MAX_MISMATCH_COUNT: u32 = 5;
-/// A copy can be on its way between two reports, so a slice without a holder counts as lost only after this long.
-const LOSS_CONFIRMATION: Duration = Duration::from_secs(2);
+
+/// Where a result goes, and what the reader already has.
+#[derive(Clone)]
+pub(super) struct Destination {
+    pub sink: Arc<dyn RangeSink>,
+    pub staged: Option<Arc<StagedOutput>>,
+    pub reference: Option<Arc<dyn RangeSource>>,
+}
 
 pub(super) struct Transfer {
-    pub holders: Arc<Holders>,
+    pub client: Client,
+    pub scheduler: Mutex<Scheduler>,
     pub sink: Arc<dyn RangeSink>,
+    pub decoding: Decoding,
     pub limiter: RateLimiter,
     pub progress: Progress,
+    download: Download,
     geometry: Arc<Geometry>,
     staged: Option<Arc<StagedOutput>>,
+    ticket: Mutex<Ticket>,
+    needed_bytes: u64,
+    written_bytes: AtomicU64,
+    peak_rate: Mutex<PeakRate>,
+    /// The sources of wrong slices, which have not been asked to check their copies yet.
+    suspects: Mutex<Vec<(Endpoint, SumKey)>>,
+}
+
+fn get_key(download: &Download, slice: SliceIndex) -> SumKey {
+    SumKey { name: download.name, slice }
 }
 
 impl Transfer {
     pub fn new(
-        holders: Arc<Holders>,
+        client: &Client,
+        download: &Download,
         geometry: Arc<Geometry>,
-        sink: Arc<dyn RangeSink>,
-        staged: Option<Arc<StagedOutput>>,
+        slices: &[SliceIndex],
+        destination: Destination,
         options: &FetchOptions,
-    ) -> Self {
-        Self {
-            holders,
-            geometry,
-            sink,
-            staged,
+    ) -> Arc<Self> {
+        let (mut scheduler, mut needed_bytes) = (Scheduler::default(), 0);
+        scheduler.holders.update_locations(download);
+        for &slice in slices {
+            let byte_count = geometry.count_sum_bytes(get_key(download, slice));
+            scheduler.slices.add_slice(slice, byte_count, download.slices[slice.0 as usize].digest);
+            needed_bytes += byte_count;
+        }
+        Arc::new(Self {
+            client: client.clone(),
+            scheduler: scheduler.into(),
+            sink: destination.sink,
+            decoding: Decoding::new(destination.reference.zip(download.previous), options.is_uncompressed),
             limiter: RateLimiter::new(options.max_rate),
             progress: options.progress.clone(),
+            download: download.clone(),
+            geometry,
+            staged: destination.staged,
+            ticket: download.ticket.into(),
+            needed_bytes,
+            written_bytes: AtomicU64::new(0),
+            peak_rate: PeakRate::new().into(),
+            suspects: Mutex::default(),
+        })
+    }
+
+    pub async fn download_slices(self: &Arc<Self>, reader: ReaderId) -> Result<()> {
+        let (mut streams, mut scrubs) = (JoinSet::new(), JoinSet::new());
+        let outcome = tokio::select! {
+            outcome = self.run_streams(&mut streams, &mut scrubs) => outcome,
+            error = self.refresh_locations(reader) => Err(error),
+            never = self.refresh_ticket() => match never {},
+        };
+        streams.shutdown().await;
+        self.start_scrubs(&mut scrubs);
+        scrubs.join_all().await;
+        outcome
+    }
+
+    async fn run_streams(self: &Arc<Self>, streams: &mut JoinSet<Result<()>>, scrubs: &mut JoinSet<()>) -> Result<()> {
+        let (mut recent_bytes, mut wire_bytes) = (RecentBytes::new(), self.progress.get_wire_bytes());
+        let mut review_at = Instant::now();
+        loop {
+            let added_bytes = self.progress.get_wire_bytes() - wire_bytes;
+            wire_bytes += added_bytes;
+            self.peak_rate.lock().add_bytes(added_bytes);
+            self.start_scrubs(scrubs);
+            {
+                let mut scheduler = self.scheduler.lock();
+                if scheduler.slices.is_finished() {
+                    return Ok(());
+                }
+                if Instant::now() >= review_at {
+                    scheduler.review_slices(self.download.name.round, self.client.timeout)?;
+                    scheduler.release_overdue_requests();
+                    review_at = Instant::now() + REVIEW_INTERVAL;
+                }
+                let horizon = scheduler.round_trip + 2 * TICK_INTERVAL;
+                let rate = recent_bytes.add_bytes(added_bytes, horizon) / horizon.as_secs_f64();
+                while let Some((id, holder)) = scheduler.add_stream(rate, self.limiter.get_rate()) {
+                    streams.spawn(run_stream(self.clone(), id, holder));
+                }
+            }
+            tokio::select! {
+                Some(joined) = streams.join_next() => unwrap_join(joined)?,
+                () = sleep(TICK_INTERVAL) => {}
+            }
         }
     }
 
-    /// The order is random, so that the sites of a round spread over the aggregators.
-    pub async fn download_slices(self, mut slices: Vec<SliceIndex>) -> Result<()> {
-        slices.shuffle(&mut rand::rng());
-        let useful_stream_count = self.limiter.get_rate().map_or(u64::MAX, |rate| 1 + rate.div_ceil(RATE_PER_STREAM));
-        let stream_count = slices.len().min(useful_stream_count.min(MAX_STREAM_COUNT) as usize);
-        let shared = Arc::new((self, Mutex::new(slices)));
-        let mut streams = JoinSet::new();
-        for _ in 0..stream_count {
-            let shared = shared.clone();
-            streams.spawn(async move {
-                let (transfer, slices) = &*shared;
-                let mut stream = Stream::new(transfer.sink.clone());
-                let take_slice =
-                    |stream: &Stream| transfer.holders.take_next_slice(&mut slices.lock(), stream.get_holder());
-                while let Some(slice) = take_slice(&stream) {
-                    transfer.download_slice(slice, &mut stream).await?;
+    /// Renews the reader's pin and follows moved slices. Returns only when the round can no longer be read.
+    async fn refresh_locations(&self, reader: ReaderId) -> Error {
+        let (round, mut renewed_at) = (self.download.name.round, Instant::now());
+        loop {
+            sleep(REVIEW_INTERVAL).await;
+            if !std::mem::take(&mut self.scheduler.lock().needs_locations)
+                && renewed_at.elapsed() < PIN_RENEWAL_INTERVAL
+            {
+                continue;
+            }
+            match self.client.get_download(RoundSelector::Exactly(round), reader).await {
+                Ok(download) if download.name == self.download.name => {
+                    self.scheduler.lock().holders.update_locations(&download)
                 }
-                Ok(())
+                Ok(_) => return Error::new(ErrorCode::Expired, format!("round {round} now has another result")),
+                // The holders serve reads without the coordinators.
+                Err(error) if error.code.is_retryable() => tracing::debug!("cannot refresh the locations: {error}"),
+                Err(error) => return error,
+            }
+            renewed_at = Instant::now();
+        }
+    }
+
+    async fn refresh_ticket(&self) -> Infallible {
+        // A rate limit is news for the leader at once.
+        let mut interval = if self.limiter.get_rate().is_some() { Duration::ZERO } else { MIN_REPORT_INTERVAL };
+        loop {
+            sleep(interval).await;
+            interval = (2 * interval).clamp(MIN_REPORT_INTERVAL, MAX_REPORT_INTERVAL);
+            let response =
+                self.client.control.call(&Request::ReportDownload(self.build_report()), Duration::ZERO).await;
+            let mut ticket = self.ticket.lock();
+            // A download stays ahead of those that began in a later epoch or turn.
+            let get_generation = |ticket: &Ticket| (ticket.initial.epoch, ticket.initial.turn);
+            if let Ok(Response::Ticket(issued)) = response
+                && get_generation(&issued) == get_generation(&ticket)
+            {
+                *ticket = issued;
+            }
+        }
+    }
+
+    pub fn build_report(&self) -> DownloadReport {
+        let result_bytes = self.geometry.get_output_range(0..self.geometry.lane_count).end as f64;
+        // The site's ranks download their parts side by side.
+        let own_count = self.geometry.iterate_slices().filter(|&slice| self.client.is_own_slice(slice)).count();
+        let scale_rate =
+            |rate: u64| (rate as f64 * f64::from(self.geometry.slice_count) / own_count.max(1) as f64) as u64;
+        DownloadReport {
+            max_rate: self.limiter.get_rate().map(scale_rate),
+            peak_rate: self.peak_rate.lock().get_rate().map(scale_rate),
+            received_fraction: (self.written_bytes.load(Ordering::Relaxed) as f64 / result_bytes) as f32,
+        }
+    }
+
+    fn start_scrubs(&self, scrubs: &mut JoinSet<()>) {
+        for (endpoint, key) in self.suspects.lock().drain(..) {
+            let client = self.client.clone();
+            scrubs.spawn(async move {
+                let scrubbing = async {
+                    let (mut reader, mut writer) = client.connect_aggregator(&endpoint).await?;
+                    writer.send_message(&DataRequest::Scrub { key }).await?;
+                    reader.read_message::<Result<u64>>(MAX_DATA_MESSAGE_BYTES).await
+                };
+                if !matches!(timeout(STALL_TIMEOUT, scrubbing).await, Ok(Ok(Ok(_)))) {
+                    tracing::debug!("{} did not confirm the scrub of slice {}", endpoint.node, key.slice);
+                }
             });
         }
-        while let Some(joined) = streams.join_next().await {
-            if let Err(error) = unwrap_join(joined) {
-                streams.shutdown().await;
-                return Err(error);
+    }
+
+    pub fn get_received_fraction(&self) -> f64 {
+        (self.written_bytes.load(Ordering::Relaxed) as f64 / self.needed_bytes as f64).min(1.0)
+    }
+
+    pub fn compute_priority(&self) -> Priority {
+        self.ticket.lock().compute_priority(self.get_received_fraction())
+    }
+
+    pub fn count_slice_bytes(&self, slice: SliceIndex) -> u64 {
+        self.geometry.count_sum_bytes(get_key(&self.download, slice))
+    }
+
+    /// Returns the bytes of `blocks` in the result.
+    pub fn locate_blocks(&self, slice: SliceIndex, blocks: Range<u32>) -> Range<u64> {
+        let Range { start, end } = self.geometry.get_output_range(self.geometry.get_slice_lanes(slice));
+        let range = locate_blocks(blocks, end - start);
+        start + range.start..start + range.end
+    }
+
+    /// A slice that failed its verification is read raw, which rules out the codec and the reference.
+    pub fn build_request(&self, piece: &Piece) -> ReadRequest {
+        let get_format = || choose_format(&self.geometry, piece.slice);
+        let compression = self.decoding.choose_compression(piece.slice, get_format).filter(|_| piece.attempt == 0);
+        ReadRequest {
+            key: SumKey { name: self.download.name, slice: piece.slice },
+            blocks: piece.blocks.clone(),
+            compression,
+        }
+    }
+
+    /// Writes the blocks that no other stream has delivered, and verifies the slice if they complete it.
+    pub fn write_blocks(&self, piece: &Piece, holder: HolderIndex, received: &mut ReceivedBlocks) -> Result<()> {
+        let Piece { slice, ref blocks, attempt } = *piece;
+        let runs = self.scheduler.lock().slices.claim_blocks(piece, holder, &received.hashes);
+        let piece_offset = self.locate_blocks(slice, blocks.clone()).start;
+        for run in runs {
+            let range = self.locate_blocks(slice, run.clone());
+            let bytes = &received.get_bytes_mut()[(range.start - piece_offset) as usize..][..get_length(&range)];
+            self.sink.write_range(range.start, bytes)?;
+            self.progress.add_transferred_bytes(bytes.len() as u64);
+            self.written_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+            // The lock keeps the download from finishing before its last slice is recorded.
+            let mut scheduler = self.scheduler.lock();
+            match scheduler.slices.finish_blocks(slice, run.len() as u32) {
+                Verdict::Incomplete => {}
+                Verdict::Verified { suspects } => {
+                    suspects.into_iter().for_each(|holder| self.record_wrong_copy(&mut scheduler, slice, holder));
+                    self.staged.as_ref().map_or(Ok(()), |staged| staged.record_slice(slice))?;
+                }
+                Verdict::Mismatch { source } => {
+                    source.into_iter().for_each(|holder| self.record_wrong_copy(&mut scheduler, slice, holder));
+                    self.check_attempt(slice, attempt)?;
+                }
             }
         }
         Ok(())
     }
 
-    /// The planted bug `bug-torn-read`: odd slices come from the previous kept round, and nothing checks them
-    /// against this round's manifest.
-    #[cfg(feature = "failpoints")]
-    pub async fn download_torn(self, client: &crate::Client, slices: Vec<SliceIndex>) -> Result<()> {
-        use shardfold_core::protocol::control::RoundSelector;
-        let round = self.holders.get_key_and_digest(SliceIndex(0)).0.name.round;
-        for earlier_round in (1..round.0).rev().map(shardfold_core::ids::RoundId) {
-            if let Ok(download) = client.get_download(RoundSelector::Exactly(earlier_round), rand::random()).await {
-                let (odd_slices, even_slices) = slices.into_iter().partition(|slice| slice.0 % 2 == 1);
-                let holders = Arc::new(Holders::new(client.clone(), download));
-                let options = FetchOptions { max_rate: self.limiter.get_rate(), progress: self.progress.clone() };
-                let earlier = Self::new(holders, self.geometry.clone(), self.sink.clone(), None, &options);
-                earlier.download_slices(odd_slices).await?;
-                return self.download_slices(even_slices).await;
-            }
-        }
-        self.download_slices(slices).await
+    fn record_wrong_copy(&self, scheduler: &mut Scheduler, slice: SliceIndex, holder: HolderIndex) {
+        let endpoint = scheduler.holders.entries[holder].endpoint.clone();
+        tracing::warn!(
+            "slice {slice} of round {} from {} does not match its digest",
+            self.download.name.round,
+            endpoint.node
+        );
+        self.suspects.lock().push((endpoint, get_key(&self.download, slice)));
+        scheduler.record_refusal(slice, holder, "its copy does not match the manifest's digest".into());
     }
 
-    async fn download_slice(&self, slice: SliceIndex, stream: &mut Stream) -> Result<()> {
-        let (key, expected_digest) = self.holders.get_key_and_digest(slice);
-        let range = self.geometry.get_output_range(self.geometry.get_slice_lanes(slice));
-        for attempt in 0..MAX_MISMATCH_COUNT {
-            let mut read = SliceRead::new(key, range.clone(), attempt == 0);
-            self.read_with_failover(&mut read, stream).await?;
-            stream.wait_for_write().await?;
-            if Digest::from(read.hasher.finalize()) == expected_digest {
-                return self.staged.as_ref().map_or(Ok(()), |staged| staged.record_slice(slice));
-            }
-            for endpoint in &read.sources {
-                tracing::warn!(
-                    "slice {slice} of round {} from {} does not match its digest",
-                    key.name.round,
-                    endpoint.node
-                );
-                self.holders.record_failure(endpoint);
-                let request = DataRequest::Scrub { key };
-                let scrubbing = self.holders.send_request(endpoint, stream.idle_channel.take(), &request);
-                if !matches!(timeout(STALL_TIMEOUT, scrubbing).await, Ok(Ok((_, Ok(_))))) {
-                    tracing::debug!("{} did not confirm the scrub of slice {slice}", endpoint.node);
-                }
-            }
+    fn check_attempt(&self, slice: SliceIndex, attempt: u32) -> Result<()> {
+        let round = self.download.name.round;
+        if attempt + 1 < MAX_MISMATCH_COUNT {
+            return Ok(());
         }
-        let message = format!("no copy of slice {slice} of round {} matches the manifest's digest", key.name.round);
+        let message = format!("no copy of slice {slice} of round {round} matches the manifest's digest");
         Err(Error::new(ErrorCode::Unavailable, message))
-    }
-
-    /// Acquires a holder of the slice, or fails if the leader keeps listing none.
-    async fn wait_for_holder(&self, key: SumKey, stream: &mut Stream) -> Result<Endpoint> {
-        let started_at = Instant::now();
-        loop {
-            if let Some(endpoint) = self.holders.acquire_holder(key.slice, stream.get_holder()) {
-                return Ok(endpoint);
-            }
-            if started_at.elapsed() >= LOSS_CONFIRMATION {
-                let message = format!(
-                    "slice {} of round {} is lost, because every aggregator that held it was removed; fetch another \
-                     round, or have the operator `model publish` a site's copy",
-                    key.slice, key.name.round
-                );
-                return Err(Error::new(ErrorCode::DataLost, message));
-            }
-            sleep_with_jitter(MAX_BACKOFF).await;
-        }
-    }
-
-    /// Completes `read`. After a failure the next holder continues at the same offset.
-    async fn read_with_failover(&self, read: &mut SliceRead, stream: &mut Stream) -> Result<()> {
-        let (mut failure_count, mut overload_count, mut first_failure_at) = (0, 0, None);
-        loop {
-            let endpoint = self.wait_for_holder(read.key, stream).await?;
-            let start_count = read.hasher.count();
-            let stall_timeout = (STALL_TIMEOUT * (1 + failure_count / 2)).min(MAX_STALL_TIMEOUT);
-            let requested_at = Instant::now();
-            let outcome = self.read_from_holder(&endpoint, read, stream, stall_timeout).await;
-            self.holders.release_holder(&endpoint);
-            if read.hasher.count() > start_count {
-                read.sources.push(endpoint.clone());
-                (failure_count, first_failure_at) = (0, None);
-            }
-            let error = match outcome {
-                Ok(()) => return Ok(()),
-                Err(ReadError::Sink(error)) => return Err(error),
-                Err(ReadError::Slow) => {
-                    self.holders.demote_holder(&endpoint);
-                    continue;
-                }
-                // Waiting behind other readers is no failure, however long it takes.
-                Err(ReadError::Refused(error)) if error.code == ErrorCode::Overloaded => {
-                    self.holders.record_rate(&endpoint, 0.0);
-                    (overload_count, first_failure_at) = (overload_count + 1, None);
-                    if requested_at.elapsed() < MIN_QUEUE_DURATION {
-                        stream.idle_channel = None;
-                        sleep_with_jitter((OVERLOAD_BACKOFF_STEP * overload_count).min(MAX_OVERLOAD_BACKOFF)).await;
-                    }
-                    continue;
-                }
-                Err(ReadError::Refused(error)) => error.to_string(),
-                Err(ReadError::Holder(error)) => error.to_string(),
-            };
-            let cause = format!("{} at {}: {error}", endpoint.node, endpoint.address);
-            self.holders.record_failure(&endpoint);
-            let message = format!("cannot read slice {} of round {}: {cause}", read.key.slice, read.key.name.round);
-            tracing::debug!("{message}");
-            // Whatever the timeout, both holders get an attempt.
-            let failing_for = first_failure_at.get_or_insert_with(Instant::now).elapsed();
-            if failing_for >= self.holders.client.timeout && failure_count > 0 {
-                return Err(Error::new(ErrorCode::Unavailable, message));
-            }
-            sleep_with_jitter((BACKOFF_STEP * failure_count).min(MAX_BACKOFF)).await;
-            failure_count += 1;
-        }
     }
 }

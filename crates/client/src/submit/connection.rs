@@ -16,6 +16,7 @@ use shardfold_transport::{FrameReader, FrameWriter};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 
+use super::prepare::count_update_bytes;
 use super::session::Session;
 use crate::client::{MAX_DATA_MESSAGE_BYTES, choose_chunk_bytes, sleep_with_jitter};
 use crate::parallel::run_blocking;
@@ -113,10 +114,14 @@ pub(super) async fn serve_target(session: Arc<Session>, endpoint: Endpoint, live
 }
 
 async fn open_upload(session: &Session, endpoint: &Endpoint) -> ConnectionResult<(FrameReader, FrameWriter)> {
-    let (mut reader, mut writer) = session.client.connect_aggregator(endpoint).await?;
-    writer.send_message(&DataRequest::Upload { round: session.round }).await?;
-    read_message::<Result<u64, Error>>(&mut reader).await?.map_err(Disconnect::Refused)?;
-    Ok((reader, writer))
+    let (request, target_count) =
+        (DataRequest::Upload { round: session.round }, session.target_count.load(Ordering::Relaxed));
+    let (byte_count, max_rate) = (count_update_bytes(&session.update.geometry), session.limiter.get_rate());
+    session
+        .client
+        .open_striped_stream(endpoint, &request, target_count, byte_count, max_rate)
+        .await?
+        .map_err(Disconnect::Refused)
 }
 
 async fn serve_connection(session: &Session, endpoint: &Endpoint, liveness: &Liveness) -> ConnectionResult<Infallible> {

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -41,6 +41,8 @@ pub(super) struct Session {
     pub options: SubmitOptions,
     pub limiter: RateLimiter,
     pub handshake_permits: Semaphore,
+    /// The most aggregators that the site has been told to connect to at once.
+    pub target_count: AtomicUsize,
     bytes_sent: AtomicU64,
 }
 
@@ -66,6 +68,7 @@ pub(super) async fn run_session(
         options: options.clone(),
         limiter: RateLimiter::new(options.max_rate),
         handshake_permits: Semaphore::new(MAX_HANDSHAKE_COUNT),
+        target_count: AtomicUsize::new(0),
         bytes_sent: AtomicU64::new(0),
     });
     session.send_offer(leader_wait).await?;
@@ -111,6 +114,7 @@ async fn follow_outcome(
             }
         }
         let endpoints: HashSet<_> = view.targets.into_iter().collect();
+        session.target_count.fetch_max(endpoints.len(), Ordering::Relaxed);
         let mut targets = targets.lock();
         targets.retain(|endpoint, _| endpoints.contains(endpoint));
         for endpoint in endpoints {

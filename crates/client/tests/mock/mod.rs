@@ -10,6 +10,7 @@ use shardfold_client::RangeSource;
 use shardfold_config::Profile;
 use shardfold_core::chain::{Offer, SumKind, SumName};
 use shardfold_core::digest::{Digest, SliceChecksum};
+use shardfold_core::download::tree::locate_blocks;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::geometry::{Geometry, RoundKind, VectorSpec, get_length};
 use shardfold_core::identity::Identity;
@@ -17,6 +18,7 @@ use shardfold_core::ids::{RoundId, SiteId, SliceIndex};
 use shardfold_core::layout::Layout;
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::data::{DataRequest, UploadCommand, UploadReply};
+use shardfold_core::protocol::download::{BlockHeader, ReadCommand, ReadReply};
 use shardfold_core::protocol::report::SiteReport;
 use shardfold_core::protocol::view::*;
 use shardfold_transport::pki::CertificateAuthority;
@@ -25,7 +27,6 @@ use tokio::time::sleep;
 
 const SITE: SiteId = SiteId(1);
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
-const READ_CHUNK_BYTES: usize = 256 << 10;
 
 /// How one aggregator behaves.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -36,7 +37,7 @@ pub enum Fault {
     Silent,
     /// Refuses every request as overloaded.
     Overloaded,
-    /// Closes each connection after one slice of an upload, or one chunk of a read.
+    /// Closes each connection after one slice of an upload, or one block of a read.
     Disconnecting,
     /// Flips a bit of each read.
     Corrupt,
@@ -94,6 +95,8 @@ impl MockCluster {
             kind: RoundKind::Average,
             layout_id: vector.layout_id,
             accepted: Vec::new(),
+            previous: None,
+            ticket: Default::default(),
             endpoints: (0..).zip(names).map(|(index, node)| Endpoint { node, address: get_address(index) }).collect(),
             slices: geometry.iterate_slices().map(locate_slice).collect(),
         };
@@ -180,7 +183,6 @@ impl MockCluster {
     }
 
     async fn serve_data(&self, index: usize, mut reader: FrameReader, mut writer: FrameWriter) -> io::Result<()> {
-        let mut chunk = Vec::new();
         loop {
             let request = reader.read_message(MAX_MESSAGE_BYTES).await?;
             let fault = self.state.lock().faults[index];
@@ -190,29 +192,40 @@ impl MockCluster {
                     writer.send_message(&Result::<u64>::Err(Error::new(ErrorCode::Overloaded, "busy"))).await?;
                 }
                 DataRequest::Upload { .. } => return self.receive_upload(index, fault, reader, writer).await,
-                DataRequest::Read { key, offset } => {
-                    let range = self.geometry.get_output_range(self.geometry.get_slice_lanes(key.slice));
-                    writer.send_message(&Result::Ok(range.end - range.start - offset)).await?;
-                    for start in (range.start + offset..range.end).step_by(READ_CHUNK_BYTES) {
-                        chunk.resize(get_length(&(start..range.end)).min(READ_CHUNK_BYTES), 0);
-                        self.result.read_range(start, &mut chunk).unwrap();
-                        chunk[0] ^= u8::from(fault == Fault::Corrupt);
-                        if fault == Fault::Trickling {
-                            for piece in chunk.chunks(10) {
-                                writer.write_payload(piece).await?;
-                                sleep(Duration::from_millis(100)).await;
-                            }
-                        } else {
-                            writer.write_payload(&chunk).await?;
-                        }
-                        if fault == Fault::Disconnecting {
-                            return Ok(());
-                        }
-                    }
-                }
+                DataRequest::Download(_) => return self.serve_download(fault, reader, writer).await,
                 _ => {
                     self.state.lock().scrubbed_aggregators.insert(index);
                     writer.send_message(&Result::Ok(0u64)).await?;
+                }
+            }
+        }
+    }
+
+    async fn serve_download(&self, fault: Fault, mut reader: FrameReader, mut writer: FrameWriter) -> io::Result<()> {
+        writer.send_message(&Result::Ok(0u64)).await?;
+        let mut bytes = Vec::new();
+        loop {
+            let ReadCommand::Read(request) = reader.read_message(MAX_MESSAGE_BYTES).await? else { continue };
+            let slice = self.geometry.get_output_range(self.geometry.get_slice_lanes(request.key.slice));
+            for block in request.blocks {
+                let range = locate_blocks(block..block + 1, slice.end - slice.start);
+                bytes.resize(get_length(&range), 0);
+                self.result.read_range(slice.start + range.start, &mut bytes).unwrap();
+                bytes[0] ^= u8::from(fault == Fault::Corrupt);
+                writer.queue_message(&ReadReply::Block(BlockHeader::from_raw_length(bytes.len())))?;
+                if fault == Fault::Trickling {
+                    for piece in bytes.chunks(10) {
+                        writer.write_payload(piece).await?;
+                        sleep(Duration::from_millis(100)).await;
+                    }
+                } else {
+                    writer.write_payload(&bytes).await?;
+                }
+                if fault == Fault::Disconnecting {
+                    // Closing with unread requests would discard the block.
+                    drop(writer);
+                    while reader.read_message::<ReadCommand>(MAX_MESSAGE_BYTES).await.is_ok() {}
+                    return Ok(());
                 }
             }
         }

@@ -41,6 +41,7 @@ pub(super) fn authorize_request(state: &ClusterState, identity: &Identity, reque
         | Request::ListRounds
         | Request::ListRoundsBefore { .. }
         | Request::GetDownload { .. }
+        | Request::ReportDownload(_)
         | Request::ReleaseDownload { .. } => matches!(identity, Identity::Operator | Identity::Site { .. }),
         Request::FailStep { .. } | Request::Register { .. } => matches!(identity, Identity::Aggregator(_)),
         Request::Report(report) => is_aggregator(&report.holder.node),

@@ -10,6 +10,7 @@ mod capacity;
 mod clock;
 mod cold;
 mod copies;
+mod download_order;
 mod explain;
 mod leases;
 mod live;
@@ -32,6 +33,7 @@ use aggregators::Aggregators;
 use clock::Clock;
 use cold::ColdMonitor;
 use copies::Replication;
+use download_order::DownloadOrder;
 pub use leases::compute_site_poll_ms;
 use live::LiveState;
 use placement::PlacementTimers;
@@ -123,6 +125,7 @@ pub struct Leader {
     replication: Replication,
     cold: ColdMonitor,
     reader_pins: ReaderPins,
+    download_order: DownloadOrder,
     explanations: BTreeMap<RoundId, Explanation>,
     coordinator_states: BTreeMap<NodeName, NodeState>,
     proposals_in_flight: BTreeSet<ProposalId>,
@@ -149,6 +152,7 @@ impl Leader {
             replication: Replication::default(),
             cold: ColdMonitor::default(),
             reader_pins: ReaderPins::new(state),
+            download_order: DownloadOrder::default(),
             explanations: BTreeMap::new(),
             coordinator_states: BTreeMap::new(),
             proposals_in_flight: BTreeSet::new(),

@@ -22,6 +22,7 @@ pub fn is_linearizable(request: &Request) -> bool {
     !matches!(
         request,
         Request::PollSite { known_serial: 1.., .. }
+            | Request::ReportDownload(_)
             | Request::ReleaseDownload { .. }
             | Request::Register { .. }
             | Request::Report(_)
@@ -198,7 +199,12 @@ impl Leader {
             Request::GetDownload { selector, reader } => {
                 self.handle_download(state, identity, *selector, *reader, may_wait)?
             }
-            Request::ReleaseDownload { round, reader } => {
+            Request::ReportDownload(report) => {
+                self.download_order.record_report(identity, report, false);
+                respond(Response::Ticket(self.issue_ticket(state, identity)))
+            }
+            Request::ReleaseDownload { round, reader, report } => {
+                report.iter().for_each(|report| self.download_order.record_report(identity, report, true));
                 self.reader_pins.release_round(*round, identity, *reader);
                 respond(Response::Done)
             }
@@ -295,6 +301,7 @@ impl Leader {
         let round = &*state.load_round(id)?;
         let site = get_participant(round, identity)?;
         if let Some(live) = self.live.as_mut().filter(|_| round.get_site_outcome(site) == SiteOutcome::Uploading) {
+            self.download_order.record_upload(site, id, report.bytes_sent, self.clock.get_now());
             live.sites.record_heartbeat(site, report, &self.aggregators, self.clock.get_now());
             // A new leader learns the windows from the first reports. Replying earlier would disconnect the site.
             if may_wait && known_serial != 0 && live.is_inherited {

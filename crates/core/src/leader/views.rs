@@ -107,7 +107,12 @@ impl Leader {
         SiteView { serial, outcome, targets }
     }
 
-    pub(super) fn build_download(&self, state: &ClusterState, round: &Round, reader: &Identity) -> Result<Download> {
+    pub(super) fn build_download(
+        &mut self,
+        state: &ClusterState,
+        round: &Round,
+        reader: &Identity,
+    ) -> Result<Download> {
         let id = round.shape.round;
         // Aggregators serve a sum only by its name, which hashes the other sites' offers and so cannot be guessed.
         if !round.is_readable_by(reader) {
@@ -155,7 +160,12 @@ impl Leader {
             accepted.extend(members.map(|(&site, member)| (site, member.offer)));
         }
         let layout_id = state.get_model().vector.layout_id;
+        let mut earlier =
+            state.iterate_kept_rounds().filter(|(kept, _)| kept.shape.round < id && kept.is_readable_by(reader));
+        let (previous, ticket) = (earlier.next_back().map(|(_, kept)| kept.name), self.issue_ticket(state, reader));
         Ok(Download {
+            previous,
+            ticket,
             name: manifest.name,
             kind: round.shape.kind,
             layout_id,

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::assignment::{Assignment, AssignmentCursor};
+use super::download::DownloadReport;
 use super::metadata::{
     BackupCursor, BackupRecord, MetadataChunk, MetadataHead, MetadataPart, Position, RecoveryOptions, Witness,
 };
@@ -15,6 +16,7 @@ use super::report::{AggregatorReport, SiteReport};
 use super::view::{ClusterStatus, Download, Explanation, NodeStatus, RoundSummary, RoundView, SiteInfo, SiteView};
 use crate::chain::{Offer, SumName};
 use crate::digest::Digest;
+use crate::download::order::Ticket;
 use crate::error::Error;
 use crate::geometry::VectorSpec;
 use crate::identity::Identity;
@@ -58,7 +60,9 @@ pub enum Request {
     /// Replies `Download`, or `Pending` for `After`. It delays the round's deletion for `READER_PIN_MS`.
     GetDownload { selector: RoundSelector, reader: ReaderId },
     /// Ends the delay that the `GetDownload` of this identity and `reader` caused. Replies `Done`.
-    ReleaseDownload { round: RoundId, reader: ReaderId },
+    ReleaseDownload { round: RoundId, reader: ReaderId, report: Option<DownloadReport> },
+    /// A running download's rates. Replies `Ticket`.
+    ReportDownload(DownloadReport),
 
     // Without a client certificate.
     /// Replies `Certificate`.
@@ -151,6 +155,7 @@ pub enum Response {
     Round(RoundView),
     Rounds(Vec<RoundSummary>),
     Download(Download),
+    Ticket(Ticket),
     Explanation(Explanation),
     Sites(Vec<SiteInfo>),
     Nodes(Vec<NodeStatus>),

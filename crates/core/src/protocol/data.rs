@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::download::DownloadRequest;
 use super::metadata::MetadataPart;
 use crate::chain::SumKey;
 use crate::digest::SliceProof;
@@ -13,15 +14,17 @@ pub const PUBLISHER_SITE: SiteId = SiteId(0);
 /// An aggregator sends a message on each upload connection at least this often.
 pub const PING_INTERVAL_MS: u64 = 1000;
 
-/// What the dialing side asks for. The reply is a `Result<u64>`. A connection has one `Upload`, one `Stage`, one
-/// `Copy`, or any of the others.
+/// What the dialing side asks for. The reply is a `Result<u64>`. A connection has one request, which `Stripe` may precede.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DataRequest {
     /// After `Ok(0)` the connection carries `UploadCommand` and `UploadReply`. A retryable error asks for a backoff.
     Upload { round: RoundId },
-    /// After `Ok(n)` come the sum's `n` content bytes from `offset` to its end. The reader verifies them.
-    /// After `Overloaded`, repeating the request on the same connection keeps its position in the holder's queue.
-    Read { key: SumKey, offset: u64 },
+    /// Asks for up to `count` further connections to carry what follows the next request. The reply is how many may `Join`.
+    Stripe { stream: u64, count: u32 },
+    /// After `Ok(0)` the connection carries segments of that stream.
+    Join { stream: u64 },
+    /// After `Ok(0)` the connection carries `ReadReply`. A `ReadCommand` need not wait for it.
+    Download(DownloadRequest),
     /// The reader's digest check failed, so the holder verifies its copy now. The reply is `Ok(0)`.
     Scrub { key: SumKey },
     /// The reply is `Ok(0)`.

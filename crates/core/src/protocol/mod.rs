@@ -8,6 +8,7 @@
 pub mod assignment;
 pub mod control;
 pub mod data;
+pub mod download;
 pub mod hello;
 pub mod metadata;
 pub mod records;

@@ -78,6 +78,8 @@ pub struct Resources {
     pub ingress_rate: f64,
     /// The highest sustained `ingress_rate` seen recently.
     pub ingress_capacity: f64,
+    /// The configured or measured bytes per second to readers, or 0.
+    pub egress_capacity: f64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

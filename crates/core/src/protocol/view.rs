@@ -8,6 +8,7 @@ use super::control::Schedule;
 use super::report::{PassProgress, Resources, TimeBreakdown};
 use crate::chain::{Offer, SumName};
 use crate::digest::Digest;
+use crate::download::order::Ticket;
 use crate::error::{Error, ErrorCode};
 use crate::geometry::RoundKind;
 use crate::ids::{NodeName, RoundId, SiteId, SliceIndex, UnixMillis};
@@ -106,6 +107,9 @@ pub struct Download {
     pub accepted: Vec<(SiteId, Offer)>,
     pub endpoints: Vec<Endpoint>,
     pub slices: Vec<SliceLocation>,
+    /// The last earlier result that the caller may read, which holders can compress against.
+    pub previous: Option<SumName>,
+    pub ticket: Ticket,
     /// `None` unless the caller is an operator.
     pub step: Option<Arc<Step>>,
     /// The optimizer state. Empty unless the caller is an operator.

@@ -82,6 +82,12 @@ pub struct FetchArguments {
     /// Wait until a round above this one is committed, and download the latest
     #[arg(long, value_name = "N")]
     after: Option<RoundId>,
+    /// A copy of the previous round, which makes the download smaller [default: OUTPUT, if it exists]
+    #[arg(long, value_name = "PATH")]
+    reference: Option<PathBuf>,
+    /// Download the bytes as they are
+    #[arg(long)]
+    no_compression: bool,
     #[command(flatten)]
     transfer: TransferArguments,
 }
@@ -170,14 +176,19 @@ fn print_receipt(receipt: &Receipt, subject: &str, context: &Context) -> Command
 }
 
 pub async fn fetch_round(arguments: FetchArguments, context: &Context) -> CommandResult {
-    let FetchArguments { output, round, after, transfer } = arguments;
+    let FetchArguments { output, round, after, reference, no_compression, transfer } = arguments;
     let selector = round.map(RoundSelector::Exactly).or(after.map(RoundSelector::After));
     let client = context.create_client()?;
     if after.is_some() {
         client.check_output(&output).await?;
     }
     let result = client.find_result(selector.unwrap_or(RoundSelector::Latest)).await?;
-    let options = FetchOptions { max_rate: transfer.max_rate, ..Default::default() };
+    let options = FetchOptions {
+        max_rate: transfer.max_rate,
+        reference: reference.map(Update::Path),
+        is_uncompressed: no_compression,
+        ..Default::default()
+    };
     let started_at = Instant::now();
     let download = client.fetch_to_path(&result, &output, &options);
     transfer.show_progress(context, "bytes_received", &options.progress, download).await?;
@@ -185,6 +196,7 @@ pub async fn fetch_round(arguments: FetchArguments, context: &Context) -> Comman
     let value = json!({
         "round": result.round, "output": path, "result_bytes": result.byte_count,
         "bytes_received": options.progress.get_transferred_bytes(), "seconds": elapsed.as_secs_f64(),
+        "wire_bytes": options.progress.get_wire_bytes(),
     });
     let (size, duration) = (format_size(result.byte_count), format_millis(elapsed.as_millis() as u64));
     let text = format!("Fetched round {} to {}: {size} in {duration}.", result.round, sanitize_text(&path));

@@ -124,7 +124,7 @@ fn keep_old_round_until_every_reader_of_a_site_releases_it() {
     }
     harness.run_round();
     for (reader, kept_count) in [(0, 2), (1, 1)] {
-        harness.call(&identity, Request::ReleaseDownload { round: RoundId(1), reader });
+        harness.call(&identity, Request::ReleaseDownload { round: RoundId(1), reader, report: None });
         harness.run_for(REPORT_INTERVAL_MS);
         assert_eq!(harness.fixture.state.list_kept_results().len(), kept_count);
     }
@@ -140,7 +140,7 @@ fn keep_old_round_while_a_reader_pins_it() {
     }
     harness.run_round();
     assert_eq!(harness.fixture.state.list_kept_results().len(), 3);
-    harness.call(&get_site_identity(2), Request::ReleaseDownload { round: RoundId(2), reader: 0 });
+    harness.call(&get_site_identity(2), Request::ReleaseDownload { round: RoundId(2), reader: 0, report: None });
     harness.run_for(REPORT_INTERVAL_MS);
     assert_eq!(harness.fixture.state.list_kept_results().len(), 2);
     harness.run_for(READER_PIN_MS);

@@ -1,0 +1,131 @@
+//! Finds an aggregator's egress capacity, and paces downloads just below it.
+//!
+//! Priorities decide only where bytes queue. Without a pace they queue in the network, where TCP shares the link
+//! equally. A limit that is too high costs only the order. One that is too low costs throughput, so it is probed
+//! regularly, and lifted when readers arrive that it was not measured with. See journal/download-order.md.
+
+const PACE_GAIN: f64 = 0.98;
+const PROBE_GAIN: f64 = 1.25;
+/// Two rates, or two reader counts, within this factor of each other count as equal.
+const TOLERANCE: f64 = 1.08;
+/// The windows between probes double between these bounds while probes confirm the limit.
+const MIN_HOLD_COUNT: u32 = 2;
+const MAX_HOLD_COUNT: u32 = 16;
+
+/// The measurements of a few round trips.
+#[derive(Clone, Copy, Debug)]
+pub struct Window {
+    /// Bytes per second.
+    pub rate: f64,
+    /// The connected identities.
+    pub reader_count: usize,
+    /// The fraction of the connections that wait for their turn.
+    pub waiting_fraction: f64,
+}
+
+#[derive(Debug, Default)]
+pub struct Pacer {
+    limit: Option<Limit>,
+    /// The last limit that a probe could not exceed although most connections were waiting.
+    confirmed_rate: Option<f64>,
+    previous_rate: f64,
+    peak_rate: f64,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Limit {
+    rate: f64,
+    /// The fewest readers since the rate was measured.
+    reader_count: usize,
+    hold_count: u32,
+    /// The window at 0 is a probe.
+    remaining_count: u32,
+}
+
+impl Pacer {
+    /// Returns the bytes per second for the next window. `None` is no limit.
+    pub fn get_pace(&self) -> Option<f64> {
+        self.limit.map(|limit| limit.rate * if limit.remaining_count == 0 { PROBE_GAIN } else { PACE_GAIN })
+    }
+
+    /// Returns the best estimate of the link's bytes per second, or 0.
+    pub fn get_capacity(&self) -> f64 {
+        self.confirmed_rate.unwrap_or(self.peak_rate)
+    }
+
+    pub fn handle_window(&mut self, window: Window) {
+        let Window { rate, reader_count, waiting_fraction } = window;
+        let previous_rate = std::mem::replace(&mut self.previous_rate, rate);
+        let (low_rate, high_rate) = (rate.min(previous_rate), rate.max(previous_rate));
+        self.peak_rate = self.peak_rate.max(low_rate);
+        self.confirmed_rate.take_if(|confirmed| rate > TOLERANCE * *confirmed);
+        let hold_rate = |rate, hold_count| Limit { rate, reader_count, hold_count, remaining_count: hold_count };
+        self.limit = match self.limit {
+            limit if reader_count < 2 || limit.is_some_and(|limit| self.is_outdated(limit, reader_count)) => {
+                self.confirmed_rate.filter(|_| reader_count != 1).map(|rate| hold_rate(rate, MIN_HOLD_COUNT))
+            }
+            Some(limit) if limit.remaining_count == 0 && rate > TOLERANCE * limit.rate => None,
+            Some(limit) if limit.remaining_count == 0 && waiting_fraction >= 0.5 => {
+                self.confirmed_rate = Some(high_rate);
+                Some(hold_rate(high_rate, (2 * limit.hold_count).min(MAX_HOLD_COUNT)))
+            }
+            Some(limit) if limit.remaining_count == 0 => Some(hold_rate(high_rate, MIN_HOLD_COUNT)),
+            Some(limit) if rate * TOLERANCE >= limit.rate => Some(Limit {
+                reader_count: limit.reader_count.min(reader_count),
+                remaining_count: limit.remaining_count - 1,
+                ..limit
+            }),
+            _ if high_rate < TOLERANCE * low_rate => Some(hold_rate(high_rate, MIN_HOLD_COUNT)),
+            limit => limit,
+        };
+    }
+
+    fn is_outdated(&self, limit: Limit, reader_count: usize) -> bool {
+        let is_confirmed = self.confirmed_rate.is_some_and(|confirmed| limit.rate * TOLERANCE >= confirmed);
+        !is_confirmed && reader_count as f64 > TOLERANCE * limit.reader_count as f64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs `window_count` windows with readers that can take 1 byte per second each, and returns each window's rate.
+    fn run_windows(pacer: &mut Pacer, capacity: f64, reader_count: usize, window_count: usize) -> Vec<f64> {
+        let run_window = |_| {
+            let offered_rate = pacer.get_pace().unwrap_or(f64::MAX).min(reader_count as f64);
+            let waiting_fraction = 1.0 - offered_rate / reader_count.max(1) as f64;
+            pacer.handle_window(Window { rate: offered_rate.min(capacity), reader_count, waiting_fraction });
+            offered_rate.min(capacity)
+        };
+        (0..window_count).map(run_window).collect()
+    }
+
+    #[test]
+    fn pace_just_below_a_saturated_link_and_remember_it() {
+        let mut pacer = Pacer::default();
+        let rates = run_windows(&mut pacer, 100.0, 600, 100);
+        assert!(rates.iter().all(|&rate| rate >= 98.0) && rates.iter().filter(|&&rate| rate < 100.0).count() > 85);
+        run_windows(&mut pacer, 100.0, 5, 20);
+        run_windows(&mut pacer, 100.0, 0, 20);
+        assert_eq!((pacer.get_pace(), pacer.get_capacity()), (Some(98.0), 100.0));
+    }
+
+    #[test]
+    fn lift_the_limit_of_a_few_slow_readers_when_more_arrive() {
+        for window_count in 10..14 {
+            let mut pacer = Pacer::default();
+            run_windows(&mut pacer, 100.0, 3, window_count);
+            assert_eq!(run_windows(&mut pacer, 100.0, 600, 2)[1], 100.0);
+        }
+    }
+
+    #[test]
+    fn follow_a_capacity_that_changes() {
+        let mut pacer = Pacer::default();
+        for capacity in [100.0, 250.0, 40.0] {
+            run_windows(&mut pacer, capacity, 600, 25);
+            assert_eq!(pacer.get_capacity(), capacity);
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! Remembers the sites' rates, and issues the tickets of `download::order`.
+
+use std::collections::HashMap;
+
+use super::Leader;
+use crate::cluster::ClusterState;
+use crate::download::order::{Priority, SiteRates, Ticket, plan_downloads};
+use crate::geometry::RoundKind;
+use crate::identity::Identity;
+use crate::ids::{RoundId, SiteId};
+use crate::protocol::download::DownloadReport;
+
+/// How long a plan is reused. Making one sorts all sites.
+const PLAN_LIFETIME_MS: u64 = 100;
+/// The shortest interval between two heartbeats that gives an upload rate.
+const MIN_UPLOAD_SAMPLE_MS: u64 = 900;
+
+#[derive(Default)]
+pub(super) struct DownloadOrder {
+    sites: HashMap<SiteId, SiteHistory>,
+    /// The highest rate of a running download in this epoch, which stands in until a download has finished.
+    running_rate: Option<u64>,
+    epoch: RoundId,
+    /// How many results each identity has downloaded in this epoch.
+    received_counts: HashMap<Identity, f32>,
+    tickets: HashMap<SiteId, Ticket>,
+    expires_at: u64,
+}
+
+#[derive(Default)]
+struct SiteHistory {
+    rates: SiteRates,
+    /// The round, the time and the sent bytes of a heartbeat.
+    upload_sample: (RoundId, u64, u64),
+    /// The round in which `rates.upload` was measured.
+    upload_round: RoundId,
+}
+
+impl DownloadOrder {
+    pub fn record_report(&mut self, identity: &Identity, report: &DownloadReport, is_final: bool) {
+        if is_final {
+            *self.received_counts.entry(identity.clone()).or_default() += report.received_fraction.clamp(0.0, 1.0);
+        }
+        if let Identity::Site { site, .. } = identity {
+            self.running_rate = self.running_rate.max(report.peak_rate);
+            // A download that still waits for its turn has not shown its rate.
+            let rate = report.peak_rate.filter(|_| is_final).map(|rate| rate as f64);
+            let known_rate = &mut self.sites.entry(*site).or_default().rates.download;
+            let rates = [rate.or(*known_rate), report.max_rate.map(|rate| rate as f64)];
+            *known_rate = rates.into_iter().flatten().reduce(f64::min);
+        }
+    }
+
+    /// Keeps the highest rate between two heartbeats of the site's latest upload.
+    pub fn record_upload(&mut self, site: SiteId, round: RoundId, sent_bytes: u64, now: u64) {
+        let history = self.sites.entry(site).or_default();
+        let (sampled_round, sampled_at, sampled_bytes) = history.upload_sample;
+        // An interval in which the upload began would understate the rate.
+        if sampled_round == round && (1..sent_bytes).contains(&sampled_bytes) {
+            if now - sampled_at < MIN_UPLOAD_SAMPLE_MS {
+                return;
+            }
+            let rate = (sent_bytes - sampled_bytes) as f64 * 1000.0 / (now - sampled_at) as f64;
+            let peak_rate = history.rates.upload.filter(|_| history.upload_round == round).unwrap_or(0.0);
+            (history.rates.upload, history.upload_round) = (Some(rate.max(peak_rate)), round);
+        }
+        history.upload_sample = (round, now, sent_bytes);
+    }
+}
+
+/// Returns the groups of the live round, or else of the round that the next one most likely resembles.
+fn list_groups(state: &ClusterState) -> Vec<Vec<SiteId>> {
+    let Some(round) = state.get_round(state.last_round).ok().filter(|round| round.shape.kind == RoundKind::Average)
+    else {
+        return state.sites.keys().map(|&site| vec![site]).collect();
+    };
+    let groups = round.invited.chunk_by(|&left, &right| round.get_group_index(left) == round.get_group_index(right));
+    groups.map(Vec::from).collect()
+}
+
+impl Leader {
+    pub(super) fn issue_ticket(&mut self, state: &ClusterState, identity: &Identity) -> Ticket {
+        let (order, now) = (&mut self.download_order, self.clock.get_now());
+        let epoch = state.get_latest_kept_round().unwrap_or_default().max(order.epoch);
+        if std::mem::replace(&mut order.epoch, epoch) != epoch {
+            order.received_counts.clear();
+            order.running_rate = None;
+        }
+        if now >= order.expires_at {
+            let groups = list_groups(state);
+            let get_rates = |site| order.sites.get(site).map(|history| history.rates).unwrap_or_default();
+            let rates: Vec<_> = groups.iter().map(|group| group.iter().map(get_rates).collect()).collect();
+            let aggregators = self.aggregators.iterate_entries().filter(|(_, aggregator)| aggregator.is_up());
+            let egress = aggregators.filter_map(|(_, aggregator)| Some(aggregator.resources.as_ref()?.egress_capacity));
+            let tickets = plan_downloads(&rates, egress.sum(), order.running_rate.map(|rate| rate as f64));
+            order.tickets = groups.into_iter().flatten().zip(tickets).collect();
+            order.expires_at = now + PLAN_LIFETIME_MS;
+        }
+        let ticket = match identity {
+            Identity::Site { site, .. } => order.tickets.get(site).copied().unwrap_or(Ticket::LAST),
+            _ => Ticket::FIRST,
+        };
+        let turn = order.received_counts.get(identity).map_or(0, |&count| count as u32);
+        Ticket { initial: Priority { epoch, turn, ..ticket.initial }, ..ticket }
+    }
+}

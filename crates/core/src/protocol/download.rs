@@ -1,0 +1,93 @@
+//! The messages of a download. Blocks are those of `download::tree`.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use shardfold_codec::{Codec, Format};
+
+use crate::chain::{SumKey, SumName};
+use crate::download::order::Priority;
+use crate::error::Error;
+
+/// A holder with unanswered requests sends a message at least this often.
+pub const WAITING_INTERVAL_MS: u64 = 1000;
+/// The most unanswered requests on one connection.
+pub const MAX_REQUEST_COUNT: usize = 64;
+pub const FILLER_BLOCK_COUNT: usize = 64;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DownloadRequest {
+    pub priority: Priority,
+    /// The reader's own limit, in bytes per second.
+    pub max_rate: Option<u64>,
+}
+
+/// From the reader. The holder answers requests strictly in their order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReadCommand {
+    /// Applies to the connection's unanswered requests too.
+    Prioritize(Priority),
+    /// Answered by one `Block` for each block.
+    Read(ReadRequest),
+    /// Measures the path: answered by `FILLER_BLOCK_COUNT` blocks of zeros.
+    Fill,
+    /// Measures the path: a whole block of any bytes follows, and has no answer.
+    Discard,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadRequest {
+    pub key: SumKey,
+    pub blocks: Range<u32>,
+    /// The holder chooses each block's codec, which may still be raw.
+    pub compression: Option<Compression>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Compression {
+    pub format: Format,
+    /// A result that the reader believes it has.
+    pub reference: Option<SumName>,
+}
+
+/// From the holder.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReadReply {
+    /// The encoded bytes follow.
+    Block(BlockHeader),
+    /// Replaces the rest of the replies to one request.
+    Refused(Error),
+    /// Other readers have priority, or the disk is busy.
+    Waiting,
+    /// The last message.
+    Close(Error),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockHeader {
+    pub codec: Codec,
+    /// At most `BLOCK_BYTES`.
+    pub length: u32,
+    /// `compute_reference_checksum` of the reference's block, if the codec has one.
+    pub reference: u64,
+}
+
+impl BlockHeader {
+    pub fn from_raw_length(length: usize) -> Self {
+        Self { length: length as u32, ..Self::default() }
+    }
+}
+
+/// Lets a reader notice a changed reference at once. The slice's digest still decides whether the result is right.
+pub fn compute_reference_checksum(block: &[u8]) -> u64 {
+    twox_hash::XxHash3_128::oneshot(block) as u64
+}
+
+/// What a reader tells the leader. Rates are in bytes per second, scaled to a reader of the whole result.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct DownloadReport {
+    pub max_rate: Option<u64>,
+    pub peak_rate: Option<u64>,
+    /// The part of the result that has arrived.
+    pub received_fraction: f32,
+}
