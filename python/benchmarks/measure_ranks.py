@@ -22,7 +22,6 @@ def run_rank(
     client: shardfold.Client, round: int, store_path: str, rank: int, rank_count: int, max_rate: str | None
 ) -> tuple[float, float, float]:
     """Returns the seconds to submit and to fetch, and the megabytes that both add to the peak memory."""
-    os.environ.update(MASTER_ADDR="127.0.0.1", GLOO_SOCKET_IFNAME="lo")
     torch.set_num_threads(1)
     distributed.init_process_group("gloo", f"file://{store_path}", rank=rank, world_size=rank_count)
     mesh = init_device_mesh("cpu", (rank_count,))
@@ -56,6 +55,7 @@ def run_benchmark() -> None:
     parser.add_argument("--aggregators", type=int, default=4)
     parser.add_argument("--max-rate", help="each rank's limit, such as 25MB/s")
     arguments = parser.parse_args()
+    os.environ.update(MASTER_ADDR="127.0.0.1", GLOO_SOCKET_IFNAME="lo")
     tensor_count = max(1, round(arguments.megabytes * 1e6 / (4 * SHAPE[0] * SHAPE[1])))
     model = {f"layer.{index}": torch.empty(SHAPE) for index in range(tensor_count)}
     with shardfold.LocalCluster(model, [1], aggregators=arguments.aggregators, keep_rounds=1) as cluster:

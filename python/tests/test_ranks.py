@@ -183,6 +183,20 @@ def test_site_with_a_lost_rank_is_dropped_whole(start_ranks, signal_number):
         assert_same_tensors(operator.fetch_state_dict()[1], remove_tied_name(compute_mean({2: state})))
 
 
+def fetch_until_killed(client):
+    def kill_rank(progress):
+        if distributed.get_rank() == 1 and progress.transferred_bytes > 50_000:
+            os.kill(os.getpid(), signal.SIGKILL)
+
+    with pytest.raises(shardfold.UnavailableError, match=r"(?s)lost rank 1.*Fetch again"):
+        client.fetch_into(distribute_state(1, (3,)), max_rate=5e4, progress=kill_rank)
+
+
+def test_fetch_fails_on_every_rank_if_one_is_killed(cluster, operator, start_ranks):
+    operator.publish(build_model(2).state_dict())
+    wait_for_results(start_ranks(3, fetch_until_killed, cluster.connect_site(1))[::2])
+
+
 def pass_bad_input(client, operator):
     rank, state = distributed.get_rank(), distribute_state(1, (2,))
     published_round = operator.publish(state)["round"]

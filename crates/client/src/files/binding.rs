@@ -158,7 +158,9 @@ impl Differences<'_> {
             return format!("the update's names have the extra prefix {prefix:?}; {advice}");
         }
         if let Some(prefix) = find_extra_prefix(&self.missing, &self.unexpected) {
-            return format!("the update's names lack the prefix {prefix:?}; save the module that the model came from");
+            return format!(
+                "the update's names lack the prefix {prefix:?}; submit the outer module, or {RECREATE_ADVICE}"
+            );
         }
         let are_buffers = |tensors: &[&TensorSpec]| {
             tensors.iter().all(|tensor| UNSAVED_BUFFER_SUFFIXES.iter().any(|suffix| tensor.name.ends_with(suffix)))
