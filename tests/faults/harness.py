@@ -21,7 +21,7 @@ from tests.faults.history import (
     Settings,
     StoredCopies,
 )
-from tests.faults.machine_faults import KIND_WEIGHTS, FaultInjector, FaultPlan
+from tests.faults.machine_faults import FAILURE_KINDS, FaultInjector, FaultPlan
 from tests.faults.recorder import Recorder
 from tests.faults.sites import PUNCTUAL_WEIGHTS, RoundEvents, SitePlan, choose_site_plans, run_site
 from tests.faults.stored_sums import list_copies, list_leftover_files
@@ -56,7 +56,7 @@ class Options:
     element_count: int = 1_000_003
     upload_seconds: float = 1.5
     site_timeout_seconds: int = 10
-    kinds: tuple[str, ...] = tuple(KIND_WEIGHTS)
+    kinds: tuple[str, ...] = FAILURE_KINDS
     slice_counts: tuple[int | None, ...] = (None, 3, 7, 16)
     memory_limit_bytes: int = MEMORY_LIMIT_BYTES
     ingress_rates: tuple[str, ...] = ()

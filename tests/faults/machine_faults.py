@@ -35,10 +35,16 @@ KIND_WEIGHTS = {
     "failpoint": 6,
     "kill-after-commit": 2,
     "cluster-restart": 1,
+    "slow-link": 2,
+    "hung-disk": 2,
+    "clock-step": 2,
 }
+# The machine keeps running and answering.
+DEGRADATION_KINDS = ("slow-link", "hung-disk", "clock-step")
+FAILURE_KINDS = tuple(kind for kind in KIND_WEIGHTS if kind not in DEGRADATION_KINDS)
 BASIC_KINDS = tuple(
     kind
-    for kind in KIND_WEIGHTS
+    for kind in FAILURE_KINDS
     if kind not in ("repeated-pause", "site-partition", "peer-partition", "reset", "replace")
 )
 # A second process with a node's identity, a change of the voters, and old disks for all coordinators.
@@ -50,6 +56,8 @@ _DISK_EFFECTS = {
 }
 _LEADER_PAUSE_SECONDS = 3
 _PARTITION_KINDS = ("partition", "site-partition", "peer-partition")
+_NETWORK_KINDS = (*_PARTITION_KINDS, "reset", "slow-link")
+_FAILPOINT_KINDS = ("failpoint", "hung-disk")
 _AGGREGATOR_KINDS = ("flip", "kill-after-commit", "peer-partition", "replace")
 # These affect every aggregator of a host.
 HOST_KINDS = ("kill", "pause", "wipe", "kill-after-commit")
@@ -59,6 +67,10 @@ _DETAILS = {
     # The aggregator cannot dial the others, they cannot dial it, or it is cut off from one of them.
     "peer-partition": ("dial", "accept", "one peer"),
     "replace": ("drained", "lost"),
+    # In Mbit/s.
+    "slow-link": ("5", "20"),
+    # In seconds.
+    "clock-step": ("-3600", "-20", "20", "3600"),
     "replace-coordinator": ("running", "lost"),
     "duplicate": ("copied disk", "empty disk", "copied disk, original paused"),
 }
@@ -108,7 +120,7 @@ class FaultInjector:
     def __init__(self, cluster: Cluster, history: HistoryWriter, kinds: list[str], sites: list[int]):
         self.cluster = cluster
         self.history = history
-        self.kinds = [kind for kind in kinds if cluster.network or kind not in (*_PARTITION_KINDS, "reset")]
+        self.kinds = [kind for kind in kinds if cluster.network or kind not in _NETWORK_KINDS]
         self.sites = sites
         # The aggregators of each host that has several.
         self.hosts: list[list[str]] = []
@@ -139,6 +151,9 @@ class FaultInjector:
             name, action = generator.choice(FAILPOINTS[role] + ([] if is_basic else _OTHER_FAILPOINTS[role]))
             skip_count = generator.choice([0, 1] if name.endswith("accept") else [0, 1, 2, 5, 12])
             detail = f"{name}={skip_count}*off->{generator.choice([1, 3, 1000])}*{action}"
+        elif kind == "hung-disk":
+            steps = ["write", "fsync"] if role == "aggregator" else ["before-log-sync"]
+            detail = f"{role}-{generator.choice(steps)}={generator.choice([5, 12])}*off->pause"
         duration_seconds = generator.choice([generator.uniform(0, 0.5), generator.uniform(0.5, 8), None])
         if kind == "cluster-restart":
             duration_seconds = generator.uniform(0, 3)
@@ -157,12 +172,15 @@ class FaultInjector:
             self._snapshots[plan.node] = save_disk(self.cluster, plan.node)
         elif plan.kind == "rollback" and (not self._coordinator_snapshots or plan.seed % 2):
             self._coordinator_snapshots = save_coordinators(self.cluster)
-        elif plan.kind == "failpoint":
+        elif plan.kind in _FAILPOINT_KINDS:
             self._start = time.time()
             self.cluster.kill_nodes(plan.node)
             # The node may reach its failpoint before it is ready, so the exit code does not matter.
             failpoints = ";".join(filter(None, [self.cluster.environment.get("FAILPOINTS"), plan.detail]))
             self.cluster.spawn_nodes([plan.node], failpoints)[0].wait_for_exit()
+        elif plan.kind == "clock-step":
+            self._start = time.time()
+            self.cluster.control_clocks(plan.node)
 
     def inject_fault(self, plan: FaultPlan) -> None:
         # The fault's own restart would hide an earlier exit.
@@ -175,6 +193,13 @@ class FaultInjector:
             self._signal_nodes(plan, signal.SIGSTOP)
         elif plan.kind == "partition":
             cluster.cut_off(node, plan.detail)
+        elif plan.kind == "slow-link":
+            cluster.network.limit_ingress(cluster.get_listen_ports(node), int(plan.detail))
+        elif plan.kind == "clock-step":
+            # The offset stays, so that later leaders have skewed clocks.
+            cluster.clocks.set_offset(node, int(plan.detail))
+            if node.startswith("coordinator"):
+                self.pause_leader(0)
         elif plan.kind == "site-partition":
             clients = [f"site-{site}" for site in self.sites] + ["operator"] * ("operator" in plan.detail)
             self._cut_links(clients, [node])
@@ -220,6 +245,8 @@ class FaultInjector:
             self._signal_nodes(plan, signal.SIGCONT)
         elif plan.kind in _PARTITION_KINDS:
             self.cluster.network.heal_partitions()
+        elif plan.kind == "slow-link":
+            self.cluster.network.limit_ingress(self.cluster.get_listen_ports(plan.node), None)
         elif plan.kind in ("replace", "replace-coordinator"):
             self._replace_node(plan)
         elif plan.kind == "duplicate":
@@ -228,8 +255,8 @@ class FaultInjector:
         elif plan.kind == "rollback":
             restore_coordinators(self.cluster, self._coordinator_snapshots)
             self.cluster.run_command("recover").expect_success()
-        elif plan.kind not in ("flip", "repeated-pause", "reset"):
-            if plan.kind == "failpoint":
+        elif plan.kind not in ("flip", "repeated-pause", "reset", "clock-step"):
+            if plan.kind in _FAILPOINT_KINDS:
                 self._has_crashed = self.cluster.get_pid(plan.node) is None
                 self.cluster.kill_nodes(plan.node)
             self.cluster.start_nodes(*self._list_affected_nodes(plan))

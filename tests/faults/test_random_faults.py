@@ -5,7 +5,7 @@ import pytest
 from tests.faults.checker import check_history
 from tests.faults.harness import Options, record_history
 from tests.faults.history import MachineFault, read_history
-from tests.faults.machine_faults import BASIC_KINDS, HOST_KINDS, MEMBERSHIP_KINDS
+from tests.faults.machine_faults import BASIC_KINDS, DEGRADATION_KINDS, HOST_KINDS, MEMBERSHIP_KINDS
 
 # Each slice has over 4 MiB, so it is forwarded to its replica during the fold.
 FORWARDED = {"round_count": 4, "element_count": 3_200_003, "slice_counts": (2, 3)}
@@ -15,6 +15,7 @@ CASES = {
         f"basic seed {seed}": Options(seed, round_count=6, kinds=BASIC_KINDS, is_basic=True)
         for seed in range(1, 7)
     },
+    **{kind: Options(11, round_count=4, kinds=(kind,)) for kind in DEGRADATION_KINDS},
     "forwarded sums": Options(7, memory_limit_bytes=128_000_000, **FORWARDED),
     "resumed copies": Options(8, failpoints="tls-record-limit=return(256)", **FORWARDED),
     "unequal aggregators": Options(9, round_count=2, ingress_rates=("500kB/s", "4MB/s", "8MB/s")),
