@@ -69,12 +69,15 @@ def federation(start_cluster, tmp_path):
     return Federation(start_cluster, tmp_path)
 
 
-@pytest.mark.parametrize("options", [{"slices": 2}, {"output_dtype": "f32", "keep_rounds": 1}])
+@pytest.mark.parametrize("options", [{"slices": 2}, {"output_dtype": "f32"}, {"keep_rounds": 1}])
 def test_steps_equal_the_reference(start_cluster, tmp_path, options):
     federation, base = Federation(start_cluster, tmp_path, **options), 1
     for optimizer in [SGD, ADAM, NESTEROV]:
         for updates in ["weights", "deltas", "weights"]:
             base = federation.run_round(base, optimizer | {"updates": updates})
+            arguments = [f"--update={site}={path}" for site, path in federation.paths.items()]
+            if "keep_rounds" not in options:
+                federation.cluster.run_command("verify", base, *arguments).expect_success()
 
 
 def test_step_follows_a_last_group_without_sites(federation):

@@ -2,6 +2,9 @@
 //!
 //! The arithmetic here is written from docs/files.md, and deliberately shares no code with `core::arithmetic`.
 
+mod base;
+mod step;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -17,6 +20,8 @@ use shardfold_core::layout::LaneType;
 use shardfold_core::protocol::control::RoundSelector;
 use shardfold_core::protocol::view::Download;
 
+use self::base::{BaseRound, iterate_sums};
+use self::step::StepReplay;
 use crate::client::Client;
 use crate::files::format_list;
 use crate::parallel::{Worker, map_parallel};
@@ -36,7 +41,8 @@ pub struct Verification {
 }
 
 struct SliceReplay {
-    result_digest: Digest,
+    /// Of the result, and then of the optimizer state.
+    output_digests: Vec<Digest>,
     /// One for each site, in ID order.
     input_digests: Vec<InputDigests>,
 }
@@ -48,9 +54,23 @@ impl Client {
         if *self.get_identity() != Identity::Operator {
             return Err(Error::new(ErrorCode::Unauthorized, "verifying a round needs the operator's profile"));
         }
-        let reader = rand::random();
-        let mut download = self.get_download(RoundSelector::Exactly(round), reader).await?;
-        self.release_download(round, reader, None).await;
+        let mut download = self.fetch_manifest(round).await?;
+        let step = match download.step.clone() {
+            None => None,
+            Some(step) if step.optimizer.is_none() => {
+                let message =
+                    format!("round {round} is a rollback without updates; verify round {}", step.inputs[0].round);
+                return Err(Error::new(ErrorCode::InvalidArgument, message));
+            }
+            Some(step) => {
+                let download = self.fetch_manifest(step.inputs[0].round).await?;
+                let geometry = Geometry::new(&*self.get_vector().await?, download.kind);
+                Some((
+                    step,
+                    BaseRound { client: self.clone(), runtime: tokio::runtime::Handle::current(), download, geometry },
+                ))
+            }
+        };
         download.accepted.sort_by_key(|&(site, _)| site);
         let sites: Vec<_> = download.accepted.iter().map(|&(site, _)| site).collect();
         let missing: Vec<_> = sites.iter().filter(|site| !updates.contains_key(site)).map(SiteId::to_string).collect();
@@ -67,10 +87,24 @@ impl Client {
         let geometry = Geometry::new(&*self.get_vector().await?, download.kind);
         let (slice_count, result_bytes) = (geometry.slice_count, geometry.get_output_range(0..geometry.lane_count).end);
         let slices = geometry.iterate_slices().collect();
-        let replays =
-            map_parallel(slices, move |&slice, worker| replay_slice(&geometry, slice, &inputs, worker)).await?;
+        let replays = map_parallel(slices, move |&slice, worker| {
+            let mut replay = |attempt| {
+                let step = step.as_ref().map(|(step, base)| StepReplay::new(step, base, slice, attempt));
+                replay_slice(&geometry, slice, &inputs, step, worker)
+            };
+            // One holder's copy of the base may be damaged.
+            replay(0).or_else(|error| if error.code.is_retryable() { replay(1) } else { Err(error) })
+        })
+        .await?;
         compare_with_manifest(&download, &replays)?;
         Ok(Verification { round, sites, slice_count, result_bytes })
+    }
+
+    async fn fetch_manifest(&self, round: RoundId) -> Result<Download> {
+        let reader = rand::random();
+        let download = self.get_download(RoundSelector::Exactly(round), reader).await?;
+        self.release_download(round, reader, None).await;
+        Ok(download)
     }
 }
 
@@ -84,8 +118,10 @@ fn compare_with_manifest(download: &Download, replays: &[SliceReplay]) -> Result
         .filter(|(index, (_, offer))| !is_offered(*index, offer.digest))
         .map(|(_, (site, _))| format!("site {site}"))
         .collect();
-    let wrong_slices: Vec<_> = (replays.iter().zip(&download.slices).enumerate())
-        .filter(|(_, (replay, location))| replay.result_digest != location.digest)
+    let wrong_slices: Vec<_> = (replays.iter().enumerate())
+        .filter(|(index, replay)| {
+            iterate_sums(download).map(|(_, slices)| &slices[*index].digest).ne(&replay.output_digests)
+        })
         .map(|(index, _)| index.to_string())
         .collect();
     let round = download.name.round;
@@ -104,6 +140,7 @@ fn replay_slice(
     geometry: &Geometry,
     slice: SliceIndex,
     inputs: &[(Arc<dyn RangeSource>, u64)],
+    mut step: Option<StepReplay>,
     worker: &mut Worker,
 ) -> Result<SliceReplay> {
     let total_weight = inputs.iter().map(|(_, weight)| weight).sum::<u64>() as f32;
@@ -121,7 +158,7 @@ fn replay_slice(
         totals.resize(get_length(&lanes), 0.0f32);
         values.resize(totals.len(), 0.0);
         let output_start = unhashed.len();
-        unhashed.resize(output_start + get_length(&geometry.get_output_range(lanes)), 0);
+        unhashed.resize(output_start + get_length(&geometry.get_output_range(lanes.clone())), 0);
         let output = &mut unhashed[output_start..];
         worker.buffer.resize(get_length(&input_range), 0);
         for (site_index, (source, weight)) in inputs.iter().enumerate() {
@@ -142,6 +179,9 @@ fn replay_slice(
             }
         }
         totals.iter_mut().for_each(|total| *total /= total_weight);
+        if let Some(step) = &mut step {
+            step.replay_block(lanes, &averaged_runs, &mut totals)?;
+        }
         for run in &averaged_runs {
             let means = &totals[run.lane_offset as usize..][..run.lane_count as usize];
             encode_values(run.output_type, means, &mut output[run.output_offset as usize..]);
@@ -150,7 +190,9 @@ fn replay_slice(
         hasher.update(unhashed.drain(..aligned_bytes).as_slice());
     }
     hasher.update(&unhashed);
-    Ok(SliceReplay { result_digest: hasher.finalize().into(), input_digests })
+    let mut output_digests = vec![hasher.finalize().into()];
+    output_digests.extend(step.into_iter().flat_map(StepReplay::finish_state));
+    Ok(SliceReplay { output_digests, input_digests })
 }
 
 /// Fills `values` from the start of `bytes`.
