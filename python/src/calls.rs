@@ -45,9 +45,9 @@ pub struct RoundArguments {
 }
 
 impl RoundArguments {
-    fn build_options(self, base: Option<RoundId>) -> Result<RoundOptions> {
+    fn build_options(self, base: Option<RoundId>, every: Option<std::time::Duration>) -> Result<RoundOptions> {
         let parse_time = |text: Option<String>| text.as_deref().map(parse_duration).transpose();
-        let (cutoff_ms, deadline_ms) = resolve_round_times(parse_time(self.cutoff)?, parse_time(self.deadline)?);
+        let (cutoff_ms, deadline_ms) = resolve_round_times(parse_time(self.cutoff)?, parse_time(self.deadline)?, every);
         Ok(RoundOptions {
             sites: self.sites,
             cutoff_ms,
@@ -68,13 +68,14 @@ pub async fn run_call(client: Client, call: Call) -> Result<Value> {
         Call::WaitRound { round } => json!(client.wait_round(round).await?),
         Call::WaitNextRound { after } => json!(client.wait_next_round(after).await?),
         Call::DeclineRound { round } => json!(client.decline_round(round).await?),
-        Call::OpenRound { options, base } => json!(client.open_round(options.build_options(base)?).await?),
+        Call::OpenRound { options, base } => json!(client.open_round(options.build_options(base, None)?).await?),
         Call::RollBack { round } => json!(client.roll_back(round).await?),
         Call::ChangeRound { round, change } => json!(client.change_round(round, change).await?),
         Call::ExplainRound { round } => json!(client.explain_round(round).await?),
         Call::SetSchedule { every, options, is_base_latest } => {
-            let every_ms = parse_duration(&every)?.as_millis() as u64;
-            let schedule = Schedule { every_ms, options: options.build_options(None)?, is_base_latest };
+            let every = parse_duration(&every)?;
+            let options = options.build_options(None, Some(every))?;
+            let schedule = Schedule { every_ms: every.as_millis() as u64, options, is_base_latest };
             json!(client.set_schedule(Some(schedule)).await?)
         }
         Call::ClearSchedule {} => json!(client.set_schedule(None).await?),

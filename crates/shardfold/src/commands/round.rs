@@ -71,11 +71,12 @@ pub struct RoundArguments {
     /// The invited sites, such as 1-8,100 [default: every site]
     #[arg(long, value_parser = parse_site_list, value_name = "LIST")]
     sites: Option<SiteList>,
-    /// Refuse offers after this time, counted from the opening [default: 5m, or the deadline if that is earlier]
+    /// Refuse offers after this time, counted from the opening [default: 5m, or in a schedule 90% of --every if that
+    /// is later; never after the deadline]
     #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
     cutoff: Option<Duration>,
-    /// Drop sites whose bytes cannot be in by this time, counted from the opening [default: 20m, or 15m after a
-    /// later cutoff]
+    /// Drop sites whose bytes cannot be in by this time, counted from the opening [default: 15m after the
+    /// cutoff, and at least 20m]
     #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
     deadline: Option<Duration>,
     /// Abort the round if fewer sites are accepted
@@ -88,17 +89,23 @@ pub struct RoundArguments {
     optimizer: OptimizerArguments,
 }
 
-/// Applies the defaults, and returns the cutoff and the deadline in milliseconds.
-pub fn resolve_round_times(cutoff: Option<Duration>, deadline: Option<Duration>) -> (u64, u64) {
-    let cutoff = cutoff.unwrap_or(DEFAULT_CUTOFF.min(deadline.unwrap_or(DEFAULT_DEADLINE)));
-    let default_deadline =
-        if cutoff < DEFAULT_DEADLINE { DEFAULT_DEADLINE } else { cutoff + (DEFAULT_DEADLINE - DEFAULT_CUTOFF) };
+/// Applies the defaults, and returns the cutoff and the deadline in milliseconds. `every` is a schedule's interval.
+pub fn resolve_round_times(
+    cutoff: Option<Duration>,
+    deadline: Option<Duration>,
+    every: Option<Duration>,
+) -> (u64, u64) {
+    // Sites download one after the other and then train, so their offers arrive over most of a period.
+    let latest = deadline.unwrap_or(Duration::MAX);
+    let offer_period = every.unwrap_or_default().min(latest) / 10 * 9;
+    let cutoff = cutoff.unwrap_or(DEFAULT_CUTOFF.max(offer_period).min(latest));
+    let default_deadline = DEFAULT_DEADLINE.max(cutoff.saturating_add(DEFAULT_DEADLINE - DEFAULT_CUTOFF));
     (cutoff.as_millis() as u64, deadline.unwrap_or(default_deadline).as_millis() as u64)
 }
 
 impl RoundArguments {
-    fn build_options(self, base: Option<RoundId>) -> Result<RoundOptions, Error> {
-        let (cutoff_ms, deadline_ms) = resolve_round_times(self.cutoff, self.deadline);
+    fn build_options(self, base: Option<RoundId>, every: Option<Duration>) -> Result<RoundOptions, Error> {
+        let (cutoff_ms, deadline_ms) = resolve_round_times(self.cutoff, self.deadline, every);
         Ok(RoundOptions {
             sites: self.sites,
             cutoff_ms,
@@ -131,7 +138,7 @@ pub enum ScheduleCommand {
 pub async fn run_round_command(command: RoundCommand, context: &Context) -> CommandResult {
     let (client, output) = (context.create_client()?, context.output);
     let view = match command {
-        RoundCommand::Open { options, base } => client.open_round(options.build_options(base)?).await?,
+        RoundCommand::Open { options, base } => client.open_round(options.build_options(base, None)?).await?,
         RoundCommand::Cutoff(number) => client.change_round(number.round, RoundChange::Cutoff).await?,
         RoundCommand::Abort(number) => client.change_round(number.round, RoundChange::Abort).await?,
         RoundCommand::Pin(number) => client.change_round(number.round, RoundChange::Pin).await?,
@@ -171,7 +178,7 @@ pub async fn run_schedule_command(command: ScheduleCommand, context: &Context) -
     let schedule = match command {
         ScheduleCommand::Set { every, options, base } => Some(Schedule {
             every_ms: every.as_millis() as u64,
-            options: options.build_options(None)?,
+            options: options.build_options(None, Some(every))?,
             is_base_latest: base.is_some(),
         }),
         ScheduleCommand::Clear => None,
