@@ -17,7 +17,7 @@ const RELIABLE_WINDOW_BYTES: f64 = 32_000.0;
 /// A flow with fewer bytes to move does not repay its handshake.
 pub(crate) const MIN_FLOW_BYTES: u64 = 1 << 20;
 /// Below this round trip, a stock kernel's window lets one flow carry more than a core can encrypt.
-const MIN_STRIPED_ROUND_TRIP: Duration = Duration::from_millis(3);
+pub(crate) const MIN_STRIPED_ROUND_TRIP: Duration = Duration::from_millis(3);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// Returns how many flows reliably carry `rate` bytes per second.

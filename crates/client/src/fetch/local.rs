@@ -1,5 +1,6 @@
 //! Finds the slices of a result that the reader already has.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use shardfold_core::digest::Digest;
@@ -28,6 +29,13 @@ pub(super) fn open_reference(reference: Update, layout: &Layout) -> Result<Arc<d
         }
         _ => tensors.bind(layout),
     }
+}
+
+/// Returns whether `path` stores exactly the tensors that a fetch would write, tied ones included. It blocks.
+pub(super) fn has_layout(path: &Path, layout: &Layout) -> bool {
+    let list_names = |layout: &Layout| layout.tensors.iter().map(|tensor| tensor.name.clone()).collect::<Vec<_>>();
+    let names = TensorSet::open(path).map(|tensors| list_names(&tensors.describe_tensors()));
+    names.is_ok_and(|names| names == [FLAT_TENSOR_NAME] || names == list_names(layout))
 }
 
 /// Local bytes in the layout of a result.

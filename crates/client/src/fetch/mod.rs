@@ -24,8 +24,8 @@ use shardfold_core::protocol::control::{ReaderId, Request, Response, RoundSelect
 use shardfold_core::protocol::download::DownloadReport;
 use shardfold_core::protocol::view::Download;
 
-use self::local::{LocalCopy, open_reference};
-use self::transfer::{Destination, Transfer};
+use self::local::{LocalCopy, has_layout, open_reference};
+use self::transfer::{Destination, PIN_RENEWAL_INTERVAL, Transfer};
 use crate::client::{Client, expect_response};
 use crate::files::StagedOutput;
 use crate::parallel::run_blocking;
@@ -94,7 +94,12 @@ impl Client {
         let staged = Arc::new(run_blocking(move || StagedOutput::open(&path, &layout, content_id)).await?);
         let writing = async {
             let plan = self.plan_fetch(result, options, Some(output)).await?;
-            if options.reference.is_none() && plan.current_slices == plan.slices {
+            let (path, layout) = (output.to_owned(), result.layout.clone());
+            if options.reference.is_none()
+                && plan.current_slices == plan.slices
+                && run_blocking(move || Ok(has_layout(&path, &layout))).await?
+            {
+                self.release_download(result.round, result.reader, None).await;
                 return Ok(false);
             }
             self.download_slices(result, plan, staged.clone(), Some(staged.clone()), options).await.map(|()| true)
@@ -145,6 +150,20 @@ impl Client {
         }
     }
 
+    /// Keeps `result` from deletion during `work`. A transfer does that itself.
+    async fn run_pinned<T>(&self, result: &RoundResult, work: impl Future<Output = T>) -> T {
+        let renewing = async {
+            loop {
+                tokio::time::sleep(PIN_RENEWAL_INTERVAL).await;
+                let _ = self.get_download(RoundSelector::Exactly(result.round), result.reader).await;
+            }
+        };
+        tokio::select! {
+            output = work => output,
+            output = renewing => output,
+        }
+    }
+
     async fn plan_fetch(
         &self,
         result: &RoundResult,
@@ -168,7 +187,7 @@ impl Client {
         let (reference, mut current_slices) = (reference.await?, Vec::new());
         if let Some(source) = reference.clone() {
             let copy = LocalCopy { source, geometry: &geometry, download: &result.download };
-            current_slices = copy.find_current_slices(&slices).await?;
+            current_slices = self.run_pinned(result, copy.find_current_slices(&slices)).await?;
         }
         Ok(FetchPlan { geometry, slices, reference, current_slices })
     }
@@ -187,11 +206,15 @@ impl Client {
             let open_copy = |source| LocalCopy { source, geometry: &geometry, download };
             let mut intact_slices = BTreeSet::new();
             if let Some(source) = reference.clone() {
-                intact_slices.extend(open_copy(source).find_intact_slices(&current_slices, Some(sink.clone())).await?);
+                intact_slices.extend(
+                    self.run_pinned(result, open_copy(source).find_intact_slices(&current_slices, Some(sink.clone())))
+                        .await?,
+                );
             }
             if let Some(staged) = staged.clone() {
                 let resumable = Vec::from_iter(staged.resumable_slices.iter().copied());
-                intact_slices.extend(open_copy(staged).find_intact_slices(&resumable, None).await?);
+                intact_slices
+                    .extend(self.run_pinned(result, open_copy(staged).find_intact_slices(&resumable, None)).await?);
             }
             slices.retain(|slice| !intact_slices.contains(slice));
             options.progress.set_phase(Phase::Transferring);

@@ -12,9 +12,9 @@ use tokio::time::Instant;
 
 use super::holders::Holders;
 use super::slices::{HolderIndex, Piece, Slices};
-use crate::stripes::{MIN_FLOW_BYTES, TARGET_FLOW_COUNT, count_needed_flows};
+use crate::stripes::{MIN_FLOW_BYTES, MIN_STRIPED_ROUND_TRIP, TARGET_FLOW_COUNT, count_needed_flows};
 
-/// A download that waits for its turn keeps only these.
+/// A download that waits for its turn among many keeps only these.
 const MIN_STREAM_COUNT: u64 = 8;
 /// With a stock kernel's window of 3 MB, 10 Gbit/s at 250 ms needs about 100.
 const MAX_STREAM_COUNT: u64 = 8 * TARGET_FLOW_COUNT;
@@ -49,6 +49,8 @@ pub(super) struct Scheduler {
     pub holders: Holders,
     /// The longest to any holder.
     pub round_trip: Duration,
+    /// How many streams a distant reader may open before its rate calls for them.
+    pub initial_stream_count: u64,
     /// Something failed that newer locations may explain.
     pub needs_locations: bool,
     streams: HashMap<StreamId, StreamState>,
@@ -61,7 +63,9 @@ impl Scheduler {
     pub fn add_stream(&mut self, rate: f64, max_rate: Option<u64>) -> Option<(StreamId, HolderIndex)> {
         let (stream_count, now) = (self.streams.len() as u64, Instant::now());
         let count_holders = |rate: f64| (rate / RATE_PER_HOLDER) as u64;
-        let min_count = max_rate.map_or(MIN_STREAM_COUNT, |rate| MIN_STREAM_COUNT.min(2 + count_holders(rate as f64)));
+        let initial_count = if self.round_trip >= MIN_STRIPED_ROUND_TRIP { self.initial_stream_count } else { 0 };
+        let min_count = (initial_count.clamp(MIN_STREAM_COUNT, TARGET_FLOW_COUNT))
+            .min(max_rate.map_or(u64::MAX, |rate| 2 + count_holders(rate as f64)));
         let spread_count = count_holders(rate).min(self.holders.entries.len() as u64);
         let target_count =
             count_needed_flows(rate, self.round_trip).max(spread_count).clamp(min_count, MAX_STREAM_COUNT);

@@ -203,7 +203,7 @@ impl Stream {
                     self.in_flight_count -= 1;
                     self.send_requests(channel, BLOCK_BYTES as u64).await?;
                 }
-                ReadReply::Waiting => {
+                ReadReply::Waiting | ReadReply::Settings(_) => {
                     // Once other holders have served this reader, the wait is not for its turn.
                     if transfer.get_received_fraction() < 0.5 {
                         transfer.scheduler.lock().expect_block(self.id, true);

@@ -36,7 +36,7 @@ use crate::source::{RangeSink, RangeSource};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
-const PIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(READER_PIN_MS / 6);
+pub(super) const PIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(READER_PIN_MS / 6);
 /// The time between reports doubles between these bounds, because the leader learns most at the start.
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(8);
@@ -84,6 +84,7 @@ impl Transfer {
     ) -> Arc<Self> {
         let (mut scheduler, mut needed_bytes) = (Scheduler::default(), 0);
         scheduler.holders.update_locations(download);
+        scheduler.initial_stream_count = download.ticket.connection_count.into();
         for &slice in slices {
             let byte_count = geometry.count_sum_bytes(get_key(download, slice));
             scheduler.slices.add_slice(slice, byte_count, download.slices[slice.0 as usize].digest);

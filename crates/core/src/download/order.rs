@@ -32,6 +32,8 @@ pub struct Ticket {
     pub initial: Priority,
     /// How far the position advances during the download.
     pub span: i64,
+    /// How many connections the aggregators can keep for each site while it waits.
+    pub connection_count: u32,
 }
 
 impl Ticket {
@@ -41,7 +43,11 @@ impl Ticket {
     pub const FIRST: Self = Self::from_position(f64::MIN, 0.0);
 
     const fn from_position(position: f64, span: f64) -> Self {
-        Self { initial: Priority { epoch: RoundId(0), turn: 0, position: position as i64 }, span: span as i64 }
+        Self {
+            initial: Priority { epoch: RoundId(0), turn: 0, position: position as i64 },
+            span: span as i64,
+            connection_count: 0,
+        }
     }
 
     pub fn compute_priority(self, received_fraction: f64) -> Priority {

@@ -10,10 +10,12 @@ use crate::identity::Identity;
 use crate::ids::{RoundId, SiteId};
 use crate::protocol::download::DownloadReport;
 
-/// How long a plan is reused. Making one sorts all sites.
+/// How long a plan is reused. Making one visits all sites.
 const PLAN_LIFETIME_MS: u64 = 100;
 /// The shortest interval between two heartbeats that gives an upload rate.
 const MIN_UPLOAD_SAMPLE_MS: u64 = 900;
+/// About a third of the reader connections of an aggregator with 256 MB.
+const WAITING_CONNECTIONS_PER_AGGREGATOR: usize = 256;
 
 #[derive(Default)]
 pub(super) struct DownloadOrder {
@@ -101,6 +103,8 @@ impl Leader {
             _ => Ticket::FIRST,
         };
         let turn = order.received_counts.get(identity).map_or(0, |&count| count as u32);
-        Ticket { initial: Priority { epoch, turn, ..ticket.initial }, ..ticket }
+        let total_count = self.aggregators.iterate_entries().count() * WAITING_CONNECTIONS_PER_AGGREGATOR;
+        let connection_count = (total_count / order.tickets.len().max(1)) as u32;
+        Ticket { connection_count, initial: Priority { epoch, turn, ..ticket.initial }, ..ticket }
     }
 }
