@@ -5,6 +5,8 @@ use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use shardfold_core::protocol::download::TcpSettings;
+use socket2::SockRef;
 use tokio::io::Interest;
 use tokio::net::TcpStream;
 
@@ -38,6 +40,20 @@ pub fn read_send_memory(socket: &TcpStream) -> io::Result<u64> {
     // SAFETY: the array consists of integers.
     let counters: [u32; INDEX + 1] = unsafe { read_option(socket, libc::SOL_SOCKET, libc::SO_MEMINFO) }?;
     Ok(counters[INDEX].into())
+}
+
+/// A limit that cannot be read counts as infinite.
+pub fn read_tcp_settings(socket: &TcpStream) -> TcpSettings {
+    let read_limit = |name: &str| {
+        let values = std::fs::read_to_string(format!("/proc/sys/net/ipv4/{name}")).unwrap_or_default();
+        values.split_whitespace().last().and_then(|value| value.parse().ok()).unwrap_or(u64::MAX)
+    };
+    let name = SockRef::from(socket).tcp_congestion().unwrap_or_default();
+    TcpSettings {
+        max_send_bytes: read_limit("tcp_wmem"),
+        max_receive_bytes: read_limit("tcp_rmem"),
+        congestion_control: String::from_utf8_lossy(&name).trim_end_matches('\0').into(),
+    }
 }
 
 /// Unlike `TcpStream::writable`, this asks the kernel, so it follows `TCP_NOTSENT_LOWAT` without a failed write.

@@ -17,7 +17,9 @@ use shardfold_core::protocol::download::{
     BlockHeader, Compression, FILLER_BLOCK_COUNT, MAX_REQUEST_COUNT, ReadCommand, ReadReply, ReadRequest,
     WAITING_INTERVAL_MS,
 };
-use shardfold_transport::{FrameReader, FrameWriter, is_link_slower_than_codec, read_send_memory, wait_until_writable};
+use shardfold_transport::{
+    FrameReader, FrameWriter, is_link_slower_than_codec, read_send_memory, read_tcp_settings, wait_until_writable,
+};
 use socket2::SockRef;
 use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
@@ -46,10 +48,15 @@ pub(super) struct ReaderConnection<'a, S> {
     slot: Slot<'a>,
     /// Either end has a configured rate below the codec's.
     is_rate_limited: bool,
-    /// `None` asks for filler.
-    requests: Mutex<VecDeque<Option<ReadRequest>>>,
+    requests: Mutex<VecDeque<Request>>,
     request_signal: Notify,
     write_signal: Notify,
+}
+
+enum Request {
+    Blocks(ReadRequest),
+    Filler,
+    Settings,
 }
 
 struct OpenSum {
@@ -139,8 +146,9 @@ impl<'a, S: SumSource> ReaderConnection<'a, S> {
 
     async fn handle_command(&self, command: ReadCommand, reader: &mut FrameReader) -> io::Result<()> {
         let request = match command {
-            ReadCommand::Read(request) => Some(request),
-            ReadCommand::Fill => None,
+            ReadCommand::Read(request) => Request::Blocks(request),
+            ReadCommand::Fill => Request::Filler,
+            ReadCommand::GetSettings => Request::Settings,
             ReadCommand::Prioritize(priority) => {
                 self.slot.set_priority(priority);
                 return Ok(());
@@ -165,18 +173,20 @@ impl<'a, S: SumSource> ReaderConnection<'a, S> {
                 continue;
             };
             self.source.check_revocation(self.identity).map_err(io::Error::other)?;
-            let Some(request) = request else {
-                self.send_filler(writer).await?;
-                continue;
-            };
-            match self.answer_request(&request, &mut open_sum, writer).await {
-                Ok(()) => {}
-                Err(RequestError::Connection(error)) => return Err(error),
-                Err(RequestError::Refused(error)) => {
-                    open_sum = None;
-                    timeout(WRITE_TIMEOUT, writer.send_message(&ReadReply::Refused(error))).await??;
+            let reply = match request {
+                Request::Settings => ReadReply::Settings(read_tcp_settings(writer.get_socket())),
+                Request::Filler => {
+                    self.send_filler(writer).await?;
+                    continue;
                 }
-            }
+                Request::Blocks(request) => match self.answer_request(&request, &mut open_sum, writer).await {
+                    Ok(()) => continue,
+                    Err(RequestError::Connection(error)) => return Err(error),
+                    Err(RequestError::Refused(error)) => ReadReply::Refused(error),
+                },
+            };
+            open_sum = None;
+            timeout(WRITE_TIMEOUT, writer.send_message(&reply)).await??;
         }
     }
 

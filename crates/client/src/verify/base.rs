@@ -104,7 +104,7 @@ impl<'a> SumStream<'a> {
             .await?;
         while self.next_block < blocks.end {
             match channel.read_reply().await? {
-                ReadReply::Waiting => {}
+                ReadReply::Waiting | ReadReply::Settings(_) => {}
                 ReadReply::Refused(error) | ReadReply::Close(error) => return Err(io::Error::other(error)),
                 ReadReply::Block(header) => {
                     let mut block = vec![0; header.length as usize];

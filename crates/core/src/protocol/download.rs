@@ -33,6 +33,8 @@ pub enum ReadCommand {
     Fill,
     /// Measures the path: a whole block of any bytes follows, and has no answer.
     Discard,
+    /// Answered by `Settings`.
+    GetSettings,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +57,7 @@ pub struct Compression {
 pub enum ReadReply {
     /// The encoded bytes follow.
     Block(BlockHeader),
+    Settings(TcpSettings),
     /// Replaces the rest of the replies to one request.
     Refused(Error),
     /// Other readers have priority, or the disk is busy.
@@ -81,6 +84,14 @@ impl BlockHeader {
 /// Lets a reader notice a changed reference at once. The slice's digest still decides whether the result is right.
 pub fn compute_reference_checksum(block: &[u8]) -> u64 {
     twox_hash::XxHash3_128::oneshot(block) as u64
+}
+
+/// The kernel settings that bound one TCP connection.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TcpSettings {
+    pub max_send_bytes: u64,
+    pub max_receive_bytes: u64,
+    pub congestion_control: String,
 }
 
 /// What a reader tells the leader. Rates are in bytes per second, scaled to a reader of the whole result.

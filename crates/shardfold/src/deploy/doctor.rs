@@ -1,27 +1,30 @@
-//! `shardfold doctor`: checks the certificate and the connection to every node.
+//! `shardfold doctor`: checks the certificate and the connection to every node, and measures each path.
 
+use std::collections::BTreeMap;
 use std::time::{Instant, SystemTime};
 
 use futures::StreamExt;
 use serde::Serialize;
 use serde_json::json;
+use shardfold_config::format_size;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{NodeName, UnixMillis};
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::data::DataRequest;
 use shardfold_core::settings::{NodeRole, NodeSpec};
-use shardfold_transport::{ControlClient, ExpectedPeer, TlsContext, pki};
+use shardfold_transport::{ControlClient, ExpectedPeer, TlsContext, pki, read_round_trip};
 
 use super::build_argument_error;
 use super::identity_file::{IdentityFile, IdentityFileArguments};
+use super::path_rates::{Flow, PathRates, measure_path};
 use crate::Context;
 use crate::output::{CommandResult, format_table, format_time};
 
 const RENEWAL_WARNING_MS: u64 = 90 * 86_400_000;
 const CONCURRENT_PROBE_COUNT: usize = 128;
 const PROBE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
-const MAX_REPLY_BYTES: usize = 1 << 16;
+pub(super) const MAX_REPLY_BYTES: usize = 1 << 16;
 
 /// The outcome of one connection to one address.
 #[derive(Serialize)]
@@ -30,6 +33,12 @@ struct Probe {
     address: String,
     error: Option<String>,
     elapsed_ms: u64,
+    round_trip_ms: Option<f64>,
+    /// For an aggregator.
+    #[serde(flatten)]
+    rates: Option<PathRates>,
+    /// Why a reachable aggregator has no rates.
+    measurement_error: Option<String>,
     #[serde(skip)]
     expires_at: Option<UnixMillis>,
 }
@@ -57,7 +66,12 @@ pub async fn run_doctor(arguments: IdentityFileArguments, context: &Context) -> 
         _ => file.coordinators.iter().map(|address| (address.clone(), None)).collect(),
     };
     let probes: Vec<_> = targets.into_iter().map(|(address, node)| probe_address(&tls, address, node)).collect();
-    let probes: Vec<Probe> = futures::stream::iter(probes).buffered(CONCURRENT_PROBE_COUNT).collect().await;
+    let mut probes: Vec<Probe> = futures::stream::iter(probes).buffered(CONCURRENT_PROBE_COUNT).collect().await;
+    if let Ok(Response::Directory { nodes, .. }) = &directory {
+        // All at once, as in a round, so that the rates add up to what this machine's link allows.
+        futures::future::join_all(probes.iter_mut().zip(nodes).map(|(probe, node)| measure_rates(&tls, probe, node)))
+            .await;
+    }
 
     let node_expiries = probes.iter().filter_map(|probe| Some((probe.node.clone()?, probe.expires_at?)));
     let warnings: Vec<_> = std::iter::once((identity.to_string(), expires_at))
@@ -66,6 +80,7 @@ pub async fn run_doctor(arguments: IdentityFileArguments, context: &Context) -> 
         .map(|(owner, expires_at)| {
             format!("the certificate of {owner} expires at {}; see `shardfold renew`", format_time(expires_at))
         })
+        .chain(describe_limits(&probes))
         .collect();
     let unreachable: Vec<_> =
         probes.iter().filter(|probe| probe.error.is_some()).map(|probe| &*probe.address).collect();
@@ -76,13 +91,26 @@ pub async fn run_doctor(arguments: IdentityFileArguments, context: &Context) -> 
     });
 
     let rows = probes.iter().map(|probe| {
-        let outcome = probe.error.clone().unwrap_or_else(|| format!("ok, {} ms", probe.elapsed_ms));
-        [probe.node.clone().unwrap_or_else(|| "coordinator".to_owned()), probe.address.clone(), outcome]
+        let outcome = probe.error.clone().or(probe.measurement_error.clone()).unwrap_or_else(|| "ok".into());
+        let round_trip = probe.round_trip_ms.map(|milliseconds| format!("{milliseconds:.1} ms")).unwrap_or_default();
+        let [upload, download] = (probe.rates.as_ref())
+            .map(|rates| {
+                [&rates.upload, &rates.download].map(|flow| format!("{}/s", format_size(flow.bytes_per_second)))
+            })
+            .unwrap_or_default();
+        [
+            probe.node.clone().unwrap_or_else(|| "coordinator".to_owned()),
+            probe.address.clone(),
+            round_trip,
+            upload,
+            download,
+            outcome,
+        ]
     });
     let expires_at = format_time(expires_at);
     let text = format!(
         "Identity: {identity}, valid until {expires_at}\n{}{}",
-        format_table(["NODE", "ADDRESS", "CONNECTION"], rows),
+        format_table(["NODE", "ADDRESS", "ROUND TRIP", "UPLOAD", "DOWNLOAD", "CONNECTION"], rows),
         warnings.iter().map(|warning| format!("\nwarning: {warning}")).collect::<String>(),
     );
     let result = json!({
@@ -93,6 +121,37 @@ pub async fn run_doctor(arguments: IdentityFileArguments, context: &Context) -> 
         "warnings": warnings,
     });
     context.output.finish_command(&result, text, error)
+}
+
+async fn measure_rates(tls: &TlsContext, probe: &mut Probe, node: &NodeSpec) {
+    if node.role == NodeRole::Aggregator && probe.error.is_none() {
+        let measuring = async {
+            measure_path(tls.connect(&probe.address, ExpectedPeer::Aggregator(node.name.clone())).await?).await
+        };
+        match measuring.await {
+            Ok(rates) => probe.rates = Some(rates),
+            Err(error) => probe.measurement_error = Some(format!("reachable, but a transfer failed: {error}")),
+        }
+    }
+}
+
+/// Returns one sentence for each kernel setting that limits a connection.
+fn describe_limits(probes: &[Probe]) -> impl Iterator<Item = String> {
+    let mut nodes_by_limit: BTreeMap<_, Vec<&str>> = BTreeMap::new();
+    for probe in probes {
+        for Flow { limits, .. } in probe.rates.iter().flat_map(|rates| [&rates.upload, &rates.download]) {
+            limits.iter().for_each(|&limit| nodes_by_limit.entry(limit).or_default().extend(probe.node.as_deref()));
+        }
+    }
+    nodes_by_limit.into_iter().map(|(limit, nodes)| {
+        let machine = if limit.is_local { "this machine" } else { "the aggregator" };
+        format!(
+            "{} on {machine} limits each connection to {}: {}",
+            limit.setting,
+            nodes.join(", "),
+            limit.describe_remedy()
+        )
+    })
 }
 
 /// `node` is `None` for a coordinator whose name is unknown.
@@ -106,17 +165,20 @@ async fn probe_address(tls: &TlsContext, address: String, node: Option<&NodeSpec
         node: node.map(|node| node.name.clone()),
         address,
         elapsed_ms: started_at.elapsed().as_millis() as u64,
-        expires_at: outcome.clone().ok().flatten(),
+        round_trip_ms: outcome.as_ref().ok().map(|(_, round_trip)| round_trip.as_micros() as f64 / 1000.0),
+        rates: None,
+        measurement_error: None,
+        expires_at: outcome.as_ref().ok().and_then(|&(expires_at, _)| expires_at),
         error: outcome.err(),
     }
 }
 
-/// Returns the expiry of the peer's certificate.
+/// Returns the expiry of the peer's certificate, and the round trip.
 async fn exchange_probe(
     tls: &TlsContext,
     address: &str,
     node: Option<&NodeSpec>,
-) -> anyhow::Result<Option<UnixMillis>> {
+) -> anyhow::Result<(Option<UnixMillis>, std::time::Duration)> {
     let expected = match node {
         Some(NodeSpec { role: NodeRole::Aggregator, name, .. }) => ExpectedPeer::Aggregator(name.clone()),
         Some(NodeSpec { role: NodeRole::Coordinator, name, .. }) => ExpectedPeer::Coordinator(name.clone()),
@@ -124,10 +186,11 @@ async fn exchange_probe(
     };
     let connection = tls.connect(address, expected.clone()).await?;
     let expires_at = connection.get_peer_certificate().map(|certificate| certificate.expires_at);
+    let round_trip = read_round_trip(connection.get_socket())?;
     if let ExpectedPeer::Aggregator(_) = expected {
         let (mut reader, mut writer) = connection.split();
         writer.send_message(&DataRequest::Probe).await?;
         reader.read_message::<Result<u64>>(MAX_REPLY_BYTES).await??;
     }
-    Ok(expires_at)
+    Ok((expires_at, round_trip))
 }

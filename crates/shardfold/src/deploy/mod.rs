@@ -9,6 +9,7 @@ mod inventory;
 mod local;
 mod node;
 mod options;
+mod path_rates;
 mod renew;
 mod site;
 mod site_table;
