@@ -25,7 +25,9 @@ impl Replica {
         let floor = if self.storage.is_fresh { Floor::default() } else { self.wait_for_gate(trust_disk).await? };
         let _guard = self.vote_lock.lock().await;
         let (log, machine) = (self.storage.log.clone(), self.storage.machine.clone());
-        log.raise_vote(Vote::new(floor.ballot.term, floor.ballot.raft_id)).await?;
+        // A restored backup has a log and no vote.
+        let ballot = floor.ballot.max(floor.last_log.map(|position| position.ballot).unwrap_or_default());
+        log.raise_vote(Vote::new(ballot.term, ballot.raft_id)).await?;
         let (raft_id, config) = (log.get_raft_id(), Arc::new(build_config().validate()?));
         let network = Network { peers: self.peers.clone(), storage: self.storage.clone() };
         let raft = Raft::new(raft_id, config, network, log, machine).await?;
