@@ -8,7 +8,7 @@ mod source;
 mod staging;
 mod window;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -33,7 +33,7 @@ use self::window::ContentReceiver;
 use crate::budget::{Budget, COPY_CHUNK_BYTES};
 use crate::buffer::BufferPool;
 use crate::dispatch::update_state;
-use crate::node::Node;
+use crate::node::{Node, State};
 use crate::server::MAX_MESSAGE_BYTES;
 use crate::store::SumWriter;
 
@@ -45,6 +45,13 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How long a forwarded sum waits, at either end, for the stream of an earlier one to finish.
 const PERMIT_TIMEOUT: Duration = Duration::from_millis(100);
 
+/// The connection of a finished copy. A handshake costs more than a small sum does.
+struct IdleConnection {
+    source: NodeName,
+    idle_since: Instant,
+    halves: (FrameReader, FrameWriter),
+}
+
 /// What the copies and the forwarded sums of one aggregator share.
 pub struct Copies {
     /// The bytes of sealed copies that had arrived before their order.
@@ -54,6 +61,8 @@ pub struct Copies {
     replicas: Mutex<Vec<Replica>>,
     /// Since when each source has answered no dial.
     unanswered_dials: Mutex<HashMap<NodeName, Instant>>,
+    /// Each copy takes or closes one of these before it dials, so they need no memory of their own.
+    idle_connections: Mutex<Vec<IdleConnection>>,
     staged: StagedSums,
     egress: RateLimiter,
     window_bytes: u64,
@@ -72,6 +81,7 @@ impl Copies {
             orders: Mutex::default(),
             replicas: Mutex::default(),
             unanswered_dials: Mutex::default(),
+            idle_connections: Mutex::default(),
             staged: StagedSums::default(),
             egress,
             window_bytes: budget.copy_window_bytes,
@@ -96,6 +106,13 @@ impl Copies {
         overdue.map(|(name, age)| (name.clone(), age.as_millis() as u64)).collect()
     }
 
+    fn take_idle_connection(&self, source: &NodeName) -> Option<(FrameReader, FrameWriter)> {
+        let is_usable = |idle: &IdleConnection| idle.source == *source && idle.idle_since.elapsed() < DIAL_TIME;
+        let mut connections = self.idle_connections.lock();
+        connections.sort_by_cached_key(is_usable);
+        connections.pop().filter(is_usable).map(|idle| idle.halves)
+    }
+
     pub fn get_sent_bytes(&self) -> u64 {
         self.sent_bytes.load(Ordering::Relaxed)
     }
@@ -111,50 +128,63 @@ pub async fn run_copies(node: Arc<Node>) {
     let mut tasks = JoinSet::new();
     let mut running: HashMap<HeldSum, (AbortHandle, CopyOrder)> = HashMap::new();
     let mut failure_counts: HashMap<HeldSum, usize> = HashMap::new();
+    let (mut queue, mut is_queue_outdated) = (VecDeque::new(), true);
     loop {
         node.copies.staged.discard_unneeded(&node.state.lock());
-        let mut orders = list_missing_sums(&node);
-        failure_counts.retain(|sum, _| orders.iter().any(|order| order.sum == *sum));
-        running.retain(|sum, (task, started)| {
-            // A source that the leader no longer lists is down, so waiting for its timeout would only lose time.
-            let is_ordered =
-                orders.iter().any(|order| order.sum == *sum && order.sources.contains(&started.sources[0]));
-            if !is_ordered {
-                task.abort();
-            }
-            is_ordered
-        });
-        // An order that keeps failing does not hold up the others, and a staged sum usually needs only its seal.
-        orders.sort_by_cached_key(|order| {
-            (failure_counts.get(&order.sum).copied(), !node.copies.staged.has_sum(&order.sum.key))
-        });
-        for mut order in orders {
-            if running.len() < node.budget.copy_count && !running.contains_key(&order.sum) {
+        if is_queue_outdated || (queue.is_empty() && running.is_empty()) {
+            let mut orders = list_missing_sums(&node);
+            let sources: HashMap<_, _> = orders.iter().map(|order| (order.sum, &order.sources)).collect();
+            failure_counts.retain(|sum, _| sources.contains_key(sum));
+            running.retain(|sum, (task, started)| {
+                // A source that the leader no longer lists is down, so waiting for its timeout would only lose time.
+                let is_ordered = sources.get(sum).is_some_and(|sources| sources.contains(&started.sources[0]));
+                if !is_ordered {
+                    task.abort();
+                }
+                is_ordered
+            });
+            orders.retain(|order| !running.contains_key(&order.sum));
+            // An order that keeps failing does not hold up the others, and a staged sum usually needs only its seal.
+            orders.sort_by_cached_key(|order| {
+                (failure_counts.get(&order.sum).copied(), !node.copies.staged.has_sum(&order.sum.key))
+            });
+            queue = orders.into();
+        }
+        while running.len() < node.budget.copy_count
+            && let Some(mut order) = queue.pop_front()
+        {
+            if is_missing(&node.state.lock(), &order) {
                 let source_index = failure_counts.get(&order.sum).map_or(0, |count| count % order.sources.len());
                 order.sources.swap(0, source_index);
                 running.insert(order.sum, (tasks.spawn(attempt_copy(node.clone(), order.clone())), order));
             }
         }
-        tokio::select! {
-            _ = assignments.changed() => {}
-            Some(finished) = tasks.join_next_with_id() => {
-                if let Ok((id, (sum, is_copied))) = finished {
-                    // A task that finished just before its abort may already have a successor.
-                    running.retain(|_, (task, _)| task.id() != id);
-                    *failure_counts.entry(sum).or_default() += usize::from(!is_copied);
-                }
-            }
+        if running.is_empty() {
+            node.copies.idle_connections.lock().clear();
         }
+        is_queue_outdated = tokio::select! {
+            _ = assignments.changed() => true,
+            Some(finished) = tasks.join_next_with_id() => finished.map_or(true, |(id, (sum, is_copied))| {
+                // A task that finished just before its abort may already have a successor.
+                running.retain(|_, (task, _)| task.id() != id);
+                if !is_copied {
+                    *failure_counts.entry(sum).or_default() += 1;
+                }
+                !is_copied
+            }),
+        };
     }
+}
+
+fn is_missing(state: &State, order: &CopyOrder) -> bool {
+    let is_held =
+        state.index.get_sum(&order.sum.key).is_some_and(|stored| stored.sum == order.sum && stored.is_durable());
+    !is_held && !order.sources.is_empty() && !state.retention.is_garbage(&order.sum.key.name)
 }
 
 fn list_missing_sums(node: &Node) -> Vec<CopyOrder> {
     let state = node.state.lock();
-    let is_held =
-        |sum: &HeldSum| state.index.get_sum(&sum.key).is_some_and(|stored| stored.sum == *sum && stored.is_durable());
-    let is_feasible =
-        |order: &&CopyOrder| !order.sources.is_empty() && !state.retention.is_garbage(&order.sum.key.name);
-    node.copies.orders.lock().iter().filter(is_feasible).filter(|order| !is_held(&order.sum)).cloned().collect()
+    node.copies.orders.lock().iter().filter(|order| is_missing(&state, order)).cloned().collect()
 }
 
 /// Copies from the order's first source, and returns whether that worked.
@@ -194,7 +224,17 @@ async fn fetch_content(node: &Node, order: &CopyOrder, file: &Arc<SumWriter>) ->
         let offset = file.get_missing_range().start;
         let mut receiver = request_content(node, order, offset).await?;
         match receive_content(node, &mut receiver, file, STALL_TIMEOUT, &CancellationToken::new()).await {
-            Ok(()) => return Ok(()),
+            Ok(()) => {
+                if let Ok(halves) = receiver.recover_connection().await {
+                    let source = order.sources[0].0.clone();
+                    node.copies.idle_connections.lock().push(IdleConnection {
+                        source,
+                        idle_since: Instant::now(),
+                        halves,
+                    });
+                }
+                return Ok(());
+            }
             Err(ReceiveError::Connection(error))
                 if error.kind() != io::ErrorKind::TimedOut && file.get_missing_range().start > offset => {}
             Err(error) => return Err(error.into()),
@@ -209,9 +249,15 @@ async fn call_source(
     request: &DataRequest,
 ) -> io::Result<(u64, FrameReader, FrameWriter)> {
     let (source, address) = &order.sources[0];
-    node.copies.unanswered_dials.lock().entry(source.clone()).or_insert_with(Instant::now);
-    let (mut reader, mut writer) = node.tls.connect(address, ExpectedPeer::Aggregator(source.into())).await?.split();
-    node.copies.unanswered_dials.lock().remove(source);
+    let (mut reader, mut writer) = match (node.copies.take_idle_connection(source), request) {
+        (Some(halves), DataRequest::Copy(_)) => halves,
+        _ => {
+            node.copies.unanswered_dials.lock().entry(source.clone()).or_insert_with(Instant::now);
+            let connection = node.tls.connect(address, ExpectedPeer::Aggregator(source.into())).await?;
+            node.copies.unanswered_dials.lock().remove(source);
+            connection.split()
+        }
+    };
     writer.send_message(request).await?;
     let reply: Result<u64> = timeout(STALL_TIMEOUT, reader.read_message(MAX_MESSAGE_BYTES)).await??;
     Ok((reply.map_err(io::Error::other)?, reader, writer))

@@ -8,17 +8,17 @@ use futures::future::OptionFuture;
 use shardfold_core::chain::SumKey;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
-use shardfold_core::protocol::data::CopyRequest;
+use shardfold_core::protocol::data::{CopyRequest, DataRequest};
 use shardfold_transport::{FrameReader, FrameWriter};
 use tokio::sync::SemaphorePermit;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use super::Copies;
 use super::window::ContentSender;
+use super::{Copies, STALL_TIMEOUT};
 use crate::budget::COPY_CHUNK_BYTES;
 use crate::buffer::{Buffer, PAGE_BYTES};
-use crate::server::{WRITE_TIMEOUT, build_overload_error, send_reply};
+use crate::server::{MAX_MESSAGE_BYTES, WRITE_TIMEOUT, build_overload_error, send_reply};
 use crate::store::{StoredSum, SumReader};
 use crate::sum_source::SumSource;
 
@@ -26,19 +26,36 @@ use crate::sum_source::SumSource;
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Copies {
-    /// Answers `DataRequest::Copy`.
+    /// Answers `DataRequest::Copy`, and each further one on the connection.
     pub async fn serve_copy(
         &self,
         source: &impl SumSource,
         identity: &Identity,
         request: CopyRequest,
         reader: FrameReader,
-        mut writer: FrameWriter,
+        writer: FrameWriter,
     ) -> io::Result<()> {
+        let mut connection = self.send_sum(source, identity, request, reader, writer).await?;
+        while let Some((mut reader, writer)) = connection
+            && let DataRequest::Copy(request) = timeout(STALL_TIMEOUT, reader.read_message(MAX_MESSAGE_BYTES)).await??
+        {
+            connection = self.send_sum(source, identity, request, reader, writer).await?;
+        }
+        Ok(())
+    }
+
+    async fn send_sum(
+        &self,
+        source: &impl SumSource,
+        identity: &Identity,
+        request: CopyRequest,
+        reader: FrameReader,
+        mut writer: FrameWriter,
+    ) -> io::Result<Option<(FrameReader, FrameWriter)>> {
         let CopyRequest { key, offset, window_bytes } = request;
         let (stored, file, _permit) = match self.admit_copy(source, identity, key, offset).await {
             Ok(admitted) => admitted,
-            Err(error) => return send_reply(&mut writer, Err(error)).await,
+            Err(error) => return send_reply(&mut writer, Err(error)).await.map(|()| None),
         };
         let (file, byte_count) = (Arc::new(file), stored.sum.byte_count);
         send_reply(&mut writer, Ok(byte_count - offset)).await?;
@@ -65,9 +82,12 @@ impl Copies {
             }
             Ok(())
         };
-        let result = sending.await;
-        sender.close_connection().await;
-        result
+        // The permit covers the socket's buffer, so it is held until the receiver has read all of it.
+        if let Err(error) = sending.await {
+            sender.close_connection().await;
+            return Err(error);
+        }
+        Ok(sender.recover_connection().await)
     }
 
     async fn admit_copy(

@@ -15,6 +15,8 @@ use crate::server::MAX_MESSAGE_BYTES;
 
 /// The largest write, and the least that an acknowledgement covers. Every window has room for both.
 const STEP_BYTES: u64 = MIN_COPY_WINDOW_BYTES / 4;
+/// Follows the last acknowledgement when another request may follow.
+const END_MARKER: u32 = 0;
 
 pub(super) struct ContentSender {
     reader: FrameReader,
@@ -39,6 +41,14 @@ impl ContentSender {
         Ok(())
     }
 
+    /// Returns the connection if the receiver keeps it for another request, and `None` once it has closed it.
+    pub async fn recover_connection(mut self) -> Option<(FrameReader, FrameWriter)> {
+        while timeout(STALL_TIMEOUT, self.reader.read_message::<u32>(MAX_MESSAGE_BYTES)).await.ok()?.ok()? != END_MARKER
+        {
+        }
+        Some((self.reader, self.writer))
+    }
+
     /// Waits until the receiver has closed too. Closing with unread acknowledgements would discard the unsent bytes.
     pub async fn close_connection(self) {
         let Self { mut reader, writer, .. } = self;
@@ -56,6 +66,12 @@ pub(super) struct ContentReceiver {
 impl ContentReceiver {
     pub fn new(reader: FrameReader, writer: FrameWriter) -> Self {
         Self { reader, writer, unacknowledged_bytes: 0 }
+    }
+
+    /// Returns the connection for another request, once all content is received.
+    pub async fn recover_connection(mut self) -> io::Result<(FrameReader, FrameWriter)> {
+        self.writer.send_message(&END_MARKER).await?;
+        Ok((self.reader, self.writer))
     }
 
     /// Fills a prefix of `buffer` and returns its length.
