@@ -29,10 +29,6 @@ fn format_sites(sites: &[SiteId]) -> String {
     format!("{} {}", if sites.len() == 1 { "site" } else { "sites" }, format_list(sites).unwrap_or_default())
 }
 
-fn get_busy_ms(times: &TimeBreakdown) -> u64 {
-    times.network_ms + times.resend_ms + times.site_ms + times.credit_ms + times.disk_ms
-}
-
 fn describe_times((name, times): &(NodeName, TimeBreakdown)) -> String {
     let [network, resend, site, credit, disk] =
         [times.network_ms, times.resend_ms, times.site_ms, times.credit_ms, times.disk_ms].map(format_seconds);
@@ -93,7 +89,7 @@ impl Leader {
                 explanation.resent_bytes += progress.resent_bytes;
             }
         }
-        explanation.aggregators.sort_by_key(|(_, times)| std::cmp::Reverse(get_busy_ms(times)));
+        explanation.aggregators.sort_by_key(|(_, times)| std::cmp::Reverse(times.get_busy_ms()));
         explanation.aggregators.truncate(LISTED_COUNT);
         explanation.stragglers = live.sites.list_stragglers(LISTED_COUNT);
 
@@ -109,7 +105,7 @@ impl Leader {
         slow.sort_by(|(_, left), (_, right)| left.speed.total_cmp(&right.speed));
         findings.extend(slow.iter().take(LISTED_COUNT).map(|(_, aggregator)| {
             let (name, percent, count) = (&aggregator.spec.name, aggregator.speed * 100.0, aggregator.slices.len());
-            format!("{name} has {percent:.0}% of the median bandwidth, and owns {count} slices.")
+            format!("{name} had {percent:.0}% of the median rate in earlier rounds, and owns {count} slices.")
         }));
         let donors = self.aggregators.iterate_entries().filter(|(_, aggregator)| aggregator.moved_slice_count > 0);
         findings.extend(donors.take(LISTED_COUNT).map(|(_, aggregator)| {

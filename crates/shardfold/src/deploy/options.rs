@@ -23,7 +23,11 @@ use shardfold_core::settings::{ClusterSettings, Genesis, NodeRole, NodeSpec};
 use super::build_argument_error;
 use crate::output::sanitize_text;
 
-const SLICES_PER_AGGREGATOR: u32 = 8;
+const MIN_SLICES_PER_AGGREGATOR: u64 = 8;
+/// A lost aggregator's work spreads over as many others as it has slices, up to this many.
+const MAX_SPREAD_COUNT: u64 = 32;
+/// Each slice costs two synced files for each checkpoint, so slices are not made smaller than this for a wider spread.
+const MIN_SPREAD_SLICE_BYTES: u64 = 256 << 10;
 /// What was not forwarded is copied after the seal, so this size bounds the time from the last byte to the commit.
 const MAX_DEFAULT_SLICE_BYTES: u64 = 128 << 20;
 const MAX_SLICE_COUNT: i64 = 65_536;
@@ -47,7 +51,7 @@ pub struct ModelOptions {
 /// The settings that the first log entry records.
 #[derive(Args, Clone, Debug, PartialEq)]
 pub struct ClusterOptions {
-    /// How many slices the vector is cut into [default: 8 for each aggregator, or more to keep each under 128 MiB]
+    /// How many slices the vector is cut into [default: 8 to 32 for each aggregator, or more to keep each under 128 MiB]
     #[arg(long = "slices", value_name = "M", value_parser = value_parser!(u32).range(1..=MAX_SLICE_COUNT))]
     pub slice_count: Option<u32>,
     /// How long a site may stay silent before it is dropped from a round
@@ -63,9 +67,12 @@ pub struct ClusterOptions {
 
 /// Returns the default slice count, which is a multiple of `aggregator_count`.
 pub fn choose_slice_count(layout: &Layout, aggregator_count: u32) -> u32 {
-    let share_count = layout.count_bytes().div_ceil(MAX_DEFAULT_SLICE_BYTES * u64::from(aggregator_count));
+    let (share_bytes, other_count) =
+        (layout.count_bytes().div_ceil(aggregator_count.into()), u64::from(aggregator_count) - 1);
+    let spread_count = other_count.min(MAX_SPREAD_COUNT).min(share_bytes / MIN_SPREAD_SLICE_BYTES);
+    let owned_count = share_bytes.div_ceil(MAX_DEFAULT_SLICE_BYTES).max(spread_count);
     aggregator_count
-        * (share_count.min(MAX_SLICE_COUNT as u64 / u64::from(aggregator_count)) as u32).max(SLICES_PER_AGGREGATOR)
+        * owned_count.min(MAX_SLICE_COUNT as u64 / u64::from(aggregator_count)).max(MIN_SLICES_PER_AGGREGATOR) as u32
 }
 
 impl ClusterOptions {

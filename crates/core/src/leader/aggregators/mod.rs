@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut, RangeInclusive};
 
 use self::reports::MIN_REPORT_TIMEOUT_MS;
-use self::speed::RateMeter;
+pub(super) use self::speed::RateMeter;
 use super::Topic;
 use super::placement::ReplicaPlan;
 use crate::chain::{SumKey, SumName};
@@ -59,10 +59,8 @@ pub(super) struct Aggregator {
     received_sample: Option<(u64, u64)>,
     /// Since when it has had no connection to this leader, after it had one.
     pub disconnected_at: Option<u64>,
-    /// Its ingress rate relative to the median aggregator's: exactly 1.0 unless it differs by more than noise.
+    /// Its rate in the last round over the median aggregator's: exactly 1.0 unless it differs by more than noise.
     pub speed: f64,
-    /// Its speed when the last round ended.
-    previous_speed: f64,
 
     // These concern the live round.
     pub progress: Option<RoundProgress>,
@@ -72,6 +70,8 @@ pub(super) struct Aggregator {
     /// Sites or other aggregators cannot reach it, so it owns no slice for the rest of the round.
     pub is_unreachable: bool,
     pub rate_meter: RateMeter,
+    /// How many bytes per second its remaining work has recently shrunk by, spooled ones included.
+    pub fold_rate: f64,
     /// How many slices were taken from it.
     pub moved_slice_count: usize,
     /// For how many slices it is the planned replica.
@@ -104,12 +104,12 @@ impl Aggregator {
             received_sample: None,
             disconnected_at: None,
             speed: 1.0,
-            previous_speed: 1.0,
             progress: None,
             window: None,
             first_needed_site: SiteId::default(),
             is_unreachable: false,
             rate_meter: RateMeter::default(),
+            fold_rate: 0.0,
             moved_slice_count: 0,
             replica_count: 0,
             copies: Vec::new(),
@@ -183,8 +183,6 @@ pub(super) struct Aggregators {
     /// The sums that lost a usable copy since repair last looked.
     pub degraded_keys: BTreeSet<SumKey>,
     is_inventory_changed: bool,
-    /// When a slice last changed its owner.
-    pub moved_at: u64,
     pub report_timeout_ms: u64,
     /// The decisions about aggregators since the last tick, with their causes.
     pub log_messages: Vec<String>,
@@ -215,7 +213,6 @@ impl Aggregators {
             inventory: BTreeMap::new(),
             degraded_keys: BTreeSet::new(),
             is_inventory_changed: true,
-            moved_at: 0,
             report_timeout_ms: MIN_REPORT_TIMEOUT_MS,
             log_messages: Vec::new(),
             seed,
@@ -292,10 +289,10 @@ impl Aggregators {
             self.indexes.remove(&self.entries[index.0].spec.name);
             (self[index].is_removed, self[index].liveness) = (true, Liveness::Down);
         }
-        self.sync_owners(state, now);
+        self.sync_owners(state);
     }
 
-    fn sync_owners(&mut self, state: &ClusterState, now: u64) {
+    fn sync_owners(&mut self, state: &ClusterState) {
         let owners: Vec<_> = state.shards.iter().map(|shard| self.find_index(&shard.owner)).collect();
         if owners == self.owners {
             return;
@@ -311,7 +308,7 @@ impl Aggregators {
             entry.moved_slice_count += entry.slices.iter().filter(|slice| slices.binary_search(slice).is_err()).count();
             entry.slices = slices;
         }
-        (self.owners, self.moved_at, self.is_inventory_changed) = (owners, now, true);
+        (self.owners, self.is_inventory_changed) = (owners, true);
         self.replica_plan.is_outdated = true;
     }
 

@@ -61,10 +61,12 @@ impl Aggregators {
         }
         if let Some(progress) = report.progress.as_ref().filter(|progress| Some(progress.round) == live_round) {
             entry.first_needed_site = progress.first_needed_site.unwrap_or(entry.first_needed_site);
-            entry.progress = Some(progress.clone());
-            if progress.remaining_bytes > 0 {
-                entry.rate_meter.record_report(&report.resources, elapsed_ms, now);
-            }
+            let previous_bytes =
+                entry.progress.replace(progress.clone()).map_or(0, |previous| previous.remaining_bytes);
+            let folded_bytes = previous_bytes.saturating_sub(progress.remaining_bytes) as f64;
+            entry.fold_rate = (entry.fold_rate * RATE_WINDOW_MS as f64 + 1000.0 * folded_bytes)
+                / (RATE_WINDOW_MS + elapsed_ms) as f64;
+            entry.rate_meter.record_progress(progress);
         }
         self.is_inventory_changed |= entry.applied_version != report.applied_version;
         entry.applied_version = report.applied_version;

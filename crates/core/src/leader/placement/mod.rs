@@ -1,6 +1,6 @@
-//! Moving slices: away from lost aggregators, and into proportion with the aggregators' speeds.
+//! Moving slices: away from lost or degraded aggregators, and between rounds into proportion with their speeds.
 
-mod live_balance;
+mod degraded;
 mod replica_plan;
 mod shares;
 
@@ -23,18 +23,12 @@ const MAJORITY_REPORT_TIMEOUT_MS: u64 = 6000;
 /// the round's expected duration, which bounds the cost if it is lost, and at most for `MAX_LATE_REPORT_TIMEOUT_MS`.
 const LATE_REPORT_ROUND_FRACTION: f64 = 0.1;
 const MAX_LATE_REPORT_TIMEOUT_MS: u64 = 15_000;
-const LIVE_BALANCE_INTERVAL_MS: u64 = 500;
-/// Moves during a round must promise a gain for this long without a pause, and after the last move.
-const LIVE_BALANCE_CONFIRMATION_MS: u64 = 3000;
 
 type Moves = Vec<(SliceIndex, AggregatorIndex)>;
 
 /// The state of placement in the live round.
 #[derive(Default)]
 pub(super) struct PlacementTimers {
-    next_live_balance_at: u64,
-    /// Since when moves have promised a gain.
-    gain_since: Option<u64>,
     /// The disk space that a slice needs in the next round, while none is live.
     expected_costs: Option<SliceCosts>,
     /// No disk has space for a slice of a lost aggregator.
@@ -81,9 +75,16 @@ impl Leader {
         } else if live.is_none_or(|(_, round)| round.members.is_empty()) {
             let moves = plan_balance(&self.aggregators, &shares).unwrap_or_default();
             self.propose_planned_moves(state, moves, |owner| format!("its relative speed is {:.2}", owner.speed));
-        } else if let Some((moves, gain_seconds)) = self.confirm_live_balance(shares) {
+        } else if let Some((live, _)) = live.filter(|(live, _)| !live.sites.is_delay_common)
+            && let Some((moves, gain_seconds)) = degraded::plan_load_shedding(&self.aggregators, shares, live)
+        {
+            for (slice, _) in &moves {
+                let donor = self.aggregators.owners[slice.0 as usize].expect("a degraded aggregator owns the slice");
+                self.aggregators[donor].rate_meter.mark_degraded();
+            }
             self.propose_planned_moves(state, moves, |owner| {
-                format!("its relative speed is {:.2}, and the moves should gain {gain_seconds:.1} s", owner.speed)
+                let rate = owner.rate_meter.get_recent_rate().unwrap_or_default();
+                format!("it receives only {rate:.0} bytes/s, and the moves should gain {gain_seconds:.1} s")
             });
         }
     }
@@ -106,21 +107,6 @@ impl Leader {
         if !moves.is_empty() {
             self.propose(ProposalId::Move, Command::MoveSlices(moves));
         }
-    }
-
-    /// Measures the speeds, and returns the moves that shorten the live round once their gain has lasted.
-    fn confirm_live_balance(&mut self, shares: Shares) -> Option<(Moves, f64)> {
-        let (now, timers, aggregators) = (self.clock.get_now(), &mut self.placement_timers, &mut self.aggregators);
-        if now < timers.next_live_balance_at {
-            return None;
-        }
-        timers.next_live_balance_at = now + LIVE_BALANCE_INTERVAL_MS;
-        let plan = aggregators.update_speeds().and_then(|median_rate| {
-            let live = self.live.as_ref().filter(|live| !live.sites.is_delay_common)?;
-            live_balance::plan_live_balance(aggregators, shares, live, median_rate, now)
-        });
-        timers.gain_since = plan.as_ref().map(|_| timers.gain_since.unwrap_or(now).max(aggregators.moved_at));
-        plan.filter(|_| timers.gain_since.is_some_and(|since| now - since >= LIVE_BALANCE_CONFIRMATION_MS))
     }
 
     /// Returns how long an aggregator that may only be late keeps its slices.

@@ -230,6 +230,7 @@ fn advance_timed_round(harness: &mut Harness, seconds: u64) {
             let owned = (0..32).filter(|&slice| state.shards[slice as usize].owner == get_name(index));
             let get_progress = |(rank, slice)| (SliceIndex(slice), (done_count - rank as f64).clamp(0.0, 1.0) as f32);
             progress.slices = owned.enumerate().map(get_progress).collect();
+            progress.times.network_ms = (1000.0 * elapsed_seconds) as u64;
             progress.received_bytes = (done_count * slice_bytes) as u64;
             progress.remaining_bytes = ((progress.slices.len() as f64 - done_count) * slice_bytes) as u64;
         }
@@ -238,23 +239,25 @@ fn advance_timed_round(harness: &mut Harness, seconds: u64) {
 }
 
 #[test]
-fn give_shares_in_proportion_to_speed_and_keep_them_for_the_next_round() {
+fn move_slices_from_degraded_aggregators_and_keep_the_shares_for_the_next_round() {
     let mut harness = start_timed_round([0.75, 1.0, 0.75, 1.5]);
     advance_timed_round(&mut harness, 40);
     assert_eq!(harness.count_slices(), [6, 8, 6, 12]);
-    assert!(harness.has_logged(&format!("moving slices from {} because its relative speed is 0.75", get_name(0))));
+    assert!(harness.has_logged(&format!("moving slices from {} because it receives only", get_name(0))));
     harness.finish_pass(0);
     harness.start_round(None);
     assert_eq!(harness.count_slices(), [6, 8, 6, 12]);
 }
 
 #[test]
-fn keep_shares_whose_mean_rates_differ_while_their_peaks_do_not() {
-    let mut harness = start_timed_round([0.75, 1.0, 0.75, 1.0]);
-    let capacity = harness.scripts[1].resources.ingress_capacity;
-    harness.scripts.iter_mut().for_each(|script| script.resources.ingress_capacity = capacity);
-    advance_timed_round(&mut harness, 60);
-    assert_eq!(harness.count_slices(), [8; 4]);
+fn rebalance_small_differences_only_between_rounds_and_noise_never() {
+    for (speeds, expected) in [([0.85, 1.0, 1.0, 1.15], [7, 8, 8, 9]), ([0.93, 1.0, 1.0, 1.07], [8; 4])] {
+        let mut harness = start_timed_round(speeds);
+        advance_timed_round(&mut harness, 60);
+        assert_eq!(harness.count_slices(), [8; 4]);
+        harness.finish_pass(0);
+        assert_eq!(harness.count_slices(), expected);
+    }
 }
 
 #[test]
