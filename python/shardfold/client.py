@@ -2,7 +2,7 @@
 
 import json
 import os
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import AbstractContextManager, nullcontext, suppress
 from operator import index
 from pathlib import Path
@@ -25,12 +25,16 @@ from shardfold._tensors import (
 from shardfold.errors import AbortedError, build_argument_error
 from shardfold.optimizer import Optimizer
 from shardfold.views import (
+    ActionRecord,
     ClusterStatus,
     Explanation,
+    Inclusion,
     NodeStatus,
     Receipt,
+    RoundRecord,
     RoundSummary,
     RoundView,
+    SignedReceipt,
     SiteInfo,
     TensorSpec,
     Verification,
@@ -225,12 +229,14 @@ class Client:
         after: int | None = None,
         timeout: float | None = None,
         max_rate: Rate | None = None,
+        skip_frozen: bool = False,
         progress: ProgressOption = None,
     ) -> int:
         """Writes a committed round to `output`, which appears only when whole and verified.
 
         Returns the round's number. The default is the latest committed round. With `after`, the call waits
-        for a committed round above that number, for at most `timeout` seconds.
+        for a committed round above that number, for at most `timeout` seconds. `skip_frozen` leaves out the
+        tensors that were frozen by `publish`.
         """
         # `Path` would drop the trailing slash that selects a checkpoint directory.
         output = os.fspath(output)
@@ -238,7 +244,10 @@ class Client:
             raise build_argument_error(f"output={output} names a pickle file; use the suffix .safetensors")
         if after is not None:
             self._get_native().check_output(output, build_timeout_check(timeout, "committed round"))
-        return self._download(self._find_result(round, after, timeout), output, max_rate, progress)
+        result = self._find_result(round, after, timeout)
+        return self._download(
+            result.skip_frozen_tensors() if skip_frozen else result, output, max_rate, progress
+        )
 
     def fetch_into(
         self,
@@ -250,6 +259,7 @@ class Client:
         max_rate: Rate | None = None,
         progress: ProgressOption = None,
         group: "ProcessGroup | None" = None,
+        skip_frozen: bool = False,
     ) -> int:
         """Like `fetch`, but overwrites `target`, such as `model.state_dict()`, in place.
 
@@ -269,6 +279,7 @@ class Client:
             tensors = HostTensors(target, is_target=True)
             result = self._find_result(round, after, timeout)
             opening = nullcontext(tensors.native)
+        result = result.skip_frozen_tensors() if skip_frozen else result
         try:
             with opening as native_target:
                 self._download(result, native_target, max_rate, progress)
@@ -323,7 +334,7 @@ class Client:
         return self._fetch_new(allocate_torch_tensor, result, max_rate, progress)
 
     def list_tensors(self) -> list[TensorSpec]:
-        """Returns the model's tensors, sorted by name."""
+        """Returns the current model's tensors that are not frozen, sorted by name."""
         return cast(list[TensorSpec], self._call("list_tensors"))
 
     def get_round(self, round: int) -> RoundView:
@@ -347,6 +358,16 @@ class Client:
         """Tells `round` not to wait for this site."""
         self._call("decline_round", round=round)
 
+    def get_receipt(self, round: int, *, site: int | None = None) -> SignedReceipt:
+        """Returns the signed statement that `round` includes this site's update. An operator names `site`."""
+        return cast(SignedReceipt, self._call("get_receipt", round=round, site=site))
+
+    def verify_receipt(self, receipt: SignedReceipt, update: Update | None = None) -> Inclusion:
+        """Checks the signature, and that `update` is the included one, without contacting the cluster."""
+        source = None if update is None else convert_update(update)
+        statement = self._get_native().verify_receipt(json.dumps(receipt), source)
+        return cast(Inclusion, json.loads(statement))
+
 
 class Operator(Client):
     """An operator's connection. It can also fetch. An option that is None has the command's default."""
@@ -355,13 +376,33 @@ class Operator(Client):
         self,
         model: Update,
         *,
+        new_layout: bool = False,
+        freeze: str | Iterable[str] = (),
+        copy: str | Iterable[str] = (),
+        slices: int | None = None,
         max_rate: Rate | None = None,
         progress: ProgressOption = None,
         group: "ProcessGroup | None" = None,
     ) -> Receipt:
-        """Commits `model`, bit for bit, as the next round. It can be collective, as `submit` can."""
+        """Commits `model`, bit for bit, as the next round. It can be collective, as `submit` can.
+
+        With `new_layout`, its tensors are the cluster's model from this round on. The names or globs in
+        `freeze` and `copy` imply that. `slices` changes the slice count.
+        """
+        change = {
+            "is_new_layout": new_layout,
+            "freeze_globs": [freeze] if isinstance(freeze, str) else list(freeze),
+            "copy_globs": [copy] if isinstance(copy, str) else list(copy),
+            "slice_count": slices,
+        }
         return self._upload(
-            model, group, progress, "publish", max_rate=_format_rate(max_rate), until="committed"
+            model,
+            group,
+            progress,
+            "publish",
+            change=change,
+            max_rate=_format_rate(max_rate),
+            until="committed",
         )
 
     def open_round(
@@ -434,6 +475,18 @@ class Operator(Client):
 
     def clear_schedule(self) -> None:
         self._call("clear_schedule")
+
+    def iterate_round_records(self, after: int = 0) -> Iterator[RoundRecord]:
+        """Yields the permanent record of each ended round above `after`."""
+        while page := self._call("list_round_records", after=after):
+            after = page[-1]["round"]
+            yield from page
+
+    def iterate_actions(self, after: int = 0) -> Iterator[ActionRecord]:
+        """Yields the permanent record of each operator action whose version is above `after`."""
+        while page := self._call("list_actions", after=after):
+            after = page[-1]["version"]
+            yield from page
 
     def get_status(self) -> ClusterStatus:
         return cast(ClusterStatus, self._call("get_status"))

@@ -123,3 +123,54 @@ class ClusterStatus(TypedDict):
     rounds_until_disk_full: int | None
     under_replicated_slice_count: int | None
     warnings: list[str]
+
+
+class Inclusion(TypedDict):
+    """States that a committed round includes a site's update."""
+
+    round: int
+    site: int
+    weight: int
+    update_digest: str
+    base: int | None
+    committed_at_ms: int
+    result_digest: str | None
+    vector: dict[str, Any]
+
+
+class SignedReceipt(TypedDict):
+    statement: Inclusion
+    signature: str
+    model: dict[str, Any]
+
+
+class SiteRecord(TypedDict):
+    site: int
+    is_included: bool
+    weight: int | None
+    digest: str | None
+    reason: str | None
+    message: str | None
+
+
+class RoundRecord(TypedDict):
+    round: int
+    kind: RoundKind
+    state: RoundState
+    base: int | None
+    opened_at_ms: int
+    cutoff_at_ms: int
+    ended_at_ms: int
+    abort_reason: str | None
+    layout_id: str
+    result_digest: str | None
+    sites: list[SiteRecord]
+
+
+class ActionRecord(TypedDict):
+    version: int
+    time_ms: int
+    caller: str
+    action: str
+    parameters: Any
+    error: dict[str, str] | None

@@ -6,7 +6,7 @@ use shardfold::resolve_round_times;
 use shardfold_client::Client;
 use shardfold_config::parse_duration;
 use shardfold_core::error::Result;
-use shardfold_core::ids::{NodeName, RoundId, SiteId};
+use shardfold_core::ids::{NodeName, RoundId, SiteId, Version};
 use shardfold_core::layout::{LaneType, Layout};
 use shardfold_core::protocol::control::{RoundChange, RoundOptions, Schedule};
 use shardfold_core::step::OptimizerOptions;
@@ -17,6 +17,9 @@ pub enum Call {
     ListTensors {},
     GetRound { round: RoundId },
     ListRounds {},
+    ListRoundRecords { after: RoundId },
+    ListActions { after: Version },
+    GetReceipt { round: RoundId, site: Option<SiteId> },
     WaitRound { round: RoundId },
     WaitNextRound { after: RoundId },
     DeclineRound { round: RoundId },
@@ -65,6 +68,9 @@ pub async fn run_call(client: Client, call: Call) -> Result<Value> {
         Call::ListTensors {} => describe_tensors(&*client.get_layout().await?),
         Call::GetRound { round } => json!(client.get_round(round).await?),
         Call::ListRounds {} => json!(client.list_rounds().await?),
+        Call::ListRoundRecords { after } => json!(client.list_round_records(after).await?),
+        Call::ListActions { after } => json!(client.list_actions(after).await?),
+        Call::GetReceipt { round, site } => json!(client.get_receipt(round, site).await?),
         Call::WaitRound { round } => json!(client.wait_round(round).await?),
         Call::WaitNextRound { after } => json!(client.wait_next_round(after).await?),
         Call::DeclineRound { round } => json!(client.decline_round(round).await?),

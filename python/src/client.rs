@@ -7,7 +7,9 @@ use std::time::Duration;
 use pyo3::prelude::*;
 use serde::Deserialize;
 use serde_json::json;
-use shardfold_client::{FetchOptions, Progress, SubmitOptions, Until, Update, WritableTensor, bind_targets};
+use shardfold_client::{
+    FetchOptions, ModelChange, Progress, SubmitOptions, Until, Update, WritableTensor, verify_receipt,
+};
 use shardfold_config::{Profile, parse_duration, parse_rate};
 use shardfold_core::error::Result;
 use shardfold_core::identity::Identity;
@@ -70,6 +72,8 @@ struct UploadArguments {
     max_rate: Option<String>,
     #[serde(with = "UntilArgument")]
     until: Until,
+    #[serde(default)]
+    change: ModelChange,
 }
 
 #[pyclass(frozen, module = "shardfold._native")]
@@ -80,6 +84,10 @@ impl RoundResult {
     #[getter]
     fn get_round(&self) -> u64 {
         self.0.round.0
+    }
+
+    fn skip_frozen_tensors(&self) -> Self {
+        Self(self.0.clone().skip_frozen_tensors())
     }
 
     fn encode_tensor_specs(&self) -> String {
@@ -139,13 +147,13 @@ impl Client {
         options: &str,
         on_poll: PollCallback<'_>,
     ) -> PyResult<String> {
-        let UploadArguments { round, weight, base, max_rate, until } = parse_arguments(options)?;
+        let UploadArguments { round, weight, base, max_rate, until, change } = parse_arguments(options)?;
         let options = SubmitOptions { weight, base, max_rate: parse_max_rate(max_rate)?, until, ..Default::default() };
         let (client, progress) = (self.clone_client(), options.progress.clone());
         let upload = move |client: shardfold_client::Client, update| async move {
             match round {
                 Some(round) => client.submit(round, update, &options).await,
-                None => client.publish(update, &options).await,
+                None => client.publish_model(update, change, &options).await,
             }
         };
         let receipt = match source {
@@ -188,7 +196,7 @@ impl Client {
             Participant::Rank(arguments) => {
                 let (rank, _lease) = arguments.build_rank()?;
                 let call = |client: shardfold_client::Client, tensors| async move {
-                    client.fetch_to_sink(&result, bind_targets(tensors, &result.layout)?, &options).await
+                    client.fetch_to_sink(&result, result.bind_targets(tensors)?, &options).await
                 };
                 self.wait_for_future(py, async move { client.run_collective(rank, call).await }, &progress, on_poll)
             }
@@ -198,13 +206,20 @@ impl Client {
             }
             Participant::Process(Location::Memory(set)) => {
                 let lease = set.get().acquire_lease();
-                let sink = bind_targets(lease.build_tensors(), &result.layout).map_err(convert_error)?;
+                let sink = result.bind_targets(lease.build_tensors()).map_err(convert_error)?;
                 let tensors = lease.build_tensors().into_iter().map(|(tensor, _)| tensor).collect();
                 let options = FetchOptions { reference: Some(Update::Tensors(tensors)), ..options };
                 let future = async move { client.fetch_to_sink(&result, sink, &options).await };
                 self.wait_for_future(py, future, &progress, on_poll)
             }
         }
+    }
+
+    fn verify_receipt(&self, py: Python<'_>, receipt: &str, source: Option<Location<'_>>) -> PyResult<String> {
+        let (receipt, client) = (parse_arguments(receipt)?, self.clone_client());
+        let (update, _lease) = source.as_ref().map(Location::build_update).unzip();
+        let future = async move { verify_receipt(receipt, &client.ca_certificate, update).await };
+        Ok(json!(self.wait_for_future(py, future, &Progress::default(), None)?).to_string())
     }
 
     fn verify(&self, py: Python<'_>, round: u64, sources: BTreeMap<u64, Location<'_>>) -> PyResult<String> {

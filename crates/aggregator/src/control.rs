@@ -40,7 +40,7 @@ pub fn build_response_error(response: &Response) -> Error {
 }
 
 pub async fn fetch_vector(control: &ControlClient) -> Result<Arc<VectorSpec>> {
-    match call_leader(control, &Request::GetModel { with_layout: false }).await? {
+    match call_leader(control, &Request::GetModel { with_layout: false, round: None }).await? {
         Response::Model { vector, .. } => Ok(vector),
         response => Err(build_response_error(&response)),
     }
@@ -154,7 +154,8 @@ fn apply_assignment(node: &Node, state: &mut State, assignment: Assignment) {
     let assigned_round = assignment.round.as_ref().map(|round| round.shape.round);
     state.round.take_if(|live| Some(live.engine.get_round()) != assigned_round);
     if let Some(assigned) = &assignment.round {
-        let mut live = state.round.take().unwrap_or_else(|| start_round(node, state, assigned));
+        let mut live =
+            state.round.take().unwrap_or_else(|| start_round(node, state, assigned, assignment.geometry.clone()));
         live.engine.handle_assignment(assigned);
         state.round = Some(live);
     }
@@ -173,7 +174,12 @@ fn apply_assignment(node: &Node, state: &mut State, assignment: Assignment) {
     }
 }
 
-fn start_round(node: &Node, state: &State, assigned: &RoundAssignment) -> LiveRound {
+fn start_round(
+    node: &Node,
+    state: &State,
+    assigned: &RoundAssignment,
+    geometry: Option<(Arc<VectorSpec>, Arc<Geometry>)>,
+) -> LiveRound {
     tracing::info!(round = %assigned.shape.round, slice_count = assigned.slices.len(), "starting a round");
     let limits = Limits {
         spool_limit_bytes: node.config.spool_limit.unwrap_or(u64::MAX),
@@ -181,10 +187,11 @@ fn start_round(node: &Node, state: &State, assigned: &RoundAssignment) -> LiveRo
         max_ingress: node.config.max_ingress,
         ..node.budget.build_limits()
     };
-    let geometry = Arc::new(Geometry::new(&node.vector, assigned.shape.kind));
+    let (vector, geometry) = geometry.expect("the first assignment of a round has its geometry");
     let sealed = state.index.iterate_sums().map(|stored| (stored.sum.key, stored.sum.digest));
     let engine = Engine::new(geometry, assigned.shape.clone(), limits, sealed, node.get_time());
     LiveRound {
+        vector,
         engine,
         uploads: HashMap::new(),
         writers: HashMap::new(),

@@ -170,8 +170,7 @@ fn start_upstream_read(
 
 /// A site's spool file is sparse, with a fixed position for each block of the vector.
 fn get_spool_offset(geometry: &Geometry, address: BlockAddress) -> u64 {
-    let blocks_per_slice =
-        geometry.lane_count.div_ceil(geometry.slice_count.into()).div_ceil(geometry.block_lane_count.into());
+    let blocks_per_slice = u64::from(geometry.get_max_block_count());
     (u64::from(address.slice.0) * blocks_per_slice + u64::from(address.block)) * geometry.get_max_block_bytes() as u64
 }
 

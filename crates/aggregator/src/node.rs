@@ -38,7 +38,8 @@ pub struct Node {
     pub config: AggregatorConfig,
     pub tls: TlsContext,
     pub control: ControlClient,
-    pub vector: Arc<VectorSpec>,
+    /// Every model of a cluster has the same blocks.
+    block_bytes: usize,
     pub directory: Arc<DataDirectory>,
     pub budget: Budget,
     pub block_pool: BufferPool,
@@ -82,6 +83,7 @@ pub struct State {
 
 /// Dropping it closes the round's connections and deletes its unsealed files.
 pub struct LiveRound {
+    pub vector: Arc<VectorSpec>,
     pub engine: Engine<Block>,
     pub uploads: HashMap<SiteId, UploadHandle>,
     pub writers: HashMap<TaskId, Arc<TaskWriter>>,
@@ -121,7 +123,7 @@ impl Node {
             config,
             tls,
             control,
-            vector,
+            block_bytes,
             budget,
         })
     }
@@ -138,7 +140,7 @@ impl Node {
     }
 
     pub fn get_block_bytes(&self) -> usize {
-        self.vector.block_lane_count as usize * 4
+        self.block_bytes
     }
 
     /// Runs a blocking operation on sums, with a staging buffer of `DISK_CHUNK_BYTES`.

@@ -17,6 +17,7 @@ use shardfold_core::protocol::control::Request;
 use shardfold_core::step::{StepBuffers, StepOrder};
 
 use crate::buffer::Buffer;
+use crate::dispatch::get_round;
 use crate::dispatch::update_state;
 use crate::node::Node;
 use crate::scrub::scrub_sum;
@@ -89,7 +90,9 @@ async fn step_slice(
     inputs: &[StoredSum],
     outputs: &[SumKey],
 ) -> io::Result<Result<(), Failure>> {
-    let buffers = StepBuffers::new(&node.vector, &order.step);
+    let vector = get_round(&mut node.state.lock(), order.outputs[0].round).map(|live| live.vector.clone());
+    let Some(vector) = vector else { return Ok(Ok(())) };
+    let buffers = StepBuffers::new(&vector, &order.step);
     let geometry = buffers.get_geometry();
     let (lanes, block_bytes) = (geometry.get_slice_lanes(slice), geometry.get_max_block_bytes());
     let create_writer =

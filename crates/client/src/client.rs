@@ -7,18 +7,13 @@ use std::time::Duration;
 use shardfold_config::Profile;
 use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, ErrorCode, Result};
-use shardfold_core::geometry::VectorSpec;
 use shardfold_core::identity::Identity;
-use shardfold_core::layout::Layout;
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::view::Endpoint;
 use shardfold_transport::{ControlClient, ExpectedPeer, FrameReader, FrameWriter, RateLimiter, TlsContext};
-use tokio::sync::OnceCell;
 
-use crate::files::TensorSet;
-use crate::parallel::run_blocking;
+use crate::model::ModelCache;
 use crate::ranks::RankGroup;
-use crate::source::{RangeSource, Update};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a call that has already reached the cluster waits out an outage of the coordinators.
@@ -36,8 +31,8 @@ pub struct Client {
     pub(crate) profile_id: Digest,
     /// Set during a collective call.
     pub(crate) ranks: Option<Arc<RankGroup>>,
-    vector: Arc<OnceCell<Arc<VectorSpec>>>,
-    layout: Arc<OnceCell<Arc<Layout>>>,
+    pub ca_certificate: Arc<str>,
+    pub(crate) model: ModelCache,
 }
 
 /// Extracts the expected variant from a `Response`.
@@ -82,8 +77,8 @@ impl Client {
             profile_id,
             timeout: DEFAULT_TIMEOUT,
             ranks: None,
-            vector: Arc::default(),
-            layout: Arc::default(),
+            ca_certificate: profile.credentials.ca_certificate.as_str().into(),
+            model: ModelCache::default(),
         })
     }
 
@@ -101,25 +96,6 @@ impl Client {
         self.control.call(&request, self.timeout).await
     }
 
-    pub async fn get_vector(&self) -> Result<Arc<VectorSpec>> {
-        let request_vector = async || {
-            let response = self.call(Request::GetModel { with_layout: false }).await?;
-            expect_response!(response, Response::Model { vector, .. } => vector)
-        };
-        self.vector.get_or_try_init(request_vector).await.cloned()
-    }
-
-    pub async fn get_layout(&self) -> Result<Arc<Layout>> {
-        let request_layout = async || {
-            let response = self.call(Request::GetModel { with_layout: true }).await?;
-            let (vector, layout) =
-                expect_response!(response, Response::Model { vector, layout: Some(layout) } => (vector, layout))?;
-            self.vector.get_or_init(async || vector).await;
-            Ok(layout)
-        };
-        self.layout.get_or_try_init(request_layout).await.cloned()
-    }
-
     pub(crate) fn get_outage_timeout(&self) -> Duration {
         self.timeout.max(OUTAGE_TIMEOUT)
     }
@@ -131,20 +107,6 @@ impl Client {
             response = self.control.call(&request, self.get_outage_timeout()).await?;
         }
         Ok(response)
-    }
-
-    /// Opens `update` and matches it to the model. The model's layout is downloaded only if the layout IDs differ.
-    pub(crate) async fn open_update(&self, update: Update) -> Result<Arc<dyn RangeSource>> {
-        let tensors = match update {
-            Update::Source(source) => return Ok(source),
-            Update::Path(path) => run_blocking(move || TensorSet::open(&path)).await?,
-            Update::Tensors(tensors) => run_blocking(move || TensorSet::from_memory(tensors)).await?,
-        };
-        if tensors.describe_tensors().compute_id() == self.get_vector().await?.layout_id {
-            return Ok(tensors.into_source());
-        }
-        let layout = self.get_layout().await?;
-        run_blocking(move || tensors.bind(&layout)).await
     }
 
     pub(crate) async fn connect_aggregator(&self, endpoint: &Endpoint) -> io::Result<(FrameReader, FrameWriter)> {

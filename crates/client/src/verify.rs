@@ -24,7 +24,8 @@ use self::base::{BaseRound, iterate_sums};
 use self::step::StepReplay;
 use crate::client::Client;
 use crate::files::format_list;
-use crate::parallel::{Worker, map_parallel};
+use crate::model::open_tensors;
+use crate::parallel::{Worker, map_parallel, run_blocking};
 use crate::source::{RangeSource, Update};
 
 const CONCURRENT_OPEN_COUNT: usize = 8;
@@ -55,6 +56,8 @@ impl Client {
             return Err(Error::new(ErrorCode::Unauthorized, "verifying a round needs the operator's profile"));
         }
         let mut download = self.fetch_manifest(round).await?;
+        let client = self.select_model(round);
+        let model = client.get_model().await?;
         let step = match download.step.clone() {
             None => None,
             Some(step) if step.optimizer.is_none() => {
@@ -64,7 +67,7 @@ impl Client {
             }
             Some(step) => {
                 let download = self.fetch_manifest(step.inputs[0].round).await?;
-                let geometry = Geometry::new(&*self.get_vector().await?, download.kind);
+                let geometry = Geometry::new(&model.vector, download.kind);
                 Some((
                     step,
                     BaseRound { client: self.clone(), runtime: tokio::runtime::Handle::current(), download, geometry },
@@ -79,12 +82,23 @@ impl Client {
                 format!("round {round} accepted sites for which no update is given: {}", format_list(&missing));
             return Err(Error::new(ErrorCode::InvalidArgument, message));
         }
-        let openings: Vec<_> =
-            sites.iter().filter_map(|site| updates.remove(site)).map(|update| self.open_update(update)).collect();
+        let has_frozen = model.origin == round && model.frozen.is_some();
+        let open_update = async |update| {
+            if !has_frozen {
+                return client.open_update(update).await;
+            }
+            let (tensors, layout) = (open_tensors(update).await?, model.build_full_layout());
+            run_blocking(move || tensors.bind(&layout)).await
+        };
+        let openings: Vec<_> = sites.iter().filter_map(|site| updates.remove(site)).map(open_update).collect();
         let sources: Vec<_> = futures::stream::iter(openings).buffered(CONCURRENT_OPEN_COUNT).try_collect().await?;
         let inputs: Vec<_> = sources.into_iter().zip(download.accepted.iter().map(|(_, offer)| offer.weight)).collect();
 
-        let geometry = Geometry::new(&*self.get_vector().await?, download.kind);
+        let geometry = if has_frozen {
+            model.build_full_geometry(download.kind)
+        } else {
+            Geometry::new(&model.vector, download.kind)
+        };
         let (slice_count, result_bytes) = (geometry.slice_count, geometry.get_output_range(0..geometry.lane_count).end);
         let slices = geometry.iterate_slices().collect();
         let replays = map_parallel(slices, move |&slice, worker| {

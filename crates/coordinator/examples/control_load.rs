@@ -96,7 +96,7 @@ async fn main() -> Result<()> {
     let sites = &sites.collect::<Result<Vec<_>, _>>()?;
     let leader = Node::find_leader(&directory, &operator).await?;
 
-    let get_model = Request::GetModel { with_layout: false };
+    let get_model = Request::GetModel { with_layout: false, round: None };
     let Response::Model { vector, .. } = operator.call(&get_model, RETRY_FOR).await? else { bail!("no model") };
     let write_sequentially = async {
         for _ in 0..1000 {

@@ -8,6 +8,7 @@ use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
 use shardfold_core::cluster::{Command, Outcome};
 use shardfold_core::gate::{Ballot, LogPosition};
+use shardfold_core::identity::Identity;
 use shardfold_core::ids::{NodeName, UnixMillis};
 
 /// Names one data directory of one coordinator. An ID is never reused, so a lost disk cannot vote twice.
@@ -28,6 +29,9 @@ pub struct Proposal {
     /// The proposer's time, so that every replica applies the command with the same one.
     pub now_ms: UnixMillis,
     pub command: Arc<Command>,
+    /// Who requested or decided the command. Entries of version 0.1.0 do not say.
+    #[serde(default)]
+    pub caller: Option<Identity>,
 }
 
 impl fmt::Display for Proposal {

@@ -85,6 +85,7 @@ mod tests {
                 cold_results: vec![],
                 revocations: None,
                 round: None,
+                geometry: None,
                 step: None,
                 copies: vec![],
                 replicas: vec![],

@@ -18,7 +18,7 @@ const FIXED_MEMORY_BYTES: u64 = 56_000_000;
 /// The rest of the memory limit holds at least this many blocks where `MIN_BLOCK_BYTES` allows.
 const TARGET_BLOCKS_PER_MEMORY_LIMIT: u64 = 768;
 
-/// All that a node or site needs to know about the model to move and add its bytes. It is fixed at cluster creation.
+/// All that a node or site needs to know about the model to move and add its bytes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VectorSpec {
     pub layout_id: Digest,
@@ -57,7 +57,7 @@ pub enum RoundKind {
 }
 
 /// A run of lanes of one type, with its offsets from the start of the vector or of the requested lane range.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Run {
     pub lane_type: LaneType,
     pub output_type: LaneType,
@@ -68,13 +68,15 @@ pub struct Run {
 }
 
 /// A `VectorSpec` indexed for one kind of round.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Geometry {
     pub kind: RoundKind,
     pub lane_count: u64,
     pub slice_count: u32,
     pub block_lane_count: u32,
     runs: Vec<Run>,
+    /// The slices and lanes of the vector. Those of frozen tensors follow them.
+    vector_end: (u32, u64),
 }
 
 impl Geometry {
@@ -90,7 +92,29 @@ impl Geometry {
             output_offset += lane_count * output_type.get_byte_width();
         }
         let (slice_count, block_lane_count) = (spec.slice_count, spec.block_lane_count);
-        Self { kind, lane_count: lane_offset, slice_count, block_lane_count, runs }
+        Self {
+            kind,
+            lane_count: lane_offset,
+            slice_count,
+            block_lane_count,
+            runs,
+            vector_end: (slice_count, lane_offset),
+        }
+    }
+
+    pub(crate) fn append_frozen_slices(&mut self, byte_count: u64, slice_count: u32) {
+        let (lane_type, lane_offset) = (LaneType::Byte, self.lane_count);
+        let (input_offset, output_offset) = self.get_offsets(lane_offset);
+        self.runs.push(Run {
+            lane_type,
+            output_type: lane_type,
+            lane_count: byte_count,
+            lane_offset,
+            input_offset,
+            output_offset,
+        });
+        self.lane_count += byte_count;
+        self.slice_count += slice_count;
     }
 
     pub fn iterate_slices(&self) -> impl Iterator<Item = SliceIndex> + use<> {
@@ -98,14 +122,26 @@ impl Geometry {
     }
 
     pub fn get_slice_lanes(&self, slice: SliceIndex) -> Range<u64> {
-        let get_start =
-            |index: u32| (u128::from(self.lane_count) * u128::from(index) / u128::from(self.slice_count)) as u64;
+        let ((first_slice, first_lane), (end_slice, end_lane)) = match slice.0 < self.vector_end.0 {
+            true => ((0, 0), self.vector_end),
+            false => (self.vector_end, (self.slice_count, self.lane_count)),
+        };
+        let (lane_count, slice_count) = (u128::from(end_lane - first_lane), u128::from(end_slice - first_slice).max(1));
+        let get_start = |index: u32| first_lane + (lane_count * u128::from(index - first_slice) / slice_count) as u64;
         get_start(slice.0)..get_start(slice.0 + 1)
     }
 
     pub fn get_block_count(&self, slice: SliceIndex) -> u32 {
         let lanes = self.get_slice_lanes(slice);
         (lanes.end - lanes.start).div_ceil(u64::from(self.block_lane_count)) as u32
+    }
+
+    /// Returns the most blocks of any slice.
+    pub fn get_max_block_count(&self) -> u32 {
+        // The last of evenly divided slices is never shorter than the others.
+        let [first, second] =
+            [self.vector_end.0, self.slice_count].map(|end| self.get_block_count(SliceIndex(end - 1)));
+        first.max(second)
     }
 
     /// Blocks count from the start of their slice, and the last one may be short.

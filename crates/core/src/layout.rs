@@ -49,7 +49,8 @@ impl TensorSpec {
     }
 }
 
-/// The tensors sorted by name. An update's bytes are the tensors' bytes concatenated in this order.
+/// The tensors sorted by name. An update's bytes are the tensors' bytes concatenated in this order. In the layout
+/// of a result, the frozen tensors follow the others.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
     pub tensors: Vec<TensorSpec>,

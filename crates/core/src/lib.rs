@@ -17,6 +17,7 @@ pub mod ids;
 pub mod layout;
 pub mod leader;
 pub mod lease;
+pub mod model;
 pub mod protocol;
 pub mod settings;
 pub mod step;

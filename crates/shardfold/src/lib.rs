@@ -18,7 +18,7 @@ use shardfold_core::error::{Error, ErrorCode};
 use tokio::signal::unix::{SignalKind, signal};
 
 pub use crate::commands::round::resolve_round_times;
-use crate::commands::{backup, recover, round, server, settings, status, transfer};
+use crate::commands::{backup, records, recover, round, server, settings, status, transfer};
 pub use crate::context::{Context, build_self_command, set_self_command};
 use crate::output::{CommandResult, Output};
 
@@ -62,6 +62,12 @@ enum Command {
     Model(transfer::ModelCommand),
     /// Recompute a committed round from its updates and compare
     Verify(transfer::VerifyArguments),
+    /// Get and check signed proof that a round includes a site's update
+    #[command(subcommand)]
+    Receipt(records::ReceiptCommand),
+    /// Export the permanent records of rounds and operator actions
+    #[command(subcommand)]
+    Audit(records::AuditCommand),
     /// Open rounds automatically
     #[command(subcommand)]
     Schedule(round::ScheduleCommand),
@@ -157,6 +163,8 @@ async fn run_command(command: Command, context: &Context) -> CommandResult {
         Command::Fetch(arguments) => transfer::fetch_round(arguments, context).await,
         Command::Model(command) => transfer::run_model_command(command, context).await,
         Command::Verify(arguments) => transfer::verify_round(arguments, context).await,
+        Command::Receipt(command) => records::run_receipt_command(command, context).await,
+        Command::Audit(command) => records::run_audit_command(command, context).await,
         Command::Schedule(command) => round::run_schedule_command(command, context).await,
         Command::Status => status::show_status(context).await,
         Command::Settings(command) => settings::run_settings_command(command, context).await,

@@ -8,6 +8,7 @@ mod gcm;
 pub mod monitor;
 pub mod pki;
 mod rate_limiter;
+pub mod receipt;
 mod record;
 mod socket;
 mod stream;

@@ -2,7 +2,7 @@
 
 use rcgen::{
     BasicConstraints, CertificateParams, CertificateSigningRequestParams, DistinguishedName, DnType,
-    ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose, PublicKeyData, SerialNumber,
+    ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose, PublicKeyData, SerialNumber, SigningKey,
 };
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -70,6 +70,10 @@ impl CertificateAuthority {
             certificate: self.sign_key(&key, identity, CERTIFICATE_VALIDITY)?,
             private_key: key.serialize_pem(),
         })
+    }
+
+    pub(crate) fn sign_message(&self, message: &[u8]) -> Result<Vec<u8>> {
+        self.issuer.key().sign(message).map_err(|error| build_credential_error("ca_private_key", error))
     }
 
     pub(crate) fn sign_key(&self, key: &impl PublicKeyData, identity: &Identity, validity: Duration) -> Result<String> {

@@ -20,6 +20,7 @@ use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::geometry::{Geometry, RoundKind};
 use shardfold_core::ids::{RoundId, SliceIndex};
 use shardfold_core::layout::{LaneType, Layout};
+use shardfold_core::model::Model;
 use shardfold_core::protocol::control::{ReaderId, Request, Response, RoundSelector};
 use shardfold_core::protocol::download::DownloadReport;
 use shardfold_core::protocol::view::Download;
@@ -27,9 +28,11 @@ use shardfold_core::protocol::view::Download;
 use self::local::{LocalCopy, has_layout, open_reference};
 use self::transfer::{Destination, PIN_RENEWAL_INTERVAL, Transfer};
 use crate::client::{Client, expect_response};
-use crate::files::StagedOutput;
+use crate::files::{StagedOutput, bind_targets};
+use crate::model::append_frozen_tensors;
 use crate::parallel::run_blocking;
 use crate::progress::{Phase, Progress};
+use crate::ranks::WritableTensor;
 use crate::source::{RangeSink, RangeSource, Update};
 
 #[derive(Clone, Default)]
@@ -61,18 +64,47 @@ pub struct RoundResult {
     pub byte_count: u64,
     pub download: Download,
     reader: ReaderId,
+    model: Model,
+    geometry: Arc<Geometry>,
+}
+
+impl RoundResult {
+    fn new(download: Download, reader: ReaderId, model: Model, has_frozen: bool) -> Self {
+        let mut fetched = Model { frozen: model.frozen.clone().filter(|_| has_frozen), ..model.clone() };
+        if model.vector.is_output_f32 && download.kind == RoundKind::Average {
+            fetched.layout = Arc::new(widen_layout(&model.layout));
+        }
+        let (layout, geometry) = (fetched.build_full_layout(), Arc::new(fetched.build_full_geometry(download.kind)));
+        Self { round: download.name.round, byte_count: layout.count_bytes(), layout, download, reader, model, geometry }
+    }
+
+    /// Leaves the model's frozen tensors out of the download.
+    pub fn skip_frozen_tensors(self) -> Self {
+        Self::new(self.download, self.reader, self.model, false)
+    }
+
+    /// Returns the sink that overwrites `targets`. Those of skipped frozen tensors stay as they are.
+    pub fn bind_targets(&self, targets: Vec<WritableTensor>) -> Result<Arc<dyn RangeSink>> {
+        let is_skipping = self.layout.tensors.len() == self.model.layout.tensors.len();
+        let names = targets.iter().filter(|_| is_skipping).map(|(tensor, _)| &tensor.name).collect();
+        let layout = append_frozen_tensors(&self.layout, &self.model, &names);
+        bind_targets(targets, &layout)
+    }
 }
 
 impl Client {
     /// Returns the selected round and delays its deletion. It waits, without a limit, only for `RoundSelector::After`.
     pub async fn find_result(&self, selector: RoundSelector) -> Result<RoundResult> {
-        let mut layout = self.get_layout().await?;
         let reader = rand::random();
         let download = self.get_download(selector, reader).await?;
-        if self.get_vector().await?.is_output_f32 && download.kind == RoundKind::Average {
-            layout = Arc::new(widen_layout(&layout));
+        let model = self.select_model(download.name.round).get_model().await?;
+        let result = RoundResult::new(download, reader, model, true);
+        let Download { layout_id, ref slices, .. } = result.download;
+        if layout_id != result.model.vector.layout_id || slices.len() != result.geometry.slice_count as usize {
+            let message = format!("the manifest of round {} does not match its model", result.round);
+            return Err(Error::new(ErrorCode::LayoutMismatch, message));
         }
-        Ok(RoundResult { round: download.name.round, byte_count: layout.count_bytes(), layout, download, reader })
+        Ok(result)
     }
 
     /// Fails if `fetch_to_path` would refuse `output` for any round. Call it before a long wait in `find_result`.
@@ -88,7 +120,8 @@ impl Client {
     ///
     /// After a cancellation, a kill or an `Unavailable` error, the same call resumes from a hidden staging directory.
     pub async fn fetch_to_path(&self, result: &RoundResult, output: &Path, options: &FetchOptions) -> Result<()> {
-        let slice_digests: Vec<&[u8]> = result.download.slices.iter().map(|slice| &slice.digest.0[..]).collect();
+        let slices = &result.download.slices[..result.geometry.slice_count as usize];
+        let slice_digests: Vec<&[u8]> = slices.iter().map(|slice| &slice.digest.0[..]).collect();
         let content_id = Digest::hash_parts(&[&result.download.layout_id.0, &slice_digests.concat()]);
         let (path, layout) = (output.to_owned(), result.layout.clone());
         let staged = Arc::new(run_blocking(move || StagedOutput::open(&path, &layout, content_id)).await?);
@@ -133,13 +166,7 @@ impl Client {
     pub(crate) async fn get_download(&self, selector: RoundSelector, reader: ReaderId) -> Result<Download> {
         let response =
             self.poll_until(Request::GetDownload { selector, reader }, |response| *response != Response::Pending);
-        let download = expect_response!(response.await?, Response::Download(download) => download)?;
-        let vector = self.get_vector().await?;
-        if download.layout_id != vector.layout_id || download.slices.len() != vector.slice_count as usize {
-            let message = format!("round {} has another layout than the cluster's model", download.name.round);
-            return Err(Error::new(ErrorCode::LayoutMismatch, message));
-        }
-        Ok(download)
+        expect_response!(response.await?, Response::Download(download) => download)
     }
 
     /// Lets retention delete `round` now. If the call fails, the reader's pin expires by itself.
@@ -171,7 +198,7 @@ impl Client {
         output: Option<&Path>,
     ) -> Result<FetchPlan> {
         options.progress.set_total_bytes(result.byte_count);
-        let geometry = Arc::new(Geometry::new(&*self.get_vector().await?, result.download.kind));
+        let geometry = result.geometry.clone();
         let slices: Vec<_> = geometry.iterate_slices().filter(|&slice| self.is_own_slice(slice)).collect();
         let (reference, output, layout) =
             (options.reference.clone(), output.map(Path::to_owned), result.layout.clone());

@@ -70,7 +70,10 @@ pub(super) struct Transfer {
 }
 
 fn get_key(download: &Download, slice: SliceIndex) -> SumKey {
-    SumKey { name: download.name, slice }
+    SumKey {
+        name: download.frozen.filter(|first| slice >= first.slice).map_or(download.name, |first| first.name),
+        slice,
+    }
 }
 
 impl Transfer {
@@ -246,11 +249,7 @@ impl Transfer {
     pub fn build_request(&self, piece: &Piece) -> ReadRequest {
         let get_format = || choose_format(&self.geometry, piece.slice);
         let compression = self.decoding.choose_compression(piece.slice, get_format).filter(|_| piece.attempt == 0);
-        ReadRequest {
-            key: SumKey { name: self.download.name, slice: piece.slice },
-            blocks: piece.blocks.clone(),
-            compression,
-        }
+        ReadRequest { key: get_key(&self.download, piece.slice), blocks: piece.blocks.clone(), compression }
     }
 
     /// Writes the blocks that no other stream has delivered, and verifies the slice if they complete it.

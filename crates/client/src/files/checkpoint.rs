@@ -224,7 +224,8 @@ impl CheckpointDirectory {
         let library: Vec<_> = self.iterate_loadable().filter(is_own).filter(|found| found.has_library_stem()).collect();
         let cause = match *library {
             [] => {
-                let has_tensor = |name: &String| layout.tensors.binary_search_by(|spec| spec.name.cmp(name)).is_ok();
+                let names: std::collections::HashSet<_> = layout.tensors.iter().map(|spec| &spec.name).collect();
+                let has_tensor = |name: &String| names.contains(name);
                 let holders: Vec<_> = self.find_holders(has_tensor).into_iter().filter(is_own).collect();
                 let has_config = self.file_names.iter().any(|name| name.ends_with("config.json"));
                 match *holders {

@@ -1,6 +1,6 @@
 //! The named tensors of a model or update, and the layout that they define.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -77,23 +77,30 @@ impl TensorSet {
 
     /// Returns the layout of a cluster for this model. Tensors that match one of `copy_globs` are copied.
     pub fn build_layout(&self, copy_globs: &[String]) -> Result<Layout> {
-        let mut layout = self.describe_tensors();
-        let mut is_copied: Vec<_> =
-            layout.tensors.iter().map(|tensor| matches!(tensor.dtype.as_str(), "I64" | "BOOL")).collect();
-        for glob in copy_globs {
-            let build_error = |cause| Error::new(ErrorCode::InvalidArgument, format!("--copy {glob:?}: {cause}"));
+        self.build_layout_copying(&self.match_globs("--copy", copy_globs)?)
+    }
+
+    /// Returns the names that match one of `globs`. Each must match a name. `option` names them in an error.
+    pub(crate) fn match_globs(&self, option: &str, globs: &[String]) -> Result<BTreeSet<String>> {
+        let mut names = BTreeSet::new();
+        for glob in globs {
+            let build_error = |cause| Error::new(ErrorCode::InvalidArgument, format!("{option} {glob:?}: {cause}"));
             let pattern = glob::Pattern::new(glob).map_err(|error| build_error(error.to_string()))?;
-            let mut match_count = 0;
-            for (tensor, is_copied) in layout.tensors.iter_mut().zip(&mut is_copied) {
-                if tensor.name == *glob || pattern.matches(&tensor.name) {
-                    (tensor.lane_type, *is_copied) = (LaneType::Byte, true);
-                    match_count += 1;
-                }
-            }
-            if match_count == 0 {
-                return Err(build_error(format!("it matches no tensor of {}", self.origin)));
-            }
+            let all_names = self.tensors.iter().map(|tensor| &tensor.spec.name);
+            let mut matches = all_names.filter(|name| *name == glob || pattern.matches(name)).peekable();
+            matches.peek().ok_or_else(|| build_error(format!("it matches no tensor of {}", self.origin)))?;
+            names.extend(matches.cloned());
         }
+        Ok(names)
+    }
+
+    pub(crate) fn build_layout_copying(&self, copied_names: &BTreeSet<String>) -> Result<Layout> {
+        let mut layout = self.describe_tensors();
+        for tensor in layout.tensors.iter_mut().filter(|tensor| copied_names.contains(&tensor.name)) {
+            tensor.lane_type = LaneType::Byte;
+        }
+        let is_copied = (layout.tensors.iter())
+            .map(|tensor| matches!(tensor.dtype.as_str(), "I64" | "BOOL") || copied_names.contains(&tensor.name));
         let unsupported: Vec<_> = std::iter::zip(&layout.tensors, is_copied)
             .filter(|(tensor, is_copied)| tensor.lane_type == LaneType::Byte && !is_copied)
             .map(|(tensor, _)| format!("{:?} ({})", tensor.name, tensor.dtype))

@@ -3,6 +3,7 @@
 mod connection;
 mod digest_cache;
 mod prepare;
+mod publish;
 mod session;
 
 use std::sync::Arc;
@@ -11,14 +12,15 @@ use std::time::{Duration, Instant};
 use shardfold_core::chain::Offer;
 use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, ErrorCode, Result};
-use shardfold_core::geometry::RoundKind;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::RoundId;
-use shardfold_core::protocol::control::{Request, RoundChange};
+use shardfold_core::protocol::control::Request;
 use shardfold_core::protocol::view::RoundState;
 
 pub use self::prepare::PreparedUpdate;
 use self::prepare::check_weight;
+pub(crate) use self::prepare::scan_update;
+pub use self::publish::ModelChange;
 use crate::client::Client;
 use crate::files::check_latest_save;
 use crate::parallel::run_blocking;
@@ -70,11 +72,13 @@ impl Client {
             run_blocking(move || check_latest_save(&path)).await?;
         }
         let started_at = Instant::now();
-        let source = self.open_update(update).await?;
-        let has_offered = self.check_admission(round, options).await?;
+        let client = self.select_model(round);
+        let source = client.open_update(update).await?;
+        let has_offered = client.check_admission(round, options).await?;
         let leader_wait = started_at.elapsed();
-        let resumed_bytes = if has_offered { self.resume_from_cache(round, source.clone(), options).await? } else { 0 };
-        let prepared = self.prepare_source(source, RoundKind::Average, options.weight, &options.progress).await?;
+        let resumed_bytes =
+            if has_offered { client.resume_from_cache(round, source.clone(), options).await? } else { 0 };
+        let prepared = client.prepare_source(source, options.weight, &options.progress).await?;
         let receipt = session::run_session(self, round, &prepared, options, leader_wait).await?;
         Ok(Receipt { bytes_sent: resumed_bytes + receipt.bytes_sent, ..receipt })
     }
@@ -97,7 +101,7 @@ impl Client {
     /// The first step of `submit`, which does not need an open round.
     pub async fn prepare_update(&self, update: Update, weight: u64) -> Result<PreparedUpdate> {
         check_weight(weight)?;
-        self.prepare_source(self.open_update(update).await?, RoundKind::Average, weight, &Progress::default()).await
+        self.prepare_source(self.open_update(update).await?, weight, &Progress::default()).await
     }
 
     /// The second step of `submit`. It uses the prepared weight, not `options.weight`.
@@ -108,21 +112,6 @@ impl Client {
         options: &SubmitOptions,
     ) -> Result<Receipt> {
         session::run_session(self, round, update, options, Duration::ZERO).await
-    }
-
-    /// Commits `update`, bit for bit, as the next round.
-    pub async fn publish(&self, update: Update, options: &SubmitOptions) -> Result<Receipt> {
-        let source = self.open_update(update).await?;
-        let prepared = self.prepare_source(source, RoundKind::Publish, 1, &options.progress).await?;
-        let request_id = self.generate_request_id().await?;
-        let round = self.call_for_round(Request::OpenPublish { request_id }).await?.round;
-        let result = self.submit_prepared(round, &prepared, options).await;
-        if result.as_ref().is_err_and(|error| error.code == ErrorCode::InvalidFile)
-            && let Err(error) = self.change_round(round, RoundChange::Abort).await
-        {
-            tracing::warn!("cannot abort round {round} after a failed read: {error}");
-        }
-        result
     }
 
     /// Fails, before the update is read, if `round` can no longer admit it. Returns whether the site has offered.

@@ -81,12 +81,32 @@ impl Client {
     pub(super) async fn prepare_source(
         &self,
         source: Arc<dyn RangeSource>,
-        kind: RoundKind,
         weight: u64,
         progress: &Progress,
     ) -> Result<PreparedUpdate> {
         let vector = self.get_vector().await?;
-        let geometry = Arc::new(Geometry::new(&vector, kind));
+        self.prepare_geometry(
+            source,
+            Geometry::new(&vector, RoundKind::Average),
+            vector.layout_id,
+            None,
+            weight,
+            progress,
+        )
+        .await
+    }
+
+    /// `new_layout` replaces the model's in an error message.
+    pub(super) async fn prepare_geometry(
+        &self,
+        source: Arc<dyn RangeSource>,
+        geometry: Geometry,
+        layout_id: Digest,
+        new_layout: Option<Arc<Layout>>,
+        weight: u64,
+        progress: &Progress,
+    ) -> Result<PreparedUpdate> {
+        let geometry = Arc::new(geometry);
         progress.set_total_bytes(count_update_bytes(&geometry));
         progress.set_phase(Phase::Checking);
         let cache = find_cache(self.profile_id, &*source, &geometry, weight);
@@ -96,16 +116,17 @@ impl Client {
         let digests = match scan {
             Ok(digests) => self.gather_slice_values(digests).await?,
             Err(lane) => {
-                return Err(describe_invalid_lane(&*self.get_layout().await?, &geometry, &*source, lane, weight)?);
+                let layout = if let Some(layout) = new_layout { layout } else { self.get_layout().await? };
+                return Err(describe_invalid_lane(&layout, &geometry, &*source, lane, weight)?);
             }
         };
         cache.inspect(|cache| cache.store_digests(digests.clone()));
-        Ok(PreparedUpdate::new(source, geometry, vector.layout_id, digests, weight))
+        Ok(PreparedUpdate::new(source, geometry, layout_id, digests, weight))
     }
 }
 
 /// Returns the digests of `slices`, or the first invalid lane.
-async fn scan_update(
+pub(crate) async fn scan_update(
     source: Arc<dyn RangeSource>,
     geometry: Arc<Geometry>,
     slices: Vec<SliceIndex>,

@@ -89,6 +89,7 @@ impl MockCluster {
             SliceLocation { digest: Digest::hash_parts(&[&bytes]), holders }
         };
         let download = Download {
+            frozen: None,
             step: None,
             state: Vec::new(),
             name: SumName { round: RoundId(1), kind: SumKind::Final, prefix: Digest::default() },
@@ -138,9 +139,12 @@ impl MockCluster {
     fn handle_request(&self, request: Request) -> Response {
         let mut state = self.state.lock();
         match request {
-            Request::GetModel { with_layout } => {
-                Response::Model { vector: self.vector.clone(), layout: with_layout.then(|| self.layout.clone()) }
-            }
+            Request::GetModel { with_layout, .. } => Response::Model {
+                origin: RoundId(0),
+                frozen: None,
+                vector: self.vector.clone(),
+                layout: with_layout.then(|| self.layout.clone()),
+            },
             Request::GetRound { round } => Response::Round(RoundView {
                 optimizer: None,
                 is_rollback: false,

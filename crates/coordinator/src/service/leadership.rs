@@ -143,7 +143,11 @@ impl Leadership {
             match self.update_decisions_for(identity, handle).await {
                 (_, Some(mut subscription)) => drop(timeout_at(poll_deadline, subscription.changed()).await),
                 (Step::Propose(command), _) => {
-                    let result = self.propose_command(command).await?;
+                    let caller = match command {
+                        Command::Enroll { site, .. } => Some(Identity::Site { site, generation: 0 }),
+                        _ => identity.cloned(),
+                    };
+                    let result = self.propose_command(command, caller).await?;
                     fail::fail_point!("coordinator-before-reply");
                     let complete = |decisions: &mut Decisions, state: &ClusterState, _| {
                         decisions.leader.complete_request(state, request, result)
@@ -196,13 +200,14 @@ impl Leadership {
     }
 
     /// Returns the result of applying `command`, or `None` if its outcome is unknown.
-    async fn propose_command(&self, command: Command) -> Option<Result<Outcome>> {
+    async fn propose_command(&self, command: Command, caller: Option<Identity>) -> Option<Result<Outcome>> {
         let is_acceptance = matches!(command, Command::Accept(_));
         if is_acceptance {
             fail::fail_point!("coordinator-before-accept");
         }
         let started_at = Instant::now();
-        let response = self.raft.client_write(Proposal { now_ms: self.get_time(), command: Arc::new(command) }).await;
+        let response =
+            self.raft.client_write(Proposal { now_ms: self.get_time(), command: Arc::new(command), caller }).await;
         self.metrics.proposal_seconds.observe(started_at.elapsed().as_secs_f64());
         if is_acceptance {
             fail::fail_point!("coordinator-after-accept");
@@ -233,7 +238,8 @@ impl Leadership {
             log_messages.iter().for_each(|message| tracing::info!("{message}"));
             self.metrics.tick_seconds.observe(duration.as_secs_f64());
             proposals.extend(commands.into_iter().map(|(proposal, command)| async move {
-                if let Some(Err(error)) = self.propose_command(command).await {
+                let caller = Identity::Coordinator(self.replica.name.clone());
+                if let Some(Err(error)) = self.propose_command(command, Some(caller)).await {
                     tracing::debug!("a decision of the leader no longer applies: {error}");
                 }
                 proposal

@@ -25,6 +25,7 @@ use shardfold_core::protocol::control::{LONG_POLL_MS, Request, Response};
 use shardfold_core::protocol::view::{ClusterStatus, NodeState};
 use shardfold_core::settings::NodeRole;
 use shardfold_transport::pki::CertificateAuthority;
+use shardfold_transport::receipt::sign_inclusion;
 
 use crate::consensus::{ClientKind, PeerClient, Replica};
 use crate::monitor::Metrics;
@@ -133,6 +134,9 @@ impl Service {
                 }
                 Err(error) => Response::Error(error),
             },
+            Some(Step::SignReceipt(inclusion)) => {
+                sign_inclusion(&self.authority, &inclusion).map_or_else(Response::Error, Response::Receipt)
+            }
             Some(Step::Propose(_) | Step::Wait(_)) => unreachable!("the leadership runs these steps"),
         }
     }

@@ -38,7 +38,8 @@ pub struct RestoreCheck {
 pub async fn propose_command(replica: &Replica, command: TimelineCommand) -> Result<()> {
     let offset_ms = replica.storage.machine.read_state().get_clock_offset_ms();
     let now_ms = replica.clock.get_reading().now_ms.saturating_add_signed(offset_ms);
-    let proposal = Proposal { now_ms, command: Arc::new(Command::Timeline(command)) };
+    let caller = matches!(command, TimelineCommand::Recover(_)).then_some(Identity::Operator);
+    let proposal = Proposal { caller, now_ms, command: Arc::new(Command::Timeline(command)) };
     let response = replica.get_raft().expect("a leader runs Raft").client_write(proposal).await;
     let result = response.ok().and_then(|response| response.data);
     result
@@ -122,7 +123,8 @@ impl RestoreCheck {
             }
             // An aggregator needs this to start.
             (Some(Identity::Aggregator(_)), Request::GetModel { .. }) => {
-                Ok(Response::Model { vector: self.replica.storage.machine.read_state().get_vector(), layout: None })
+                let model = self.replica.storage.machine.read_state().get_model().clone();
+                Ok(Response::Model { origin: model.origin, vector: model.vector, layout: None, frozen: None })
             }
             // `Unavailable` would send all of the aggregator's calls to another coordinator, its poll included.
             (Some(Identity::Aggregator(_)), _) => Err(Error { code: ErrorCode::Overloaded, ..self.build_refusal() }),

@@ -2,6 +2,7 @@
 
 mod backup;
 mod database;
+mod events;
 mod history;
 mod log_store;
 mod record;
@@ -79,6 +80,7 @@ impl Storage {
         if is_fresh {
             database.commit_changes([Change::Truncate(0), Change::SetHeader(header.clone())])?;
         }
+        machine.set_replayed_index(entries.keys().next_back().copied().unwrap_or(0));
         Ok(Self { log: LogStore::start_writer(database, header, entries, commit_seconds)?, machine, is_fresh })
     }
 

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use futures::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
@@ -15,6 +15,7 @@ use shardfold_core::protocol::metadata::Position;
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
 
+use super::events::apply_proposal;
 use super::record::{StorageError, decode_record, encode_record};
 use super::{HistoryFile, exit_on_write_error};
 use crate::types::{LogId, Snapshot, SnapshotMeta, StoredMembership, Types};
@@ -39,6 +40,8 @@ struct Shared {
     /// Locked while the file is replaced.
     snapshot_path: Mutex<PathBuf>,
     changed: Notify,
+    /// The last entry that was in the log when this process started.
+    replayed_index: OnceLock<u64>,
     head_position: watch::Sender<Position>,
 }
 
@@ -67,6 +70,7 @@ impl StateMachine {
             snapshot: Mutex::new(snapshot),
             snapshot_path: Mutex::new(path.to_owned()),
             changed: Notify::new(),
+            replayed_index: OnceLock::new(),
             head_position: Default::default(),
         })))
     }
@@ -74,6 +78,10 @@ impl StateMachine {
     /// Blocks the application of entries until the guard is dropped.
     pub fn read_state(&self) -> MappedRwLockReadGuard<'_, ClusterState> {
         RwLockReadGuard::map(self.0.applied.read(), |applied| &applied.state)
+    }
+
+    pub(super) fn set_replayed_index(&self, index: u64) {
+        self.0.replayed_index.get_or_init(|| index);
     }
 
     pub fn get_history(&self) -> Arc<HistoryFile> {
@@ -157,8 +165,8 @@ impl RaftStateMachine<Types> for StateMachine {
             let result = match entry.payload {
                 EntryPayload::Blank => None,
                 EntryPayload::Normal(proposal) => {
-                    let command = Arc::unwrap_or_clone(proposal.command);
-                    Some(applied.state.apply(Version(entry.log_id.index), proposal.now_ms, command))
+                    let is_replay = Some(&entry.log_id.index) <= self.0.replayed_index.get();
+                    Some(apply_proposal(&mut applied.state, Version(entry.log_id.index), proposal, is_replay))
                 }
                 EntryPayload::Membership(membership) => {
                     applied.meta.last_membership = StoredMembership::new(Some(entry.log_id), membership);

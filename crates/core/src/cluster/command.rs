@@ -7,7 +7,9 @@ use super::TimelineCommand;
 use crate::chain::{Offer, SumName};
 use crate::digest::Digest;
 use crate::error::Error;
+use crate::identity::Identity;
 use crate::ids::{DiskId, Holder, Incarnation, NodeName, RoundId, SiteId, SliceIndex};
+use crate::model::Model;
 use crate::protocol::control::{NewSite, RoundChange, RoundOptions, Schedule};
 use crate::settings::{Genesis, NodeSpec};
 
@@ -59,6 +61,15 @@ pub enum Command {
     OpenRollback {
         request_id: u64,
         base: RoundId,
+    },
+    /// Opens a publish round that introduces `model`.
+    ChangeModel {
+        request_id: u64,
+        model: Model,
+    },
+    /// Changes nothing. It gives a certificate that an operator requested a permanent record.
+    IssueCertificate {
+        identity: Identity,
     },
     ChangeRound {
         round: RoundId,

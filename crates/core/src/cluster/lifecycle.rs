@@ -74,7 +74,7 @@ impl ClusterState {
             sites.retain(|site| self.sites.get(site).is_some_and(|site| !site.is_revoked));
         }
         if schedule.is_base_latest {
-            options.base = self.get_latest_kept_round();
+            options.base = self.get_latest_kept_round().filter(|&base| base >= self.get_model().origin);
         }
         self.build_round(&options)
     }
@@ -103,6 +103,7 @@ impl ClusterState {
             let is_valid = (1..=MAX_PASS_SIZE).contains(&(size as usize));
             check_argument(is_valid, || format!("pass_size is {size}, but must be from 1 to {MAX_PASS_SIZE}"))?;
         }
+        self.check_base_model(base)?;
         // Entries of version 0.1.0 accepted any base that had left the memory. The leader checks those of new entries.
         self.check_base(
             base.filter(|&base| !self.get_round(base).is_err_and(|error| error.code == ErrorCode::Expired)),
@@ -162,12 +163,13 @@ impl ClusterState {
             abort_reason: None,
             is_pinned: false,
             is_deleted: false,
+            new_model: None,
             deleted_digest: None,
             is_hidden_from_sites: false,
         }
     }
 
-    fn insert_round(&mut self, round: Round) -> Result<RoundId> {
+    pub(super) fn insert_round(&mut self, round: Round) -> Result<RoundId> {
         if self.get_live_round().is_some() {
             let message = format!("round {} is still running; wait for it or abort it", self.last_round);
             return Err(Error::new(ErrorCode::RoundInProgress, message));
@@ -178,6 +180,8 @@ impl ClusterState {
         })?;
         self.last_round = round.shape.round;
         self.rounds.insert(self.last_round, Arc::new(round));
+        self.round_opened_at = self.version;
+        self.reassign_slices();
         Ok(self.last_round)
     }
 
@@ -222,6 +226,7 @@ impl ClusterState {
                 }
             }
         }
+        self.finish_model_change(id);
         self.evict_rounds_without_result();
     }
 
@@ -281,6 +286,9 @@ impl ClusterState {
             RoundChange::Delete if round.is_live() => return build_conflict("is still running; abort it instead"),
             RoundChange::Delete if self.is_step_base(id) => return build_conflict("is the base of the running round"),
             RoundChange::Delete if round.is_pinned => return build_conflict("is pinned; unpin it first"),
+            RoundChange::Delete if self.has_needed_frozen_tensors(id) => {
+                return build_conflict("has the frozen tensors of the current model or of a kept round");
+            }
             RoundChange::Pin if round.state == RoundState::Aborted => return Err(round.build_abort_error()),
             RoundChange::Pin if round.is_deleted => {
                 return Err(Error::new(ErrorCode::Expired, format!("round {id} is deleted")));

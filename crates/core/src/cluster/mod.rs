@@ -5,10 +5,12 @@
 //! - A live round can still reach `min_sites`.
 //! - No site at or below the last accepted group is undecided, and none of them is dropped afterwards.
 
+mod actions;
 mod command;
 mod groups;
 mod history;
 mod lifecycle;
+mod models;
 mod nodes;
 mod recovery;
 mod retention;
@@ -27,6 +29,7 @@ use std::sync::Arc;
 pub use self::groups::build_groups;
 pub use command::{Acceptance, Command, Outcome, SliceCopies, SliceMove};
 pub use history::{History, HistoryStore, MemoryHistory};
+use models::ModelChanges;
 pub use nodes::{Node, Registration, Shard};
 pub use recovery::{Configuration, Recovery};
 use retention::ColdRounds;
@@ -41,22 +44,15 @@ pub use witnesses::Witnesses;
 use crate::chain::SumName;
 use crate::error::{Error, ErrorCode, Result};
 use crate::failure_domain::are_independent;
-use crate::geometry::VectorSpec;
 use crate::identity::Revocations;
 use crate::ids::{NodeName, RoundId, SiteId, UnixMillis, Version};
-use crate::layout::Layout;
+use crate::model::Model;
 use crate::protocol::control::Schedule;
 use crate::settings::{ClusterSettings, Genesis, NodeSpec};
 
 /// Returns an `InvalidArgument` error with `message` unless `condition` holds.
 fn check_argument(condition: bool, message: impl FnOnce() -> String) -> Result<()> {
     if condition { Ok(()) } else { Err(Error::new(ErrorCode::InvalidArgument, message())) }
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Model {
-    pub layout: Arc<Layout>,
-    pub vector: Arc<VectorSpec>,
 }
 
 /// Cloning shares the rounds, so a snapshot can be serialized outside a lock.
@@ -71,7 +67,13 @@ pub struct ClusterState {
     /// The time in the last `Command::Resume`.
     #[serde(default)]
     pub(crate) resumed_at_ms: UnixMillis,
+    /// The model that the cluster was created with.
     model: Option<Model>,
+    #[serde(default)]
+    models: ModelChanges,
+    /// The entry that opened the last round.
+    #[serde(default)]
+    pub(crate) round_opened_at: Version,
     pub(crate) settings: ClusterSettings,
     pub(crate) schedule: Option<Schedule>,
     /// When the schedule last opened a round.
@@ -106,6 +108,8 @@ impl Default for ClusterState {
             clock_offset_ms: 0,
             resumed_at_ms: 0,
             model: None,
+            models: ModelChanges::default(),
+            round_opened_at: Version::default(),
             settings: ClusterSettings { site_timeout_ms: 0, keep_rounds: None },
             schedule: None,
             scheduled_at_ms: None,
@@ -153,6 +157,10 @@ impl ClusterState {
             Command::OpenScheduled { last_round, deleted_base } => {
                 return self.open_scheduled_round(last_round, deleted_base).map(Outcome::Opened);
             }
+            Command::ChangeModel { request_id, model } => {
+                return self.open_model_change(request_id, model).map(Outcome::Opened);
+            }
+            Command::IssueCertificate { .. } => {}
             Command::Genesis(genesis) => self.apply_genesis(genesis),
             Command::SetSettings { site_timeout_ms, keep_rounds } => self.set_settings(site_timeout_ms, keep_rounds)?,
             Command::SetSchedule(schedule) => self.set_schedule(schedule)?,
@@ -229,15 +237,6 @@ impl ClusterState {
         self.iterate_kept_rounds().map(|(_, manifest)| manifest.name).collect()
     }
 
-    pub fn get_vector(&self) -> Arc<VectorSpec> {
-        self.get_model().vector.clone()
-    }
-
-    /// Panics before the genesis entry.
-    pub(crate) fn get_model(&self) -> &Model {
-        self.model.as_ref().expect("the genesis entry is applied first")
-    }
-
     fn apply_genesis(&mut self, genesis: Genesis) {
         if self.is_initialized() {
             return;
@@ -245,7 +244,7 @@ impl ClusterState {
         self.assign_initial_slices(genesis.nodes, genesis.vector.slice_count);
         self.sites = genesis.sites.into_iter().map(|site| (site, Site::default())).collect();
         self.settings = genesis.settings;
-        self.model = Some(Model { layout: genesis.layout, vector: genesis.vector });
+        self.model = Some(Model { layout: genesis.layout, vector: genesis.vector, origin: RoundId(0), frozen: None });
     }
 
     fn set_settings(&mut self, site_timeout_ms: Option<u64>, keep_rounds: Option<Option<u32>>) -> Result<()> {

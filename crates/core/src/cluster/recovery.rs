@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::models::ModelChanges;
 use super::timeline::{TimelineEnd, Timelines};
 use super::{ClusterState, Node, Round, Site};
 use crate::error::{Error, ErrorCode, Result};
@@ -24,6 +25,7 @@ const ABORT_REASON: &str = "it had not committed when the coordinators lost thei
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Configuration {
     timelines: Timelines,
+    models: ModelChanges,
     settings: ClusterSettings,
     schedule: Option<Schedule>,
     sites: BTreeMap<SiteId, Site>,
@@ -44,6 +46,7 @@ impl ClusterState {
     pub fn build_configuration(&self) -> Configuration {
         Configuration {
             timelines: self.timelines.clone(),
+            models: self.models.clone(),
             settings: self.settings.clone(),
             schedule: self.schedule.clone(),
             sites: self.sites.clone(),
@@ -95,6 +98,7 @@ impl ClusterState {
             self.merge_timelines(&head, &configuration.timelines);
             self.merge_configuration(configuration, has_forked);
         }
+        self.reassign_slices();
         self.timelines.suspension = None;
         self.timelines.ends.values_mut().for_each(|end| end.is_recovered = true);
         (self.kept_changed_at, self.revocations_changed_at) = (self.version, self.version);
@@ -149,8 +153,10 @@ impl ClusterState {
     }
 
     fn merge_configuration(&mut self, other: Configuration, has_forked: bool) {
-        let Configuration { timelines: _, settings, schedule, sites, clock_offset_ms, nodes, revocations } = other;
+        let Configuration { timelines: _, models, settings, schedule, sites, clock_offset_ms, nodes, revocations } =
+            other;
         let Revocations { site_generations, mut removed_nodes } = revocations;
+        self.merge_models(models);
         if !has_forked {
             (self.settings, self.schedule) = (settings, schedule);
         }

@@ -155,7 +155,11 @@ impl ClusterState {
         let hot = self.iterate_kept_rounds().map(|(round, _)| round.shape.round);
         let kept = self.cold.kept.iter().map(RoundId).chain(hot);
         let old = kept.take(self.count_kept_rounds().saturating_sub(keep_count) as usize);
-        old.filter(|&id| !self.is_pinned(id) && !self.is_step_base(id) && is_candidate(id)).take(limit).collect()
+        old.filter(|&id| {
+            !self.is_pinned(id) && !self.is_step_base(id) && is_candidate(id) && !self.has_needed_frozen_tensors(id)
+        })
+        .take(limit)
+        .collect()
     }
 
     pub(super) fn expire_rounds(&mut self, rounds: &[RoundId]) {
@@ -185,8 +189,8 @@ impl ClusterState {
 
     /// Returns how many kept rounds are evicted, checked or repaired at a time.
     pub(crate) fn get_batch_round_count(&self) -> usize {
-        let round_count =
-            (BATCH_SLICE_COUNT / self.shards.len().max(1)).min(BATCH_SITE_COUNT / self.sites.len().max(1));
+        let round_count = (BATCH_SLICE_COUNT / self.shards.len().max(self.models.max_slice_count).max(1))
+            .min(BATCH_SITE_COUNT / self.sites.len().max(1));
         round_count.clamp(*BATCH_ROUND_COUNTS.start(), *BATCH_ROUND_COUNTS.end())
     }
 

@@ -12,6 +12,7 @@ use crate::digest::Digest;
 use crate::error::{Error, ErrorCode, Result};
 use crate::identity::Identity;
 use crate::ids::{RoundId, SiteId, UnixMillis, Version};
+use crate::model::Model;
 use crate::protocol::view::{RoundState, SiteOutcome};
 use crate::step::Step;
 
@@ -52,6 +53,9 @@ pub struct Round {
     pub abort_reason: Option<String>,
     pub is_pinned: bool,
     pub is_deleted: bool,
+    /// The model that this publish round introduces.
+    #[serde(default)]
+    pub new_model: Option<Model>,
     /// `Acceptance::compute_digest` of the result, once that is deleted.
     #[serde(default)]
     pub deleted_digest: Option<Digest>,

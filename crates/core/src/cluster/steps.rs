@@ -32,6 +32,7 @@ fn find_unstepped_lanes(layout: &Layout, globs: &[String]) -> Result<Vec<Range<u
 impl ClusterState {
     fn load_step_base(&self, base: RoundId) -> Result<(Arc<Round>, Acceptance)> {
         self.check_base(Some(base))?;
+        self.check_base_model(Some(base))?;
         let round = self.load_round(base)?;
         let manifest = round.get_manifest().cloned();
         let build_error =

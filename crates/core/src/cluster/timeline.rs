@@ -37,7 +37,7 @@ pub(crate) struct Timelines {
     /// Why the cluster is suspended.
     pub suspension: Option<Error>,
     head_changed_at: Version,
-    configuration_changed_at: Version,
+    pub(super) configuration_changed_at: Version,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -64,6 +64,7 @@ impl Timelines {
             | Command::MoveSlices(_)
             | Command::Resume(_)
             | Command::ExtendDeadline { .. }
+            | Command::IssueCertificate { .. }
             | Command::EvictRounds { .. } => {}
             Command::OpenRound { .. }
             | Command::OpenPublish { .. }

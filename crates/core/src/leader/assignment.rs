@@ -35,6 +35,8 @@ impl Leader {
                 .as_ref()
                 .zip(state.get_live_round())
                 .and_then(|(live, round)| live.build_step_order(round, &aggregator.slices)),
+            geometry: (self.live.as_ref().filter(|_| is_unknown(state.round_opened_at)))
+                .map(|live| (state.get_model().vector.clone(), live.geometry.clone().into())),
             copies: aggregator.copies.clone(),
             replicas: self.aggregators.list_replicas(aggregator),
             surplus_replica_bytes: self.aggregators.count_surplus_replica_bytes(aggregator),

@@ -40,6 +40,7 @@ pub(super) fn authorize_request(state: &ClusterState, identity: &Identity, reque
         | Request::WaitNextRound { .. }
         | Request::ListRounds
         | Request::ListRoundsBefore { .. }
+        | Request::GetReceipt { .. }
         | Request::GetDownload { .. }
         | Request::ReportDownload(_)
         | Request::ReleaseDownload { .. } => matches!(identity, Identity::Operator | Identity::Site { .. }),

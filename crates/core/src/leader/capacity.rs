@@ -9,7 +9,6 @@ use crate::chain::{RoundShape, SumKind};
 use crate::cluster::ClusterState;
 use crate::error::{Error, ErrorCode, Result};
 use crate::failure_domain::get_failure_domain;
-use crate::geometry::Geometry;
 use crate::protocol::control::RoundOptions;
 use crate::protocol::report::SUM_FILE_OVERHEAD_BYTES;
 
@@ -26,7 +25,7 @@ pub(super) struct SliceCosts {
 
 impl SliceCosts {
     pub fn new(state: &ClusterState, shape: &RoundShape) -> Self {
-        let geometry = Geometry::new(&state.get_model().vector, shape.kind);
+        let geometry = state.build_geometry(shape);
         let slice_count = u64::from(geometry.slice_count);
         let ranges = geometry.iterate_slices().map(|slice| geometry.get_output_range(geometry.get_slice_lanes(slice)));
         let largest_bytes = ranges.map(|range| range.end - range.start).max().unwrap_or(0) + SUM_FILE_OVERHEAD_BYTES;

@@ -62,7 +62,7 @@ impl LiveState {
         Self {
             round: round.shape.round,
             is_inherited,
-            geometry: Geometry::new(&state.get_model().vector, round.shape.kind),
+            geometry: state.build_geometry(&round.shape),
             sites: SiteMonitor::new(round, now),
             suspects: Vec::new(),
             // A new leader does not know what its predecessor allowed, and must not discard running passes.

@@ -16,6 +16,7 @@ mod leases;
 mod live;
 mod outages;
 mod placement;
+mod records;
 mod replicas;
 mod requests;
 mod retention;
@@ -46,6 +47,7 @@ use crate::cluster::{ClusterState, Command, Round};
 use crate::identity::Identity;
 use crate::ids::{NodeName, RoundId, SiteId, UnixMillis, Version};
 use crate::protocol::control::{Response, RoundChange};
+use crate::protocol::records::Inclusion;
 use crate::protocol::view::{Explanation, NodeState, RoundState};
 
 /// The longest time between two calls of `Leader::handle_tick`.
@@ -78,6 +80,8 @@ pub enum Step {
     Propose(Command),
     /// Handle the request again when `handle_tick` lists the topic, or with `may_wait` unset once its poll time is over.
     Wait(Topic),
+    /// Sign the statement and reply `Receipt`.
+    SignReceipt(Inclusion),
     /// Sign the certificate request and reply `Certificate`.
     Sign {
         identity: Identity,

@@ -1,6 +1,7 @@
 //! Maps each request to a reply or a command.
 
 use super::authorization::{authorize_request, get_participant, is_known};
+use super::records::{build_inclusion, list_round_records};
 use super::step::build_step_abort;
 use super::views::{build_round_view, list_rounds, list_sites};
 use super::{Leader, Step, Topic};
@@ -10,7 +11,8 @@ use crate::error::{Error, ErrorCode, Result};
 use crate::geometry::RoundKind;
 use crate::identity::Identity;
 use crate::ids::{RoundId, SiteId, UnixMillis};
-use crate::protocol::control::{ReaderId, Request, Response, RoundSelector};
+use crate::model::Model;
+use crate::protocol::control::{MAX_PAGE_LENGTH, ReaderId, Request, Response, RoundSelector};
 use crate::protocol::report::SiteReport;
 use crate::protocol::view::{RoundState, SiteOutcome};
 use crate::settings::NodeSpec;
@@ -43,7 +45,7 @@ fn handle_offer(state: &ClusterState, now_ms: UnixMillis, identity: &Identity, r
     let &Request::Offer { round: id, offer, layout_id, base, waited_ms } = request else {
         unreachable!("the caller matched")
     };
-    let expected_id = state.get_model().vector.layout_id;
+    let expected_id = state.find_model(id).vector.layout_id;
     if layout_id != expected_id {
         let message = format!("the update has layout {layout_id:?}, but the model has layout {expected_id:?}");
         return Err(Error::new(ErrorCode::LayoutMismatch, message));
@@ -143,6 +145,8 @@ impl Leader {
             (_, Request::Enroll { site, request_pem, .. }) => {
                 handle_issuance(state, &state.get_site_identity(*site), request_pem)
             }
+            (_, Request::IssueCertificate { identity, request_pem }) => handle_issuance(state, identity, request_pem),
+            (_, Request::RenewCertificate { request_pem }) => handle_issuance(state, &Identity::Operator, request_pem),
             (Outcome::Done, _) => Ok(Step::Respond(Response::Done)),
         });
         step.unwrap_or_else(|error| Step::Respond(Response::Error(error)))
@@ -158,17 +162,19 @@ impl Leader {
         let respond = Step::Respond;
         let propose = Step::Propose;
         Ok(match request {
-            Request::GetModel { with_layout } => {
-                let model = state.get_model();
-                respond(Response::Model {
-                    vector: model.vector.clone(),
-                    layout: with_layout.then(|| model.layout.clone()),
-                })
+            &Request::GetModel { with_layout, round } => {
+                let Model { origin, layout, vector, frozen } = state.find_model(round.unwrap_or(RoundId(u64::MAX)));
+                let (layout, frozen) = if with_layout { (Some(layout), frozen) } else { (None, None) };
+                respond(Response::Model { origin, vector, layout, frozen })
             }
             Request::GetDirectory => respond(build_directory(state, identity)),
+            Request::RenewCertificate { .. } if *identity == Identity::Operator => {
+                propose(Command::IssueCertificate { identity: identity.clone() })
+            }
             Request::RenewCertificate { request_pem } => handle_issuance(state, identity, request_pem)?,
             Request::IssueCertificate { identity: subject, request_pem } => {
-                handle_issuance(state, subject, request_pem)?
+                handle_issuance(state, subject, request_pem)?;
+                propose(Command::IssueCertificate { identity: subject.clone() })
             }
             Request::Enroll { .. } => unreachable!("handle_request handles enrollment"),
 
@@ -225,6 +231,23 @@ impl Leader {
             &Request::FailStep { result, lane } => {
                 build_step_abort(state, result, lane).map_or(respond(Response::Done), propose)
             }
+            &Request::ChangeModel { request_id, ref model } => {
+                let command = Command::ChangeModel { request_id, model: model.clone() };
+                if state.find_opened_round(request_id).is_none() {
+                    let mut changed = state.clone();
+                    let round = changed.open_model_change(request_id, model.clone())?;
+                    if may_wait && !self.has_current_reports(state) {
+                        return Ok(Step::Wait(Topic::Reports));
+                    }
+                    self.check_capacity(&changed, &changed.get_round(round)?.shape)?;
+                }
+                propose(command)
+            }
+            &Request::ListRoundRecords { after } => respond(Response::RoundRecords(list_round_records(state, after)?)),
+            &Request::ListActions { after } => {
+                respond(Response::Actions(state.history.list_actions(after, MAX_PAGE_LENGTH)))
+            }
+            &Request::GetReceipt { round, site } => Step::SignReceipt(build_inclusion(state, identity, round, site)?),
             &Request::ChangeRound { round, change } => propose(Command::ChangeRound { round, change }),
             Request::ExplainRound { round } => {
                 respond(Response::Explanation(self.explain_round(&*state.load_round(*round)?)))
@@ -326,10 +349,13 @@ impl Leader {
             (RoundSelector::After(after), Some(id)) if id > after => id,
             (RoundSelector::After(_), _) => return Ok(wait_or_respond(may_wait, Topic::Rounds, || Response::Pending)),
         };
-        let Some(round) = self.prepare_download(state, id, may_wait)? else {
+        let model = state.find_model(id);
+        let frozen_id = if model.frozen.is_some() { model.origin } else { id };
+        let frozen_round = self.prepare_download(state, frozen_id, may_wait)?;
+        let Some((round, frozen_round)) = self.prepare_download(state, id, may_wait)?.zip(frozen_round) else {
             return Ok(wait_or_respond(may_wait, Topic::Reports, || Response::Pending));
         };
-        let download = self.build_download(state, &round, identity)?;
+        let download = self.build_download(state, &round, &frozen_round, &model, identity)?;
         self.reader_pins.pin_round(id, identity, reader, self.clock.get_now())?;
         Ok(Step::Respond(Response::Download(download)))
     }

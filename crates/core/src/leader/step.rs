@@ -11,6 +11,8 @@ pub(super) fn load_step_inputs(state: &ClusterState, round: &Round) -> Option<Ac
     let step = round.step.as_ref()?;
     let mut manifest = state.load_manifest(round.base?).expect("the base of a live step is not deleted");
     manifest.state.retain(|sum| step.inputs.contains(&sum.name));
+    // Any further slices have frozen tensors.
+    manifest.slices.truncate(state.shards.len());
     Some(manifest)
 }
 

@@ -6,11 +6,13 @@ use std::ops::RangeInclusive;
 
 use super::Leader;
 use super::copies::iterate_digests;
+use crate::chain::SumKey;
 use crate::cluster::{Acceptance, ClusterState, Round};
 use crate::error::{Error, ErrorCode, Result};
 use crate::geometry::RoundKind;
 use crate::identity::Identity;
-use crate::ids::{RoundId, SiteId, UnixMillis};
+use crate::ids::{RoundId, SiteId, SliceIndex, UnixMillis};
+use crate::model::Model;
 use crate::protocol::control::MAX_PAGE_LENGTH;
 use crate::protocol::view::{
     Download, Endpoint, Refusal, RoundState, RoundSummary, RoundView, SiteInfo, SiteOutcome, SiteView, SliceLocation,
@@ -107,10 +109,13 @@ impl Leader {
         SiteView { serial, outcome, targets }
     }
 
+    /// `frozen_round` has the frozen tensors of `model`, if there are any.
     pub(super) fn build_download(
         &mut self,
         state: &ClusterState,
         round: &Round,
+        frozen_round: &Round,
+        model: &Model,
         reader: &Identity,
     ) -> Result<Download> {
         let id = round.shape.round;
@@ -126,7 +131,7 @@ impl Leader {
         let mut endpoints: Vec<Endpoint> = Vec::new();
         let mut endpoint_indexes = BTreeMap::new();
         let mut locate_slices = |manifest: &Acceptance| {
-            let mut slices = Vec::with_capacity(manifest.slices.len());
+            let (id, mut slices) = (manifest.name.round, Vec::with_capacity(manifest.slices.len()));
             for ((key, digest), recorded) in iterate_digests(manifest).zip(&manifest.slices) {
                 let mut holders: Vec<_> =
                     self.aggregators.iterate_valid_copies(key, digest).map(|c| c.holder).collect();
@@ -151,7 +156,11 @@ impl Leader {
             }
             slices
         };
-        let slices = locate_slices(manifest);
+        let (mut slices, mut frozen) = (locate_slices(manifest), None);
+        if let Some(source) = frozen_round.get_manifest().filter(|source| source.name != manifest.name) {
+            frozen = Some(SumKey { name: source.name, slice: SliceIndex(slices.len() as u32) });
+            slices.extend(locate_slices(source).into_iter().skip(slices.len()));
+        }
         let (mut accepted, mut step, mut state_sums) = (Vec::new(), None, Vec::new());
         if *reader == Identity::Operator {
             let members = round.members.iter().filter(|(_, member)| !member.is_dropped);
@@ -159,11 +168,13 @@ impl Leader {
             state_sums.extend(manifest.state.iter().map(|sum| (sum.name, locate_slices(sum))));
             accepted.extend(members.map(|(&site, member)| (site, member.offer)));
         }
-        let layout_id = state.get_model().vector.layout_id;
-        let mut earlier =
-            state.iterate_kept_rounds().filter(|(kept, _)| kept.shape.round < id && kept.is_readable_by(reader));
+        let layout_id = model.vector.layout_id;
+        let mut earlier = state
+            .iterate_kept_rounds()
+            .filter(|(kept, _)| (model.origin..id).contains(&kept.shape.round) && kept.is_readable_by(reader));
         let (previous, ticket) = (earlier.next_back().map(|(_, kept)| kept.name), self.issue_ticket(state, reader));
         Ok(Download {
+            frozen,
             previous,
             ticket,
             name: manifest.name,

@@ -1,9 +1,12 @@
 //! What the leader tells an aggregator to do. It is a desired state, never a notice of an event.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use crate::chain::{Member, RoundShape, SumKey, SumName};
 use crate::digest::Digest;
+use crate::geometry::{Geometry, VectorSpec};
 use crate::identity::Revocations;
 use crate::ids::{NodeName, RoundId, RoundSet, SiteId, SliceIndex, Version};
 use crate::step::StepOrder;
@@ -29,6 +32,8 @@ pub struct Assignment {
     /// `None` when unchanged since the request's cursor.
     pub revocations: Option<Revocations>,
     pub round: Option<RoundAssignment>,
+    /// The live round's. `None` when unchanged since the request's cursor.
+    pub geometry: Option<(Arc<VectorSpec>, Arc<Geometry>)>,
     pub step: Option<StepOrder>,
     /// The sums to copy from other aggregators, most urgent first.
     pub copies: Vec<CopyOrder>,

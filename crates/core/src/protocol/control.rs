@@ -12,6 +12,7 @@ use super::download::DownloadReport;
 use super::metadata::{
     BackupCursor, BackupRecord, MetadataChunk, MetadataHead, MetadataPart, Position, RecoveryOptions, Witness,
 };
+use super::records::{ActionRecord, RoundRecord, SignedReceipt};
 use super::report::{AggregatorReport, SiteReport};
 use super::view::{ClusterStatus, Download, Explanation, NodeStatus, RoundSummary, RoundView, SiteInfo, SiteView};
 use crate::chain::{Offer, SumName};
@@ -22,6 +23,7 @@ use crate::geometry::VectorSpec;
 use crate::identity::Identity;
 use crate::ids::{DiskId, Holder, Incarnation, NodeName, RoundId, SiteId, TimelineId};
 use crate::layout::Layout;
+use crate::model::{FrozenTensors, Model};
 use crate::settings::{ClusterSettings, NodeSpec};
 use crate::step::Optimizer;
 
@@ -33,8 +35,8 @@ pub const MAX_PAGE_LENGTH: usize = 256;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
     // Any identity.
-    /// Replies `Model`. The layout is left out unless `with_layout` is set.
-    GetModel { with_layout: bool },
+    /// Replies `Model`, for `round` or else the current one. The tensors are left out unless `with_layout` is set.
+    GetModel { with_layout: bool, round: Option<RoundId> },
     /// Replies `Directory`.
     GetDirectory,
     /// Replies `Certificate` for the caller's own identity.
@@ -57,6 +59,8 @@ pub enum Request {
     ListRounds,
     /// Like `ListRounds`, for the rounds below `round`.
     ListRoundsBefore { round: RoundId },
+    /// Only an operator names the `site`. Replies `Receipt`.
+    GetReceipt { round: RoundId, site: Option<SiteId> },
     /// Replies `Download`, or `Pending` for `After`. It delays the round's deletion for `READER_PIN_MS`.
     GetDownload { selector: RoundSelector, reader: ReaderId },
     /// Ends the delay that the `GetDownload` of this identity and `reader` caused. Replies `Done`.
@@ -73,6 +77,12 @@ pub enum Request {
     OpenRound { request_id: u64, options: RoundOptions },
     /// Opens a publish round. Replies `Round`.
     OpenPublish { request_id: u64 },
+    /// Opens a publish round that introduces `model`. Replies `Round`.
+    ChangeModel { request_id: u64, model: Model },
+    /// Replies `RoundRecords`, which is empty once no later round has ended.
+    ListRoundRecords { after: RoundId },
+    /// Replies `Actions`, which is empty once there is no later one.
+    ListActions { after: crate::ids::Version },
     /// Opens a round that commits the result and the optimizer state of `base` again. Replies `Round`.
     OpenRollback { request_id: u64, base: RoundId },
     /// Replies `Round`.
@@ -143,6 +153,8 @@ pub enum Response {
     Model {
         vector: Arc<VectorSpec>,
         layout: Option<Arc<Layout>>,
+        origin: RoundId,
+        frozen: Option<FrozenTensors>,
     },
     Directory {
         nodes: Vec<NodeSpec>,
@@ -154,6 +166,9 @@ pub enum Response {
     Site(SiteView),
     Round(RoundView),
     Rounds(Vec<RoundSummary>),
+    RoundRecords(Vec<RoundRecord>),
+    Actions(Vec<ActionRecord>),
+    Receipt(SignedReceipt),
     Download(Download),
     Ticket(Ticket),
     Explanation(Explanation),

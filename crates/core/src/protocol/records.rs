@@ -1,20 +1,78 @@
-//! The permanent records, as `audit` exports them. The field names are the keys of its JSON output.
+//! The permanent records, as `audit` exports them, and receipts. The field names are the keys of the JSON output.
+
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::error::Error;
-use crate::identity::Identity;
-use crate::ids::{UnixMillis, Version};
+use super::view::RoundState;
+use crate::digest::Digest;
+use crate::error::{Error, ErrorCode};
+use crate::geometry::{RoundKind, VectorSpec};
+use crate::ids::{RoundId, SiteId, UnixMillis, Version};
+use crate::model::Model;
 
 /// A logged request of an operator, an enrollment, or a deletion by `keep_rounds`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ActionRecord {
     pub version: Version,
     pub time_ms: UnixMillis,
-    pub caller: Identity,
+    /// The caller's `Identity`, as text.
+    pub caller: String,
     /// The name of the log entry, such as `revoke_site`.
     pub action: String,
     pub parameters: serde_json::Value,
     /// Why the action had no effect.
     pub error: Option<Error>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RoundRecord {
+    pub round: RoundId,
+    pub kind: RoundKind,
+    pub state: RoundState,
+    pub base: Option<RoundId>,
+    pub opened_at_ms: UnixMillis,
+    pub cutoff_at_ms: UnixMillis,
+    pub ended_at_ms: Option<UnixMillis>,
+    pub abort_reason: Option<String>,
+    pub layout_id: Digest,
+    pub result_digest: Option<Digest>,
+    /// The invited sites, and the others that were refused.
+    pub sites: Vec<SiteRecord>,
+}
+
+/// A site without a weight and without a reason never offered.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SiteRecord {
+    pub site: SiteId,
+    pub is_included: bool,
+    pub weight: Option<u64>,
+    pub digest: Option<Digest>,
+    pub reason: Option<ErrorCode>,
+    pub message: Option<String>,
+}
+
+/// States that a committed round includes a site's update. It has no ID, count, weight or digest of other sites.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inclusion {
+    pub round: RoundId,
+    pub site: SiteId,
+    pub weight: u64,
+    pub update_digest: Digest,
+    pub base: Option<RoundId>,
+    pub committed_at_ms: Option<UnixMillis>,
+    /// `None` for a result that is hidden from sites.
+    pub result_digest: Option<Digest>,
+    /// What is needed to compute `update_digest` again.
+    pub vector: Arc<VectorSpec>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedReceipt {
+    /// An `Inclusion`. It stays JSON, so that the signature also covers the fields of a later release.
+    pub statement: serde_json::Value,
+    /// In Base64.
+    pub signature: String,
+    /// Lets an update's tensors be matched by name. The statement has the layout's ID.
+    pub model: Option<Model>,
 }

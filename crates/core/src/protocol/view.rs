@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::control::Schedule;
 use super::report::{PassProgress, Resources, TimeBreakdown};
-use crate::chain::{Offer, SumName};
+use crate::chain::{Offer, SumKey, SumName};
 use crate::digest::Digest;
 use crate::download::order::Ticket;
 use crate::error::{Error, ErrorCode};
@@ -107,6 +107,8 @@ pub struct Download {
     pub accepted: Vec<(SiteId, Offer)>,
     pub endpoints: Vec<Endpoint>,
     pub slices: Vec<SliceLocation>,
+    /// The first slice of the frozen tensors, and the sum that has it and all later ones.
+    pub frozen: Option<SumKey>,
     /// The last earlier result that the caller may read, which holders can compress against.
     pub previous: Option<SumName>,
     pub ticket: Ticket,

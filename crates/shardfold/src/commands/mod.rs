@@ -2,6 +2,7 @@
 
 pub mod backup;
 pub mod optimizer;
+pub mod records;
 pub mod recover;
 pub mod round;
 mod round_text;

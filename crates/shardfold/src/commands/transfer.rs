@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use clap::{Args, Subcommand, ValueEnum};
 use serde_json::json;
-use shardfold_client::{FetchOptions, Progress, Receipt, SubmitOptions, Until, Update};
+use shardfold_client::{FetchOptions, ModelChange, Progress, Receipt, SubmitOptions, Until, Update};
 use shardfold_config::{format_size, parse_duration, parse_rate};
 use shardfold_core::arithmetic::MAX_WEIGHT;
 use shardfold_core::error::{Error, ErrorCode, Result};
@@ -63,10 +63,22 @@ pub enum ModelCommand {
         #[arg(value_name = "N")]
         round: RoundId,
     },
-    /// Commit a file, bit for bit, as the next round, without optimizer state (operator)
+    /// Commit a file, bit for bit, as the next round, without optimizer state; it can change the model (operator)
     Publish {
         /// A safetensors file, a sharded checkpoint directory, or a flat .npy or .f32 vector
         file: PathBuf,
+        /// Make the file's tensors the model from this round on; earlier rounds keep theirs
+        #[arg(long)]
+        new_layout: bool,
+        /// Store the matching tensors once, and leave them out of all updates; implies --new-layout
+        #[arg(long, value_name = "GLOB")]
+        freeze: Vec<String>,
+        /// Copy the matching tensors from the lowest accepted site; implies --new-layout [default: as before]
+        #[arg(long, value_name = "GLOB")]
+        copy: Vec<String>,
+        /// Change the slice count [default: unchanged, or for a new layout as in `init`]
+        #[arg(long, value_name = "M")]
+        slices: Option<u32>,
         #[command(flatten)]
         transfer: TransferArguments,
     },
@@ -82,6 +94,9 @@ pub struct FetchArguments {
     /// Wait until a round above this one is committed, and download the latest
     #[arg(long, value_name = "N")]
     after: Option<RoundId>,
+    /// Leave out the tensors that `model publish --freeze` made constant
+    #[arg(long)]
+    skip_frozen: bool,
     /// A copy of the previous round, which makes the download smaller [default: OUTPUT, if it exists]
     #[arg(long, value_name = "PATH")]
     reference: Option<PathBuf>,
@@ -150,15 +165,19 @@ pub async fn submit_update(arguments: SubmitArguments, context: &Context) -> Com
 
 pub async fn run_model_command(command: ModelCommand, context: &Context) -> CommandResult {
     let client = context.create_client()?;
-    let (file, transfer) = match command {
-        ModelCommand::Publish { file, transfer } => (file, transfer),
+    let (file, change, transfer) = match command {
+        ModelCommand::Publish { file, new_layout, freeze, copy, slices, transfer } => {
+            let change =
+                ModelChange { is_new_layout: new_layout, copy_globs: copy, freeze_globs: freeze, slice_count: slices };
+            (file, change, transfer)
+        }
         ModelCommand::Rollback { round } => {
             let view = client.roll_back(round).await?;
             return context.output.finish_command(&view, format_round(&view), get_abort_error(&view));
         }
     };
     let options = SubmitOptions { max_rate: transfer.max_rate, ..Default::default() };
-    let upload = client.publish(Update::Path(file), &options);
+    let upload = client.publish_model(Update::Path(file), change, &options);
     let receipt = transfer.show_progress(context, "bytes_sent", &options.progress, upload).await?;
     print_receipt(&receipt, "Model", context)
 }
@@ -176,13 +195,14 @@ fn print_receipt(receipt: &Receipt, subject: &str, context: &Context) -> Command
 }
 
 pub async fn fetch_round(arguments: FetchArguments, context: &Context) -> CommandResult {
-    let FetchArguments { output, round, after, reference, no_compression, transfer } = arguments;
+    let FetchArguments { output, round, after, skip_frozen, reference, no_compression, transfer } = arguments;
     let selector = round.map(RoundSelector::Exactly).or(after.map(RoundSelector::After));
     let client = context.create_client()?;
     if after.is_some() {
         client.check_output(&output).await?;
     }
     let result = client.find_result(selector.unwrap_or(RoundSelector::Latest)).await?;
+    let result = if skip_frozen { result.skip_frozen_tensors() } else { result };
     let options = FetchOptions {
         max_rate: transfer.max_rate,
         reference: reference.map(Update::Path),

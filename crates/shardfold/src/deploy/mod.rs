@@ -23,7 +23,7 @@ use clap::Subcommand;
 use shardfold_core::error::{Error, ErrorCode};
 
 pub use self::local::{LocalCluster, LocalClusterOptions, StartOutcome};
-pub use self::options::{AggregatorOptions, ClusterOptions, choose_slice_count};
+pub use self::options::{AggregatorOptions, ClusterOptions};
 use crate::context::Context;
 use crate::output::CommandResult;
 

@@ -10,7 +10,7 @@ use shardfold_client::Client;
 use shardfold_config::Profile;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::NodeName;
-use shardfold_core::protocol::view::NodeState;
+use shardfold_core::protocol::view::{NodeState, NodeStatus};
 use shardfold_core::settings::{NodeRole, NodeSpec};
 
 use super::directory::{ClusterDirectory, NodePlan};
@@ -143,8 +143,24 @@ async fn add_nodes(arguments: AddArguments, context: &Context) -> Result<()> {
         (Some(_), true) => return Err(build_argument_error("--inventory does not apply to a local cluster")),
         (None, false) => return Err(build_argument_error("--inventory FILE is required for a cluster from `init`")),
     };
-    context.output.print_result(&json!({"nodes": names}), text);
+    let warning = describe_idle_aggregators(&client.list_nodes().await?, &names);
+    let text = warning.iter().fold(text, |text, warning| format!("{text}\nWarning: {warning}."));
+    context.output.print_result(&json!({"nodes": names, "warning": warning}), text);
     Ok(())
+}
+
+/// Says why an added aggregator gets no slices, if there are too few.
+fn describe_idle_aggregators(nodes: &[NodeStatus], added_names: &[NodeName]) -> Option<String> {
+    let aggregators = nodes.iter().filter(|node| node.role == NodeRole::Aggregator);
+    let slice_count: usize = aggregators.clone().map(|node| node.slice_count as usize).sum();
+    let mut active = aggregators.filter(|node| !matches!(node.state, NodeState::Draining | NodeState::Drained));
+    let active_count = active.clone().count();
+    (slice_count < active_count && active.any(|node| added_names.contains(&node.name))).then(|| {
+        format!(
+            "the model has {slice_count} slices for {active_count} aggregators, so the rest only hold copies; give \
+             each one work with `model publish FILE --slices M`"
+        )
+    })
 }
 
 /// Returns the plans of the nodes without files. An entry that contradicts a member is an error.

@@ -18,19 +18,12 @@ use shardfold_core::failure_domain::has_independent_pair;
 use shardfold_core::geometry::VectorSpec;
 use shardfold_core::ids::SiteId;
 use shardfold_core::layout::{LaneType, Layout};
+use shardfold_core::model::{MAX_SLICE_COUNT, choose_slice_count};
 use shardfold_core::settings::{ClusterSettings, Genesis, NodeRole, NodeSpec};
 
 use super::build_argument_error;
 use crate::output::sanitize_text;
 
-const MIN_SLICES_PER_AGGREGATOR: u64 = 8;
-/// A lost aggregator's work spreads over as many others as it has slices, up to this many.
-const MAX_SPREAD_COUNT: u64 = 32;
-/// Each slice costs two synced files for each checkpoint, so slices are not made smaller than this for a wider spread.
-const MIN_SPREAD_SLICE_BYTES: u64 = 256 << 10;
-/// What was not forwarded is copied after the seal, so this size bounds the time from the last byte to the commit.
-const MAX_DEFAULT_SLICE_BYTES: u64 = 128 << 20;
-const MAX_SLICE_COUNT: i64 = 65_536;
 const MIN_SITE_TIMEOUT: Duration = Duration::from_millis(100);
 pub const DEFAULT_MEMORY_LIMIT: u64 = 256_000_000;
 
@@ -52,7 +45,7 @@ pub struct ModelOptions {
 #[derive(Args, Clone, Debug, PartialEq)]
 pub struct ClusterOptions {
     /// How many slices the vector is cut into [default: 8 to 32 for each aggregator, or more to keep each under 128 MiB]
-    #[arg(long = "slices", value_name = "M", value_parser = value_parser!(u32).range(1..=MAX_SLICE_COUNT))]
+    #[arg(long = "slices", value_name = "M", value_parser = value_parser!(u32).range(1..=i64::from(MAX_SLICE_COUNT)))]
     pub slice_count: Option<u32>,
     /// How long a site may stay silent before it is dropped from a round
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = parse_duration)]
@@ -63,16 +56,6 @@ pub struct ClusterOptions {
     /// Keep the mean of BF16 and F16 tensors in float32
     #[arg(long, value_name = "DTYPE", value_parser = ["f32"], ignore_case = true)]
     pub output_dtype: Option<String>,
-}
-
-/// Returns the default slice count, which is a multiple of `aggregator_count`.
-pub fn choose_slice_count(layout: &Layout, aggregator_count: u32) -> u32 {
-    let (share_bytes, other_count) =
-        (layout.count_bytes().div_ceil(aggregator_count.into()), u64::from(aggregator_count) - 1);
-    let spread_count = other_count.min(MAX_SPREAD_COUNT).min(share_bytes / MIN_SPREAD_SLICE_BYTES);
-    let owned_count = share_bytes.div_ceil(MAX_DEFAULT_SLICE_BYTES).max(spread_count);
-    aggregator_count
-        * owned_count.min(MAX_SLICE_COUNT as u64 / u64::from(aggregator_count)).max(MIN_SLICES_PER_AGGREGATOR) as u32
 }
 
 impl ClusterOptions {

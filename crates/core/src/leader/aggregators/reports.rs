@@ -99,7 +99,7 @@ impl Aggregators {
             }
         }
         for &HeldSum { key, digest, byte_count } in &changes.added {
-            if (key.slice.0 as usize) < self.owners.len() && sums.insert(key) {
+            if sums.insert(key) {
                 self.inventory.entry(key).or_default().push(SumCopy { holder: index, digest, byte_count });
                 self.is_inventory_changed = true;
             }

@@ -116,6 +116,10 @@ impl Shares {
         for share in &mut self.entries {
             share.owned_count = (share.owned_count as u64).min(share.available_bytes / self.costs.owner_bytes) as usize;
         }
+        for _ in slice_count..self.count_slices() {
+            let donor = self.find_donor(|_| true)?;
+            self.entries[donor].owned_count -= 1;
+        }
         for _ in self.count_slices()..slice_count {
             let recipient = self.find_recipient(|_| true)?;
             self.entries[recipient].owned_count += 1;

@@ -12,6 +12,7 @@ use shardfold_config::{format_duration, parse_duration, parse_rate, parse_size};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::fold::Limits;
 use shardfold_core::geometry::VectorSpec;
+use shardfold_core::model::choose_slice_count;
 use shardfold_simulator::predict::{
     Hardware, Prediction, Scenario, count_simulated_blocks, predict_downloads, predict_round,
 };
@@ -23,7 +24,7 @@ use super::local::{Dtype, build_flat_layout};
 use super::reference::ReferenceArguments;
 use super::workload::{AggregatorSpeeds, NodeFaults, Workload};
 use crate::context::Context;
-use crate::deploy::{AggregatorOptions, build_argument_error, choose_slice_count};
+use crate::deploy::{AggregatorOptions, build_argument_error};
 use crate::output::CommandResult;
 
 /// The model gives up at this multiple of the lower bound.

@@ -1,0 +1,108 @@
+//! The model of a round, and matching an update to it.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::geometry::VectorSpec;
+use shardfold_core::ids::RoundId;
+use shardfold_core::layout::Layout;
+use shardfold_core::model::Model;
+use shardfold_core::protocol::control::{Request, Response};
+use tokio::sync::OnceCell;
+
+use crate::client::{Client, expect_response};
+use crate::files::TensorSet;
+use crate::parallel::run_blocking;
+use crate::source::{RangeSource, Update};
+
+#[derive(Clone, Default)]
+pub(crate) struct ModelCache {
+    /// `None` selects the current model, which any publish can change.
+    round: Option<RoundId>,
+    /// The origin and the vector of the model of `round`.
+    header: Arc<OnceCell<(RoundId, Arc<VectorSpec>)>>,
+    /// The last model that any clone of the client has downloaded.
+    last_model: Arc<Mutex<Option<Model>>>,
+}
+
+impl Client {
+    /// Returns a clone whose model is that of `round`.
+    pub fn select_model(&self, round: RoundId) -> Self {
+        let mut client = self.clone();
+        (client.model.round, client.model.header) = (Some(round), Arc::default());
+        client
+    }
+
+    async fn get_model_header(&self) -> Result<(RoundId, Arc<VectorSpec>)> {
+        let request_header = async || {
+            let response = self.call(Request::GetModel { with_layout: false, round: self.model.round }).await?;
+            expect_response!(response, Response::Model { origin, vector, .. } => (origin, vector))
+        };
+        match self.model.round {
+            Some(_) => self.model.header.get_or_try_init(request_header).await.cloned(),
+            None => request_header().await,
+        }
+    }
+
+    pub async fn get_vector(&self) -> Result<Arc<VectorSpec>> {
+        Ok(self.get_model_header().await?.1)
+    }
+
+    /// Downloads the list of tensors only if the model is not the last one.
+    pub async fn get_model(&self) -> Result<Model> {
+        let last_model = self.model.last_model.lock().clone();
+        if let Some(model) = last_model
+            && model.origin == self.get_model_header().await?.0
+        {
+            return Ok(model);
+        }
+        let response = self.call(Request::GetModel { with_layout: true, round: self.model.round }).await?;
+        let model = expect_response!(response, Response::Model { origin, vector, layout: Some(layout), frozen } => {
+            Model { origin, layout, vector, frozen }
+        })?;
+        Ok(self.model.last_model.lock().insert(model).clone())
+    }
+
+    /// Returns the tensors that are not frozen.
+    pub async fn get_layout(&self) -> Result<Arc<Layout>> {
+        Ok(self.get_model().await?.layout)
+    }
+
+    /// Opens `update` and matches it to the model. The model's layout is downloaded only if the layout IDs differ.
+    pub(crate) async fn open_update(&self, update: Update) -> Result<Arc<dyn RangeSource>> {
+        if let Update::Source(source) = update {
+            return Ok(source);
+        }
+        let tensors = open_tensors(update).await?;
+        if tensors.describe_tensors().compute_id() == self.get_vector().await?.layout_id {
+            return Ok(tensors.into_source());
+        }
+        bind_update(tensors, &self.get_model().await?).await
+    }
+}
+
+pub(crate) async fn open_tensors(update: Update) -> Result<TensorSet> {
+    match update {
+        Update::Source(_) => Err(Error::new(ErrorCode::InvalidArgument, "this call needs named tensors")),
+        Update::Path(path) => run_blocking(move || TensorSet::open(&path)).await,
+        Update::Tensors(tensors) => run_blocking(move || TensorSet::from_memory(tensors)).await,
+    }
+}
+
+/// Appends to `layout` the frozen tensors of `model` that are among `names`. They are then matched like the others,
+/// but lie beyond the vector, where no byte is read or written.
+pub(crate) fn append_frozen_tensors(layout: &Layout, model: &Model, names: &HashSet<&String>) -> Layout {
+    let mut layout = layout.clone();
+    let frozen = model.frozen.iter().flat_map(|frozen| &frozen.layout.tensors);
+    layout.tensors.extend(frozen.filter(|tensor| names.contains(&tensor.name)).cloned());
+    layout
+}
+
+/// An update may have any of the frozen tensors.
+pub(crate) async fn bind_update(tensors: TensorSet, model: &Model) -> Result<Arc<dyn RangeSource>> {
+    let given = tensors.describe_tensors().tensors;
+    let layout = append_frozen_tensors(&model.layout, model, &given.iter().map(|tensor| &tensor.name).collect());
+    run_blocking(move || tensors.bind(&layout)).await
+}

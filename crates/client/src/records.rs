@@ -1,0 +1,54 @@
+//! The permanent records, and inclusion receipts.
+
+use std::sync::Arc;
+
+use shardfold_core::digest::DigestTree;
+use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::geometry::{Geometry, RoundKind};
+use shardfold_core::ids::{RoundId, SiteId, Version};
+use shardfold_core::protocol::control::{Request, Response};
+use shardfold_core::protocol::records::{ActionRecord, Inclusion, RoundRecord, SignedReceipt};
+use shardfold_transport::receipt::verify_signature;
+
+use crate::client::{Client, expect_response};
+use crate::model::{bind_update, open_tensors};
+use crate::source::Update;
+use crate::submit::scan_update;
+
+impl Client {
+    /// Returns the next ended rounds after `after`, or none at the end.
+    pub async fn list_round_records(&self, after: RoundId) -> Result<Vec<RoundRecord>> {
+        expect_response!(self.call(Request::ListRoundRecords { after }).await?, Response::RoundRecords(page) => page)
+    }
+
+    /// Returns the next actions after `after`, or none at the end.
+    pub async fn list_actions(&self, after: Version) -> Result<Vec<ActionRecord>> {
+        expect_response!(self.call(Request::ListActions { after }).await?, Response::Actions(page) => page)
+    }
+
+    /// Only an operator names the `site`.
+    pub async fn get_receipt(&self, round: RoundId, site: Option<SiteId>) -> Result<SignedReceipt> {
+        let response = self.call(Request::GetReceipt { round, site }).await?;
+        let receipt = expect_response!(response, Response::Receipt(receipt) => receipt)?;
+        Ok(SignedReceipt { model: Some(self.select_model(round).get_model().await?), ..receipt })
+    }
+}
+
+/// Checks the signature and, if `update` is given, that it is the included update. It uses no network.
+pub async fn verify_receipt(receipt: SignedReceipt, ca_certificate: &str, update: Option<Update>) -> Result<Inclusion> {
+    let inclusion = verify_signature(&receipt, ca_certificate)?;
+    let Some(update) = update else { return Ok(inclusion) };
+    let Inclusion { round, site, weight, update_digest, ref vector, .. } = inclusion;
+    let model = receipt.model.filter(|model| model.layout.compute_id() == vector.layout_id).ok_or_else(|| {
+        Error::new(ErrorCode::VerificationFailed, "the receipt's model is missing, or is not the signed one")
+    })?;
+    let source = bind_update(open_tensors(update).await?, &model).await?;
+    let geometry = Arc::new(Geometry::new(vector, RoundKind::Average));
+    let scan = scan_update(source, geometry.clone(), geometry.iterate_slices().collect(), weight).await?;
+    let tree = scan.ok().map(|digests| DigestTree::new(&digests));
+    if tree.is_some_and(|tree| [tree.get_root(), tree.get_checksum_root()].contains(&update_digest)) {
+        return Ok(inclusion);
+    }
+    let message = format!("the given update is not the one that round {round} includes for site {site}");
+    Err(Error::new(ErrorCode::VerificationFailed, message))
+}

@@ -1,0 +1,96 @@
+//! The replies that export rounds, and the statement of a site's inclusion.
+
+use std::collections::BTreeSet;
+
+use crate::cluster::{ClusterState, Round};
+use crate::error::{Error, ErrorCode, Result};
+use crate::geometry::RoundKind;
+use crate::identity::Identity;
+use crate::ids::{RoundId, SiteId};
+use crate::protocol::control::MAX_PAGE_LENGTH;
+use crate::protocol::records::{Inclusion, RoundRecord, SiteRecord};
+use crate::protocol::view::SiteOutcome;
+
+/// A page ends with the round that brings it to this many sites.
+const PAGE_SITE_COUNT: usize = 2048;
+
+fn build_round_record(state: &ClusterState, round: &Round) -> RoundRecord {
+    let describe_site = |&site: &SiteId| {
+        let (offer, refusal) = (round.members.get(&site).map(|member| member.offer), round.refusals.get(&site));
+        SiteRecord {
+            site,
+            is_included: round.get_site_outcome(site) == SiteOutcome::Committed,
+            weight: offer.map(|offer| offer.weight),
+            digest: offer.map(|offer| offer.digest),
+            reason: refusal.map(|error| error.code),
+            message: refusal.map(|error| error.message.clone()),
+        }
+    };
+    let sites: BTreeSet<_> = round.invited.iter().chain(round.refusals.keys()).collect();
+    RoundRecord {
+        round: round.shape.round,
+        kind: round.shape.kind,
+        state: round.state,
+        base: round.base,
+        opened_at_ms: round.opened_at_ms,
+        cutoff_at_ms: round.cutoff_at_ms,
+        ended_at_ms: round.ended_at_ms,
+        abort_reason: round.abort_reason.clone(),
+        layout_id: round.new_model.clone().unwrap_or_else(|| state.find_model(round.shape.round)).vector.layout_id,
+        result_digest: round.compute_result_digest(),
+        sites: sites.into_iter().map(describe_site).collect(),
+    }
+}
+
+pub(super) fn list_round_records(state: &ClusterState, after: RoundId) -> Result<Vec<RoundRecord>> {
+    let (mut rounds, mut records, mut site_count) = (state.collect_recorded_rounds(), Vec::new(), 0);
+    rounds.remove_range(..=after.0);
+    for id in rounds.into_iter().take(MAX_PAGE_LENGTH) {
+        let round = state.load_round(RoundId(id))?;
+        if !round.is_live() {
+            records.push(build_round_record(state, &round));
+        }
+        site_count += round.invited.len();
+        if site_count >= PAGE_SITE_COUNT {
+            break;
+        }
+    }
+    Ok(records)
+}
+
+/// A site gets only its own statement. An operator names the site.
+pub(super) fn build_inclusion(
+    state: &ClusterState,
+    caller: &Identity,
+    id: RoundId,
+    site: Option<SiteId>,
+) -> Result<Inclusion> {
+    let site = match (caller, site) {
+        (Identity::Site { site: own, .. }, site) if site.is_none_or(|site| site == *own) => *own,
+        (Identity::Site { .. }, _) => {
+            return Err(Error::new(ErrorCode::Unauthorized, format!("{caller} may get only its own receipts")));
+        }
+        (_, site) => site.ok_or_else(|| Error::new(ErrorCode::InvalidArgument, "an operator must name the site"))?,
+    };
+    let round = state.load_round(id)?;
+    let outcome = (round.shape.kind == RoundKind::Average).then(|| round.get_site_outcome(site));
+    match outcome {
+        Some(SiteOutcome::Committed) => {}
+        Some(SiteOutcome::Failed(error)) => return Err(error),
+        _ if round.is_live() => {
+            return Err(Error::new(ErrorCode::NotCommitted, format!("round {id} has not committed yet")));
+        }
+        _ => return Err(Error::new(ErrorCode::NotFound, format!("round {id} has no update of site {site}"))),
+    }
+    let offer = round.members[&site].offer;
+    Ok(Inclusion {
+        round: id,
+        site,
+        weight: offer.weight,
+        update_digest: offer.digest,
+        base: round.base,
+        committed_at_ms: round.ended_at_ms,
+        result_digest: round.compute_result_digest().filter(|_| !round.is_hidden_from_sites),
+        vector: state.find_model(id).vector,
+    })
+}

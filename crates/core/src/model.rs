@@ -1,0 +1,68 @@
+//! A model: the tensors that sites update, and those that are frozen.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::geometry::{Geometry, RoundKind, VectorSpec};
+use crate::ids::RoundId;
+use crate::layout::Layout;
+
+pub const MAX_SLICE_COUNT: u32 = 65_536;
+const MIN_SLICES_PER_AGGREGATOR: u64 = 8;
+/// A lost aggregator's work spreads over as many others as it has slices, up to this many.
+const MAX_SPREAD_COUNT: u64 = 32;
+/// Each slice costs two synced files for each checkpoint, so slices are not made smaller than this for a wider spread.
+const MIN_SPREAD_SLICE_BYTES: u64 = 256 << 10;
+/// What was not forwarded is copied after the seal, so this size bounds the time from the last byte to the commit.
+const MAX_DEFAULT_SLICE_BYTES: u64 = 128 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Model {
+    /// The publish round that introduced the model, or 0 for the one that the cluster was created with.
+    #[serde(default)]
+    pub origin: RoundId,
+    /// The tensors of an update.
+    pub layout: Arc<Layout>,
+    pub vector: Arc<VectorSpec>,
+    #[serde(default)]
+    pub frozen: Option<FrozenTensors>,
+}
+
+/// Tensors that only the model's `origin` stores, as bytes, in slices that follow the vector's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FrozenTensors {
+    pub layout: Arc<Layout>,
+    pub slice_count: u32,
+}
+
+impl Model {
+    /// Returns the updated tensors, followed by the frozen ones.
+    pub fn build_full_layout(&self) -> Arc<Layout> {
+        let mut layout = self.layout.clone();
+        if let Some(frozen) = &self.frozen {
+            Arc::make_mut(&mut layout).tensors.extend_from_slice(&frozen.layout.tensors);
+        }
+        layout
+    }
+
+    /// Returns the geometry of `build_full_layout`. Its leading slices are those of `Geometry::new`.
+    pub fn build_full_geometry(&self, kind: RoundKind) -> Geometry {
+        let mut geometry = Geometry::new(&self.vector, kind);
+        if let Some(frozen) = &self.frozen {
+            geometry.append_frozen_slices(frozen.layout.count_bytes(), frozen.slice_count);
+        }
+        geometry
+    }
+}
+
+/// Returns the default slice count, which is a multiple of `aggregator_count`.
+pub fn choose_slice_count(layout: &Layout, aggregator_count: u32) -> u32 {
+    let (share_bytes, other_count) =
+        (layout.count_bytes().div_ceil(aggregator_count.into()), u64::from(aggregator_count) - 1);
+    let spread_count = other_count.min(MAX_SPREAD_COUNT).min(share_bytes / MIN_SPREAD_SLICE_BYTES);
+    let owned_count = share_bytes.div_ceil(MAX_DEFAULT_SLICE_BYTES).max(spread_count);
+    aggregator_count
+        * owned_count.min(u64::from(MAX_SLICE_COUNT) / u64::from(aggregator_count)).max(MIN_SLICES_PER_AGGREGATOR)
+            as u32
+}
