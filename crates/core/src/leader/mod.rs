@@ -289,7 +289,7 @@ impl Leader {
 
     fn advance_round(&mut self, state: &ClusterState, round: &Round, is_review_due: bool, is_changed: bool) {
         let (id, now, now_ms) = (round.shape.round, self.clock.get_now(), self.clock.get_wall_time());
-        if round.state == RoundState::Open && now_ms >= round.cutoff_at_ms {
+        if round.state == RoundState::Open && now_ms >= round.get_closing_time() {
             self.propose(ProposalId::Cutoff, Command::ChangeRound { round: id, change: RoundChange::Cutoff });
         }
         let live = self.live.as_mut().expect("a live round has a live state");
