@@ -23,6 +23,11 @@ pub const COPY_CHUNK_BYTES: usize = 512 << 10;
 /// The least that a copy may have in its sockets and on the network.
 pub const MIN_COPY_WINDOW_BYTES: u64 = 512 * KIB;
 
+/// The upload of an archive's part holds four chunks: one that is read, one that is queued, and two that are sent.
+pub const ARCHIVE_CHUNK_BYTES: usize = 128 << 10;
+/// The send buffer of such an upload.
+pub const ARCHIVE_SEND_BYTES: usize = 400 << 10;
+
 /// The program's code, the round's metadata and allocator slack.
 const BASE_BYTES: u64 = 16 * MIB;
 /// A worker's stack, TLS read buffer and allocator arena.
@@ -63,6 +68,8 @@ pub struct Budget {
     pub download_bytes: u64,
     /// Copies in progress, in each direction.
     pub copy_count: usize,
+    /// Parts of an archive in progress.
+    pub archive_count: usize,
     /// Sums forwarded during their fold, in each direction. Those that arrive share the copies' chunks.
     pub forward_count: usize,
     /// What one copy or forwarded sum may have in its sockets and on the network.
@@ -109,6 +116,7 @@ impl Budget {
         let disk_operation_count = (memory_limit / 32_000_000).clamp(2, 12);
         let step_count = disk_operation_count / 2;
         let copy_count = (memory_limit / 64_000_000).clamp(1, 8);
+        let archive_count = (memory_limit / 256_000_000).clamp(1, 8);
         let forward_count = copy_count - 1;
         let copy_window_bytes = (memory_limit / 200).clamp(MIN_COPY_WINDOW_BYTES, MAX_COPY_WINDOW_BYTES);
         let download_bytes = memory_limit * 4 / 25;
@@ -128,6 +136,7 @@ impl Budget {
             + copy_count * (COPY_USER_BYTES + 2 * DISK_CHUNK_BYTES as u64)
             + 2 * (copy_count + forward_count) * copy_window_bytes
             + step_count * STEP_BYTES
+            + archive_count * ((4 * ARCHIVE_CHUNK_BYTES + ARCHIVE_SEND_BYTES) as u64 + copy_window_bytes)
             + disk_operation_count * DISK_CHUNK_BYTES as u64;
         // A requested block has a buffer, and may also sit in the socket with a quarter of packet overhead.
         let bytes_per_block = (block_bytes + block_bytes * 5 / 4) as u64;
@@ -147,6 +156,7 @@ impl Budget {
             reader_connection_count: reader_connection_count as usize,
             download_bytes,
             copy_count: copy_count as usize,
+            archive_count: archive_count as usize,
             forward_count: forward_count as usize,
             copy_window_bytes,
             stripe_count: stripe_count as usize,

@@ -157,6 +157,7 @@ impl Server {
             DataRequest::Download(request) => {
                 Box::pin(node.downloads.serve_reader(node, &identity, request, reader, writer)).await
             }
+            DataRequest::Archive => Box::pin(node.copies.archives.serve_part(node, &identity, reader, writer)).await,
             DataRequest::Join { stream } => {
                 Box::pin(self.stripes.join_stream((identity, stream), reader, writer)).await
             }

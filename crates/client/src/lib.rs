@@ -2,6 +2,7 @@
 //!
 //! Dropping the future of any call cancels it.
 
+mod archive;
 mod calls;
 mod client;
 mod fetch;
@@ -17,6 +18,7 @@ mod stripes;
 mod submit;
 mod verify;
 
+pub use archive::StoredObject;
 pub use client::Client;
 pub use fetch::{FetchOptions, RoundResult};
 pub use files::{FLAT_TENSOR_NAME, bind_targets, build_flat_layout, read_model};

@@ -12,6 +12,7 @@ use shardfold_core::model::Model;
 use shardfold_core::protocol::control::{Request, Response};
 use tokio::sync::OnceCell;
 
+use crate::archive;
 use crate::client::{Client, expect_response};
 use crate::files::TensorSet;
 use crate::parallel::run_blocking;
@@ -86,6 +87,11 @@ impl Client {
 pub(crate) async fn open_tensors(update: Update) -> Result<TensorSet> {
     match update {
         Update::Source(_) => Err(Error::new(ErrorCode::InvalidArgument, "this call needs named tensors")),
+        Update::Path(ref path)
+            if let Some(url) = path.to_str().filter(|text| text.starts_with(archive::URL_PREFIX)) =>
+        {
+            TensorSet::from_memory(archive::open_tensors(url).await?)
+        }
         Update::Path(path) => run_blocking(move || TensorSet::open(&path)).await,
         Update::Tensors(tensors) => run_blocking(move || TensorSet::from_memory(tensors)).await,
     }

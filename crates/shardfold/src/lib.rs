@@ -18,7 +18,7 @@ use shardfold_core::error::{Error, ErrorCode};
 use tokio::signal::unix::{SignalKind, signal};
 
 pub use crate::commands::round::resolve_round_times;
-use crate::commands::{backup, records, recover, round, server, settings, status, transfer};
+use crate::commands::{archive, backup, records, recover, round, server, settings, status, transfer};
 pub use crate::context::{Context, build_self_command, set_self_command};
 use crate::output::{CommandResult, Output};
 
@@ -76,6 +76,8 @@ enum Command {
     /// Show or change the site timeout and the retention
     #[command(subcommand)]
     Settings(settings::SettingsCommand),
+    /// Write committed rounds to S3-compatible storage as safetensors (operator)
+    Archive(archive::ArchiveArguments),
     /// Save or restore the coordinators' state
     #[command(subcommand)]
     Backup(backup::BackupCommand),
@@ -168,6 +170,7 @@ async fn run_command(command: Command, context: &Context) -> CommandResult {
         Command::Schedule(command) => round::run_schedule_command(command, context).await,
         Command::Status => status::show_status(context).await,
         Command::Settings(command) => settings::run_settings_command(command, context).await,
+        Command::Archive(arguments) => archive::archive_rounds(arguments, context).await,
         Command::Backup(command) => backup::run_backup_command(command, context).await,
         Command::Recover(arguments) => recover::recover_cluster(arguments, context).await,
         Command::Deploy(command) => deploy::run_deploy_command(command, context).await,

@@ -6,6 +6,7 @@ mod dial;
 mod frame;
 mod gcm;
 pub mod monitor;
+pub mod object_store;
 pub mod pki;
 mod rate_limiter;
 pub mod receipt;

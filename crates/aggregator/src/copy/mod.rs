@@ -2,6 +2,7 @@
 //!
 //! A replica's bytes usually arrive before the order: `forward` sends them during the fold, and `staging` keeps them.
 
+mod archive;
 mod forward;
 mod receive;
 mod source;
@@ -56,6 +57,7 @@ struct IdleConnection {
 pub struct Copies {
     /// The bytes of sealed copies that had arrived before their order.
     pub staged_bytes: AtomicU64,
+    pub archives: archive::Archives,
     sent_bytes: AtomicU64,
     orders: Mutex<Vec<CopyOrder>>,
     replicas: Mutex<Vec<Replica>>,
@@ -77,6 +79,7 @@ impl Copies {
     pub fn new(budget: &Budget, egress: RateLimiter) -> Self {
         Self {
             staged_bytes: AtomicU64::new(0),
+            archives: archive::Archives::new(budget),
             sent_bytes: AtomicU64::new(0),
             orders: Mutex::default(),
             replicas: Mutex::default(),

@@ -26,6 +26,7 @@ use shardfold_core::protocol::download::DownloadReport;
 use shardfold_core::protocol::view::Download;
 
 use self::local::{LocalCopy, has_layout, open_reference};
+pub(crate) use self::transfer::get_key;
 use self::transfer::{Destination, PIN_RENEWAL_INTERVAL, Transfer};
 use crate::client::{Client, expect_response};
 use crate::files::{StagedOutput, bind_targets};
@@ -63,9 +64,9 @@ pub struct RoundResult {
     pub layout: Arc<Layout>,
     pub byte_count: u64,
     pub download: Download,
-    reader: ReaderId,
+    pub(crate) reader: ReaderId,
     model: Model,
-    geometry: Arc<Geometry>,
+    pub(crate) geometry: Arc<Geometry>,
 }
 
 impl RoundResult {

@@ -69,7 +69,7 @@ pub(super) struct Transfer {
     suspects: Mutex<Vec<(Endpoint, SumKey)>>,
 }
 
-fn get_key(download: &Download, slice: SliceIndex) -> SumKey {
+pub(crate) fn get_key(download: &Download, slice: SliceIndex) -> SumKey {
     SumKey {
         name: download.frozen.filter(|first| slice >= first.slice).map_or(download.name, |first| first.name),
         slice,

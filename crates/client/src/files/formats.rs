@@ -291,7 +291,7 @@ pub(super) fn encode_index(weight_map: &BTreeMap<&str, String>, total_bytes: u64
 }
 
 /// Returns the header of a safetensors file whose data is `tensors` in this order. The data starts 8-byte aligned.
-pub(super) fn encode_safetensors_header(
+pub(crate) fn encode_safetensors_header(
     tensors: &[&TensorSpec],
     metadata: &BTreeMap<String, String>,
 ) -> ParseResult<Vec<u8>> {

@@ -31,6 +31,8 @@ pub enum DataRequest {
     Probe,
     /// The reply is the `boot_id` with which this process registers, and the connection ends.
     GetBootId,
+    /// For operators. The connection carries the messages of `archive`, for one part.
+    Archive,
     /// For coordinators. After `Ok(n)` come the part's `n` bytes, and the connection ends.
     ReadMetadata(MetadataPart),
     /// An aggregator forwards a sum that it is still folding. After `Ok(window_bytes)` it sends the content, or a

@@ -1,5 +1,6 @@
 //! The commands that run nodes and that call a running cluster.
 
+pub mod archive;
 pub mod backup;
 pub mod optimizer;
 pub mod records;

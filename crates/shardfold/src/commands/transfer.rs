@@ -65,7 +65,7 @@ pub enum ModelCommand {
     },
     /// Commit a file, bit for bit, as the next round, without optimizer state; it can change the model (operator)
     Publish {
-        /// A safetensors file, a sharded checkpoint directory, or a flat .npy or .f32 vector
+        /// A safetensors file or its s3:// URL, a sharded checkpoint directory, or a flat .npy or .f32 vector
         file: PathBuf,
         /// Make the file's tensors the model from this round on; earlier rounds keep theirs
         #[arg(long)]

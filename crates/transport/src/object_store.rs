@@ -1,0 +1,132 @@
+//! HTTP requests to the presigned URLs of an S3-compatible store.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{Stream, TryStreamExt};
+use http_body_util::combinators::UnsyncBoxBody;
+use http_body_util::{BodyExt, Full, Limited, StreamBody};
+pub use hyper::Method;
+pub use hyper::body::Bytes;
+use hyper::body::{Frame, Incoming};
+use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
+use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::TokioExecutor;
+use shardfold_core::error::{Error, ErrorCode, Result};
+use tokio::time::timeout;
+
+/// How long the store may neither take nor send a byte.
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_TEXT_BYTES: usize = 64 << 10;
+const MAX_BUFFER_BYTES: usize = 128 << 10;
+const QUOTED_CHARACTER_COUNT: usize = 400;
+
+type Body = UnsyncBoxBody<Bytes, io::Error>;
+
+/// Clones share the connections.
+#[derive(Clone)]
+pub struct StoreClient(Client<HttpsConnector<HttpConnector>, Body>);
+
+pub struct StoreResponse(hyper::Response<Incoming>);
+
+/// The message has no URL, because a presigned one is a secret.
+fn build_connection_error(error: &(dyn std::error::Error + 'static)) -> Error {
+    let causes: Vec<_> = std::iter::successors(Some(error), |error| error.source()).map(ToString::to_string).collect();
+    Error::new(ErrorCode::Unavailable, format!("the connection to the object store failed: {}", causes.join(": ")))
+}
+
+/// Fails with `Unavailable` unless `future` ends within `STALL_TIMEOUT`.
+pub async fn limit_stall<T>(future: impl Future<Output = T>) -> Result<T> {
+    timeout(STALL_TIMEOUT, future).await.map_err(|error| build_connection_error(&error))
+}
+
+impl StoreClient {
+    /// Trusts the system's root certificates, or those in `SSL_CERT_FILE`. It blocks while it reads them.
+    pub fn new(send_buffer_bytes: Option<usize>) -> Self {
+        let mut roots = rustls::RootCertStore::empty();
+        roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+        let tls = rustls::ClientConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
+            .with_safe_default_protocol_versions()
+            .expect("the provider has the default versions")
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        let mut connector = HttpConnector::new();
+        connector.enforce_http(false);
+        connector.set_nodelay(true);
+        connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
+        // The kernel doubles the size.
+        connector.set_send_buffer_size(send_buffer_bytes.map(|byte_count| byte_count / 2));
+        let connector =
+            HttpsConnectorBuilder::new().with_tls_config(tls).https_or_http().enable_http1().wrap_connector(connector);
+        Self(Client::builder(TokioExecutor::new()).http1_max_buf_size(MAX_BUFFER_BYTES).build(connector))
+    }
+
+    pub async fn send_text(
+        &self,
+        method: Method,
+        url: &str,
+        headers: &[(&str, &str)],
+        text: String,
+    ) -> Result<StoreResponse> {
+        let length = text.len().to_string();
+        let length_header = (method == Method::POST).then_some(("content-length", length.as_str()));
+        let body = Full::from(text).map_err(|never| match never {}).boxed_unsync();
+        limit_stall(self.send_request(method, url, &[headers, length_header.as_slice()].concat(), body)).await?
+    }
+
+    /// The caller limits the time.
+    pub async fn put_stream(
+        &self,
+        url: &str,
+        byte_count: u64,
+        chunks: impl Stream<Item = io::Result<Bytes>> + Send + 'static,
+    ) -> Result<StoreResponse> {
+        let body = StreamBody::new(chunks.map_ok(Frame::data)).boxed_unsync();
+        self.send_request(Method::PUT, url, &[("content-length", &byte_count.to_string())], body).await
+    }
+
+    async fn send_request(
+        &self,
+        method: Method,
+        url: &str,
+        headers: &[(&str, &str)],
+        body: Body,
+    ) -> Result<StoreResponse> {
+        let builder = hyper::Request::builder().method(method).uri(url);
+        let request = headers.iter().fold(builder, |builder, &(name, value)| builder.header(name, value)).body(body);
+        let request = request.map_err(|error| Error::new(ErrorCode::InvalidArgument, error.to_string()))?;
+        let response = StoreResponse(self.0.request(request).await.map_err(|error| build_connection_error(&error))?);
+        let status = response.0.status();
+        let code = match status.as_u16() {
+            200..300 => return Ok(response),
+            401 | 403 => ErrorCode::Unauthorized,
+            404 => ErrorCode::NotFound,
+            408 | 429 | 500.. => ErrorCode::Unavailable,
+            _ => ErrorCode::InvalidArgument,
+        };
+        let text: String =
+            response.read_text().await.unwrap_or_default().chars().take(QUOTED_CHARACTER_COUNT).collect();
+        Err(Error::new(code, format!("the object store answered {status} {text}").trim_end()))
+    }
+}
+
+impl StoreResponse {
+    pub fn get_header(&self, name: &str) -> Result<&str> {
+        let value = self.0.headers().get(name).and_then(|value| value.to_str().ok());
+        value.ok_or_else(|| Error::new(ErrorCode::InvalidArgument, format!("the object store sent no {name} header")))
+    }
+
+    /// Returns `None` at the end of the body.
+    pub async fn read_chunk(&mut self) -> Result<Option<Bytes>> {
+        let frame = limit_stall(self.0.frame()).await?.transpose().map_err(|error| build_connection_error(&error))?;
+        Ok(frame.and_then(|frame| frame.into_data().ok()))
+    }
+
+    pub async fn read_text(self) -> Result<String> {
+        let body = limit_stall(Limited::new(self.0.into_body(), MAX_TEXT_BYTES).collect()).await?;
+        Ok(String::from_utf8_lossy(&body.map_err(|error| build_connection_error(&*error))?.to_bytes()).into())
+    }
+}
