@@ -1,0 +1,38 @@
+# Sites with many ranks
+
+## Problem
+
+A site that shards its model over hosts had to gather all of it on one, and send it through that host's link. The vector
+is the tensors in name order, so FSDP2's parts interleave within every tensor, and a column shard within every row. No
+slice or block belongs to one rank.
+
+## Options
+
+Only the last was built; the first three were rejected by reasoning.
+
+| Option | Outcome |
+|---|---|
+| Each rank uploads exactly its own bytes | A block would arrive in pieces on several connections. Credit, checksums and an aggregator's connection memory would all depend on each site's world size and placements |
+| Each rank downloads the ranges that it holds | Replicas and column shards would cross the site's slow link once for each rank |
+| An all-to-all into contiguous ranges first | Doubles each rank's memory until acceptance, because aggregators may ask again |
+| Ranks divide aggregators and slices, and read or write each other's parts on demand (chosen) | The cluster is unchanged, and the digest does not depend on the sharding. Most bytes cross the site's own network twice for a submit (check, upload) and once for a fetch |
+
+The ranks talk over their own TLS connections. A process group cannot serve requests from background threads, and NCCL
+needs device memory for every message, so the group only exchanges arguments, addresses and a key.
+
+## Measurements
+
+One virtual machine with other load. Each range covers three alternating runs of `python/benchmarks/measure_ranks.py`. The
+first two rows ran on 2 cores, with compressed downloads; the others came before compression. The cluster's files were on tmpfs.
+
+| Limit for each rank | Update | Aggregators | Submit, 1 rank | 4 ranks | Fetch, 1 rank | 4 ranks |
+|---|---|---|---|---|---|---|
+| `max_rate` 12.5 MB/s | 252 MB | 4 | 20.3 s | 5.5-5.6 s | 16.8 s | 4.3-4.4 s |
+| A network namespace with a 100 Mbit/s `tbf` link | 252 MB | 4 | 21.2-21.3 s | 5.8-5.9 s | 17.6-17.7 s | 4.5-4.6 s |
+| `max_rate` 12.5 MB/s | 126 MB | 2 | 10.1-10.2 s | 5.2 s | 10.1 s | 2.5-2.6 s |
+| `max_rate` 12.5 MB/s | 126 MB | 6 | 10.2 s | 3.5-3.6 s | 10.1 s | 2.5-2.6 s |
+| None | 1 GB | 4 | 0.5-1.1 s | 1.2-1.9 s | 0.4-0.5 s | 0.4-0.5 s |
+
+Two limits show. The upload gains A / ceil(A / R) for A aggregators and R ranks, which matters only in small clusters.
+And an upload connection waits one round trip for each remote chunk, so with 4 connections and no rate limit, ranks are
+slower than one process. Reading ahead is the next thing to try.
