@@ -52,7 +52,7 @@ class Site(Executor):
 
 
 def main() -> None:
-    arguments = {"num_clients": SITE_COUNT, "num_rounds": ROUND_COUNT, "persistor_id": ""}
+    arguments = {"num_clients": SITE_COUNT, "num_rounds": ROUND_COUNT + 1, "persistor_id": ""}
     workflow = {"id": "average", "path": f"{MODULE}.Controller", "args": arguments}
     executor = {"tasks": ["train"], "executor": {"path": f"{MODULE}.Site", "args": {}}}
     files = {
