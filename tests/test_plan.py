@@ -7,7 +7,7 @@ import pytest
 
 from tests.support.command import BINARY, Process, run_shardfold, wait_until
 
-HARDWARE = "--sites 128 --update-size 8MB --aggregators 4 --max-ingress 10MB/s"
+HARDWARE = "--sites 128 --update-size 8MB --aggregators 4 --max-ingress 10MB/s --no-compression"
 
 
 def run_plan(options):
@@ -18,7 +18,8 @@ def run_plan(options):
 def test_names_the_ingress_when_sites_fill_it():
     exit_code, plan = run_plan(f"{HARDWARE} --uplink 2MB/s")
     assert exit_code == 0
-    assert plan["lower_bound_seconds"] == plan["download_seconds"] == 25.6
+    assert plan["lower_bound_seconds"] == 25.6
+    assert 25.6 <= plan["download_seconds"] < 25.6 * 1.1
     assert 25.6 < plan["round_seconds"] < 25.6 * 1.15
     assert (plan["bottleneck"], plan["closes_in_time"], plan["remedies"]) == ("aggregator ingress", True, [])
 
@@ -56,8 +57,14 @@ def test_states_how_much_training_fits_the_period():
     exit_code, plan = run_plan(f"{HARDWARE} --uplink 2MB/s --period 2m --training-time 10s")
     assert (exit_code, plan["closes_in_time"]) == (0, True)
     assert plan["period_lower_bound_seconds"] == pytest.approx(10 + 4 + 25.6)
-    assert plan["period_lower_bound_seconds"] < plan["period_seconds"] < 10 + 2.2 * 25.6
+    assert plan["period_lower_bound_seconds"] < plan["period_seconds"] < 10 + 1.25 * (4 + 25.6)
     assert plan["max_training_seconds"] == pytest.approx(120 - plan["period_seconds"] + 10)
+
+
+def test_compression_shortens_the_download():
+    options = f"{HARDWARE} --uplink 2MB/s"
+    raw, compressed = run_plan(options)[1], run_plan(options.replace("--no-compression", ""))[1]
+    assert compressed["download_seconds"] == pytest.approx(0.835 * raw["download_seconds"], rel=0.02)
 
 
 def test_explicit_options_override_a_reference_workload():

@@ -69,6 +69,9 @@ pub struct RoundArguments {
     /// Time whole periods: each site downloads the previous result, trains for this long, checksums and uploads
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, conflicts_with = "download")]
     pub training_time: Option<Duration>,
+    /// Transfer without compression
+    #[arg(long = "no-compression")]
+    pub is_uncompressed: bool,
     /// Write what this share's sites and operator were told, for the fault harness's checker
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,

@@ -21,7 +21,7 @@ use super::history::{HistoryFile, RoundHistory};
 use super::local::TemporaryCluster;
 use super::pool::{WorkerPool, compute_process_count};
 use super::report::{DownloadReport, PeriodReport, RoundReport};
-use super::site::{Period, SiteResult};
+use super::site::{Period, SiteResult, Traffic};
 use super::synthetic::UpdateGenerator;
 use super::usage::Counters;
 use super::worker::{Preparation, load_site_profile};
@@ -122,6 +122,7 @@ impl<'a> Driver<'a> {
             data_seed,
             distribution: workload.distribution,
             is_checksum_timed: is_period,
+            is_uncompressed: self.arguments.rounds.is_uncompressed,
         };
         self.show_phase("preparing", self.pool.prepare_sites(&preparation, &own_plans)).await?;
         if is_period && round_index == 0 && share.index == 0 {
@@ -295,8 +296,8 @@ impl<'a> Driver<'a> {
         report.round_seconds = get_seconds_to_commit(sites.iter().map(|site| site.offered_at).min());
         let download_seconds =
             period_seconds - get_seconds_to_commit(sites.iter().map(|site| site.downloaded_at).max());
-        let download_bytes = sites.iter().map(|site| site.download_bytes).sum();
-        report.download = Some(self.build_download_report(period.base, plans, download_seconds, download_bytes));
+        let traffic = sites.iter().map(|site| site.download).sum();
+        report.download = Some(self.build_download_report(period.base, plans, download_seconds, traffic));
         let bound = self.capacity.compute_period_bound(plans, report.update_bytes, self.result_bytes);
         let bound = bound.map(|seconds| seconds + training_seconds);
         report.period = Some(PeriodReport {
@@ -351,8 +352,8 @@ impl<'a> Driver<'a> {
 
     async fn time_download(&self, round: RoundId, plans: &[SitePlan]) -> Result<DownloadReport> {
         let started_at = Instant::now();
-        let download_bytes = self.pool.download_result(round).await?;
-        Ok(self.build_download_report(round, plans, started_at.elapsed().as_secs_f64(), download_bytes))
+        let traffic = self.pool.download_result(round).await?;
+        Ok(self.build_download_report(round, plans, started_at.elapsed().as_secs_f64(), traffic))
     }
 
     fn build_download_report(
@@ -360,13 +361,14 @@ impl<'a> Driver<'a> {
         round: RoundId,
         plans: &[SitePlan],
         download_seconds: f64,
-        download_bytes: u64,
+        traffic: Traffic,
     ) -> DownloadReport {
         let bound = self.capacity.compute_download_bound(plans, self.result_bytes);
         DownloadReport {
             download_round: round,
             download_seconds,
-            download_bytes,
+            download_bytes: traffic.payload_bytes,
+            download_wire_bytes: traffic.wire_bytes,
             download_lower_bound_seconds: bound,
             download_lower_bound_ratio: bound.map(|bound| download_seconds / bound),
         }

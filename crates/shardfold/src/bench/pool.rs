@@ -18,7 +18,7 @@ use tokio::process::{Child, ChildStdin, ChildStdout, Command};
 use tokio::sync::oneshot;
 
 use super::network::Link;
-use super::site::Period;
+use super::site::{Period, Traffic};
 use super::worker::{Preparation, UploadResult, WorkerRequest};
 use crate::context::build_self_command;
 
@@ -88,9 +88,8 @@ impl WorkerPool {
         Ok(self.call_all::<u64>(|_| WorkerRequest::GetSentBytes).await?.into_iter().sum())
     }
 
-    /// Returns the received bytes.
-    pub async fn download_result(&self, round: RoundId) -> Result<u64> {
-        Ok(self.call_all::<u64>(|_| WorkerRequest::Download(round)).await?.into_iter().sum())
+    pub async fn download_result(&self, round: RoundId) -> Result<Traffic> {
+        Ok(self.call_all::<Traffic>(|_| WorkerRequest::Download(round)).await?.into_iter().sum())
     }
 
     async fn call_all<T: DeserializeOwned>(&self, build_request: impl Fn(usize) -> WorkerRequest) -> Result<Vec<T>> {

@@ -54,6 +54,7 @@ pub struct DownloadReport {
     pub download_round: RoundId,
     pub download_seconds: f64,
     pub download_bytes: u64,
+    pub download_wire_bytes: u64,
     pub download_lower_bound_seconds: Option<f64>,
     pub download_lower_bound_ratio: Option<f64>,
 }
@@ -165,7 +166,12 @@ impl RoundReport {
                 self.download.as_ref().map(|download| {
                     let bound =
                         format_bound(download.download_lower_bound_seconds, download.download_lower_bound_ratio);
-                    format!("{} in {:.3} s{bound}", format_size(download.download_bytes), download.download_seconds)
+                    format!(
+                        "{} ({} on the wire) in {:.3} s{bound}",
+                        format_size(download.download_bytes),
+                        format_size(download.download_wire_bytes),
+                        download.download_seconds
+                    )
                 }),
             ),
             ("preparation, untimed", Some(format!("{:.3} s", self.preparation_seconds))),

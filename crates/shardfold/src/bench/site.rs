@@ -28,12 +28,34 @@ pub struct Period {
     pub training_time: Duration,
 }
 
+/// The bytes of transfers, before and after compression.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Traffic {
+    pub payload_bytes: u64,
+    pub wire_bytes: u64,
+}
+
+impl From<&Progress> for Traffic {
+    fn from(progress: &Progress) -> Self {
+        Self { payload_bytes: progress.get_transferred_bytes(), wire_bytes: progress.get_wire_bytes() }
+    }
+}
+
+impl std::iter::Sum for Traffic {
+    fn sum<I: Iterator<Item = Self>>(transfers: I) -> Self {
+        transfers.fold(Self::default(), |total, transfer| Self {
+            payload_bytes: total.payload_bytes + transfer.payload_bytes,
+            wire_bytes: total.wire_bytes + transfer.wire_bytes,
+        })
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct SiteResult {
     pub site: SiteId,
     /// What the site was told. `None` is a commit.
     pub error: Option<Error>,
-    pub download_bytes: u64,
+    pub download: Traffic,
     pub downloaded_at: SystemTime,
     pub offered_at: SystemTime,
 }
@@ -42,6 +64,7 @@ pub struct SyntheticSite {
     pub plan: SitePlan,
     profile: Profile,
     pub client: Client,
+    is_uncompressed: bool,
     source: Arc<FaultySource>,
     update: OnceCell<PreparedUpdate>,
     /// The counters before and after a restart.
@@ -85,11 +108,17 @@ pub fn build_site_error(cause: impl std::fmt::Display) -> Error {
 }
 
 impl SyntheticSite {
-    pub fn new(plan: SitePlan, profile: Profile, client: Client, source: SyntheticSource) -> Self {
+    pub fn new(
+        plan: SitePlan,
+        profile: Profile,
+        client: Client,
+        source: SyntheticSource,
+        is_uncompressed: bool,
+    ) -> Self {
         let progress: [Progress; 2] = Default::default();
         let (fault, round_end) = (Mutex::new(plan.fault), OnceLock::new());
         let source = Arc::new(FaultySource { source, progress: progress[0].clone(), fault, round_end });
-        Self { plan, profile, client, source, update: OnceCell::new(), progress }
+        Self { plan, profile, client, is_uncompressed, source, update: OnceCell::new(), progress }
     }
 
     pub fn count_sent_bytes(&self) -> u64 {
@@ -105,18 +134,18 @@ impl SyntheticSite {
         self.update.get_or_try_init(prepare_update).await
     }
 
-    /// Returns the received bytes.
-    pub async fn download_result(&self, round: RoundId) -> Result<u64> {
+    pub async fn download_result(&self, round: RoundId) -> Result<Traffic> {
         let result = self.client.find_result(RoundSelector::Exactly(round)).await?;
-        let options = FetchOptions { max_rate: self.plan.uplink, ..Default::default() };
+        let options =
+            FetchOptions { max_rate: self.plan.uplink, is_uncompressed: self.is_uncompressed, ..Default::default() };
         self.client.fetch_to_sink(&result, Arc::new(DiscardSink), &options).await?;
-        Ok(options.progress.get_transferred_bytes())
+        Ok(Traffic::from(&options.progress))
     }
 
     pub async fn run_round(self: Arc<Self>, round: RoundId, period: Option<Period>) -> Result<SiteResult> {
-        let download_bytes = match period {
+        let download = match period {
             Some(period) => self.download_result(period.base).await?,
-            None => 0,
+            None => Traffic::default(),
         };
         let downloaded_at = SystemTime::now();
         let delay = self.plan.ready_after + period.map_or(Duration::ZERO, |period| period.training_time);
@@ -126,7 +155,7 @@ impl SyntheticSite {
         self.prepare_update().await?;
         let offered_at = SystemTime::now();
         let error = self.upload_update(round, period.map(|period| period.base)).await.err();
-        Ok(SiteResult { site: self.plan.site, error, download_bytes, downloaded_at, offered_at })
+        Ok(SiteResult { site: self.plan.site, error, download, downloaded_at, offered_at })
     }
 
     async fn upload_update(self: &Arc<Self>, round: RoundId, base: Option<RoundId>) -> Result<()> {

@@ -25,7 +25,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::network::Link;
-use super::site::{Period, SiteResult, SyntheticSite, build_site_error};
+use super::site::{Period, SiteResult, SyntheticSite, Traffic, build_site_error};
 use super::synthetic::UpdateGenerator;
 use crate::output::{CommandResult, print_json};
 
@@ -72,6 +72,7 @@ pub struct Preparation {
     pub distribution: Distribution,
     /// Whether the sites checksum their updates in the round, instead of now.
     pub is_checksum_timed: bool,
+    pub is_uncompressed: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -82,7 +83,7 @@ pub enum WorkerRequest {
     Upload(RoundId, Option<Period>),
     /// Replies the payload bytes that the current upload has sent, as `u64`.
     GetSentBytes,
-    /// Every site downloads and verifies the round. Replies the received bytes, as `u64`.
+    /// Every site downloads and verifies the round. Replies `Traffic`.
     Download(RoundId),
 }
 
@@ -135,7 +136,7 @@ impl Worker {
             WorkerRequest::Download(round) => {
                 let downloads =
                     sites.iter().cloned().map(|site| run_task(async move { site.download_result(round).await }));
-                json!(try_join_all(downloads).await?.into_iter().sum::<u64>())
+                json!(try_join_all(downloads).await?.into_iter().sum::<Traffic>())
             }
         })
     }
@@ -154,7 +155,7 @@ async fn prepare_sites(
             let client = previous.map_or_else(|| Client::new(&profile), |site| Ok(site.client.clone()))?;
             let generator = UpdateGenerator::new(&client.get_vector().await?.segments, preparation.distribution);
             let source = generator.build_source(preparation.data_seed, plan.site);
-            let site = SyntheticSite::new(plan, profile, client, source);
+            let site = SyntheticSite::new(plan, profile, client, source, preparation.is_uncompressed);
             if !preparation.is_checksum_timed {
                 site.prepare_update().await?;
             }

@@ -91,7 +91,7 @@ fn rank_changes(
     scenario: &Scenario,
     changes: &[Change],
     max_seconds: f64,
-    predict_seconds: fn(&Scenario) -> Option<f64>,
+    predict_seconds: impl Fn(&Scenario) -> Option<f64> + Sync,
 ) -> Vec<(&'static str, f64)> {
     let try_change = |&(name, apply_change): &Change| {
         let mut changed = Scenario { max_seconds: scenario.max_seconds.min(max_seconds), ..scenario.clone() };
@@ -109,7 +109,14 @@ pub fn find_bottleneck(scenario: &Scenario, round_seconds: f64) -> Option<&'stat
 }
 
 /// `transfer_seconds` is the period without `training_seconds`.
-pub fn find_remedies(scenario: &Scenario, transfer_seconds: f64, training_seconds: f64) -> Vec<Remedy> {
-    let ranking = rank_changes(scenario, &UPGRADES, transfer_seconds * MAX_REMEDY_FRACTION, predict_period);
+pub fn find_remedies(
+    scenario: &Scenario,
+    download_scale: f64,
+    transfer_seconds: f64,
+    training_seconds: f64,
+) -> Vec<Remedy> {
+    let ranking = rank_changes(scenario, &UPGRADES, transfer_seconds * MAX_REMEDY_FRACTION, |upgraded| {
+        predict_period(upgraded, download_scale)
+    });
     ranking.into_iter().map(|(change, seconds)| Remedy { change, period_seconds: seconds + training_seconds }).collect()
 }

@@ -1,6 +1,7 @@
 //! `plan`: predicts a round and a period of the workload that `bench` would run, on hardware that the options describe.
 
 mod advice;
+mod compression;
 
 use std::fmt::Write;
 use std::time::Duration;
@@ -16,8 +17,10 @@ use shardfold_core::model::choose_slice_count;
 use shardfold_simulator::predict::{
     Hardware, Prediction, Scenario, count_simulated_blocks, predict_downloads, predict_round,
 };
+use shardfold_simulator::values::Distribution;
 
 use self::advice::{Remedy, find_bottleneck, find_remedies};
+use self::compression::measure_wire_fraction;
 use super::arguments::ABSENCE_CUTOFF_MARGIN;
 use super::bound::Capacity;
 use super::local::{Dtype, build_flat_layout};
@@ -51,6 +54,9 @@ pub struct PlanArguments {
     /// Predict only the round: one simulation, without the period, the bottleneck and the remedies
     #[arg(long)]
     round_only: bool,
+    /// Predict transfers without compression
+    #[arg(long = "no-compression")]
+    is_uncompressed: bool,
     /// How many aggregators there are
     #[arg(long = "aggregators", value_name = "COUNT", value_parser = clap::value_parser!(u32).range(2..=4096))]
     aggregator_count: u32,
@@ -106,10 +112,11 @@ struct PeriodForecast {
 }
 
 /// Returns the period without training time. A training time that all sites share only adds to it.
-fn predict_period(scenario: &Scenario) -> Option<f64> {
+/// `download_scale` is the download's time with compression over its time at the scenario's rates.
+fn predict_period(scenario: &Scenario, download_scale: f64) -> Option<f64> {
     let mut delayed = scenario.clone();
     for (site, seconds) in delayed.sites.iter_mut().zip(predict_downloads(scenario)) {
-        site.ready_after += Duration::from_secs_f64(seconds);
+        site.ready_after += Duration::from_secs_f64(seconds * download_scale);
     }
     predict_round(&delayed).round_seconds
 }
@@ -205,9 +212,16 @@ impl PlanArguments {
         let [round_bound, period_bound] = [Capacity::compute_round_bound, Capacity::compute_period_bound]
             .map(|compute_bound| compute_bound(capacity, &scenario.sites, size, size).expect("the rates are known"));
         scenario.max_seconds += round_bound.max(period_bound) * MAX_BOUND_RATIO;
+        let lane_type = scenario.vector.segments[0].lane_type;
+        let get_wire_fraction =
+            |distribution| if self.is_uncompressed { 1.0 } else { measure_wire_fraction(lane_type, distribution) };
+        // A mean of any updates has no trailing zero bits, and so compresses as weights do.
+        let download_scale = get_wire_fraction(Distribution::Weights);
         let scenario = &scenario;
-        let (round, transfer_seconds) =
-            rayon::join(|| predict_round(scenario), || (!self.round_only).then(|| predict_period(scenario)));
+        let (round, transfer_seconds) = rayon::join(
+            || predict_round(scenario),
+            || (!self.round_only).then(|| predict_period(scenario, download_scale)),
+        );
 
         let period = transfer_seconds.map(|transfer_seconds| {
             let training_seconds = self.training_time.as_secs_f64();
@@ -220,10 +234,16 @@ impl PlanArguments {
                     (round_seconds > round_bound * NEAR_BOUND_RATIO)
                         .then(|| find_bottleneck(scenario, round_seconds))?
                 },
-                || if closes_in_time { Vec::new() } else { find_remedies(scenario, seconds, training_seconds) },
+                || {
+                    if closes_in_time {
+                        Vec::new()
+                    } else {
+                        find_remedies(scenario, download_scale, seconds, training_seconds)
+                    }
+                },
             );
             PeriodForecast {
-                download_seconds: predict_downloads(scenario).into_iter().fold(0.0, f64::max),
+                download_seconds: download_scale * predict_downloads(scenario).into_iter().fold(0.0, f64::max),
                 period_seconds: transfer_seconds.map(|seconds| seconds + training_seconds),
                 period_lower_bound_seconds: period_bound + training_seconds,
                 max_training_seconds: (spare_seconds >= 0.0).then_some(spare_seconds),
