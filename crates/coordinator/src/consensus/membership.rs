@@ -49,7 +49,9 @@ impl Replica {
         loop {
             if !is_new {
                 tokio::time::sleep(LEADER_TIMEOUT).await;
-                if self.find_remote_leader().is_some() || self.get_raft().is_some_and(Raft::is_leader) {
+                let is_leading =
+                    |raft: &Raft| raft.is_leader() && self.has_quorum(&get_metrics(raft), &raft.voter_ids().collect());
+                if self.find_remote_leader().is_some() || self.get_raft().is_some_and(is_leading) {
                     continue;
                 }
             }
