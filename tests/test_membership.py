@@ -98,6 +98,10 @@ def test_removed_coordinator_can_be_stopped_at_once(cluster, workload, role):
 def test_outage_of_one_second_keeps_the_leader(start_cluster, workload):
     """The margin is a few hundred milliseconds, so this needs an idle machine."""
     cluster = start_cluster(workload.model_path, workload.sites, isolated=True)
+    # As with a round trip of 70 ms, a lost heartbeat is sent again after 0.27, 0.81 and 1.89 s.
+    cluster.network.set_retransmission_timeout(270)
+    cluster.kill_nodes(*cluster.list_nodes("coordinator"))
+    cluster.start_nodes(*cluster.list_nodes("coordinator"))
     cluster.wait_until_healthy()
     leader, leadership_count = cluster.get_leader(), count_leaderships(cluster)
     assert leadership_count > 0

@@ -94,6 +94,11 @@ class Network:
         command = [*self._enter_command, "ss", "--kill", "--tcp", "state", "established", condition]
         subprocess.run(command, capture_output=True, check=True)
 
+    def set_retransmission_timeout(self, milliseconds: int) -> None:
+        """Applies to later connections. TCP's own minimum is 200 ms plus the round trip."""
+        route = f"ip route replace local 127.0.0.0/8 dev lo table local rto_min {milliseconds}ms"
+        subprocess.run([*self._enter_command, *route.split()], check=True)
+
     def heal_partitions(self) -> None:
         self._run_nft("flush chain inet faults drops")
 
