@@ -110,11 +110,14 @@ impl LeaseTable {
         let is_recent = |time: Option<Duration>| time.is_some_and(|time| now - time <= REPLY_TIMEOUT);
         self.received_at = if ingress_bytes > 0 { Some(now) } else { self.received_at };
         (self.expected_count, self.heard_count) = (demands.len() as u32, 0);
+        let (mut idle_count, mut heard_idle_count) = (0, 0);
         for demand in demands {
             let lease = self.leases.entry(demand.site).or_default();
             self.heard_count += u32::from(is_recent(lease.heard_at));
             if demand.is_connected && !demand.is_overdue {
                 lease.silence = Duration::ZERO;
+                idle_count += 1;
+                heard_idle_count += u32::from(is_recent(lease.heard_at));
             }
         }
         // Bytes arrive, yet most connections complete nothing: they queue at this aggregator's ingress.
@@ -123,11 +126,12 @@ impl LeaseTable {
 
         let overdue = || demands.iter().filter(|demand| demand.is_overdue);
         self.overdue_sites = overdue().map(|demand| demand.site).collect();
-        let is_charged = self.check_only_slow_sites_overdue();
+        let is_charged = 2 * heard_idle_count >= idle_count && self.check_only_slow_sites_overdue();
         for demand in overdue() {
             let lease = self.leases.get_mut(&demand.site).expect("each demand has a lease");
             lease.wait += elapsed;
-            lease.charged_wait += if is_charged { elapsed } else { Duration::ZERO };
+            // A first connection can be late because of the leader. Only the timeout judges that.
+            lease.charged_wait += if is_charged && lease.heard_at.is_some() { elapsed } else { Duration::ZERO };
             lease.silence += if is_congested && demand.is_connected { Duration::ZERO } else { elapsed };
         }
     }

@@ -149,6 +149,7 @@ impl ClusterState {
             deadline_at_ms: self.applied_at_ms.saturating_add(options.deadline_ms),
             first_offer_at_ms: None,
             outage_ms: 0,
+            clock_shift_ms: 0,
             ended_at_ms: None,
             invited,
             members: BTreeMap::new(),

@@ -73,7 +73,7 @@ impl ClusterState {
         let id = round.shape.round;
         match self.load_round(id) {
             Ok(known) if known.get_manifest() == round.get_manifest() => return Ok(()),
-            Ok(known) if !known.is_live() || known.opened_at_ms != round.opened_at_ms => {
+            Ok(known) if !known.is_live() || known.get_logged_opening_time() != round.get_logged_opening_time() => {
                 let message = format!("the restored coordinators have used the number {id} for another round");
                 return Err(Error::new(ErrorCode::Conflict, message));
             }

@@ -35,6 +35,9 @@ pub struct Round {
     /// The time without a leader while the round was open.
     #[serde(default)]
     pub outage_ms: u64,
+    /// How far clock steps have moved the times above.
+    #[serde(default)]
+    pub clock_shift_ms: i64,
     pub ended_at_ms: Option<UnixMillis>,
     /// In ascending order.
     pub invited: Vec<SiteId>,

@@ -27,6 +27,11 @@ pub struct Resumption {
 }
 
 impl Round {
+    /// Returns the time in the entry that opened the round.
+    pub(super) fn get_logged_opening_time(&self) -> UnixMillis {
+        self.opened_at_ms.saturating_add_signed(-self.clock_shift_ms)
+    }
+
     /// Returns when an open round closes. After an outage that is later than the cutoff, but only for the sites that
     /// were waiting for a leader.
     pub fn get_closing_time(&self) -> UnixMillis {
@@ -73,6 +78,7 @@ impl ClusterState {
         let Some(round) = self.rounds.get_mut(&self.last_round).filter(|round| round.is_live()) else { return };
         let round = Arc::make_mut(round);
         [&mut round.opened_at_ms, &mut round.cutoff_at_ms, &mut round.deadline_at_ms].into_iter().for_each(shift_time);
+        round.clock_shift_ms += step_ms;
         round.deadline_at_ms = round.deadline_at_ms.saturating_add(outage_ms);
         if round.state == RoundState::Open && started_at_ms < round.get_closing_time() {
             round.outage_ms += outage_ms;

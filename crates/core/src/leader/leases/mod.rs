@@ -92,6 +92,8 @@ pub(super) struct SiteMonitor {
     reviewed_at: u64,
     records: BTreeMap<SiteId, SiteRecord>,
     columns: Columns,
+    /// As of the last review.
+    is_hearing_others: bool,
     /// For how long each site has held up the round.
     lag_ms: BTreeMap<SiteId, u64>,
     /// The sites that hold up a pass now.
@@ -106,6 +108,7 @@ impl SiteMonitor {
             reviewed_at: now,
             records: round.iterate_uploading_sites().map(|site| (site, SiteRecord::default())).collect(),
             columns: Columns::default(),
+            is_hearing_others: false,
             lag_ms: BTreeMap::new(),
             awaited_sites: Vec::new(),
             is_delay_common: false,
@@ -153,8 +156,13 @@ impl SiteMonitor {
     /// The leader is an observer too: missed heartbeats count in full only while it hears from the other sites.
     fn charge_absences(&mut self, limits: &Limits, now: u64, elapsed_ms: u64) {
         let present_count = self.records.values().filter(|record| record.is_present(limits, now)).count();
-        let charge_ms = compute_charge_ms(elapsed_ms, is_hearing_others(present_count, self.records.len()));
-        self.records.values_mut().for_each(|record| record.absent_ms += charge_ms);
+        let is_hearing = is_hearing_others(present_count, self.records.len());
+        // A common delay shows only once the others' heartbeats are overdue, and has been charged in full until then.
+        let has_common_delay_begun = std::mem::replace(&mut self.is_hearing_others, is_hearing) && !is_hearing;
+        let refund_ms = if has_common_delay_begun { limits.poll_ms + LONG_POLL_MS } else { 0 };
+        for record in self.records.values_mut() {
+            record.absent_ms = record.absent_ms.saturating_sub(refund_ms) + compute_charge_ms(elapsed_ms, is_hearing);
+        }
     }
 
     /// Charges the time since the last call, excludes the aggregators of expired columns and judges the rows.

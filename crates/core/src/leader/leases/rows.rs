@@ -22,6 +22,8 @@ const MIN_GONE_SILENCE_MS: u64 = 2000;
 const SUSPECT_DIVISOR: u64 = 4;
 /// Before the deadline, a site is too slow only if it needs this many times the time that it has.
 const SLOW_MARGIN: f64 = 1.5;
+/// An aggregator needs this long to notice that its sites have slowed down together.
+const MIN_LAG_MS: u64 = 2000;
 /// Older waits describe an aggregator that may have stopped.
 const MAX_REPORT_AGE_MS: u64 = 1000;
 
@@ -122,21 +124,21 @@ impl Review<'_> {
     /// Compares the time that the site takes by its own fault with the time that it has.
     fn is_missing_deadline(&self, record: &SiteRecord, wait: &SiteWait, share_bytes: u64) -> bool {
         let timeout_ms = self.limits.site_timeout_ms;
-        let available_ms = self.get_available_ms(record).max(MIN_REPORTED_WAIT_MS);
+        let available_ms = self.get_available_ms(record).max(MIN_LAG_MS);
         let needed_ms = wait.lag_ms as f64 * share_bytes as f64 / wait.delivered_bytes.max(1) as f64;
         let Some(overtime_ms) = self.get_overtime_ms() else {
             return wait.lag_ms >= timeout_ms && needed_ms > SLOW_MARGIN * available_ms as f64;
         };
         // A site that was sending at the deadline is late because of the cluster, and may still stall for a timeout.
         let allowance_ms = if wait.silent_ms > overtime_ms { 0 } else { timeout_ms };
-        (wait.lag_ms >= timeout_ms.min(available_ms / 2) && needed_ms > available_ms as f64)
+        (wait.lag_ms >= timeout_ms.min(available_ms / 2).max(MIN_LAG_MS) && needed_ms > available_ms as f64)
             || wait.lag_ms + wait.stall_ms > available_ms.saturating_add(allowance_ms)
     }
 
     pub fn is_suspect(&self, record: &SiteRecord, row: &Row) -> bool {
-        let absent_ms = if record.is_present(self.limits, self.clock.get_now()) { 0 } else { record.absent_ms };
-        row.silent_ms >= MIN_REPORTED_WAIT_MS
-            && row.silent_ms.max(absent_ms) >= self.limits.site_timeout_ms / SUSPECT_DIVISOR
+        let is_absent = !record.is_present(self.limits, self.clock.get_now())
+            && record.absent_ms >= self.limits.site_timeout_ms / SUSPECT_DIVISOR;
+        row.silent_ms >= if is_absent { MIN_REPORTED_WAIT_MS } else { self.get_timeout_ms() / SUSPECT_DIVISOR }
     }
 
     /// Returns why the site is dropped, if it is.
