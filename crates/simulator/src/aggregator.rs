@@ -31,6 +31,7 @@ pub(crate) struct Aggregator {
     /// What a rollback restores.
     pub backup: Disk,
     pub is_running: bool,
+    pub is_removed: bool,
     pub memory: Memory,
 }
 
@@ -48,7 +49,8 @@ pub(crate) struct Memory {
     pub disk_failing_until: u64,
     started_at: u64,
     holder: Option<Holder>,
-    cursor: AssignmentCursor,
+    lost_sum_count: u64,
+    pub cursor: AssignmentCursor,
     retention: Retention,
     copy_orders: Vec<CopyOrder>,
     running_copies: BTreeSet<SumKey>,
@@ -62,7 +64,7 @@ pub(crate) struct Memory {
 impl Aggregator {
     pub fn new(index: usize) -> Self {
         let disk = Disk { id: DiskId(index as u64), ..Disk::default() };
-        Self { backup: disk.clone(), disk, is_running: false, memory: Memory::default() }
+        Self { backup: disk.clone(), disk, is_running: false, is_removed: false, memory: Memory::default() }
     }
 }
 
@@ -72,6 +74,9 @@ fn get_identity(index: usize) -> Identity {
 
 impl Simulation {
     pub(crate) fn start_aggregator(&mut self, index: usize) {
+        if self.aggregators[index].is_removed || self.aggregators[index].is_running {
+            return;
+        }
         self.aggregators[index].is_running = true;
         self.aggregators[index].memory.started_at = self.events.now;
         // Like the real process, it verifies only the newest round's sums before it reports.
@@ -160,11 +165,15 @@ impl Simulation {
         let Some(holder) = memory.holder.clone().filter(|_| !memory.is_reporting) else { return };
         memory.is_reporting = true;
         memory.sequence += 1;
-        let (sums, reported) = (disk.list_durable_sums(), memory.reported_sums.take());
+        let (mut sums, reported) = (disk.list_durable_sums(), memory.reported_sums.take());
+        sums.retain(|key, _| !memory.retention.is_unlisted_result(&key.name));
         let is_new = |sum: &&HeldSum| reported.as_ref().is_none_or(|reported| reported.get(&sum.key) != Some(sum));
         let changes = SumChanges {
             is_complete: reported.is_none(),
-            cold: ColdInventory { indexed_rounds: memory.retention.get_listed_rounds().clone(), lost_sum_count: 0 },
+            cold: ColdInventory {
+                indexed_rounds: memory.retention.get_listed_rounds().clone(),
+                lost_sum_count: memory.lost_sum_count,
+            },
             added: sums.values().filter(is_new).copied().collect(),
             removed: reported.iter().flat_map(BTreeMap::keys).filter(|key| !sums.contains_key(key)).copied().collect(),
         };
@@ -280,6 +289,7 @@ impl Simulation {
     pub(crate) fn scrub_sums(&mut self, index: usize) {
         let sums = &mut self.aggregators[index].disk.sums;
         for (key, _) in sums.extract_if(.., |_, sum| sum.is_durable && sum.is_corrupt).collect::<Vec<_>>() {
+            self.aggregators[index].memory.lost_sum_count += 1;
             self.update_engine(index, key.name.round, |engine| engine.handle_sum_removed(key));
         }
         self.start_copies(index);

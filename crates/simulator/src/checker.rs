@@ -14,8 +14,8 @@ use shardfold_core::protocol::control::Request;
 use shardfold_core::protocol::view::{Download, RoundState, SiteOutcome};
 
 use crate::Simulation;
-use crate::config::{get_site_id, parse_aggregator_index};
-use crate::events::{Process, SECOND};
+use crate::config::{get_site_id, get_site_index, parse_aggregator_index};
+use crate::events::{MILLISECOND, Process, SECOND};
 use crate::reference::{Update, compute_result};
 
 #[derive(Default)]
@@ -23,6 +23,12 @@ struct RoundHistory {
     updates: BTreeMap<SiteId, Rc<Update>>,
     /// The sites that had a fault of their own, and so may be dropped.
     droppable_sites: BTreeSet<SiteId>,
+    overload_duration: u64,
+    /// In virtual time, which no clock step changes.
+    cutoff_at_ms: u64,
+    offer_times_ms: BTreeMap<SiteId, u64>,
+    /// When each site first tried to offer, in virtual time.
+    ready_times_ms: BTreeMap<SiteId, u64>,
     /// The digest of each slice of the reference result, once the round is committed.
     result_digests: Vec<Digest>,
 }
@@ -37,6 +43,8 @@ pub(crate) struct History {
     losses: BTreeMap<SumKey, BTreeMap<usize, u64>>,
     /// When the process of each incarnation started.
     pub start_times: BTreeMap<Incarnation, u64>,
+    pub overloaded_until: u64,
+    pub slowed_processes: BTreeSet<Process>,
 }
 
 impl History {
@@ -46,6 +54,16 @@ impl History {
 
     pub fn record_update(&mut self, round: RoundId, site: SiteId, update: Rc<Update>) {
         self.rounds.entry(round).or_default().updates.insert(site, update);
+    }
+
+    pub fn record_readiness(&mut self, round: RoundId, site: SiteId, now_ms: u64) {
+        self.rounds.entry(round).or_default().ready_times_ms.entry(site).or_insert(now_ms);
+    }
+
+    pub fn record_overload(&mut self, duration: u64) {
+        if let Some(mut round) = self.rounds.last_entry() {
+            round.get_mut().overload_duration += duration;
+        }
     }
 
     pub fn permit_site_drop(&mut self, site: SiteId) {
@@ -93,6 +111,7 @@ impl Simulation {
     pub(crate) fn apply_checked_entry(&mut self, now_ms: u64, command: Command) -> Result<Outcome> {
         let state = &mut self.control.state;
         let (previous, version) = (state.get_live_round().cloned(), Version(state.get_version().0 + 1));
+        let (clock_offset_ms, head_position) = (state.get_clock_offset_ms(), state.get_head_position());
         let result = state.apply(version, now_ms, command.clone());
         self.print_trace(|| format!("{version}: {command:?} -> {result:?}"));
         match (&command, &result) {
@@ -102,18 +121,28 @@ impl Simulation {
                 self.statistics.late_offer_count += 1
             }
             (Command::MoveSlices(moves), _) => self.statistics.slice_move_count += moves.len() as u64,
+            (Command::Resume(resumption), _) => {
+                self.statistics.clock_step_count += u64::from(resumption.clock_offset_ms != clock_offset_ms);
+            }
+            (Command::RemoveNode { node }, Ok(_)) => self.discard_aggregator(parse_aggregator_index(node)),
+            (Command::EvictRounds { .. }, Ok(_)) => self.statistics.cold_round_count += 1,
             (Command::Abort { reason, .. }, Ok(_)) => {
                 assert!(self.config.may_lose_all_copies, "a round aborted although faults spared a copy: {reason}");
             }
             _ => {}
         }
         if let Some(previous) = previous {
-            let waited_ms = if let Command::Offer { waited_ms, .. } = command { waited_ms } else { 0 };
-            self.check_transition(&previous, now_ms - if previous.outage_ms > 0 { waited_ms } else { 0 });
+            self.check_transition(&previous, now_ms);
+        }
+        if self.config.has_extended_faults && self.get_state().get_head_position() != head_position {
+            self.mirror_metadata();
         }
         let last_round = self.history.get_last_round();
         if let Some(round) = self.get_state().get_live_round().filter(|round| round.shape.round > last_round) {
-            self.start_submissions(&round.clone());
+            let round = round.clone();
+            self.start_submissions(&round);
+            let history = self.history.rounds.entry(round.shape.round).or_default();
+            history.cutoff_at_ms = round.cutoff_at_ms.saturating_add_signed(-clock_offset_ms);
         }
         result
     }
@@ -122,12 +151,40 @@ impl Simulation {
         let id = previous.shape.round;
         let round = self.control.state.get_round(id).expect("the round was live before the entry");
         let history = self.history.rounds.get_mut(&id).expect("the round was opened");
-        let is_past_cutoff = previous.state != RoundState::Open || now_ms >= previous.cutoff_at_ms;
-        assert!(!is_past_cutoff || round.members.len() == previous.members.len(), "P4: an offer passed the cutoff");
+        let virtual_ms = now_ms.saturating_add_signed(-self.control.state.get_clock_offset_ms());
+        for site in round.members.keys().filter(|site| !previous.members.contains_key(site)) {
+            let offered_at_ms = if round.outage_ms > 0 { history.ready_times_ms[site] } else { virtual_ms };
+            assert!(
+                previous.state == RoundState::Open && offered_at_ms < history.cutoff_at_ms,
+                "P4: an offer passed the cutoff"
+            );
+            history.offer_times_ms.insert(*site, virtual_ms);
+            self.statistics.grace_offer_count += u64::from(virtual_ms >= history.cutoff_at_ms);
+        }
+        let is_cutoff_kept = round.cutoff_at_ms + virtual_ms == history.cutoff_at_ms + now_ms;
+        assert!(round.state != RoundState::Open || is_cutoff_kept, "P4: a clock step moved the cutoff");
+        self.statistics.missed_deadline_count += u64::from(!round.is_live() && now_ms > round.deadline_at_ms);
         for (site, member) in round.members.iter().filter(|(site, member)| previous.members.get(site) != Some(member)) {
             assert_eq!(member.offer, history.updates[site].offer, "P3: site {site} has another offer");
-            let is_permitted = !member.is_dropped || history.droppable_sites.contains(site);
+            let is_slow = member.is_dropped && round.refusals[site].code == ErrorCode::DroppedSlow;
+            // Its own uplink and pauses alone take longer than it has, however fast the cluster is.
+            let is_too_slow = is_slow && {
+                let geometry = Geometry::new(&self.vector, round.shape.kind);
+                let index = get_site_index(*site);
+                let byte_count = geometry.get_input_range(0..geometry.lane_count).end.max(self.sites[index].bytes_sent);
+                let own_time = byte_count * SECOND / self.config.uplink_rates[index] + history.overload_duration;
+                own_time / MILLISECOND
+                    > round.deadline_at_ms.saturating_sub(history.offer_times_ms[site] + now_ms - virtual_ms)
+            };
+            // Unless most other sites share it, an overload is that site's own pause.
+            let is_paused_alone = member.is_dropped && history.overload_duration > 0 && {
+                let others = || previous.iterate_uploading_sites().filter(|other| other != site);
+                2 * others().filter(|other| !history.droppable_sites.contains(other)).count() <= others().count()
+            };
+            let is_permitted =
+                !member.is_dropped || is_paused_alone || is_too_slow || history.droppable_sites.contains(site);
             assert!(is_permitted, "a healthy site was dropped: {}", round.refusals[site]);
+            self.statistics.slow_drop_count += u64::from(is_slow);
             self.statistics.drop_count += u64::from(member.is_dropped);
         }
         if round.state == RoundState::Aborted {
@@ -172,8 +229,9 @@ impl Simulation {
     }
 
     pub(crate) fn check_deletion(&self, index: usize, key: SumKey) {
-        let round = self.get_state().get_round(key.name.round).ok();
-        if let Some(sum) = round.and_then(|round| round.acceptance.as_ref()).filter(|sum| sum.name == key.name) {
+        let round = self.get_state().load_round(key.name.round).ok();
+        if let Some(sum) = round.as_ref().and_then(|round| round.acceptance.as_ref()).filter(|sum| sum.name == key.name)
+        {
             let holders = sum.slices[key.slice.0 as usize].holders.map(|holder| &sum.holders[holder as usize].node);
             let is_holder = holders.iter().any(|node| parse_aggregator_index(node) == index);
             assert!(!is_holder, "P1: aggregator {index} collected {key:?}, which the log counts on");
@@ -187,7 +245,7 @@ impl Simulation {
 
     /// What a site is told must already be in the log. The checks of later entries keep it true.
     pub(crate) fn check_told_outcome(&self, round: RoundId, site: SiteId, outcome: SiteOutcome) {
-        let round = self.get_state().get_round(round).expect("a run has fewer rounds than the kept history");
+        let round = self.get_state().load_round(round).expect("every round has a record");
         let is_aborted = round.state == RoundState::Aborted;
         let is_true = match &outcome {
             SiteOutcome::NotOffered | SiteOutcome::Uploading => true,
@@ -218,8 +276,10 @@ impl Simulation {
 
     /// Returns whether two failure domains hold an intact copy of each kept slice, and the disks hold nothing else.
     pub fn is_converged(&self) -> bool {
-        let kept_results = self.get_state().list_kept_results();
-        let mut keys = self.get_state().iterate_kept_rounds().flat_map(|(_, manifest)| iterate_keys(manifest));
+        let ids = (1..=self.history.get_last_round().0).map(RoundId);
+        let manifests: Vec<_> = ids.filter_map(|id| self.get_state().load_manifest(id)).collect();
+        let kept_results: BTreeSet<_> = manifests.iter().map(|manifest| manifest.name).collect();
+        let mut keys = manifests.iter().flat_map(iterate_keys);
         let is_replicated = |key| {
             let holders =
                 (0..self.aggregators.len()).filter(|&index| self.aggregators[index].disk.has_intact_copy(key));

@@ -41,6 +41,10 @@ pub struct Config {
     pub disk_error_probability: f64,
     /// Whether faults may destroy every copy of a sum. A round may then abort or become unreadable, but never wrong.
     pub may_lose_all_copies: bool,
+    /// Adds slow links, hung disks, overloads, clock steps, and replaced, cloned and restored nodes.
+    pub has_extended_faults: bool,
+    /// How many rounds run before the faults start.
+    pub history_round_count: u32,
     pub is_traced: bool,
 }
 
@@ -80,6 +84,8 @@ impl Default for Config {
             message_loss_probability: 0.0,
             disk_error_probability: 0.0,
             may_lose_all_copies: false,
+            has_extended_faults: false,
+            history_round_count: 0,
             is_traced: false,
         }
     }
@@ -117,7 +123,7 @@ impl Config {
         let lane_types = [LaneType::F32, LaneType::F32, LaneType::BF16, LaneType::F16, LaneType::Byte];
         let mut tensors = vec![(LaneType::F32, random.random_range(8..40))];
         tensors.extend([(); 2].map(|()| (choose_value(random, &lane_types), random.random_range(1..20))));
-        Self {
+        let config = Self {
             seed,
             uplink_rates: (0..site_count).map(|_| rate * random.random_range(1..=4)).collect(),
             ingress_rates: (0..random.random_range(2..=5)).map(|_| rate * random.random_range(1..=4)).collect(),
@@ -153,12 +159,42 @@ impl Config {
             disk_error_probability: choose_value(random, &[0.0, 0.0, 0.002]),
             may_lose_all_copies: random.random_bool(0.15),
             ..defaults
+        };
+        if seed % 1000 < 500 { config } else { config.extend_workload(random, rate) }
+    }
+
+    /// Adds a near deadline, and draws between the small cluster, a long history and a larger cluster.
+    fn extend_workload(mut self, random: &mut Pcg64Mcg, rate: u64) -> Self {
+        self.has_extended_faults = true;
+        self.round_options.deadline_ms = self.round_options.cutoff_ms + choose_value(random, &[0, 5000, 3_600_000]);
+        match random.random_range(0..20) {
+            0 => (self.history_round_count, self.settings.keep_rounds) = (random.random_range(70..140), None),
+            1..6 => {
+                let site_count = random.random_range(11..=70);
+                let group_size = self.round_options.pass_size.map_or(site_count.min(32), |size| size as usize);
+                self.uplink_rates = (0..site_count).map(|_| rate * random.random_range(1..=4)).collect();
+                self.limits.memory_block_count = (group_size + 2) * choose_value(random, &[1, 2, 4, 30]);
+                self.limits.upload_connection_limit = group_size * choose_value(random, &[1, 2, 20]);
+                (self.tensors[0].1, self.slice_count, self.block_lane_count) = (200, 16, 8);
+            }
+            _ => {}
         }
+        self
     }
 
     /// The last aggregator is never in the first one's domain.
     pub(crate) fn get_failure_domain(&self, index: usize) -> usize {
         index / self.aggregators_per_failure_domain.min(self.ingress_rates.len() - 1)
+    }
+
+    pub(crate) fn build_node_spec(&self, index: usize) -> NodeSpec {
+        NodeSpec {
+            name: get_aggregator_name(index),
+            role: NodeRole::Aggregator,
+            private_address: format!("private-{index}:1"),
+            public_address: format!("public-{index}:1"),
+            failure_domain: self.get_failure_domain(index).to_string(),
+        }
     }
 
     pub fn build_genesis(&self) -> Genesis {
@@ -172,18 +208,11 @@ impl Config {
         let tensors = self.tensors.iter().enumerate().map(build_tensor).collect();
         let layout = Layout { tensors, metadata: Default::default() };
         let vector = VectorSpec::new(&layout, self.slice_count, u64::MAX, false);
-        let build_node = |index| NodeSpec {
-            name: get_aggregator_name(index),
-            role: NodeRole::Aggregator,
-            private_address: format!("private-{index}:1"),
-            public_address: format!("public-{index}:1"),
-            failure_domain: self.get_failure_domain(index).to_string(),
-        };
         Genesis {
             settings: self.settings.clone(),
             layout: Arc::new(layout),
             vector: Arc::new(VectorSpec { block_lane_count: self.block_lane_count, ..vector }),
-            nodes: (0..self.ingress_rates.len()).map(build_node).collect(),
+            nodes: (0..self.ingress_rates.len()).map(|index| self.build_node_spec(index)).collect(),
             sites: (0..self.uplink_rates.len()).map(get_site_id).collect(),
         }
     }

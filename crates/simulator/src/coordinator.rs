@@ -49,6 +49,8 @@ struct Coordinator {
 pub(crate) struct ControlPlane {
     pub state: ClusterState,
     pub term: u64,
+    /// What a restore of all coordinators returns to.
+    pub backup: Option<ClusterState>,
     /// The next leader's wall clock minus the virtual time, which is the cluster clock.
     pub wall_offset_ms: u64,
     served_until_ms: u64,
@@ -64,6 +66,7 @@ impl ControlPlane {
         Self {
             state,
             term: 0,
+            backup: None,
             wall_offset_ms: 0,
             served_until_ms: 0,
             coordinators: BTreeMap::new(),
@@ -80,6 +83,14 @@ impl ControlPlane {
     pub fn with_leader<T>(&mut self, term: u64, action: impl FnOnce(&mut Leader, &ClusterState) -> T) -> T {
         let (coordinator, state) = self.get_coordinator(term);
         action(&mut coordinator.leader, coordinator.stale_state.as_ref().unwrap_or(state))
+    }
+
+    pub fn has_sole_leader(&self) -> bool {
+        self.has_leader() && self.coordinators.len() == 1
+    }
+
+    pub fn discard_uncommitted_entries(&mut self) {
+        self.uncommitted.clear();
     }
 
     pub fn has_leader(&self) -> bool {
@@ -158,6 +169,8 @@ impl Simulation {
         if term == self.control.term && !self.control.coordinators[&term].leader.is_resuming() {
             self.control.served_until_ms = self.events.get_now_ms();
         }
+        let is_speed_move = |message: &&String| message.contains("should gain");
+        self.statistics.speed_move_count += actions.log_messages.iter().filter(is_speed_move).count() as u64;
         for (proposal, command) in actions.proposals {
             self.append_entry(term, command, Proposer::Leader(proposal));
         }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use shardfold_core::chain::SumKey;
+use shardfold_core::cluster::ClusterState;
 use shardfold_core::digest::Digest;
 use shardfold_core::fold::{BlockBuffer, ContentHasher};
 use shardfold_core::ids::DiskId;
@@ -58,6 +59,8 @@ impl StoredSum {
 #[derive(Clone, Default)]
 pub(crate) struct Disk {
     pub id: DiskId,
+    /// The state whose head, configuration and rounds are mirrored here.
+    pub metadata: Option<Rc<ClusterState>>,
     pub sums: BTreeMap<SumKey, StoredSum>,
 }
 

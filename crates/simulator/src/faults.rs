@@ -3,7 +3,9 @@
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use shardfold_core::chain::SumKey;
+use shardfold_core::identity::Identity;
 use shardfold_core::ids::DiskId;
+use shardfold_core::protocol::control::{Request, Response};
 
 use crate::Simulation;
 use crate::config::get_site_id;
@@ -11,6 +13,12 @@ use crate::disk::Disk;
 use crate::events::{MILLISECOND, Process, SECOND};
 
 pub(crate) const MAX_FAULT_DURATION: u64 = 16 * SECOND;
+/// For how long a deposed leader may keep answering.
+pub(crate) const MAX_STALE_DURATION: u64 = 3 * SECOND;
+/// Twice the least time after which a single silent site is dropped.
+const MAX_OVERLOAD_DURATION: u64 = 10 * SECOND;
+/// An aggregator reports a disk that hangs for this long as failing.
+const DISK_HANG_TIMEOUT: u64 = 5 * SECOND;
 
 /// What happens to an aggregator's disk while it is down. Unsynced sums are always lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,6 +69,35 @@ pub enum Fault {
         stale_duration: u64,
         election_duration: u64,
     },
+    /// Divides the rate of each process's link by `factor`.
+    SlowLinks {
+        processes: Vec<Process>,
+        factor: u64,
+        duration: u64,
+    },
+    HangDisk {
+        index: usize,
+        duration: u64,
+    },
+    /// Pauses all sites, as when they share a starved machine. That permits no drop for silence.
+    Overload {
+        duration: u64,
+    },
+    /// Steps the coordinators' wall clocks and replaces the leader.
+    StepClock {
+        wall_offset_ms: u64,
+        election_duration: u64,
+    },
+    ReplaceAggregator {
+        index: usize,
+    },
+    CloneAggregator {
+        index: usize,
+    },
+    BackUpCoordinators,
+    RestoreCoordinators {
+        duration: u64,
+    },
 }
 
 impl Simulation {
@@ -93,7 +130,7 @@ impl Simulation {
         let aggregators = || (0..aggregator_count).map(Process::Aggregator);
         let sites = || (0..site_count).map(Process::Site);
         let build_partition = |process, peers| Fault::Partition { process, peers, is_one_way, duration };
-        match self.random.random_range(0..26) {
+        match self.random.random_range(0..if self.config.has_extended_faults { 42 } else { 26 }) {
             0..3 => Fault::CrashAggregator { index, damage: Damage::None, duration },
             3 => Fault::CrashAggregator { index, damage: Damage::Wipe, duration },
             4 => Fault::CrashAggregator { index, damage: Damage::Rollback, duration },
@@ -114,8 +151,22 @@ impl Simulation {
             20 => build_partition(Process::Site(site), vec![if self.random.random() { aggregator } else { leader }]),
             24 => Fault::CrashHost { index, damage: Damage::None, duration },
             25 => Fault::CrashHost { index, damage: Damage::Wipe, duration },
+            26 | 27 => Fault::SlowLinks { processes: vec![aggregator], factor: 5, duration: MAX_FAULT_DURATION },
+            28 => Fault::SlowLinks { processes: aggregators().collect(), factor: 10, duration: MAX_FAULT_DURATION },
+            29 | 30 => {
+                Fault::SlowLinks { processes: vec![Process::Site(site)], factor: 100, duration: MAX_FAULT_DURATION }
+            }
+            31 | 32 => Fault::HangDisk { index, duration },
+            33 | 34 => Fault::Overload { duration: self.random.random_range(0..MAX_OVERLOAD_DURATION) },
+            35 | 36 => {
+                Fault::StepClock { wall_offset_ms: self.random.random_range(0..1_200_000), election_duration: duration }
+            }
+            37 => Fault::ReplaceAggregator { index },
+            38 => Fault::CloneAggregator { index },
+            39..42 if self.control.backup.is_none() => Fault::BackUpCoordinators,
+            39..42 => Fault::RestoreCoordinators { duration },
             _ => Fault::DeposeLeader {
-                stale_duration: if is_one_way { duration.min(3 * SECOND) } else { 0 },
+                stale_duration: if is_one_way { duration.min(MAX_STALE_DURATION) } else { 0 },
                 election_duration: self.draw_duration(),
             },
         }
@@ -170,7 +221,71 @@ impl Simulation {
             Fault::DeposeLeader { stale_duration, election_duration } => {
                 self.replace_leader(stale_duration, election_duration)
             }
+            Fault::SlowLinks { processes, factor, duration } => {
+                processes.into_iter().for_each(|process| self.slow_link(process, factor, duration));
+            }
+            Fault::HangDisk { index, duration } => self.hang_disk(index, duration),
+            Fault::Overload { duration } => self.overload_sites(duration),
+            Fault::StepClock { wall_offset_ms, election_duration } => {
+                self.control.wall_offset_ms = wall_offset_ms;
+                self.replace_leader(0, election_duration);
+            }
+            Fault::ReplaceAggregator { index } => self.replace_aggregator(index),
+            Fault::CloneAggregator { index } => self.run_clone(index),
+            Fault::BackUpCoordinators => self.control.backup = Some(self.control.state.clone()),
+            Fault::RestoreCoordinators { duration } => {
+                self.control.backup.take().into_iter().for_each(|backup| self.restore_coordinators(backup, duration));
+            }
         }
+    }
+
+    fn get_link_rate(&mut self, process: Process) -> &mut u64 {
+        match process {
+            Process::Aggregator(index) => &mut self.config.ingress_rates[index],
+            Process::Site(index) => &mut self.config.uplink_rates[index],
+            _ => unreachable!("{process:?} has no link rate"),
+        }
+    }
+
+    fn slow_link(&mut self, process: Process, factor: u64, duration: u64) {
+        self.permit_process_failure_for(process, duration);
+        // A transfer keeps the rate at which it started, so slowdowns that multiply would outlast the faults.
+        if !self.history.slowed_processes.insert(process) {
+            return;
+        }
+        let rate = self.get_link_rate(process);
+        let reduction = *rate - rate.div_ceil(factor);
+        *rate -= reduction;
+        self.events.schedule(Process::Operator, duration, move |simulation| {
+            *simulation.get_link_rate(process) += reduction;
+            simulation.history.slowed_processes.remove(&process);
+        });
+    }
+
+    fn hang_disk(&mut self, index: usize, duration: u64) {
+        let end = self.events.now + self.reserve_disk_time(index, duration);
+        self.events.schedule(Process::Aggregator(index), DISK_HANG_TIMEOUT, move |simulation| {
+            let memory = &mut simulation.aggregators[index].memory;
+            memory.disk_failing_until = memory.disk_failing_until.max(end);
+        });
+    }
+
+    /// The sites recover from one overload before the next starts.
+    fn overload_sites(&mut self, duration: u64) {
+        if self.events.now < self.history.overloaded_until {
+            return;
+        }
+        self.history.overloaded_until = self.events.now + 2 * duration;
+        self.history.record_overload(duration);
+        (0..self.sites.len()).for_each(|index| self.events.pause_process(Process::Site(index), duration));
+        self.events.schedule(Process::Operator, duration * 9 / 10, |simulation| {
+            let request = Request::ExplainRound { round: simulation.history.get_last_round() };
+            simulation.call_leader(Process::Operator, Identity::Operator, request, |simulation, response| {
+                let Some(Response::Explanation(explanation)) = response else { return };
+                let is_detected = explanation.findings.iter().any(|finding| finding.contains("common cause"));
+                simulation.statistics.overload_count += u64::from(is_detected);
+            });
+        });
     }
 
     fn is_waiting_for_publisher(&self) -> bool {
@@ -192,7 +307,7 @@ impl Simulation {
     }
 
     /// Returns whether the cluster promises to survive the loss of these copies, or the run allows more than that.
-    fn can_destroy_copies(&self, index: usize, keys: &[SumKey]) -> bool {
+    pub(crate) fn can_destroy_copies(&self, index: usize, keys: &[SumKey]) -> bool {
         let has_other_copy = |key| {
             self.aggregators.iter().enumerate().any(|(other, entry)| other != index && entry.disk.has_intact_copy(key))
         };

@@ -13,6 +13,7 @@ mod events;
 mod faults;
 mod fold;
 mod ingress;
+mod membership;
 mod operator;
 pub mod predict;
 pub mod reference;
@@ -50,6 +51,16 @@ pub struct Statistics {
     pub suspect_assignment_count: u64,
     pub spool_read_count: u64,
     pub discarded_sum_count: u64,
+    pub removal_count: u64,
+    pub clone_count: u64,
+    pub recovery_count: u64,
+    pub clock_step_count: u64,
+    pub missed_deadline_count: u64,
+    pub slow_drop_count: u64,
+    pub overload_count: u64,
+    pub speed_move_count: u64,
+    pub grace_offer_count: u64,
+    pub cold_round_count: u64,
     pub sent_bytes: u64,
     pub written_bytes: u64,
 }
@@ -70,6 +81,16 @@ impl std::iter::Sum for Statistics {
             suspect_assignment_count: total.suspect_assignment_count + run.suspect_assignment_count,
             spool_read_count: total.spool_read_count + run.spool_read_count,
             discarded_sum_count: total.discarded_sum_count + run.discarded_sum_count,
+            removal_count: total.removal_count + run.removal_count,
+            clone_count: total.clone_count + run.clone_count,
+            recovery_count: total.recovery_count + run.recovery_count,
+            clock_step_count: total.clock_step_count + run.clock_step_count,
+            missed_deadline_count: total.missed_deadline_count + run.missed_deadline_count,
+            slow_drop_count: total.slow_drop_count + run.slow_drop_count,
+            overload_count: total.overload_count + run.overload_count,
+            speed_move_count: total.speed_move_count + run.speed_move_count,
+            grace_offer_count: total.grace_offer_count + run.grace_offer_count,
+            cold_round_count: total.cold_round_count + run.cold_round_count,
             sent_bytes: total.sent_bytes + run.sent_bytes,
             written_bytes: total.written_bytes + run.written_bytes,
         })
@@ -130,6 +151,7 @@ impl Simulation {
 
     /// Runs rounds under random faults, then stops the faults and requires a full recovery.
     pub fn run_with_faults(&mut self) {
+        (0..self.config.history_round_count).for_each(|_| _ = self.run_round(300 * SECOND));
         self.is_faulty = true;
         self.start_operator();
         self.schedule_random_fault();
@@ -140,6 +162,7 @@ impl Simulation {
         self.run_until("the last faulted round ends", 300 * SECOND, |simulation| {
             simulation.get_state().get_live_round().is_none()
         });
+        self.config.round_options.deadline_ms = Config::default().round_options.deadline_ms;
         let round = self.run_round(300 * SECOND);
         self.check_all_sites_accepted(round);
         self.run_until("every kept slice has two copies and no garbage is left", 120 * SECOND, Self::is_converged);

@@ -17,7 +17,7 @@ use crate::reference::Update;
 use crate::site::Submission;
 
 impl Simulation {
-    fn call_as_operator(&mut self, request: Request) {
+    pub(crate) fn call_as_operator(&mut self, request: Request) {
         self.call_leader(Process::Operator, Identity::Operator, request, |_, _| {});
     }
 

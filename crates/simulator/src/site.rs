@@ -75,6 +75,7 @@ impl Simulation {
         let request = Request::Offer { round, offer, layout_id: self.vector.layout_id, base: None, waited_ms: 0 };
         self.events.schedule(Process::Site(index), delay, move |simulation| {
             let identity = get_identity(index, &submission);
+            simulation.history.record_readiness(round, get_site_id(index), simulation.events.get_now_ms());
             simulation.call_until_answered(Process::Site(index), identity, request, move |simulation, response| {
                 if let Response::Error(error) = response {
                     return simulation.check_told_outcome(round, get_site_id(index), SiteOutcome::Failed(error));

@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 use shardfold_simulator::{Statistics, run_seed};
 
-const SEED_COUNT: u64 = 500;
+const SEED_COUNT: u64 = 1000;
 
 #[test]
 fn keep_promises_and_recover_under_random_faults() {
@@ -16,6 +16,16 @@ fn keep_promises_and_recover_under_random_faults() {
         total.checkpoint_count,
         total.late_offer_count,
         total.drop_count,
+        total.removal_count,
+        total.clone_count,
+        total.recovery_count,
+        total.clock_step_count,
+        total.missed_deadline_count,
+        total.slow_drop_count,
+        total.overload_count,
+        total.speed_move_count,
+        total.grace_offer_count,
+        total.cold_round_count,
         total.slice_move_count,
         total.suspect_assignment_count,
         total.spool_read_count,
