@@ -12,7 +12,10 @@ use shardfold_core::chain::SumKey;
 use super::encoding::{Encoder, Encoding, count_index_bytes};
 use crate::store::StoredSum;
 
+/// How long an unused slice stays while others are in use.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The downloads are over once no slice has been used for this long.
+const END_TIMEOUT: Duration = Duration::from_secs(3);
 /// A smaller slice is not worth a file.
 const MIN_ENCODED_SLICE_BYTES: u64 = 128 << 10;
 /// The memory of an encoding, besides that for each chunk.
@@ -60,7 +63,10 @@ impl SliceCache {
     pub fn evict_entries(&self, free_disk_bytes: u64, is_stored: impl Fn(&SumKey) -> bool) {
         let mut state = self.state.lock();
         let has_space = state.usage.disk_bytes as f64 <= 2.0 * MAX_DISK_FRACTION * free_disk_bytes as f64;
-        state.entries.retain(|key, entry| has_space && is_stored(key) && entry.used_at.elapsed() < IDLE_TIMEOUT);
+        let is_in_use = state.entries.values().any(|entry| entry.used_at.elapsed() < END_TIMEOUT);
+        state
+            .entries
+            .retain(|key, entry| has_space && is_in_use && is_stored(key) && entry.used_at.elapsed() < IDLE_TIMEOUT);
         state.usage = state.entries.values().map(|entry| entry.usage).fold(Usage::default(), Usage::add_usage);
         state.free_disk_bytes = free_disk_bytes;
     }

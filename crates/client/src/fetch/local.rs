@@ -72,12 +72,14 @@ impl LocalCopy<'_> {
         Ok(checked.await?.into_iter().flatten().collect())
     }
 
-    /// Like `find_intact_slices`, but reads only the first slice of a copy that is from another round.
+    /// Like `find_intact_slices`, but reads only the first and the last slice if neither matches. Frozen tensors,
+    /// which another round shares, are in the last slices.
     pub async fn find_current_slices(&self, slices: &[SliceIndex]) -> Result<Vec<SliceIndex>> {
-        let (first, others) = slices.split_at(slices.len().min(1));
-        let mut current = self.find_intact_slices(first, None).await?;
+        let [first, others @ .., last] = slices else { return self.find_intact_slices(slices, None).await };
+        let mut current = self.find_intact_slices(&[*first, *last], None).await?;
         if !current.is_empty() {
             current.extend(self.find_intact_slices(others, None).await?);
+            current.sort_unstable();
         }
         Ok(current)
     }

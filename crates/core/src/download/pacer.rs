@@ -8,6 +8,9 @@ const PACE_GAIN: f64 = 0.98;
 const PROBE_GAIN: f64 = 1.25;
 /// Two rates, or two reader counts, within this factor of each other count as equal.
 const TOLERANCE: f64 = 1.08;
+/// Noise mostly lowers a rate, so a limit falls to at least these fractions after a probe, and after a window below it.
+const PROBE_DECAY: f64 = 0.995;
+const SHORTFALL_DECAY: f64 = 0.97;
 /// The windows between probes double between these bounds while probes confirm the limit.
 const MIN_HOLD_COUNT: u32 = 2;
 const MAX_HOLD_COUNT: u32 = 16;
@@ -66,16 +69,21 @@ impl Pacer {
             }
             Some(limit) if limit.remaining_count == 0 && rate > TOLERANCE * limit.rate => None,
             Some(limit) if limit.remaining_count == 0 && waiting_fraction >= 0.5 => {
-                self.confirmed_rate = Some(high_rate);
-                Some(hold_rate(high_rate, (2 * limit.hold_count).min(MAX_HOLD_COUNT)))
+                let rate = high_rate.max(PROBE_DECAY * limit.rate);
+                self.confirmed_rate = Some(rate);
+                Some(hold_rate(rate, (2 * limit.hold_count).min(MAX_HOLD_COUNT)))
             }
-            Some(limit) if limit.remaining_count == 0 => Some(hold_rate(high_rate, MIN_HOLD_COUNT)),
+            Some(limit) if limit.remaining_count == 0 => {
+                Some(hold_rate(high_rate.max(PROBE_DECAY * limit.rate), MIN_HOLD_COUNT))
+            }
             Some(limit) if rate * TOLERANCE >= limit.rate => Some(Limit {
                 reader_count: limit.reader_count.min(reader_count),
                 remaining_count: limit.remaining_count - 1,
                 ..limit
             }),
-            _ if high_rate < TOLERANCE * low_rate => Some(hold_rate(high_rate, MIN_HOLD_COUNT)),
+            limit if high_rate < TOLERANCE * low_rate => {
+                Some(hold_rate(high_rate.max(limit.map_or(0.0, |limit| SHORTFALL_DECAY * limit.rate)), MIN_HOLD_COUNT))
+            }
             limit => limit,
         };
     }
@@ -121,10 +129,20 @@ mod tests {
     }
 
     #[test]
+    fn keep_the_limit_through_a_short_stall() {
+        for window_count in 40..60 {
+            let mut pacer = Pacer::default();
+            run_windows(&mut pacer, 100.0, 600, window_count);
+            run_windows(&mut pacer, 80.0, 600, 2);
+            assert!(run_windows(&mut pacer, 100.0, 600, 1)[0] > 94.0);
+        }
+    }
+
+    #[test]
     fn follow_a_capacity_that_changes() {
         let mut pacer = Pacer::default();
         for capacity in [100.0, 250.0, 40.0] {
-            run_windows(&mut pacer, capacity, 600, 25);
+            run_windows(&mut pacer, capacity, 600, 400);
             assert_eq!(pacer.get_capacity(), capacity);
         }
     }
