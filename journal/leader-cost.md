@@ -24,3 +24,18 @@ rebuild now and then, and the round waited for the next periodic tick: 21 ms ins
 
 **Left as it is.** Copy orders are planned anew in each tick in which a sum changed. An incremental plan would remove most
 of the 14 ms, which matters only near 1,024 aggregators.
+
+## Polls at 10,000 sites
+
+A poll costs about 40 µs, 43% of it in the kernel, and no function has more than 7%. Only fewer polls help much, so the leader
+holds them for up to 5 s and announces that on the connection. Changes still wake a poll at once.
+
+`control_load`, 10 s of polls by 10,000 sites on loopback, coordinators pinned to 2 cores of a busy machine, alternating runs:
+
+| Poll time | Leader's CPU-seconds | All sites reconnected after a leader kill |
+|---|---|---|
+| 1 s (0.1.0) | 4.65, 3.78, 4.24 | 10.4, 7.4, 7.6 s |
+| 5 s | 1.91, 1.68, 1.71 | 18.5, 7.6, 11.7 s |
+
+The phase starts with one immediate poll by each site, which is a third of the second row's polls. The rows also differ by the progress
+leases, whose predecessor took 7% of the first row.

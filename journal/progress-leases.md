@@ -45,3 +45,12 @@ over a dead site, which then never reached its timeout. Only a connection or a b
 **Not solved.** If most sites are equally slow in the network, nothing that is observed passively tells them from slow aggregator
 links, and the round runs past its deadline. Conversely, a minority of sites whose turn comes only after all links have slowed down
 looks slow. Telling these apart needs a probe that withholds credit from some sites.
+
+## What the wider seeds found
+
+| Seed | Fault | Fix |
+|---|---|---|
+| 3895 | With a 2 s timeout, sites behind a full link were suspects after 0.5 s, and speculation restarted for ever | A site with heartbeats is a suspect after 2.5 s at the earliest |
+| 883 | A first connection that was late counted as a stall | Only the timeout judges it |
+| 572 | The first 2 s of an overload, before the others' heartbeats are overdue, were charged in full | They are refunded |
+| 706 | A clock step moved the opening time by which a recovery identifies a round | The round records its shift |

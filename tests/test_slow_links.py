@@ -44,6 +44,19 @@ def test_site_may_pause_after_a_deadline_that_the_aggregators_missed(start_clust
     workload.check_commit(cluster, round_number, submits)
 
 
+def test_sites_that_stall_together_outlast_the_timeout(start_cluster, workload):
+    """Like sites on one starved machine, they send neither bytes nor heartbeats."""
+    cluster = start_cluster(workload.model_path, workload.sites, site_timeout="5s")
+    round_number = cluster.open_round()
+    submits = workload.start_submits(cluster, round_number, max_rate=workload.get_rate(4))
+    cluster.wait_for_offers(round_number, submits)
+    for signal_number, seconds in [(signal.SIGSTOP, 11), (signal.SIGCONT, 0)]:
+        for submit in submits.values():
+            submit.send_signal(signal_number)
+        time.sleep(seconds)
+    workload.check_commit(cluster, round_number, submits)
+
+
 def test_sites_with_slow_uplinks_are_dropped(start_cluster, workload):
     cluster = start_cluster(workload.model_path, workload.sites, isolated=True, site_timeout="10s")
     slow_sites = [2, 5]
