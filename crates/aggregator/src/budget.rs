@@ -10,6 +10,7 @@ use shardfold_config::{AggregatorConfig, SpoolPolicy};
 use shardfold_core::fold::Limits;
 
 use crate::buffer::HUGE_PAGE_BYTES;
+use crate::spool::MAX_ENTRY_BLOCK_COUNT;
 use crate::step::STEP_BYTES;
 
 const KIB: u64 = 1 << 10;
@@ -32,8 +33,10 @@ pub const ARCHIVE_SEND_BYTES: usize = 400 << 10;
 const BASE_BYTES: u64 = 16 * MIB;
 /// A worker's stack, TLS read buffer and allocator arena.
 const THREAD_BYTES: u64 = MIB;
-/// An idle connection's TLS state, task and socket.
-const CONNECTION_BYTES: u64 = 48 * KIB;
+/// An upload connection's ciphers, task and socket. A partly received record counts toward its block.
+const CONNECTION_BYTES: u64 = 14 * KIB;
+/// A connection in its TLS handshake, or a stripe with its partly received records.
+const HANDSHAKE_BYTES: u64 = 48 * KIB;
 /// The task, ciphers and socket of a reader, which sends only requests.
 const READER_CONNECTION_BYTES: u64 = 8 * KIB;
 /// A copy source's two chunks and the ciphertext that waits for the socket.
@@ -57,7 +60,7 @@ pub struct Budget {
     pub block_count: usize,
     /// The least that the pools of blocks and of disk chunks grow by.
     pub slab_bytes: usize,
-    /// What the leader plans with. A quarter more are admitted, for sites that are about to leave.
+    /// What the leader plans with. A few more are admitted, for sites that are about to leave.
     pub upload_connection_limit: usize,
     pub upload_connection_count: usize,
     /// Connections in their handshake.
@@ -97,7 +100,7 @@ pub fn choose_thread_count(config: &AggregatorConfig) -> usize {
 }
 
 impl Budget {
-    /// Returns the fold engine's limits, with an unlimited adaptive spool and no ingress limit.
+    /// Returns the fold's limits, with an unlimited adaptive spool and no ingress limit.
     pub fn build_limits(&self) -> Limits {
         Limits {
             memory_block_count: self.block_count,
@@ -110,9 +113,9 @@ impl Budget {
 
     pub fn new(memory_limit: u64, thread_count: usize, block_bytes: usize) -> anyhow::Result<Self> {
         validate_memory_limit(memory_limit)?;
-        let upload_connection_limit = (memory_limit / 500_000).clamp(160, 12_000);
-        let upload_connection_count = upload_connection_limit * 5 / 4;
-        let handshake_count = upload_connection_limit / 4;
+        let upload_connection_limit = (memory_limit.saturating_sub(56_000_000) / 100_000).clamp(160, 12_000);
+        let handshake_count = (memory_limit / 2_000_000).clamp(40, 3000);
+        let upload_connection_count = upload_connection_limit + handshake_count;
         let disk_operation_count = (memory_limit / 32_000_000).clamp(2, 12);
         let step_count = disk_operation_count / 2;
         let copy_count = (memory_limit / 64_000_000).clamp(1, 8);
@@ -128,8 +131,8 @@ impl Budget {
             + HOST_BYTES.load(Ordering::Relaxed)
             + memory_limit / 50 // Metadata grows with the rounds that a larger machine takes on.
             + thread_count as u64 * THREAD_BYTES
-            + (upload_connection_count + handshake_count) * CONNECTION_BYTES
-            + stripe_count * CONNECTION_BYTES
+            + upload_connection_count * CONNECTION_BYTES
+            + (handshake_count + stripe_count) * HANDSHAKE_BYTES
             + reader_connection_count * READER_CONNECTION_BYTES
             + download_bytes
             + 2 * slab_bytes as u64 // Blocks and disk chunks may each have a slab that is mostly unused.
@@ -137,7 +140,7 @@ impl Budget {
             + 2 * (copy_count + forward_count) * copy_window_bytes
             + step_count * STEP_BYTES
             + archive_count * ((4 * ARCHIVE_CHUNK_BYTES + ARCHIVE_SEND_BYTES) as u64 + copy_window_bytes)
-            + disk_operation_count * DISK_CHUNK_BYTES as u64;
+            + disk_operation_count * (DISK_CHUNK_BYTES + MAX_ENTRY_BLOCK_COUNT * block_bytes) as u64;
         // A requested block has a buffer, and may also sit in the socket with a quarter of packet overhead.
         let bytes_per_block = (block_bytes + block_bytes * 5 / 4) as u64;
         let block_count = memory_limit.saturating_sub(fixed_bytes) / bytes_per_block;

@@ -83,12 +83,6 @@ impl Drop for Buffer {
     }
 }
 
-impl Block {
-    pub fn get_pages(&self) -> &[u8] {
-        self.0.get_pages()
-    }
-}
-
 impl From<Buffer> for Block {
     fn from(buffer: Buffer) -> Self {
         Self(Arc::new(buffer))

@@ -1,23 +1,20 @@
 //! The aggregator's calls to the leader: registration, reports and assignments.
 
-use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use shardfold_core::error::{Error, ErrorCode, Result};
-use shardfold_core::fold::{Engine, Limits};
-use shardfold_core::geometry::{Geometry, VectorSpec};
+use shardfold_core::geometry::VectorSpec;
 use shardfold_core::ids::{Holder, TimelineId};
-use shardfold_core::protocol::assignment::{Assignment, RoundAssignment};
+use shardfold_core::protocol::assignment::Assignment;
 use shardfold_core::protocol::control::{Request, Response};
-use shardfold_core::protocol::data::UploadCommand;
 use shardfold_core::protocol::report::{AggregatorReport, REPORT_INTERVAL_MS};
 use shardfold_transport::ControlClient;
 use tokio::sync::watch;
 
 use crate::dispatch::update_state;
-use crate::node::{LiveRound, Node, State};
+use crate::node::{Node, State};
 use crate::resources::{count_available_disk_bytes, describe_resources, measure_usage};
 
 const RETRY_DURATION: Duration = Duration::from_secs(10);
@@ -98,7 +95,7 @@ async fn send_reports(node: &Arc<Node>, holder: &Holder) -> Result<Infallible> {
         let report = update_state(node, |state| {
             let disk_bytes = count_available_disk_bytes(state).saturating_sub(state.surplus_replica_bytes);
             if let Some(round) = &mut state.round {
-                round.engine.handle_disk_space(if round.has_filled_disk { 0 } else { disk_bytes });
+                round.fold.handle_disk_space(if round.has_filled_disk { 0 } else { disk_bytes });
             }
             AggregatorReport {
                 holder: holder.clone(),
@@ -106,7 +103,7 @@ async fn send_reports(node: &Arc<Node>, holder: &Holder) -> Result<Infallible> {
                 applied_version: state.cursor.version,
                 sums: state.index.take_changes(is_complete),
                 resources: describe_resources(node, state),
-                progress: state.round.as_ref().map(|round| round.engine.build_progress()),
+                progress: state.round.as_ref().map(|round| round.fold.build_progress()),
             }
         });
         // One attempt only: a report that waited out an election would be stale.
@@ -151,15 +148,8 @@ async fn poll_assignments(node: &Arc<Node>, holder: &Holder) -> Result<Infallibl
 }
 
 fn apply_assignment(node: &Node, state: &mut State, assignment: Assignment) {
-    let assigned_round = assignment.round.as_ref().map(|round| round.shape.round);
-    state.round.take_if(|live| Some(live.engine.get_round()) != assigned_round);
-    if let Some(assigned) = &assignment.round {
-        let mut live =
-            state.round.take().unwrap_or_else(|| start_round(node, state, assigned, assignment.geometry.clone()));
-        live.engine.handle_assignment(assigned);
-        state.round = Some(live);
-    }
-    let live_names = state.round.as_ref().map(|live| live.engine.get_live_names()).unwrap_or_default();
+    node.uploads.assign_round(&mut state.round, &assignment, &state.index);
+    let live_names = state.round.as_ref().map(|live| live.fold.get_live_names()).unwrap_or_default();
     state.retention.apply_assignment(&assignment, live_names);
     state.index.delete_garbage(|name| state.retention.is_garbage(name));
     state.cursor = assignment.cursor;
@@ -170,41 +160,6 @@ fn apply_assignment(node: &Node, state: &mut State, assignment: Assignment) {
     node.copies.set_orders(assignment.copies, assignment.replicas);
     if let Some(revocations) = assignment.revocations {
         state.revocations = revocations;
-        close_revoked_uploads(state);
-    }
-}
-
-fn start_round(
-    node: &Node,
-    state: &State,
-    assigned: &RoundAssignment,
-    geometry: Option<(Arc<VectorSpec>, Arc<Geometry>)>,
-) -> LiveRound {
-    tracing::info!(round = %assigned.shape.round, slice_count = assigned.slices.len(), "starting a round");
-    let limits = Limits {
-        spool_limit_bytes: node.config.spool_limit.unwrap_or(u64::MAX),
-        spool_policy: node.config.spool_policy,
-        max_ingress: node.config.max_ingress,
-        ..node.budget.build_limits()
-    };
-    let (vector, geometry) = geometry.expect("the first assignment of a round has its geometry");
-    let sealed = state.index.iterate_sums().map(|stored| (stored.sum.key, stored.sum.digest));
-    let engine = Engine::new(geometry, assigned.shape.clone(), limits, sealed, node.get_time());
-    LiveRound {
-        vector,
-        engine,
-        uploads: HashMap::new(),
-        writers: HashMap::new(),
-        spool_files: HashMap::new(),
-        has_filled_disk: false,
-    }
-}
-
-fn close_revoked_uploads(state: &mut State) {
-    let Some(LiveRound { engine, uploads, .. }) = &mut state.round else { return };
-    for (site, upload) in uploads.extract_if(|_, upload| state.revocations.is_revoked(&upload.identity)) {
-        upload
-            .send_command(UploadCommand::Close(Error::new(ErrorCode::Unauthorized, format!("site {site} is revoked"))));
-        engine.handle_disconnected(site);
+        state.round.iter_mut().for_each(|live| live.close_revoked_uploads(&state.revocations));
     }
 }

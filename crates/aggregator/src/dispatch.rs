@@ -1,12 +1,11 @@
-//! Feeds events to the fold engine and executes its actions.
+//! Feeds events to the fold and executes its actions.
 
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use shardfold_core::digest::SliceChecksum;
-use shardfold_core::fold::{Action, BlockAddress, BlockBuffer, Engine, FoldJob, TICK_INTERVAL, TaskId, UpstreamSource};
+use shardfold_core::fold::{Action, FoldJob, RoundFold, SpoolAddress, TICK_INTERVAL, TaskId, UpstreamSource};
 use shardfold_core::geometry::{Geometry, get_length};
 use shardfold_core::ids::RoundId;
 use shardfold_core::protocol::data::UploadCommand;
@@ -14,12 +13,14 @@ use tokio::time::MissedTickBehavior;
 
 use crate::buffer::Block;
 use crate::copy::TaskWriter;
-use crate::node::{LiveRound, Node, State, run_blocking};
+use crate::node::{Node, State, run_blocking};
 use crate::planted_bugs;
 use crate::scrub::scrub_sum;
-use crate::store::{SumIndex, SumReader, SumWriter, WorkFile};
+use crate::spool::EncryptedFile;
+use crate::store::{SumIndex, SumReader, SumWriter};
+use crate::upload_state::LiveRound;
 
-/// Runs `change` under the lock, then the engine's actions. Additions run on this thread, outside the lock, while
+/// Runs `change` under the lock, then the fold's actions. Additions run on this thread, outside the lock, while
 /// the block that just arrived is in its cache.
 pub fn update_state<T>(node: &Arc<Node>, change: impl FnOnce(&mut State) -> T) -> T {
     let mut jobs = Vec::new();
@@ -28,7 +29,7 @@ pub fn update_state<T>(node: &Arc<Node>, change: impl FnOnce(&mut State) -> T) -
     loop {
         let State { round, index, .. } = &mut *state;
         if let Some(round) = round {
-            for action in round.engine.poll_actions(node.get_time()) {
+            for action in round.fold.poll_actions(node.uploads.get_time()) {
                 start_action(node, round, index, action, &mut jobs);
             }
         }
@@ -37,22 +38,22 @@ pub fn update_state<T>(node: &Arc<Node>, change: impl FnOnce(&mut State) -> T) -
         }
         let Some((job, geometry)) = jobs.pop() else { return result };
         drop(state);
-        let outcome =
-            planted_bugs::corrupt_job(job).execute(&geometry, |length| node.block_pool.take_buffer(length).into());
+        let outcome = planted_bugs::corrupt_job(*job)
+            .execute(&geometry, |length| node.uploads.block_pool.take_buffer(length).into());
         state = node.state.lock();
         if let Some(round) = &mut state.round {
-            round.engine.handle_folded(outcome);
+            round.fold.handle_folded(outcome);
         }
     }
 }
 
-/// Runs `event` on the engine, unless `round` has ended.
-pub fn update_engine<T>(node: &Arc<Node>, round: RoundId, event: impl FnOnce(&mut Engine<Block>) -> T) -> Option<T> {
-    update_state(node, |state| get_round(state, round).map(|live| event(&mut live.engine)))
+/// Runs `event` on the fold, unless `round` has ended.
+pub fn update_fold<T>(node: &Arc<Node>, round: RoundId, event: impl FnOnce(&mut RoundFold<Block>) -> T) -> Option<T> {
+    update_state(node, |state| get_round(state, round).map(|live| event(&mut live.fold)))
 }
 
 pub fn get_round(state: &mut State, round: RoundId) -> Option<&mut LiveRound> {
-    state.round.as_mut().filter(|live| live.engine.get_round() == round)
+    state.round.as_mut().filter(|live| live.fold.get_round() == round)
 }
 
 pub async fn run_ticks(node: Arc<Node>) {
@@ -61,11 +62,11 @@ pub async fn run_ticks(node: Arc<Node>) {
     let mut first_needed_site = None;
     loop {
         interval.tick().await;
-        let ingress_bytes = node.ingress_bytes.swap(0, Ordering::Relaxed);
+        let ingress_bytes = node.uploads.ingress_bytes.swap(0, Ordering::Relaxed);
         let current = update_state(&node, |state| {
-            let engine = &mut state.round.as_mut()?.engine;
-            engine.handle_tick(node.get_time(), ingress_bytes);
-            engine.find_first_needed_site()
+            let fold = &mut state.round.as_mut()?.fold;
+            fold.handle_tick(node.uploads.get_time(), ingress_bytes);
+            fold.find_first_needed_site()
         });
         if std::mem::replace(&mut first_needed_site, current) != current {
             node.report_signal.notify_one();
@@ -78,7 +79,7 @@ fn start_action(
     round: &mut LiveRound,
     index: &mut SumIndex,
     action: Action<Block>,
-    jobs: &mut Vec<(FoldJob<Block>, Arc<Geometry>)>,
+    jobs: &mut Vec<(Box<FoldJob<Block>>, Arc<Geometry>)>,
 ) {
     match action {
         Action::Send { site, command } => {
@@ -90,7 +91,7 @@ fn start_action(
                 round.uploads.remove(&site);
             }
         }
-        Action::Fold(job) => jobs.push((job, round.engine.get_geometry().clone())),
+        Action::Fold(job) => jobs.push((job, round.fold.get_geometry().clone())),
         Action::ReadUpstream { task, block, source } => {
             start_upstream_read(node.clone(), round, index, task, block, source)
         }
@@ -109,21 +110,20 @@ fn start_action(
                 tokio::spawn(async move { scrub_sum(&node, &stored).await });
             }
         }
-        Action::WriteSpool { address, buffer } => start_spool_write(node.clone(), round, address, buffer),
-        Action::ReadSpool { address, unwritten } => start_spool_read(node.clone(), round, address, unwritten),
-        Action::DiscardSpool(site) => drop(round.spool_files.remove(&site)),
+        Action::WriteSpool { address, buffers } => start_spool_write(node.clone(), round, address, buffers),
+        Action::ReadSpool { address, lengths } => start_spool_read(node.clone(), round, address, lengths),
+        Action::DiscardSpool(file) => drop(round.spool_files.remove(&file)),
     }
 }
 
 fn start_write(node: Arc<Node>, round: &mut LiveRound, task: TaskId, blocks: Vec<Block>) {
     let create_writer =
-        || Arc::new(TaskWriter::new(&node, task.key, round.engine.get_geometry().count_sum_bytes(task.key)));
+        || Arc::new(TaskWriter::new(&node, task.key, round.fold.get_geometry().count_sum_bytes(task.key)));
     let writer = round.writers.entry(task).or_insert_with(create_writer).clone();
     tokio::spawn(async move {
-        let block_count = blocks.len();
         let result = writer.append_blocks(&node, blocks).await;
         let is_written = result.inspect_err(|error| node.record_disk_failure(error)).is_ok();
-        update_engine(&node, task.key.name.round, |engine| engine.handle_written(task, block_count, is_written));
+        update_fold(&node, task.key.name.round, |fold| fold.handle_written(task, is_written));
     });
 }
 
@@ -134,7 +134,7 @@ async fn seal_task(node: Arc<Node>, writer: Arc<SumWriter>, task: TaskId, is_dur
         let digest = stored.and_then(|stored| Some(stored.sum.digest).filter(|_| state.register_sum(stored)));
         if let Some(round) = get_round(state, task.key.name.round) {
             round.writers.remove(&task);
-            round.engine.handle_sealed(task, digest);
+            round.fold.handle_sealed(task, digest);
         }
     });
 }
@@ -151,8 +151,9 @@ fn start_upstream_read(
         UpstreamSource::Task(upstream) => (round.writers.get(&upstream).map(|writer| writer.file.clone()), None),
         UpstreamSource::Sealed(key) => (None, index.get_sum(&key).cloned()),
     };
-    let length = get_length(&round.engine.get_geometry().get_block_lanes(task.key.slice, block)) * 4;
-    let (mut buffer, offset) = (node.block_pool.take_buffer(length), u64::from(block) * node.get_block_bytes() as u64);
+    let length = get_length(&round.fold.get_geometry().get_block_lanes(task.key.slice, block)) * 4;
+    let (mut buffer, offset) =
+        (node.uploads.block_pool.take_buffer(length), u64::from(block) * node.get_block_bytes() as u64);
     tokio::spawn(async move {
         let read = node.run_disk_operation(move |_| {
             match (writer, stored) {
@@ -164,48 +165,35 @@ fn start_upstream_read(
         });
         let buffer =
             read.await.inspect_err(|error| tracing::debug!(?source, %error, "cannot read an upstream block")).ok();
-        update_engine(&node, task.key.name.round, |engine| engine.handle_upstream_read(task, block, buffer));
+        update_fold(&node, task.key.name.round, |fold| fold.handle_upstream_read(task, block, buffer));
     });
 }
 
-/// A site's spool file is sparse, with a fixed position for each block of the vector.
-fn get_spool_offset(geometry: &Geometry, address: BlockAddress) -> u64 {
-    let blocks_per_slice = u64::from(geometry.get_max_block_count());
-    (u64::from(address.slice.0) * blocks_per_slice + u64::from(address.block)) * geometry.get_max_block_bytes() as u64
-}
-
-fn start_spool_write(node: Arc<Node>, round: &mut LiveRound, address: BlockAddress, buffer: Block) {
-    let create_file = || Arc::new(WorkFile::new(&node.directory, &format!("spool-site-{}", address.site)));
-    let file = round.spool_files.entry(address.site).or_insert_with(create_file).clone();
-    let (round, offset) = (round.engine.get_round(), get_spool_offset(round.engine.get_geometry(), address));
+fn start_spool_write(node: Arc<Node>, round: &mut LiveRound, address: SpoolAddress, buffers: Vec<Block>) {
+    let create_file = || Arc::new(EncryptedFile::new(&node.directory, round.fold.get_geometry(), address.file));
+    let file = round.spool_files.entry(address.file).or_insert_with(create_file).clone();
+    let (round, staging_pool) = (round.fold.get_round(), node.uploads.spool_staging_pool.clone());
     tokio::spawn(async move {
-        let write = run_blocking(&node.spool_permits, move || {
-            file.reserve_bytes(buffer.get_pages().len() as u64)?;
-            file.open()?.write_all_at(buffer.get_pages(), offset)
-        });
+        let write =
+            run_blocking(&node.uploads.spool_permits, move || file.write_entry(address.row, buffers, &staging_pool));
         let is_written =
             write.await.inspect_err(|error| tracing::warn!(?address, %error, "cannot spool a block")).is_ok();
-        update_engine(&node, round, |engine| engine.handle_spool_written(address, is_written));
+        update_fold(&node, round, |fold| fold.handle_spool_written(address, is_written));
     });
 }
 
-fn start_spool_read(node: Arc<Node>, round: &LiveRound, address: BlockAddress, unwritten: Option<Block>) {
-    let (file, geometry) = (round.spool_files.get(&address.site).cloned(), round.engine.get_geometry());
-    let length = get_length(&geometry.get_input_range(geometry.get_block_lanes(address.slice, address.block)));
-    let (round, offset, pool) =
-        (round.engine.get_round(), get_spool_offset(geometry, address), node.block_pool.clone());
+fn start_spool_read(node: Arc<Node>, round: &LiveRound, address: SpoolAddress, lengths: Vec<usize>) {
+    let (file, round) = (round.spool_files.get(&address.file).cloned(), round.fold.get_round());
+    let (block_pool, staging_pool) = (node.uploads.block_pool.clone(), node.uploads.spool_staging_pool.clone());
     tokio::spawn(async move {
-        let read_block = move || {
-            let mut buffer = pool.take_buffer(length);
-            file.ok_or(io::ErrorKind::NotFound)?.open()?.read_exact_at(buffer.get_pages_mut(), offset)?;
-            Ok(Block::from(buffer))
-        };
-        let buffer = match unwritten {
-            Some(buffer) => Ok(buffer),
-            None => run_blocking(&node.spool_permits, read_block).await,
-        };
-        let buffer = buffer.inspect_err(|error| tracing::warn!(?address, %error, "cannot read a spooled block")).ok();
-        let block = buffer.map(|buffer| (buffer.clone(), SliceChecksum::from_block(address.block, buffer.get_bytes())));
-        update_engine(&node, round, |engine| engine.handle_spool_read(address, block));
+        let read = run_blocking(&node.uploads.spool_permits, move || {
+            let mut buffers: Vec<_> = lengths.into_iter().map(|length| block_pool.take_buffer(length)).collect();
+            file.ok_or(io::ErrorKind::NotFound)?.read_entry(address.row, &mut buffers, &staging_pool)?;
+            let checksum = SliceChecksum::from_block(address.row.block, buffers[0].get_bytes());
+            Ok((buffers.into_iter().map(Block::from).collect(), checksum))
+        });
+        let entry =
+            read.await.inspect_err(|error| tracing::warn!(?address, %error, "cannot read a spooled block")).ok();
+        update_fold(&node, round, |fold| fold.handle_spool_read(address, entry));
     });
 }

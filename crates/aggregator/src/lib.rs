@@ -1,4 +1,4 @@
-//! The aggregator process: runs the fold engine on real sockets and disks, stores and copies sums, serves downloads.
+//! The aggregator process: runs the fold on real sockets and disks, stores and copies sums, serves downloads.
 
 mod budget;
 mod buffer;
@@ -14,11 +14,13 @@ mod planted_bugs;
 mod resources;
 mod scrub;
 mod server;
+mod spool;
 mod step;
 mod store;
 mod stripes;
 mod sum_source;
 mod upload;
+mod upload_state;
 
 use std::sync::Arc;
 

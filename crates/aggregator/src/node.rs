@@ -1,31 +1,28 @@
 //! What the aggregator's tasks share.
 
-use std::collections::HashMap;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use shardfold_config::AggregatorConfig;
 use shardfold_core::collect::Retention;
-use shardfold_core::fold::{Engine, TaskId};
 use shardfold_core::geometry::VectorSpec;
 use shardfold_core::identity::Revocations;
-use shardfold_core::ids::{SiteId, TimelineId};
+use shardfold_core::ids::TimelineId;
 use shardfold_core::protocol::assignment::AssignmentCursor;
 use shardfold_core::step::StepOrder;
 use shardfold_transport::{ControlClient, RateLimiter, TlsContext};
 use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::budget::{Budget, DISK_CHUNK_BYTES, choose_thread_count};
-use crate::buffer::{Block, Buffer, BufferPool};
-use crate::copy::{Copies, TaskWriter};
+use crate::buffer::{Buffer, BufferPool};
+use crate::copy::Copies;
 use crate::download::Downloads;
 use crate::resources::Usage;
-use crate::store::{DataDirectory, StoredSum, SumIndex, WorkFile};
-use crate::upload::UploadHandle;
+use crate::store::{DataDirectory, StoredSum, SumIndex};
+use crate::upload_state::{LiveRound, Uploads};
 
 /// How long a failed write or sync marks the disk as failing.
 const DISK_FAILURE_DURATION: Duration = Duration::from_secs(10);
@@ -42,15 +39,10 @@ pub struct Node {
     block_bytes: usize,
     pub directory: Arc<DataDirectory>,
     pub budget: Budget,
-    pub block_pool: BufferPool,
     pub disk_chunk_pool: BufferPool,
-    ingress: RateLimiter,
-    pub spool_permits: Arc<Semaphore>,
+    pub uploads: Uploads,
     pub downloads: Downloads,
     pub copies: Copies,
-    pub received_bytes: AtomicU64,
-    /// All payload received since the last tick.
-    pub ingress_bytes: AtomicU64,
     /// Wakes the reporter before its interval ends.
     pub report_signal: Notify,
     /// Changes with each applied assignment.
@@ -58,7 +50,6 @@ pub struct Node {
     pub step_order: watch::Sender<Option<Arc<StepOrder>>>,
     pub state: Mutex<State>,
     disk_permits: Arc<Semaphore>,
-    started_at: Instant,
 }
 
 /// One lock covers the applied assignment and the index, so a report never pairs a version with a sum that this
@@ -81,17 +72,6 @@ pub struct State {
     disk_failed_at: Option<Instant>,
 }
 
-/// Dropping it closes the round's connections and deletes its unsealed files.
-pub struct LiveRound {
-    pub vector: Arc<VectorSpec>,
-    pub engine: Engine<Block>,
-    pub uploads: HashMap<SiteId, UploadHandle>,
-    pub writers: HashMap<TaskId, Arc<TaskWriter>>,
-    pub spool_files: HashMap<SiteId, Arc<WorkFile>>,
-    /// A sum found no space, so the fold keeps only what the next checkpoint needs.
-    pub has_filled_disk: bool,
-}
-
 impl Node {
     pub fn new(
         config: AggregatorConfig,
@@ -105,20 +85,15 @@ impl Node {
         tracing::info!(?budget, block_bytes, disk = %directory.disk, "starting");
         let (egress, directory) = (RateLimiter::new(config.max_egress), Arc::new(directory));
         Ok(Self {
-            block_pool: BufferPool::new(block_bytes, budget.slab_bytes),
             disk_chunk_pool: BufferPool::new(DISK_CHUNK_BYTES, budget.slab_bytes),
-            ingress: RateLimiter::new(config.max_ingress),
-            spool_permits: Arc::new(Semaphore::new(budget.disk_operation_count)),
+            uploads: Uploads::new(&config, &budget, block_bytes),
             downloads: Downloads::start(&budget, egress.clone(), directory.clone()),
             copies: Copies::new(&budget, egress),
             disk_permits: Arc::new(Semaphore::new(budget.disk_operation_count)),
-            received_bytes: AtomicU64::new(0),
-            ingress_bytes: AtomicU64::new(0),
             report_signal: Notify::new(),
             step_order: watch::Sender::new(None),
             assignment_signal: watch::Sender::new(()),
             state: Mutex::default(),
-            started_at: Instant::now(),
             directory,
             config,
             tls,
@@ -126,17 +101,6 @@ impl Node {
             block_bytes,
             budget,
         })
-    }
-
-    /// Counts payload that has just been read, after waiting for the ingress limit.
-    pub async fn record_ingress(&self, byte_count: usize) {
-        self.ingress.acquire(byte_count as u64).await;
-        self.ingress_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
-    }
-
-    /// Returns the engine's clock.
-    pub fn get_time(&self) -> Duration {
-        self.started_at.elapsed()
     }
 
     pub fn get_block_bytes(&self) -> usize {

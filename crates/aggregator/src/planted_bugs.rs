@@ -14,10 +14,10 @@ pub fn corrupt_job(mut job: FoldJob<Block>) -> FoldJob<Block> {
     if fail::eval("bug-arrival-order", |_| ()).is_some() {
         job.inputs.sort_by_key(|input| input.arrived_at);
     }
-    if let Some(input) = job.inputs.first().filter(|input| input.position == 0)
+    if let Some(input) = job.inputs.first()
         && fail::eval("bug-double-count", |_| ()).is_some()
     {
-        job.inputs.push(shardfold_core::fold::Input { buffer: input.buffer.clone(), ..*input });
+        job.inputs.push(input.clone());
     }
     job
 }

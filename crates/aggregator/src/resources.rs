@@ -38,7 +38,7 @@ pub fn measure_usage(node: &Node) -> io::Result<()> {
     let stored_bytes = node.directory.get_work_bytes() + state.index.count_hot_bytes(|_| true);
 
     // Sockets hold at most the outstanding credit, and what downloads have queued.
-    let credit_count = state.round.as_ref().map_or(0, |round| round.engine.count_requested_blocks());
+    let credit_count = state.round.as_ref().map_or(0, |round| round.fold.count_requested_blocks());
     let socket_bytes = (credit_count * node.get_block_bytes()) as u64 + node.downloads.get_socket_bytes();
     let memory_bytes = status.vmrss.unwrap_or(0) * 1024 + socket_bytes;
     state.usage = Usage {
@@ -60,13 +60,13 @@ pub fn count_available_disk_bytes(state: &State) -> u64 {
 }
 
 pub fn describe_resources(node: &Node, state: &State) -> Resources {
-    let engine = state.round.as_ref().map(|round| &round.engine);
-    let (ingress_rate, ingress_capacity) = engine.map(|engine| engine.get_ingress_rates()).unwrap_or_default();
+    let fold = state.round.as_ref().map(|round| &round.fold);
+    let (ingress_rate, ingress_capacity) = fold.map(|fold| fold.get_ingress_rates()).unwrap_or_default();
     Resources {
         upload_connection_limit: node.budget.upload_connection_limit as u32,
         disk_available_bytes: count_available_disk_bytes(state),
-        spool_bytes: engine.map_or(0, |engine| engine.get_spool_bytes()),
-        is_spooling: engine.is_some_and(|engine| engine.is_spooling()),
+        spool_bytes: fold.map_or(0, |fold| fold.get_spool_bytes()),
+        is_spooling: fold.is_some_and(|fold| fold.is_spooling()),
         is_disk_failing: state.is_disk_failing(),
         has_unreadable_sum: state.has_unreadable_sum,
         unreachable_peers: node.copies.list_unreachable_peers(),
@@ -75,7 +75,7 @@ pub fn describe_resources(node: &Node, state: &State) -> Resources {
         peak_memory_bytes: state.usage.peak_memory_bytes,
         cpu_seconds: state.usage.cpu_seconds,
         disk_written_bytes: state.usage.disk_written_bytes,
-        received_bytes: node.received_bytes.load(Ordering::Relaxed),
+        received_bytes: node.uploads.received_bytes.load(Ordering::Relaxed),
         ingress_rate,
         ingress_capacity,
         egress_capacity: node.downloads.estimate_capacity(),

@@ -156,7 +156,7 @@ pub async fn scrub_sum(node: &Arc<Node>, stored: &StoredSum) {
             record_unreadable_sum(state, path, &error);
         }
         if let Some(round) = &mut state.round {
-            round.engine.handle_sum_removed(key);
+            round.fold.handle_sum_removed(key);
         }
     });
 }

@@ -1,4 +1,4 @@
-//! One site's upload connection: sends the engine's credit and hands it the blocks that come back.
+//! One site's upload connection: sends the fold's credit and hands it the blocks that come back.
 
 use std::collections::VecDeque;
 use std::io;
@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use shardfold_core::digest::SliceChecksum;
 use shardfold_core::error::{Error, ErrorCode, Result};
-use shardfold_core::fold::{BlockAddress, Engine};
-use shardfold_core::geometry::{Geometry, RoundKind, get_length};
+use shardfold_core::fold::{RoundFold, RowAddress};
+use shardfold_core::geometry::RoundKind;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{RoundId, SiteId};
 use shardfold_core::protocol::data::{PING_INTERVAL_MS, PUBLISHER_SITE, UploadCommand, UploadReply};
@@ -20,25 +20,11 @@ use tokio::time::{MissedTickBehavior, timeout};
 
 use crate::buffer::Block;
 use crate::dispatch::{get_round, update_state};
-use crate::node::{LiveRound, Node, State};
+use crate::node::{Node, State};
 use crate::server::{MAX_MESSAGE_BYTES, WRITE_TIMEOUT, build_overload_error, check_revocation, send_reply};
+use crate::upload_state::{LiveRound, UploadHandle};
 
 static NEXT_CONNECTION_ID: AtomicU64 = AtomicU64::new(0);
-
-/// The current connection of a site. Dropping it ends the connection.
-pub struct UploadHandle {
-    pub identity: Identity,
-    connection_id: u64,
-    /// The engine's memory budget bounds the credit, and so this queue.
-    commands: mpsc::UnboundedSender<UploadCommand>,
-}
-
-impl UploadHandle {
-    pub fn send_command(&self, command: UploadCommand) {
-        // A connection that has just ended leaves its credit with the engine.
-        let _ = self.commands.send(command);
-    }
-}
 
 struct Upload<'a> {
     node: &'a Arc<Node>,
@@ -68,19 +54,19 @@ pub async fn serve_upload(
     let upload = Upload { node, round, site, connection_id, unanswered_pings: Mutex::default() };
     let admission =
         node.retry_on_assignment(|| update_state(node, |state| upload.register_connection(state, &identity, kind)));
-    let (geometry, commands) = match admission.await {
+    let commands = match admission.await {
         Ok(admitted) => admitted,
         Err(error) => return send_reply(&mut writer, Err(error)).await,
     };
     drop(admission_permit);
     let result = tokio::select! {
         result = upload.send_commands(&mut writer, commands) => result,
-        result = upload.receive_replies(&mut reader, &geometry) => result,
+        result = upload.receive_replies(&mut reader) => result,
     };
     update_state(node, |state| {
         if let Some(live) = upload.get_current_round(state) {
             live.uploads.remove(&site);
-            live.engine.handle_disconnected(site);
+            live.fold.handle_disconnected(site);
         }
     });
     result
@@ -96,22 +82,22 @@ impl Upload<'_> {
         state: &mut State,
         identity: &Identity,
         kind: RoundKind,
-    ) -> Result<(Arc<Geometry>, mpsc::UnboundedReceiver<UploadCommand>)> {
-        let Some(live) = get_round(state, self.round).filter(|live| live.engine.get_geometry().kind == kind) else {
+    ) -> Result<mpsc::UnboundedReceiver<UploadCommand>> {
+        let Some(live) = get_round(state, self.round).filter(|live| live.fold.get_geometry().kind == kind) else {
             let message = format!("round {} takes no upload from {identity} on this aggregator now", self.round);
             return Err(Error::new(ErrorCode::Unavailable, message));
         };
         if live.uploads.len() >= self.node.budget.upload_connection_count && !live.uploads.contains_key(&self.site) {
             return Err(build_overload_error("upload connections"));
         }
-        live.engine.handle_connected(self.site)?;
+        live.fold.handle_connected(self.site)?;
         let (sender, receiver) = mpsc::unbounded_channel();
         let handle = UploadHandle { identity: identity.clone(), connection_id: self.connection_id, commands: sender };
         if let Some(replaced) = live.uploads.insert(self.site, handle) {
             let message = format!("a newer connection of {identity} replaced this one");
             replaced.send_command(UploadCommand::Close(Error::new(ErrorCode::Conflict, message)));
         }
-        Ok((live.engine.get_geometry().clone(), receiver))
+        Ok(receiver)
     }
 
     /// Returns the round while this connection is the site's current one.
@@ -120,8 +106,8 @@ impl Upload<'_> {
         get_round(state, self.round).filter(|live| live.uploads.get(&self.site).is_some_and(is_current))
     }
 
-    fn update_engine(&self, event: impl FnOnce(&mut Engine<Block>)) {
-        update_state(self.node, |state| self.get_current_round(state).map(|live| event(&mut live.engine)));
+    fn update_fold(&self, event: impl FnOnce(&mut RoundFold<Block>)) {
+        update_state(self.node, |state| self.get_current_round(state).map(|live| event(&mut live.fold)));
     }
 
     async fn send_commands(
@@ -151,51 +137,59 @@ impl Upload<'_> {
         Ok(())
     }
 
-    async fn receive_replies(&self, reader: &mut FrameReader, geometry: &Geometry) -> io::Result<()> {
+    async fn receive_replies(&self, reader: &mut FrameReader) -> io::Result<()> {
         loop {
             match reader.read_message(MAX_MESSAGE_BYTES).await? {
                 UploadReply::Block { slice, block } => {
-                    self.receive_block(reader, geometry, BlockAddress { site: self.site, slice, block }).await?;
+                    self.receive_block(reader, RowAddress { slice, block }).await?;
+                }
+                UploadReply::Lanes { slice, block, checksum } => {
+                    let row = RowAddress { slice, block };
+                    let mut lanes = vec![0; self.get_expected_length(row, true).await?];
+                    self.read_payload(reader, &mut lanes).await?;
+                    self.update_fold(|fold| {
+                        fold.handle_lanes(self.site, row, lanes, checksum, self.node.uploads.get_time())
+                    });
                 }
                 UploadReply::Proof { slice, proof } => {
-                    self.update_engine(|engine| engine.handle_proof(self.site, slice, &proof))
+                    self.update_fold(|fold| fold.handle_proof(self.site, slice, &proof))
                 }
                 UploadReply::Pong => {
                     let sent_at = self.unanswered_pings.lock().pop_front();
                     let round_trip =
                         sent_at.ok_or_else(|| build_protocol_error("a pong answers no ping".into()))?.elapsed();
-                    self.update_engine(|engine| engine.handle_round_trip(self.site, round_trip));
+                    self.update_fold(|fold| fold.handle_round_trip(self.site, round_trip));
                 }
             }
         }
     }
 
-    async fn receive_block(
-        &self,
-        reader: &mut FrameReader,
-        geometry: &Geometry,
-        address: BlockAddress,
-    ) -> io::Result<()> {
-        let is_expected =
-            self.get_current_round(&mut self.node.state.lock()).map(|live| live.engine.is_block_expected(address));
-        match is_expected {
-            // `send_commands` delivers the reason and ends the connection.
-            None => std::future::pending().await,
-            Some(false) => return Err(build_protocol_error(format!("{address:?} was not requested next"))),
-            Some(true) => {}
-        }
-        let length = get_length(&geometry.get_input_range(geometry.get_block_lanes(address.slice, address.block)));
-        let mut buffer = self.node.block_pool.take_buffer(length);
+    async fn receive_block(&self, reader: &mut FrameReader, row: RowAddress) -> io::Result<()> {
+        let mut buffer = self.node.uploads.block_pool.take_buffer(self.get_expected_length(row, false).await?);
+        self.read_payload(reader, buffer.get_bytes_mut()).await?;
+        let checksum = SliceChecksum::from_block(row.block, buffer.get_bytes());
+        self.update_fold(|fold| {
+            fold.handle_block(self.site, row, buffer.into(), checksum, self.node.uploads.get_time())
+        });
+        Ok(())
+    }
+
+    async fn get_expected_length(&self, row: RowAddress, is_masked: bool) -> io::Result<usize> {
+        let get_length = |live: &mut LiveRound| live.fold.get_expected_length(self.site, row, is_masked);
+        let length = self.get_current_round(&mut self.node.state.lock()).map(get_length);
+        // Once the connection is not current, `send_commands` delivers the reason and ends it.
+        let Some(length) = length else { return std::future::pending().await };
+        length.ok_or_else(|| build_protocol_error(format!("{row:?} with is_masked={is_masked} was not requested next")))
+    }
+
+    async fn read_payload(&self, reader: &mut FrameReader, payload: &mut [u8]) -> io::Result<()> {
         let mut filled_count = 0;
-        while filled_count < length {
-            let byte_count = reader.read_partial_payload(&mut buffer.get_bytes_mut()[filled_count..]).await?;
-            self.node.record_ingress(byte_count).await;
+        while filled_count < payload.len() {
+            let byte_count = reader.read_partial_payload(&mut payload[filled_count..]).await?;
+            self.node.uploads.record_ingress(byte_count).await;
             filled_count += byte_count;
         }
-        let checksum = SliceChecksum::from_block(address.block, buffer.get_bytes());
-
-        self.node.received_bytes.fetch_add(length as u64, Ordering::Relaxed);
-        self.update_engine(|engine| engine.handle_block(address, buffer.into(), checksum, self.node.get_time()));
+        self.node.uploads.received_bytes.fetch_add(payload.len() as u64, Ordering::Relaxed);
         Ok(())
     }
 }

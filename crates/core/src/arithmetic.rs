@@ -112,7 +112,7 @@ fn encode_lanes<const WIDTH: usize>(totals: &[f32], output: &mut [u8], encode: i
 
 /// Returns whether every weighted value is valid.
 #[multiversion::multiversion(targets("x86_64+avx512f+avx512bw+avx512vl", "x86_64+avx2"))]
-fn add_run(lane_type: LaneType, totals: &mut [f32], input: &[u8], weight: f32) -> bool {
+pub(crate) fn add_run(lane_type: LaneType, totals: &mut [f32], input: &[u8], weight: f32) -> bool {
     let halves = input.as_chunks().0.iter().map(|&bytes| u16::from_le_bytes(bytes));
     match lane_type {
         LaneType::BF16 => add_values(totals, halves.map(widen_bf16), weight),

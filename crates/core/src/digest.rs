@@ -56,7 +56,7 @@ impl<'de> Deserialize<'de> for Digest {
 ///
 /// Each block contributes its XXH3-128, mixed with its index by BLAKE3. This detects accidents at memory speed and
 /// does not resist forgery, so it checks transfers and partial sums, and never identifies an update.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SliceChecksum(u128);
 
 impl SliceChecksum {

@@ -19,5 +19,6 @@ pub mod leader;
 pub mod lease;
 pub mod model;
 pub mod protocol;
+pub mod rebase;
 pub mod settings;
 pub mod step;

@@ -8,9 +8,12 @@ use std::time::Duration;
 
 use rand::Rng;
 use shardfold_core::digest::SliceChecksum;
-use shardfold_core::fold::{Action, BlockAddress, BlockBuffer, Engine, Limits, TICK_INTERVAL, TaskId, UpstreamSource};
+use shardfold_core::fold::{
+    Action, BlockBuffer, Limits, RoundFold, RowAddress, SUMMARY_TAG_BYTES, SpoolAddress, SpoolFile, TICK_INTERVAL,
+    TaskId, UpstreamSource,
+};
 use shardfold_core::geometry::{Geometry, get_length};
-use shardfold_core::ids::{RoundId, SiteId, SliceIndex};
+use shardfold_core::ids::{RoundId, SiteId};
 use shardfold_core::protocol::assignment::RoundAssignment;
 
 use crate::Simulation;
@@ -19,15 +22,22 @@ use crate::events::{Process, SECOND, reserve_time};
 
 const DISK_FAILURE_DURATION: u64 = 3 * SECOND;
 
-type SpoolFile = Rc<RefCell<BTreeMap<(SliceIndex, u32), Vec<u8>>>>;
+/// Each entry's buffers, concatenated.
+type SpoolEntries = Rc<RefCell<HashMap<RowAddress, Vec<u8>>>>;
+
+/// Leaves out a summary's tag, which is negligible beside blocks of a real size.
+fn count_entry_bytes(lengths: impl ExactSizeIterator<Item = usize>) -> usize {
+    let tag_bytes = (lengths.len() - 1) * SUMMARY_TAG_BYTES;
+    lengths.sum::<usize>() - tag_bytes
+}
 
 /// One aggregator's part of the live round.
 pub(crate) struct Fold {
-    pub engine: Engine<Buffer>,
+    pub engine: RoundFold<Buffer>,
     /// The ID of each site's current connection.
     pub connections: BTreeMap<SiteId, u64>,
     outputs: HashMap<TaskId, Rc<RefCell<Vec<u8>>>>,
-    spool_files: BTreeMap<SiteId, SpoolFile>,
+    spool_files: BTreeMap<SpoolFile, SpoolEntries>,
 }
 
 impl Simulation {
@@ -57,18 +67,20 @@ impl Simulation {
         let max_ingress = Some((self.config.ingress_rates[index] / self.get_byte_scale()).max(1));
         let aggregator = &mut self.aggregators[index];
         let fold = &mut aggregator.memory.fold;
-        fold.take_if(|fold| Some(fold.engine.get_round()) != assignment.map(|assignment| assignment.shape.round));
+        let ended =
+            fold.take_if(|fold| Some(fold.engine.get_round()) != assignment.map(|assignment| assignment.shape.round));
+        let rates = ended.map_or(aggregator.memory.rates, |ended| ended.engine.get_rates());
+        aggregator.memory.rates = rates;
         let Some(assignment) = assignment else { return };
         let fold = fold.get_or_insert_with(|| {
             let geometry = Arc::new(Geometry::new(&self.vector, assignment.shape.kind));
             let limits = Limits { max_ingress, ..self.config.limits };
             let sealed = aggregator.disk.sums.iter().map(|(&key, sum)| (key, sum.digest));
-            let engine = Engine::new(geometry, assignment.shape.clone(), limits, sealed, now);
+            let engine = RoundFold::new(geometry, assignment.shape.clone(), limits, sealed, rates, now);
             Fold { engine, connections: BTreeMap::new(), outputs: HashMap::new(), spool_files: BTreeMap::new() }
         });
         fold.engine.handle_assignment(assignment);
         fold.engine.handle_disk_space(self.config.disk_bytes);
-        self.statistics.suspect_assignment_count += u64::from(!assignment.suspects.is_empty());
     }
 
     pub(crate) fn run_fold_timer(&mut self, index: usize) {
@@ -84,7 +96,7 @@ impl Simulation {
     }
 
     /// Runs `event` on the engine, unless `round` has ended.
-    pub(crate) fn update_engine(&mut self, index: usize, round: RoundId, event: impl FnOnce(&mut Engine<Buffer>)) {
+    pub(crate) fn update_engine(&mut self, index: usize, round: RoundId, event: impl FnOnce(&mut RoundFold<Buffer>)) {
         if let Some(fold) = self.get_fold(index, round) {
             event(&mut fold.engine);
             self.run_engine(index);
@@ -165,12 +177,11 @@ impl Simulation {
                 let output = fold.outputs.entry(task).or_default().clone();
                 let byte_count = blocks.iter().map(|block| block.get_bytes().len()).sum();
                 self.schedule_write(index, byte_count, move |simulation| {
-                    let (block_count, is_written) = (blocks.len(), !simulation.draw_disk_error(index));
+                    let is_written = !simulation.draw_disk_error(index);
                     for block in blocks.into_iter().filter(|_| is_written) {
                         output.borrow_mut().extend_from_slice(block.get_bytes());
                     }
-                    simulation
-                        .update_engine(index, round, |engine| engine.handle_written(task, block_count, is_written));
+                    simulation.update_engine(index, round, |engine| engine.handle_written(task, is_written));
                 });
             }
             Action::Seal { task, is_durable } => {
@@ -191,25 +202,24 @@ impl Simulation {
             Action::VerifySum(_) => {
                 self.schedule_disk_operation(index, 0, move |simulation| simulation.scrub_sums(index))
             }
-            Action::WriteSpool { address, buffer } => {
-                let file = fold.spool_files.entry(address.site).or_default().clone();
-                self.schedule_write(index, buffer.get_bytes().len(), move |simulation| {
+            Action::WriteSpool { address, buffers } => {
+                let file = fold.spool_files.entry(address.file).or_default().clone();
+                let byte_count = count_entry_bytes(buffers.iter().map(|buffer| buffer.get_bytes().len()));
+                self.schedule_write(index, byte_count, move |simulation| {
                     let is_written = !simulation.draw_fault(simulation.config.disk_error_probability);
-                    if is_written {
-                        file.borrow_mut().insert((address.slice, address.block), buffer.get_bytes().to_vec());
-                    }
-                    drop(buffer);
+                    let bytes = buffers.iter().map(Buffer::get_bytes).collect::<Vec<_>>().concat();
+                    file.borrow_mut().extend(is_written.then_some((address.row, bytes)));
+                    drop(buffers);
                     simulation.update_engine(index, round, |engine| engine.handle_spool_written(address, is_written));
                 });
             }
-            Action::ReadSpool { address, unwritten } => {
-                let file = fold.spool_files.get(&address.site).cloned();
-                let byte_count = if unwritten.is_some() { 0 } else { fold.engine.get_geometry().get_max_block_bytes() };
-                self.schedule_disk_operation(index, byte_count, move |simulation| {
-                    simulation.finish_spool_read(index, round, address, file, unwritten);
+            Action::ReadSpool { address, lengths } => {
+                let file = fold.spool_files.get(&address.file).cloned();
+                self.schedule_disk_operation(index, count_entry_bytes(lengths.iter().copied()), move |simulation| {
+                    simulation.finish_spool_read(index, round, address, file, &lengths);
                 });
             }
-            Action::DiscardSpool(site) => drop(fold.spool_files.remove(&site)),
+            Action::DiscardSpool(file) => drop(fold.spool_files.remove(&file)),
         }
     }
 
@@ -247,14 +257,21 @@ impl Simulation {
         &mut self,
         index: usize,
         round: RoundId,
-        address: BlockAddress,
-        file: Option<SpoolFile>,
-        unwritten: Option<Buffer>,
+        address: SpoolAddress,
+        file: Option<SpoolEntries>,
+        lengths: &[usize],
     ) {
-        self.statistics.spool_read_count += 1;
-        let bytes = file.and_then(|file| file.borrow().get(&(address.slice, address.block)).cloned());
-        let buffer = unwritten.or_else(|| self.draw_read_result(index, bytes));
-        let block = buffer.map(|buffer| (buffer.clone(), SliceChecksum::from_block(address.block, buffer.get_bytes())));
-        self.update_engine(index, round, |engine| engine.handle_spool_read(address, block));
+        match address.file {
+            SpoolFile::Summaries(_) => self.statistics.rebased_row_count += 1,
+            SpoolFile::Inputs(_) => self.statistics.spool_read_count += 1,
+        }
+        let mut bytes = file.and_then(|file| file.borrow().get(&address.row).cloned());
+        let read_buffer =
+            |&length: &usize| self.draw_read_result(index, Some(bytes.as_mut()?.drain(..length).collect()));
+        let entry = lengths.iter().map(read_buffer).collect::<Option<Vec<Buffer>>>().map(|buffers| {
+            let checksum = SliceChecksum::from_block(address.row.block, buffers[0].get_bytes());
+            (buffers, checksum)
+        });
+        self.update_engine(index, round, |engine| engine.handle_spool_read(address, entry));
     }
 }

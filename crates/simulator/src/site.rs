@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use rand::Rng;
-use shardfold_core::fold::BlockAddress;
+use shardfold_core::digest::SliceChecksum;
+use shardfold_core::fold::RowAddress;
 use shardfold_core::geometry::{Geometry, RoundKind};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::RoundId;
@@ -176,14 +177,28 @@ impl Simulation {
             }
             Some(UploadCommand::Pull { slice, first_block, block_count }) => {
                 for block in first_block..first_block + block_count {
-                    let mut bytes = submission.update.get_block(&submission.geometry, slice, block);
-                    if self.random.random_bool(submission.corruption_probability) {
-                        self.flip_random_bit(&mut bytes);
-                    }
-                    let address = BlockAddress { site: get_site_id(connection.site), slice, block };
-                    self.send_to_aggregator(connection, Message::Block(address, bytes));
+                    let row = RowAddress { slice, block };
+                    let bytes = self.read_block(&submission, row);
+                    self.send_to_aggregator(connection, Message::Block(row, bytes));
                 }
             }
+            Some(UploadCommand::PullLanes { slice, block, mask }) => {
+                let (row, geometry) = (RowAddress { slice, block }, &submission.geometry);
+                let bytes = self.read_block(&submission, row);
+                let lanes = mask.pack_lanes(geometry, geometry.get_block_lanes(slice, block), &bytes);
+                self.send_to_aggregator(
+                    connection,
+                    Message::Lanes(row, lanes, SliceChecksum::from_block(block, &bytes)),
+                );
+            }
         }
+    }
+
+    fn read_block(&mut self, submission: &Submission, row: RowAddress) -> Vec<u8> {
+        let mut bytes = submission.update.get_block(&submission.geometry, row.slice, row.block);
+        if self.random.random_bool(submission.corruption_probability) {
+            self.flip_random_bit(&mut bytes);
+        }
+        bytes
     }
 }

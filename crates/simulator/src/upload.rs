@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shardfold_core::digest::{SliceChecksum, SliceProof};
-use shardfold_core::fold::BlockAddress;
+use shardfold_core::fold::RowAddress;
 use shardfold_core::ids::{RoundId, SiteId, SliceIndex};
 use shardfold_core::protocol::data::{PING_INTERVAL_MS, UploadCommand};
 
@@ -27,14 +27,15 @@ pub(crate) struct Connection {
 pub(crate) enum Message {
     Connect,
     Proof(SliceIndex, SliceProof),
-    Block(BlockAddress, Vec<u8>),
+    Block(RowAddress, Vec<u8>),
+    Lanes(RowAddress, Vec<u8>, SliceChecksum),
     Pong,
     Disconnect,
 }
 
 impl Message {
     fn get_byte_count(&self) -> usize {
-        if let Self::Block(_, bytes) = self { bytes.len() } else { 0 }
+        if let Self::Block(_, bytes) | Self::Lanes(_, bytes, _) = self { bytes.len() } else { 0 }
     }
 }
 
@@ -139,10 +140,14 @@ impl Simulation {
             Message::Pong if !is_current => return,
             _ if !is_current => return self.send_to_site(connection, None),
             Message::Proof(slice, proof) => fold.engine.handle_proof(site, slice, &proof),
-            Message::Block(address, bytes) => {
-                assert!(fold.engine.is_block_expected(address), "the engine refuses {address:?}, which it requested");
-                let checksum = SliceChecksum::from_block(address.block, &bytes);
-                fold.engine.handle_block(address, Buffer::new(&pool, &bytes), checksum, now);
+            Message::Block(row, bytes) => {
+                assert_eq!(fold.engine.get_expected_length(site, row, false), Some(bytes.len()), "site={site} {row:?}");
+                let checksum = SliceChecksum::from_block(row.block, &bytes);
+                fold.engine.handle_block(site, row, Buffer::new(&pool, &bytes), checksum, now);
+            }
+            Message::Lanes(row, bytes, checksum) => {
+                assert_eq!(fold.engine.get_expected_length(site, row, true), Some(bytes.len()), "site={site} {row:?}");
+                fold.engine.handle_lanes(site, row, bytes, checksum, now);
             }
             // Only the lowest round trip counts, which `admit_connection` has given.
             Message::Pong => return fold.engine.handle_round_trip(site, Duration::MAX),

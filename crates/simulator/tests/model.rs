@@ -1,7 +1,7 @@
 //! An exhaustive check of the accept, drop, commit and collect rules.
 //!
 //! The rules are the production ones: `ClusterState` applies entries, `Leader` builds assignments and proposes
-//! acceptances, and `Engine` with `Retention` decides what an aggregator deletes. The model adds every order in which
+//! acceptances, and `RoundFold` with `Retention` decides what an aggregator deletes. The model adds every order in which
 //! entries, assignments and reports can arrive, for two aggregators and one slice.
 
 use std::collections::BTreeSet;
@@ -15,7 +15,7 @@ use shardfold_core::cluster::{Acceptance, ClusterState, Command, Outcome, Round}
 use shardfold_core::collect::Retention;
 use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, ErrorCode};
-use shardfold_core::fold::Engine;
+use shardfold_core::fold::{Rates, RoundFold};
 use shardfold_core::geometry::{Geometry, RoundKind};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{DiskId, Holder, RoundId, SiteId, SliceIndex, Version};
@@ -253,8 +253,14 @@ impl RoundModel {
     fn build_plan(&self, state: &State, index: usize) -> Plan {
         let assignment = state.fetch_assignment(index);
         let live_names = assignment.round.as_ref().map(|round| {
-            let mut engine: Engine<()> =
-                Engine::new(self.geometry.clone(), round.shape.clone(), self.config.limits, [], Duration::ZERO);
+            let mut engine: RoundFold<()> = RoundFold::new(
+                self.geometry.clone(),
+                round.shape.clone(),
+                self.config.limits,
+                [],
+                Rates::default(),
+                Duration::ZERO,
+            );
             engine.handle_assignment(round);
             engine.get_live_names()
         });

@@ -12,7 +12,8 @@ use rand::SeedableRng;
 use shardfold_core::chain::{Group, Member, RoundShape, SumKey, SumKind};
 use shardfold_core::digest::SliceChecksum;
 use shardfold_core::fold::{
-    Action, BlockAddress, BlockBuffer, ContentHasher, Engine, Limits, TICK_INTERVAL, TaskId, UpstreamSource,
+    Action, BlockBuffer, ContentHasher, Limits, Rates, RoundFold, RowAddress, SpoolAddress, SpoolFile, TICK_INTERVAL,
+    TaskId, UpstreamSource,
 };
 use shardfold_core::geometry::{Geometry, RoundKind};
 use shardfold_core::ids::{RoundId, SiteId, SliceIndex, Version};
@@ -32,10 +33,13 @@ enum Corruption {
     Upload,
     UpstreamRead,
     SpoolRead,
+    SummaryRead,
+    /// The site's file changes between a block and its masked resend.
+    MaskedResend,
 }
 
 struct Driver {
-    engine: Engine<Buffer>,
+    engine: RoundFold<Buffer>,
     assignment: RoundAssignment,
     updates: [Update; 2],
     now: Duration,
@@ -45,7 +49,8 @@ struct Driver {
     held_actions: VecDeque<Action<Buffer>>,
     outputs: HashMap<TaskId, Vec<u8>>,
     sums: HashMap<SumKey, Vec<u8>>,
-    spool: HashMap<BlockAddress, Vec<u8>>,
+    spool: HashMap<SpoolAddress, Vec<Buffer>>,
+    masked_reply_count: usize,
 }
 
 fn create_buffer(bytes: &[u8]) -> Buffer {
@@ -72,10 +77,10 @@ impl Driver {
             accepted_group_count: 0,
             base_digests: Vec::new(),
             runnable_group_count: 0,
-            suspects: Vec::new(),
+            undecided_groups: Vec::new(),
         };
         let limits = Limits { spool_policy, spool_limit_bytes: u64::MAX, ..config.limits };
-        let mut engine = Engine::new(geometry, shape, limits, [], Duration::ZERO);
+        let mut engine = RoundFold::new(geometry, shape, limits, [], Rates::default(), Duration::ZERO);
         engine.handle_assignment(&assignment);
         [0, 1].into_iter().for_each(|site| engine.handle_connected(SiteId(site)).unwrap());
         Self {
@@ -89,6 +94,7 @@ impl Driver {
             outputs: HashMap::new(),
             sums: HashMap::new(),
             spool: HashMap::new(),
+            masked_reply_count: 0,
         }
     }
 
@@ -124,8 +130,15 @@ impl Driver {
                 for block in first_block..first_block + block_count {
                     let bytes = self.updates[site.0 as usize].get_block(&geometry, slice, block).to_vec();
                     let (buffer, checksum) = self.read_block(Corruption::Upload, block, bytes);
-                    self.engine.handle_block(BlockAddress { site, slice, block }, buffer, checksum, self.now);
+                    self.engine.handle_block(site, RowAddress { slice, block }, buffer, checksum, self.now);
                 }
+            }
+            Action::Send { site, command: UploadCommand::PullLanes { slice, block, mask } } => {
+                let bytes = self.updates[site.0 as usize].get_block(&geometry, slice, block);
+                let (buffer, checksum) = self.read_block(Corruption::MaskedResend, block, bytes);
+                let lanes = mask.pack_lanes(&geometry, geometry.get_block_lanes(slice, block), buffer.get_bytes());
+                self.masked_reply_count += 1;
+                self.engine.handle_lanes(site, RowAddress { slice, block }, lanes, checksum, self.now);
             }
             Action::Fold(job) => {
                 self.engine.handle_folded(job.execute(&geometry, |length| create_buffer(&vec![0; length])))
@@ -141,7 +154,7 @@ impl Driver {
             }
             Action::Write { task, blocks } => {
                 self.outputs.entry(task).or_default().extend(blocks.iter().flat_map(BlockBuffer::get_bytes));
-                self.engine.handle_written(task, blocks.len(), true);
+                self.engine.handle_written(task, true);
             }
             Action::Seal { is_durable: false, .. } if self.is_upstream_seal_held => self.held_actions.push_back(action),
             Action::Seal { task, .. } => {
@@ -150,14 +163,20 @@ impl Driver {
                 self.sums.insert(task.key, self.outputs[&task].clone());
                 self.engine.handle_sealed(task, Some(hasher.finalize()));
             }
+            // The attempt counts even if it ends before its first write.
+            Action::DiscardTask(task) => _ = self.outputs.entry(task).or_default(),
             Action::DiscardSum(key) => _ = self.sums.remove(&key),
-            Action::WriteSpool { address, buffer } => {
-                self.spool.insert(address, buffer.get_bytes().to_vec());
+            Action::WriteSpool { address, buffers } => {
+                self.spool.insert(address, buffers);
                 self.engine.handle_spool_written(address, true);
             }
             Action::ReadSpool { address, .. } => {
-                let block = self.read_block(Corruption::SpoolRead, address.block, self.spool[&address].clone());
-                self.engine.handle_spool_read(address, Some(block));
+                let is_input = matches!(address.file, SpoolFile::Inputs(_));
+                let source = if is_input { Corruption::SpoolRead } else { Corruption::SummaryRead };
+                let mut buffers = self.spool[&address].clone();
+                let (first, checksum) = self.read_block(source, address.row.block, buffers[0].get_bytes().to_vec());
+                buffers[0] = first;
+                self.engine.handle_spool_read(address, Some((buffers, checksum)));
             }
             _ => {}
         }
@@ -223,4 +242,27 @@ fn discard_descendants_of_a_pass_that_read_a_corrupt_spool() {
     driver.is_upstream_seal_held = false;
     driver.run_groups(2);
     driver.assert_recovered();
+}
+
+/// The second pass is summarized while no pass is runnable.
+fn run_rebased_round(corruption: Option<Corruption>) -> Driver {
+    let mut driver = Driver::new(SpoolPolicy::None, corruption);
+    driver.run_groups(0);
+    assert_eq!((driver.spool.len(), driver.masked_reply_count), (2, 0));
+    driver.run_groups(2);
+    driver
+}
+
+#[test]
+fn rebase_a_pass_that_was_summarized_before_its_upstream() {
+    let driver = run_rebased_round(None);
+    driver.assert_recovered();
+    assert_eq!(driver.masked_reply_count, 2);
+}
+
+#[test]
+fn use_no_summary_that_differs_from_the_resent_blocks() {
+    for corruption in [Corruption::Upload, Corruption::SummaryRead, Corruption::MaskedResend] {
+        run_rebased_round(Some(corruption)).assert_recovered();
+    }
 }

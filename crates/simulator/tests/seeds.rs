@@ -27,7 +27,7 @@ fn keep_promises_and_recover_under_random_faults() {
         total.grace_offer_count,
         total.cold_round_count,
         total.slice_move_count,
-        total.suspect_assignment_count,
+        total.rebased_row_count,
         total.spool_read_count,
         total.discarded_sum_count,
     ];

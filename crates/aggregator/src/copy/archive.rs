@@ -124,7 +124,7 @@ impl SliceReader {
                 while filled_count < bytes.len() {
                     filled_count += timeout(STALL_TIMEOUT, receiver.receive_some(&mut bytes[filled_count..])).await??;
                 }
-                node.record_ingress(filled_count).await;
+                node.uploads.record_ingress(filled_count).await;
                 Ok(bytes.into())
             }
         }

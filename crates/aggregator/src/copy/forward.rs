@@ -152,7 +152,7 @@ async fn forward_blocks(
 async fn connect_to_replica(node: &Node, key: SumKey) -> io::Result<Option<ReplicaConnection>> {
     let replica = {
         let state = node.state.lock();
-        let is_checkpoint = state.round.as_ref().is_some_and(|round| round.engine.is_checkpoint(&key.name));
+        let is_checkpoint = state.round.as_ref().is_some_and(|round| round.fold.is_checkpoint(&key.name));
         node.copies.replicas.lock().iter().find(|replica| is_checkpoint && replica.slice == key.slice).cloned()
     };
     let Some(replica) = replica else { return Ok(None) };

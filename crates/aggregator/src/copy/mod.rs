@@ -285,7 +285,7 @@ async fn seal_copy(node: Arc<Node>, file: Arc<SumWriter>) -> io::Result<()> {
         if state.register_sum(stored)
             && let Some(round) = &mut state.round
         {
-            round.engine.handle_sum_added(key, digest);
+            round.fold.handle_sum_added(key, digest);
         }
     });
     Ok(())

@@ -79,7 +79,7 @@ async fn receive_chunk(
     while filled_count < length {
         let unfilled = &mut buffer.get_bytes_mut()[filled_count..];
         let byte_count = timeout(stall_timeout, receiver.receive_some(unfilled)).await??;
-        node.record_ingress(byte_count).await;
+        node.uploads.record_ingress(byte_count).await;
         filled_count += byte_count;
     }
     if is_corruption_injected() {

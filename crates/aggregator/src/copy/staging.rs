@@ -69,8 +69,8 @@ impl StagedSums {
 
 /// Returns the size of a sum of the live round that the leader may still order.
 fn find_needed_bytes(state: &State, key: SumKey) -> Result<u64> {
-    let round = state.round.as_ref().filter(|round| round.engine.get_round() == key.name.round);
-    let geometry = round.map(|round| round.engine.get_geometry()).filter(|geometry| key.slice.0 < geometry.slice_count);
+    let round = state.round.as_ref().filter(|round| round.fold.get_round() == key.name.round);
+    let geometry = round.map(|round| round.fold.get_geometry()).filter(|geometry| key.slice.0 < geometry.slice_count);
     let is_needed = !state.retention.is_garbage(&key.name) && state.index.get_sum(&key).is_none();
     geometry.filter(|_| is_needed).map(|geometry| geometry.count_sum_bytes(key)).ok_or_else(|| {
         Error::new(ErrorCode::NotFound, format!("slice {} of round {} needs no copy here", key.slice, key.name.round))

@@ -7,11 +7,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI32, Ordering};
 use std::time::Duration;
 
+use shardfold_core::digest::SliceChecksum;
 use shardfold_core::error::{Error, ErrorCode};
 use shardfold_core::geometry::get_length;
 use shardfold_core::ids::SliceIndex;
 use shardfold_core::protocol::data::{DataRequest, PING_INTERVAL_MS, UploadCommand, UploadReply};
 use shardfold_core::protocol::view::Endpoint;
+use shardfold_core::rebase::LaneMask;
 use shardfold_transport::{FrameReader, FrameWriter};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
@@ -188,6 +190,11 @@ async fn handle_commands(
                     send_block(session, writer, slice, block, block + 1 == end).await?;
                 }
             }
+            UploadCommand::PullLanes { slice, block, mask }
+                if slice.0 < geometry.slice_count && block < geometry.get_block_count(slice) =>
+            {
+                send_lanes(session, writer, slice, block, &mask).await?
+            }
             UploadCommand::Prove { slice } if slice.0 < geometry.slice_count => {
                 let proof = session.update.tree.build_proof(slice.0);
                 writer.send_message(&UploadReply::Proof { slice, proof }).await?;
@@ -209,24 +216,52 @@ async fn send_block(
     block: u32,
     is_last: bool,
 ) -> ConnectionResult<()> {
-    let (geometry, source) = (&session.update.geometry, &session.update.source);
+    let geometry = &session.update.geometry;
     let range = geometry.get_input_range(geometry.get_block_lanes(slice, block));
     let chunk_bytes = choose_chunk_bytes(&session.limiter, CHUNK_BYTES);
     writer.queue_message(&UploadReply::Block { slice, block })?;
     for offset in range.clone().step_by(chunk_bytes as usize) {
         let length = get_length(&(offset..range.end.min(offset + chunk_bytes)));
         session.limiter.acquire(length as u64).await;
-        let mut buffer = SPARE_CHUNK.take();
-        buffer.resize(length, 0);
-        if !source.try_read_range(offset, &mut buffer).map_err(Disconnect::Fatal)? {
-            let source = source.clone();
-            let reading = run_blocking(move || source.read_range(offset, &mut buffer).map(|()| buffer));
-            buffer = reading.await.map_err(Disconnect::Fatal)?;
-        }
+        let buffer = read_chunk(session, offset, length).await?;
         session.record_payload(length as u64);
         let has_more = !is_last || offset + chunk_bytes < range.end;
         writer.write_payload_part(&buffer, has_more && session.limiter.get_rate().is_none()).await?;
         SPARE_CHUNK.set(buffer);
     }
     Ok(())
+}
+
+/// The checksum covers the same read as the lanes, so the aggregator notices an update that changed since its offer.
+async fn send_lanes(
+    session: &Session,
+    writer: &mut FrameWriter,
+    slice: SliceIndex,
+    block: u32,
+    mask: &LaneMask,
+) -> ConnectionResult<()> {
+    let geometry = &session.update.geometry;
+    let lanes = geometry.get_block_lanes(slice, block);
+    let range = geometry.get_input_range(lanes.clone());
+    let buffer = read_chunk(session, range.start, get_length(&range)).await?;
+    writer.queue_message(&UploadReply::Lanes { slice, block, checksum: SliceChecksum::from_block(block, &buffer) })?;
+    let packed = mask.pack_lanes(geometry, lanes, &buffer);
+    SPARE_CHUNK.set(buffer);
+    for chunk in packed.chunks(choose_chunk_bytes(&session.limiter, CHUNK_BYTES) as usize) {
+        session.limiter.acquire(chunk.len() as u64).await;
+        session.record_payload(chunk.len() as u64);
+        writer.write_payload(chunk).await?;
+    }
+    Ok(writer.flush().await?)
+}
+
+/// The caller returns the buffer to `SPARE_CHUNK`.
+async fn read_chunk(session: &Session, offset: u64, length: usize) -> ConnectionResult<Vec<u8>> {
+    let (source, mut buffer) = (&session.update.source, SPARE_CHUNK.take());
+    buffer.resize(length, 0);
+    if source.try_read_range(offset, &mut buffer).map_err(Disconnect::Fatal)? {
+        return Ok(buffer);
+    }
+    let source = source.clone();
+    run_blocking(move || source.read_range(offset, &mut buffer).map(|()| buffer)).await.map_err(Disconnect::Fatal)
 }

@@ -1,6 +1,7 @@
-//! What the fold engine asks its caller to do.
+//! What a `RoundFold` asks its caller to do.
 
 use super::job::FoldJob;
+use super::passes::SegmentId;
 use crate::chain::SumKey;
 use crate::ids::{SiteId, SliceIndex};
 use crate::protocol::data::UploadCommand;
@@ -9,15 +10,29 @@ use crate::protocol::data::UploadCommand;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct TaskId {
     pub key: SumKey,
-    pub attempt: u64,
+    pub(super) group_index: u32,
+    pub(super) attempt: u64,
 }
 
-/// One block of one site's update.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct BlockAddress {
-    pub site: SiteId,
+/// One block of the vector.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RowAddress {
     pub slice: SliceIndex,
     pub block: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum SpoolFile {
+    /// Each entry has two buffers: a block, and a quarter of one with `SUMMARY_TAG_BYTES` more.
+    Summaries(SegmentId),
+    /// Each entry is one block of the site's update.
+    Inputs(SiteId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct SpoolAddress {
+    pub file: SpoolFile,
+    pub row: RowAddress,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,29 +42,48 @@ pub enum UpstreamSource {
     Sealed(SumKey),
 }
 
-/// Each action that names a `handle_*` method is answered by exactly one call of it, in any order.
+/// Each action that names a `handle_*` method is answered by exactly one call of it, in any order, after the caller
+/// has dropped the action's buffers.
 #[derive(Debug)]
 pub enum Action<B> {
-    /// Sends a command on the site's current connection. After `Close` the engine counts the site as disconnected.
-    Send { site: SiteId, command: UploadCommand },
+    /// Sends a command on the site's current connection. After `Close` the site counts as disconnected.
+    Send {
+        site: SiteId,
+        command: UploadCommand,
+    },
     /// `FoldJob::execute`, then `handle_folded`.
-    Fold(FoldJob<B>),
+    Fold(Box<FoldJob<B>>),
     /// `handle_upstream_read`.
-    ReadUpstream { task: TaskId, block: u32, source: UpstreamSource },
+    ReadUpstream {
+        task: TaskId,
+        block: u32,
+        source: UpstreamSource,
+    },
     /// Appends blocks to the task's output, which the first write creates. `handle_written`.
-    Write { task: TaskId, blocks: Vec<B> },
+    Write {
+        task: TaskId,
+        blocks: Vec<B>,
+    },
     /// Gives the task's output its name, after a sync if `is_durable`. `handle_sealed`.
-    Seal { task: TaskId, is_durable: bool },
+    Seal {
+        task: TaskId,
+        is_durable: bool,
+    },
     /// Deletes the task's unsealed output.
     DiscardTask(TaskId),
     /// Deletes a stored sum that does not match its digest.
     DiscardSum(SumKey),
     /// Checks a synced sum against its digest. If it is damaged, deletes it and calls `handle_sum_removed`.
     VerifySum(SumKey),
-    /// `handle_spool_written`.
-    WriteSpool { address: BlockAddress, buffer: B },
-    /// `unwritten` is the block if its write has not finished. `handle_spool_read`.
-    ReadSpool { address: BlockAddress, unwritten: Option<B> },
-    /// Deletes the site's spooled blocks.
-    DiscardSpool(SiteId),
+    /// The first write creates the file. `handle_spool_written`.
+    WriteSpool {
+        address: SpoolAddress,
+        buffers: Vec<B>,
+    },
+    /// Reads buffers of these lengths. `handle_spool_read`.
+    ReadSpool {
+        address: SpoolAddress,
+        lengths: Vec<usize>,
+    },
+    DiscardSpool(SpoolFile),
 }

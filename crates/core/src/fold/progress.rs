@@ -1,11 +1,13 @@
 //! Measures the round for the leader: progress, where the time goes, and which sites hold it up.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::site::SiteState;
-use super::{BlockAddress, Engine, TICK_INTERVAL};
-
+use super::admission::find_unspooled_row;
+use super::intake::Intake;
+use super::job::Origin;
+use super::rates::RateMeter;
+use super::scheduler::Snapshot;
+use super::{Context, Slices, TICK_INTERVAL};
 use crate::ids::{SiteId, SliceIndex};
 use crate::lease::{Demand, LeaseTable};
 use crate::protocol::report::{PassProgress, RoundProgress, TimeBreakdown};
@@ -17,151 +19,166 @@ const BUSY_FRACTION: f64 = 0.7;
 /// The capacity assumed while only slow sites have been seen, in bytes per second.
 const MIN_ASSUMED_CAPACITY: f64 = 10e6;
 
-pub(super) struct Statistics {
-    /// The smoothed time from a request to its block, over all sites.
-    pub latency_seconds: f64,
-    pub writing_block_count: usize,
+#[derive(Default)]
+pub(super) struct ProgressMeter {
+    pub leases: LeaseTable,
     ticked_at: Duration,
     received_bytes: u64,
     resent_bytes: u64,
     /// Resent minus new bytes since the last tick.
     resend_balance: i64,
     times: TimeBreakdown,
-    pub leases: LeaseTable,
 }
 
-impl Statistics {
+impl ProgressMeter {
     pub fn new(now: Duration) -> Self {
-        Self {
-            latency_seconds: 0.0,
-            writing_block_count: 0,
-            ticked_at: now,
-            received_bytes: 0,
-            resent_bytes: 0,
-            resend_balance: 0,
-            times: TimeBreakdown::default(),
-            leases: LeaseTable::default(),
-        }
+        Self { ticked_at: now, ..Self::default() }
     }
 
-    pub fn record_block(&mut self, byte_count: u64, is_resent: bool) {
+    /// Leaves out resends.
+    pub fn get_uploaded_bytes(&self) -> u64 {
+        self.received_bytes - self.resent_bytes
+    }
+
+    pub fn record_payload(&mut self, site: SiteId, byte_count: u64, origin: Origin) {
+        let is_resent = origin == Origin::Resend;
         self.received_bytes += byte_count;
         self.resent_bytes += if is_resent { byte_count } else { 0 };
         self.resend_balance += if is_resent { byte_count as i64 } else { -(byte_count as i64) };
-    }
-}
-
-impl<B: Clone> Engine<B> {
-    /// Returns the current ingress rate and the highest sustained one, in bytes per second.
-    pub fn get_ingress_rates(&self) -> (f64, f64) {
-        (self.controller.rate, self.controller.capacity)
+        self.leases.record_block(site, byte_count);
     }
 
-    pub(super) fn count_remaining_blocks(&self) -> usize {
-        let share_row_count = self.share.row_count;
-        let count_rows =
-            |name| self.pass_indexes.get(name).map_or(share_row_count, |&i| self.passes[i].get_remaining_row_count());
-        self.chain.iter().map(|pass| pass.sites.len() * count_rows(&pass.name)).sum()
-    }
+    pub fn handle_tick<B: Clone>(
+        &mut self,
+        context: &mut Context<B>,
+        slices: &Slices<B>,
+        intake: &Intake<B>,
+        snapshot: &Snapshot,
+        meter: &RateMeter,
+        ingress_bytes: u64,
+    ) {
+        let elapsed = (context.now - std::mem::replace(&mut self.ticked_at, context.now)).min(MAX_COUNTED_TICK);
+        let demands = list_demands(context, slices, intake, snapshot);
+        self.leases.advance_time(elapsed, ingress_bytes, &demands);
 
-    pub(super) fn get_remaining_bytes(&self) -> u64 {
-        let block_bytes = self.share.input_bytes as f64 / self.share.row_count.max(1) as f64;
-        (self.count_remaining_blocks() as f64 * block_bytes) as u64
-    }
-
-    /// Returns how long credit and its block spend on the path. The time beyond that is the site's own.
-    fn get_overdue_seconds(&self, state: &SiteState) -> f64 {
-        1.25 * state.round_trip.unwrap_or_default().as_secs_f64() + 0.001
-    }
-
-    fn is_awaited(&self, site: SiteId, state: &SiteState) -> bool {
-        let is_needed = |&(index, _): &(usize, usize)| {
-            let pass = &self.passes[index];
-            let lacks_block = |(&slice, task): (&SliceIndex, &super::pass::Task<B>)| {
-                (task.get_next_block()..task.block_count)
-                    .any(|block| !self.is_spooled(BlockAddress { site, slice, block }))
-            };
-            pass.is_in_horizon && (!state.requests.is_empty() || pass.tasks.iter().any(lacks_block))
-        };
-        if state.is_connected { !state.requests.is_empty() } else { state.positions.iter().any(is_needed) }
-    }
-
-    pub(super) fn update_statistics(&mut self, ingress_bytes: u64) {
-        let elapsed = (self.now - std::mem::replace(&mut self.statistics.ticked_at, self.now)).min(MAX_COUNTED_TICK);
-        let assumed_capacity =
-            self.limits.max_ingress.map_or(MIN_ASSUMED_CAPACITY, |limit| MIN_ASSUMED_CAPACITY.min(limit as f64));
-        let is_busy = self.controller.rate >= BUSY_FRACTION * self.controller.capacity.max(assumed_capacity);
-
-        let last_site = *self.find_horizon().end();
-        let (mut demands, mut is_waiting) = (Vec::new(), false);
-        for (&site, state) in self.sites.iter().filter(|(site, state)| state.is_connected || **site <= last_site) {
-            let is_awaited = site <= last_site && self.is_awaited(site, state);
-            let waited_seconds = state.requests.front().map(|request| (self.now - request.issued_at).as_secs_f64());
-            let is_overdue = is_awaited && waited_seconds.is_none_or(|time| time > self.get_overdue_seconds(state));
-            is_waiting |= is_awaited;
-            if is_awaited || state.is_connected {
-                demands.push(Demand { site, is_connected: state.is_connected, is_overdue });
-            }
-        }
-        self.statistics.leases.advance_time(elapsed, ingress_bytes, &demands);
-        // While all credit is within its round trip, no link has a queue, and only more credit would raise the rate.
-        let is_window_limited = is_waiting && !demands.iter().any(|demand| demand.is_overdue);
-
-        let statistics = &mut self.statistics;
-        let times = &mut statistics.times;
+        let limit = context.limits.max_ingress;
+        let assumed_capacity = limit.map_or(MIN_ASSUMED_CAPACITY, |limit| MIN_ASSUMED_CAPACITY.min(limit as f64));
+        let is_busy = meter.rate >= BUSY_FRACTION * meter.peak_rate.max(assumed_capacity);
+        let is_any_overdue = demands.iter().any(|demand| demand.is_overdue);
+        let disk_block_count: usize = context.disk_reservations.values().map(Vec::len).sum();
+        let is_disk_slow = disk_block_count > context.memory.capacity / 4 || context.spool.is_write_queue_full();
+        let disk_delay = context.spool.get_queue_delay(context.now);
+        let times = &mut self.times;
         let bucket = match () {
-            () if std::mem::take(&mut statistics.resend_balance) > 0 => &mut times.resend_ms,
-            () if is_window_limited => &mut times.credit_ms,
-            () if is_busy && is_waiting => &mut times.network_ms,
-            () if statistics.writing_block_count > self.limits.memory_block_count / 4 => &mut times.disk_ms,
-            () if self.is_memory_limited => &mut times.credit_ms,
-            () if is_waiting => &mut times.site_ms,
-            () if self.extra_block_count > 0 => &mut times.disk_ms,
+            () if std::mem::take(&mut self.resend_balance) > 0 => &mut times.resend_ms,
+            () if is_busy && is_any_overdue => &mut times.network_ms,
+            () if is_disk_slow => &mut times.disk_ms,
+            // While all credit is within its round trip, no link has a queue, and only more credit would raise the rate.
+            () if context.memory.is_exhausted || (context.sites.has_credit() && !is_any_overdue) => {
+                &mut times.credit_ms
+            }
+            () if is_any_overdue => &mut times.site_ms,
+            () if disk_block_count > 0 || !disk_delay.is_zero() => &mut times.disk_ms,
             () => &mut times.idle_ms,
         };
         *bucket += elapsed.as_millis() as u64;
     }
 
-    pub fn build_progress(&self) -> RoundProgress {
-        let share_row_count = self.share.row_count.max(1);
-        let started = self.passes.iter().filter(|pass| pass.unadmitted_row_count < share_row_count);
-        let passes = started.map(|pass| PassProgress {
-            group_index: pass.plan.group_index,
-            is_speculative: pass.is_speculative,
-            done_fraction: 1.0 - pass.get_remaining_row_count() as f32 / share_row_count as f32,
+    /// Leaves the round and the first needed site at their defaults.
+    pub fn build_progress<B: Clone>(
+        &self,
+        context: &Context<B>,
+        slices: &Slices<B>,
+        snapshot: &Snapshot,
+        member_count: usize,
+    ) -> RoundProgress {
+        let passes = snapshot.passes.iter().filter_map(|pass| {
+            let segments = snapshot.segments[pass.segments.clone()].iter();
+            let is_speculative = segments.clone().any(|segment| segment.lead_row_count > 0);
+            let missing_count =
+                segments.map(|segment| segment.missing_row_count).max().unwrap_or(pass.unstarted_row_count);
+            let done_fraction = 1.0 - missing_count as f32 / snapshot.row_count as f32;
+            (done_fraction > 0.0).then_some(PassProgress {
+                group_index: pass.group_index,
+                is_speculative,
+                done_fraction,
+            })
         });
         RoundProgress {
-            round: self.shape.round,
-            first_needed_site: self.find_first_needed_site(),
-            share_bytes: self.share.input_bytes,
-            remaining_bytes: self.get_remaining_bytes(),
+            share_bytes: context.share_bytes,
+            remaining_bytes: snapshot.remaining_bytes,
             passes: passes.collect(),
-            slices: self.compute_done_fractions(),
-            leases: self.statistics.leases.build_report(),
-            faults: self.sites.iter().filter_map(|(site, state)| Some((*site, state.fault.clone()?))).collect(),
-            times: self.statistics.times,
-            received_bytes: self.statistics.received_bytes,
-            resent_bytes: self.statistics.resent_bytes,
+            slices: compute_done_fractions(context, slices, member_count),
+            leases: self.leases.build_report(),
+            faults: context
+                .sites
+                .states
+                .iter()
+                .filter_map(|(site, state)| Some((*site, state.fault.clone()?)))
+                .collect(),
+            times: self.times,
+            received_bytes: self.received_bytes,
+            resent_bytes: self.resent_bytes,
+            ..RoundProgress::default()
         }
     }
+}
 
-    fn compute_done_fractions(&self) -> Vec<(SliceIndex, f32)> {
-        let mut remaining_site_counts: BTreeMap<SliceIndex, f32> =
-            self.slices.iter().map(|&slice| (slice, 0.0)).collect();
-        let mut waiting_site_count = 0;
-        for pass in &self.chain {
-            let Some(&index) = self.pass_indexes.get(&pass.name) else {
-                waiting_site_count += pass.sites.len();
-                continue;
-            };
-            for (&slice, task) in &self.passes[index].tasks {
-                let remaining_fraction = 1.0 - task.written_count as f32 / task.block_count as f32;
-                *remaining_site_counts.entry(slice).or_default() += pass.sites.len() as f32 * remaining_fraction;
-            }
+/// Lists the sites that are connected, or whose connection is needed.
+fn list_demands<B: Clone>(
+    context: &mut Context<B>,
+    slices: &Slices<B>,
+    intake: &Intake<B>,
+    snapshot: &Snapshot,
+) -> Vec<Demand> {
+    let mut demands = Vec::new();
+    for (pass, index) in snapshot.passes.iter().flat_map(|pass| pass.segments.clone().map(move |index| (pass, index))) {
+        let (segment, first_index) = (context.chain.segments[index].clone(), demands.len());
+        let is_needed = pass.is_runnable && pass.is_in_horizon;
+        for (&site, state) in
+            context.sites.iterate_states(&segment).filter(|(_, state)| state.is_connected || is_needed)
+        {
+            // Credit and its block spend this long on the path. The time beyond it is the site's own.
+            let path_time = state.round_trip.unwrap_or_default().mul_f64(1.25) + Duration::from_millis(1);
+            let is_overdue = state.requests.front().is_some_and(|request| context.now - request.issued_at > path_time);
+            demands.push(Demand { site, is_connected: state.is_connected, is_overdue });
         }
-        let member_count = self.members.values().filter(|member| !member.is_dropped).count() as f32;
-        let compute_fraction =
-            |remaining: f32| (member_count - remaining - waiting_site_count as f32) / member_count.max(1.0);
-        remaining_site_counts.into_iter().map(|(slice, remaining)| (slice, compute_fraction(remaining))).collect()
+        for demand in demands[first_index..].iter_mut().filter(|demand| !demand.is_connected) {
+            demand.is_overdue |= find_unspooled_row(context, slices, intake, &segment, demand.site).is_some();
+        }
     }
+    demands.retain(|demand| demand.is_connected || demand.is_overdue);
+    demands
+}
+
+/// A summarized row counts as done, because a new owner of the slice would have to collect it again.
+fn compute_done_fractions<B: Clone>(
+    context: &Context<B>,
+    slices: &Slices<B>,
+    member_count: usize,
+) -> Vec<(SliceIndex, f32)> {
+    let chain = &context.chain;
+    let mut remaining_site_counts = vec![0; chain.passes.len() + 1];
+    for (index, pass) in chain.passes.iter().enumerate().rev() {
+        remaining_site_counts[index] = remaining_site_counts[index + 1] + pass.sites.len();
+    }
+    let count_done_blocks = |(&slice, fold): (&SliceIndex, &super::SliceFold<B>)| {
+        let sealed_count = fold.sealed_groups.last().map_or(0, |&index| chain.count_passes_before(index + 1));
+        let count_sites = |group_index| chain.find_pass(group_index).map_or(0, |pass| pass.sites.len());
+        let started = fold.tasks.iter().map(|(&index, task)| count_sites(index) * task.get_next_block() as usize);
+        (
+            slice,
+            (member_count - remaining_site_counts[sealed_count]) * fold.block_count as usize + started.sum::<usize>(),
+        )
+    };
+    let mut done_counts: std::collections::BTreeMap<SliceIndex, usize> = slices.iter().map(count_done_blocks).collect();
+    for segment in &chain.segments {
+        for (slice, row_count) in super::snapshot::iterate_lead_rows(context, slices, segment) {
+            *done_counts.entry(slice).or_default() += row_count * segment.sites.len();
+        }
+    }
+    let compute_fraction = |((slice, done_count), fold): ((SliceIndex, usize), &super::SliceFold<B>)| {
+        (slice, (done_count as f32 / (member_count.max(1) * fold.block_count as usize) as f32).min(1.0))
+    };
+    done_counts.into_iter().zip(slices.values()).map(compute_fraction).collect()
 }

@@ -57,9 +57,9 @@ impl Leader {
             changed_members: changes.collect(),
             slices: aggregator.slices.clone(),
             accepted_group_count: round.accepted_group_count,
+            undecided_groups: live.undecided_groups.clone(),
             base_digests: base_digests.collect(),
             runnable_group_count: live.runnable_group_count.max(round.accepted_group_count),
-            suspects: live.suspects.iter().copied().filter(|&site| !round.is_accepted(site)).collect(),
         }
     }
 }

@@ -71,10 +71,10 @@ pub struct RoundAssignment {
     pub accepted_group_count: u32,
     /// The content digests of the base for `slices`, in their order. Empty when nothing is accepted.
     pub base_digests: Vec<Digest>,
-    /// The passes of groups below this index may run. Sites of later groups may only be spooled.
+    /// The passes of groups below this index may run. Sites of later groups may only be spooled or summarized.
     pub runnable_group_count: u32,
-    /// Stalled sites. The chain without them runs on otherwise idle capacity.
-    pub suspects: Vec<SiteId>,
+    /// The groups in which a site can still offer, in ascending order.
+    pub undecided_groups: Vec<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -1,13 +1,16 @@
 //! The messages on a connection to an aggregator. Payload bytes follow their message, outside the frame.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use super::download::DownloadRequest;
 use super::metadata::MetadataPart;
 use crate::chain::SumKey;
-use crate::digest::SliceProof;
+use crate::digest::{SliceChecksum, SliceProof};
 use crate::error::Error;
 use crate::ids::{RoundId, SiteId, SliceIndex};
+use crate::rebase::LaneMask;
 
 /// The site ID under which an operator uploads in a publish round.
 pub const PUBLISHER_SITE: SiteId = SiteId(0);
@@ -56,6 +59,8 @@ pub struct CopyRequest {
 pub enum UploadCommand {
     /// Credit for consecutive blocks. The site sends one `Block` for each.
     Pull { slice: SliceIndex, first_block: u32, block_count: u32 },
+    /// Credit for some lanes of a block that the site has sent before. It sends `Lanes`.
+    PullLanes { slice: SliceIndex, block: u32, mask: Arc<LaneMask> },
     /// The site sends a `Proof`.
     Prove { slice: SliceIndex },
     /// The site sends a `Pong`.
@@ -71,6 +76,12 @@ pub enum UploadReply {
     Block {
         slice: SliceIndex,
         block: u32,
+    },
+    /// `LaneMask::pack_lanes` of the block follows. `checksum` is that of the whole block as it was just read.
+    Lanes {
+        slice: SliceIndex,
+        block: u32,
+        checksum: SliceChecksum,
     },
     Proof {
         slice: SliceIndex,

@@ -108,6 +108,7 @@ pub struct RoundProgress {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PassProgress {
     pub group_index: u32,
+    /// Its sites have sent rows that its sum has yet to take.
     pub is_speculative: bool,
     pub done_fraction: f32,
 }

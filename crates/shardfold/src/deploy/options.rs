@@ -91,7 +91,10 @@ impl ClusterOptions {
         let site_timeout_ms = self.site_timeout.as_millis() as u64;
         Ok(Genesis {
             settings: ClusterSettings { site_timeout_ms, keep_rounds: self.keep_rounds },
-            vector: Arc::new(VectorSpec::new(&layout, slice_count, memory_limit, self.output_dtype.is_some())),
+            vector: Arc::new(
+                VectorSpec::new(&layout, slice_count, memory_limit, self.output_dtype.is_some())
+                    .fit_sites(sites.len(), memory_limit),
+            ),
             layout: Arc::new(layout),
             nodes,
             sites: sites.to_vec(),

@@ -57,7 +57,7 @@ fn suspect_silent_site_and_drop_it_at_the_timeout() {
         let mut harness = start_harness();
         harness.run_scripted(31, |harness, elapsed_ms| {
             if (9000..=29_000).contains(&elapsed_ms) {
-                assert_eq!(harness.get_assignment(1).round.unwrap().suspects, [SiteId(2)]);
+                assert_eq!(harness.leader.live.as_ref().unwrap().suspects, [SiteId(2)]);
                 assert_eq!(harness.list_drops(), []);
             }
             harness.send_heartbeats(present_sites.iter().copied());

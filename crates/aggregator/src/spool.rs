@@ -1,0 +1,70 @@
+//! The spool's files. Each is encrypted with a key that exists only in this process's memory, so whatever a crash or a
+//! deletion leaves on the disk is unreadable. The fold verifies what it reads back.
+
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use aws_lc_rs::cipher::{AES_256, EncryptingKey, EncryptionContext, UnboundCipherKey};
+use shardfold_core::fold::{BlockBuffer, RowAddress, SUMMARY_TAG_BYTES, SpoolFile};
+use shardfold_core::geometry::Geometry;
+
+use crate::buffer::{Block, Buffer, BufferPool, PAGE_BYTES};
+use crate::store::{DataDirectory, WorkFile};
+
+/// An entry takes at most this many blocks.
+pub const MAX_ENTRY_BLOCK_COUNT: usize = 2;
+
+/// A sparse file with a fixed position for each block of the vector. Its functions block.
+pub struct EncryptedFile {
+    file: WorkFile,
+    key: [u8; 32],
+    blocks_per_slice: u64,
+    entry_bytes: u64,
+}
+
+impl EncryptedFile {
+    pub fn new(directory: &Arc<DataDirectory>, geometry: &Geometry, file: SpoolFile) -> Self {
+        let block_bytes = geometry.get_max_block_bytes();
+        let (label, entry_bytes) = match file {
+            SpoolFile::Inputs(site) => (format!("spool-site-{site}"), block_bytes),
+            SpoolFile::Summaries(segment) => {
+                (format!("spool-site-{}-summaries", segment.first_site), block_bytes * 5 / 4 + SUMMARY_TAG_BYTES)
+            }
+        };
+        Self {
+            file: WorkFile::new(directory, &label),
+            key: rand::random(),
+            blocks_per_slice: geometry.get_max_block_count().into(),
+            entry_bytes: entry_bytes.next_multiple_of(PAGE_BYTES) as u64,
+        }
+    }
+
+    fn get_offset(&self, row: RowAddress) -> u64 {
+        (u64::from(row.slice.0) * self.blocks_per_slice + u64::from(row.block)) * self.entry_bytes
+    }
+
+    /// AES-CTR with the offset as the counter. An entry is written once, so no counter is used twice.
+    fn apply_keystream(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        let key = UnboundCipherKey::new(&AES_256, &self.key).and_then(EncryptingKey::ctr).map_err(io::Error::other)?;
+        let counter = EncryptionContext::Iv128(u128::from(offset).to_be_bytes().into());
+        key.less_safe_encrypt(bytes, counter).map(drop).map_err(io::Error::other)
+    }
+
+    pub fn write_entry(&self, row: RowAddress, buffers: Vec<Block>, staging_pool: &BufferPool) -> io::Result<()> {
+        let mut staging = staging_pool.take_buffer(buffers.iter().map(|buffer| buffer.get_bytes().len()).sum());
+        let mut unfilled = staging.get_bytes_mut();
+        buffers.into_iter().try_for_each(|buffer| io::Write::write_all(&mut unfilled, buffer.get_bytes()))?;
+        self.apply_keystream(self.get_offset(row), staging.get_pages_mut())?;
+        self.file.reserve_bytes(staging.get_pages().len() as u64)?;
+        self.file.open()?.write_all_at(staging.get_pages(), self.get_offset(row))
+    }
+
+    pub fn read_entry(&self, row: RowAddress, buffers: &mut [Buffer], staging_pool: &BufferPool) -> io::Result<()> {
+        let mut staging = staging_pool.take_buffer(buffers.iter().map(|buffer| buffer.get_bytes().len()).sum());
+        self.file.open()?.read_exact_at(staging.get_pages_mut(), self.get_offset(row))?;
+        self.apply_keystream(self.get_offset(row), staging.get_bytes_mut())?;
+        let mut unread = staging.get_bytes();
+        buffers.iter_mut().try_for_each(|buffer| io::Read::read_exact(&mut unread, buffer.get_bytes_mut()))
+    }
+}

@@ -1,0 +1,135 @@
+//! What the uploads own: their buffers, limits and counters, and the live round.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use shardfold_config::AggregatorConfig;
+use shardfold_core::error::{Error, ErrorCode};
+use shardfold_core::fold::{Limits, Rates, RoundFold, SpoolFile, TaskId};
+use shardfold_core::geometry::VectorSpec;
+use shardfold_core::identity::{Identity, Revocations};
+use shardfold_core::ids::SiteId;
+use shardfold_core::protocol::assignment::Assignment;
+use shardfold_core::protocol::data::UploadCommand;
+use shardfold_transport::RateLimiter;
+use tokio::sync::{Semaphore, mpsc};
+
+use crate::budget::Budget;
+use crate::buffer::{Block, BufferPool};
+use crate::copy::TaskWriter;
+use crate::spool::{EncryptedFile, MAX_ENTRY_BLOCK_COUNT};
+use crate::store::SumIndex;
+
+pub struct Uploads {
+    pub block_pool: BufferPool,
+    pub spool_staging_pool: BufferPool,
+    pub spool_permits: Arc<Semaphore>,
+    /// The sites' payload since the process started.
+    pub received_bytes: AtomicU64,
+    /// All payload received since the last tick.
+    pub ingress_bytes: AtomicU64,
+    ingress: RateLimiter,
+    limits: Limits,
+    /// From the last round that ended.
+    rates: Mutex<Rates>,
+    started_at: Instant,
+}
+
+/// Dropping it closes the round's connections and deletes its unsealed files.
+pub struct LiveRound {
+    pub vector: Arc<VectorSpec>,
+    pub fold: RoundFold<Block>,
+    pub uploads: HashMap<SiteId, UploadHandle>,
+    pub writers: HashMap<TaskId, Arc<TaskWriter>>,
+    pub spool_files: HashMap<SpoolFile, Arc<EncryptedFile>>,
+    /// A sum found no space, so the fold keeps only what the next checkpoint needs.
+    pub has_filled_disk: bool,
+}
+
+/// The current connection of a site. Dropping it ends the connection.
+pub struct UploadHandle {
+    pub identity: Identity,
+    pub connection_id: u64,
+    /// The fold's memory budget bounds the credit, and so this queue.
+    pub commands: mpsc::UnboundedSender<UploadCommand>,
+}
+
+impl UploadHandle {
+    pub fn send_command(&self, command: UploadCommand) {
+        // A connection that has just ended leaves its credit with the fold.
+        let _ = self.commands.send(command);
+    }
+}
+
+impl Uploads {
+    pub fn new(config: &AggregatorConfig, budget: &Budget, block_bytes: usize) -> Self {
+        Self {
+            block_pool: BufferPool::new(block_bytes, budget.slab_bytes),
+            spool_staging_pool: BufferPool::new(MAX_ENTRY_BLOCK_COUNT * block_bytes, 0),
+            spool_permits: Arc::new(Semaphore::new(budget.disk_operation_count)),
+            received_bytes: AtomicU64::new(0),
+            ingress_bytes: AtomicU64::new(0),
+            ingress: RateLimiter::new(config.max_ingress),
+            limits: Limits {
+                spool_limit_bytes: config.spool_limit.unwrap_or(u64::MAX),
+                spool_policy: config.spool_policy,
+                max_ingress: config.max_ingress,
+                ..budget.build_limits()
+            },
+            rates: Mutex::default(),
+            started_at: Instant::now(),
+        }
+    }
+
+    /// Counts payload that has just been read, after waiting for the ingress limit.
+    pub async fn record_ingress(&self, byte_count: usize) {
+        self.ingress.acquire(byte_count as u64).await;
+        self.ingress_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
+    }
+
+    /// Returns the fold's clock.
+    pub fn get_time(&self) -> Duration {
+        self.started_at.elapsed()
+    }
+
+    /// Ends, starts or updates `round` to match `assignment`.
+    pub fn assign_round(&self, round: &mut Option<LiveRound>, assignment: &Assignment, index: &SumIndex) {
+        let assigned = assignment.round.as_ref();
+        let assigned_round = assigned.map(|assigned| assigned.shape.round);
+        if let Some(ended) = round.take_if(|live| Some(live.fold.get_round()) != assigned_round) {
+            *self.rates.lock() = ended.fold.get_rates();
+        }
+        let Some(assigned) = assigned else { return };
+        let start_round = || {
+            tracing::info!(round = %assigned.shape.round, slice_count = assigned.slices.len(), "starting a round");
+            let (vector, geometry) = assignment.geometry.clone().expect("a round's first assignment has its geometry");
+            let rates = *self.rates.lock();
+            let sealed = index.iterate_sums().map(|stored| (stored.sum.key, stored.sum.digest));
+            let fold = RoundFold::new(geometry, assigned.shape.clone(), self.limits, sealed, rates, self.get_time());
+            LiveRound {
+                vector,
+                fold,
+                uploads: HashMap::new(),
+                writers: HashMap::new(),
+                spool_files: HashMap::new(),
+                has_filled_disk: false,
+            }
+        };
+        round.get_or_insert_with(start_round).fold.handle_assignment(assigned);
+    }
+}
+
+impl LiveRound {
+    pub fn close_revoked_uploads(&mut self, revocations: &Revocations) {
+        for (site, upload) in self.uploads.extract_if(|_, upload| revocations.is_revoked(&upload.identity)) {
+            upload.send_command(UploadCommand::Close(Error::new(
+                ErrorCode::Unauthorized,
+                format!("site {site} is revoked"),
+            )));
+            self.fold.handle_disconnected(site);
+        }
+    }
+}

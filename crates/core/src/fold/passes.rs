@@ -1,0 +1,194 @@
+//! The unaccepted passes of the round, each cut into segments.
+
+use std::collections::{HashMap, HashSet};
+use std::ops::{Bound, Range, RangeInclusive};
+use std::sync::Arc;
+
+use super::Limits;
+use crate::chain::{Group, Members, Offer, Pass, RoundShape, SumName, build_chain};
+use crate::ids::SiteId;
+use crate::protocol::assignment::RoundAssignment;
+
+/// About this many sites form a segment. A dropout makes the others resend, and a summary takes 1.25 inputs' space.
+const SEGMENT_SITE_COUNT: usize = 16;
+
+/// A smaller round needs its sender count in finer steps than merged passes give.
+const MIN_MERGED_GROUP_COUNT: usize = 16;
+/// The memory and the connections suffice for this many merged passes at once.
+const MERGED_PASSES_PER_LIMIT: usize = 8;
+
+/// Names one list of sites for as long as it stays a segment. IDs sort in fold order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SegmentId {
+    pub first_site: SiteId,
+    serial: u64,
+}
+
+/// Consecutive sites of one pass, which send in lockstep and share a summary.
+#[derive(Clone, Debug)]
+pub(super) struct Segment {
+    pub id: SegmentId,
+    pub group_index: u32,
+    pub sites: Arc<[(SiteId, Offer)]>,
+    /// The weight of all earlier sites. It is 0 for the segment that supplies the copied lanes, which has no summary.
+    pub preceding_weight: u64,
+    /// No other site of its group can offer.
+    pub is_decided: bool,
+}
+
+impl Segment {
+    pub fn get_weight(&self) -> u64 {
+        self.sites.iter().map(|(_, offer)| offer.weight).sum()
+    }
+
+    pub fn iterate_sites(&self) -> impl Iterator<Item = SiteId> {
+        self.sites.iter().map(|(site, _)| *site)
+    }
+
+    pub fn find_position(&self, site: SiteId) -> Option<usize> {
+        self.sites.binary_search_by_key(&site, |(site, _)| *site).ok()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Chain {
+    /// The last accepted pass's sum.
+    pub base: Option<SumName>,
+    pub passes: Vec<Pass>,
+    pub segments: Vec<Segment>,
+    /// Only the passes of groups below this index may compute their sums.
+    pub runnable_group_count: u32,
+    /// The first group in which a site can still offer.
+    pub first_undecided_group: Option<u32>,
+    /// The largest site counts in this round so far.
+    pub max_pass_size: usize,
+    pub max_segment_size: usize,
+    group_indexes: HashMap<SumName, u32>,
+    next_serial: u64,
+}
+
+impl Chain {
+    pub fn rebuild(&mut self, members: &Members, assignment: &RoundAssignment, limits: &Limits) {
+        let (shape, accepted_group_count) = (&assignment.shape, assignment.accepted_group_count);
+        self.first_undecided_group = assignment.undecided_groups.first().copied();
+        self.passes = build_chain(shape, members, &[]);
+        let accepted_count = self.passes.partition_point(|pass| pass.group_index < accepted_group_count);
+        self.base = self.passes.drain(..accepted_count).next_back().map(|pass| pass.name);
+        if shape.groups.len() >= MIN_MERGED_GROUP_COUNT {
+            self.merge_passes(limits.memory_block_count.min(limits.upload_connection_limit) / MERGED_PASSES_PER_LIMIT);
+        }
+
+        let previous = std::mem::take(&mut self.segments);
+        for pass in &self.passes {
+            let is_earlier = |group: &Group| pass.sites.first().is_none_or(|(site, _)| group.last_site < *site);
+            let groups = (shape.groups.partition_point(is_earlier) as u32).min(pass.group_index)..=pass.group_index;
+            let mut preceding_weight =
+                pass.total_weight - pass.sites.iter().map(|(_, offer)| offer.weight).sum::<u64>();
+            let is_decided = groups.clone().all(|index| assignment.undecided_groups.binary_search(&index).is_err());
+            for sites in cut_segments(shape, members, groups) {
+                self.max_segment_size = self.max_segment_size.max(sites.len());
+                let first_site = sites[0].0;
+                let index = previous.partition_point(|segment| segment.id.first_site < first_site);
+                let is_unchanged =
+                    |old: &&Segment| old.sites == sites && (old.preceding_weight == 0) == (preceding_weight == 0);
+                self.next_serial += 1;
+                let new_id = SegmentId { first_site, serial: self.next_serial };
+                let id = previous.get(index).filter(is_unchanged).map_or(new_id, |old| old.id);
+                let segment = Segment { id, group_index: pass.group_index, sites, preceding_weight, is_decided };
+                preceding_weight += segment.get_weight();
+                self.segments.push(segment);
+            }
+        }
+        self.group_indexes = self.passes.iter().map(|pass| (pass.name, pass.group_index)).collect();
+        self.max_pass_size = self.passes.iter().map(|pass| pass.sites.len()).fold(self.max_pass_size, usize::max);
+    }
+
+    /// Joins each pass that is no checkpoint to the next one, so that its sum is neither written nor read.
+    fn merge_passes(&mut self, max_site_count: usize) {
+        for mut pass in std::mem::take(&mut self.passes) {
+            let is_mergeable = |last: &mut Pass| {
+                !(last.group.is_checkpoint || last.group.is_barrier || pass.group.is_barrier)
+                    && last.sites.len() + pass.sites.len() <= max_site_count
+            };
+            if let Some(last) = self.passes.pop_if(is_mergeable) {
+                (pass.upstream, pass.sites) = (last.upstream, [last.sites, pass.sites].concat());
+            }
+            self.passes.push(pass);
+        }
+    }
+
+    /// Returns how many leading groups have sums that fit in `disk_bytes`, and the space that these and the base take.
+    /// The passes up to the first checkpoint always count, because only their acceptance frees any space.
+    pub fn fit_sums(&self, sum_bytes: u64, disk_bytes: u64) -> (u32, u64) {
+        // A checkpoint counts twice, for the replicas of other aggregators' slices.
+        let (mut total_bytes, mut is_required) = (2 * sum_bytes * u64::from(self.base.is_some()), true);
+        for pass in &self.passes {
+            let pass_bytes = sum_bytes * (1 + u64::from(pass.group.is_checkpoint));
+            if !is_required && total_bytes + pass_bytes > disk_bytes {
+                return (pass.group_index, total_bytes);
+            }
+            total_bytes += pass_bytes;
+            is_required &= !pass.group.is_checkpoint;
+        }
+        (u32::MAX, total_bytes)
+    }
+
+    pub fn get_live_names(&self) -> HashSet<SumName> {
+        self.group_indexes.keys().copied().chain(self.base).collect()
+    }
+
+    pub fn is_live(&self, name: &SumName) -> bool {
+        self.group_indexes.contains_key(name) || self.base == Some(*name)
+    }
+
+    pub fn find_pass_by_name(&self, name: &SumName) -> Option<&Pass> {
+        self.find_pass(*self.group_indexes.get(name)?)
+    }
+
+    pub fn find_pass(&self, group_index: u32) -> Option<&Pass> {
+        self.passes.get(self.count_passes_before(group_index)).filter(|pass| pass.group_index == group_index)
+    }
+
+    pub fn find_previous_group(&self, group_index: u32) -> Option<u32> {
+        Some(self.passes[self.count_passes_before(group_index).checked_sub(1)?].group_index)
+    }
+
+    pub fn find_next_group(&self, group_index: u32) -> Option<u32> {
+        Some(self.passes.get(self.count_passes_before(group_index + 1))?.group_index)
+    }
+
+    pub fn count_passes_before(&self, group_index: u32) -> usize {
+        self.passes.partition_point(|pass| pass.group_index < group_index)
+    }
+
+    /// Returns the indexes in `segments` of a pass's segments.
+    pub fn get_segment_range(&self, group_index: u32) -> Range<usize> {
+        let count_before = |index| self.segments.partition_point(|segment| segment.group_index < index);
+        count_before(group_index)..count_before(group_index + 1)
+    }
+
+    pub fn get_segments(&self, group_index: u32) -> &[Segment] {
+        &self.segments[self.get_segment_range(group_index)]
+    }
+
+    pub fn find_segment(&self, site: SiteId) -> Option<&Segment> {
+        let index = self.segments.partition_point(|segment| segment.id.first_site <= site).checked_sub(1)?;
+        Some(&self.segments[index]).filter(|segment| segment.find_position(site).is_some())
+    }
+}
+
+/// Dropped sites count toward the segments' sizes, so that a drop changes only its own segment.
+fn cut_segments(shape: &RoundShape, members: &Members, groups: RangeInclusive<u32>) -> Vec<Arc<[(SiteId, Offer)]>> {
+    let previous_group = groups.start().checked_sub(1).map(|index| shape.groups[index as usize]);
+    let start = previous_group.map_or(Bound::Unbounded, |group| Bound::Excluded(group.last_site));
+    let offered: Vec<_> =
+        members.range((start, Bound::Included(shape.groups[*groups.end() as usize].last_site))).collect();
+    let segment_site_count = SEGMENT_SITE_COUNT;
+    let segment_count = ((offered.len() + segment_site_count / 2) / segment_site_count).max(1);
+    let chunks = offered.chunks(offered.len().div_ceil(segment_count).max(1));
+    let segments = chunks.map(|chunk| {
+        let contributing = chunk.iter().filter(|(_, member)| !member.is_dropped);
+        contributing.map(|(site, member)| (**site, member.offer)).collect::<Arc<[_]>>()
+    });
+    segments.filter(|sites| !sites.is_empty()).collect()
+}

@@ -1,0 +1,331 @@
+//! The policy: which segments send, which run ahead of their sums, and what the disk keeps.
+//!
+//! A snapshot and rates go in, and grants come out. No grant can make a sum wrong or exceed the memory.
+//! docs/scheduling.md states the rules, and journal/scheduler.md what each gains.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
+
+use super::rates::{RateMeter, Rates};
+use crate::ids::{SiteId, SliceIndex};
+use crate::settings::SpoolPolicy;
+
+/// A pass is urgent once it needs this fraction of the time that all remaining work needs at the sender limit.
+const URGENT_TIME_FRACTION: f64 = 0.7;
+/// Below this masked fraction, a summary is better than spooled inputs.
+const CHEAP_MASKED_FRACTION: f64 = 0.1;
+/// Below this mean masked fraction, a blocked segment keeps its turn and runs ahead.
+const CHEAP_ROUND_FRACTION: f64 = 0.25;
+/// Inputs are spooled where at least this fraction of them is expected to be needed again.
+const SPOOLED_RESEND_FRACTION: f64 = 0.18;
+/// Below this drop rate, nothing is kept against dropouts. A round without a drop halves the rate.
+const MIN_DROP_RATE: f64 = 0.002;
+/// Work that the ingress can repeat within this time is not worth keeping on disk.
+const MIN_KEPT_SECONDS: f64 = 10.0;
+/// Passes wait this long for a blockage to end before they work around it.
+const BLOCKED_DELAY: Duration = Duration::from_millis(200);
+const LAST_RESORT_DELAY: Duration = Duration::from_millis(1250);
+
+#[derive(Default)]
+pub(super) struct Snapshot {
+    pub passes: Vec<PassStatus>,
+    pub segments: Vec<SegmentStatus>,
+    /// The rows of the owned slices, and of those among them whose base has not arrived.
+    pub row_count: usize,
+    pub baseless_row_count: usize,
+    /// The input bytes that no row has taken yet.
+    pub remaining_bytes: u64,
+    /// This round's drops over the updates received in it.
+    pub drop_rate: f64,
+    /// The sites that hold credit and are not stalled. One that sends only masked lanes counts in proportion.
+    pub sender_count: f64,
+    pub first_undecided_group: Option<u32>,
+    pub is_disk_keeping_up: bool,
+    /// The spool has space for inputs, and its disk keeps up.
+    pub can_spool: bool,
+    /// The sites that the leader tells to connect, from the first needed one on.
+    pub horizon: Option<RangeInclusive<SiteId>>,
+}
+
+pub(super) struct PassStatus {
+    pub group_index: u32,
+    /// Indexes into `Snapshot::segments`.
+    pub segments: Range<usize>,
+    pub unstarted_row_count: usize,
+    pub unwritten_row_count: usize,
+    pub is_runnable: bool,
+    pub is_barrier: bool,
+    pub is_rebasing: bool,
+    /// All its sites are among those that should be connected.
+    pub is_in_horizon: bool,
+}
+
+pub(super) struct SegmentStatus {
+    pub site_count: usize,
+    /// The sites whose next block is not spooled.
+    pub sender_count: usize,
+    pub missing_row_count: usize,
+    /// The slice of the first missing row.
+    pub next_slice: Option<SliceIndex>,
+    /// The summarized rows that the sum has yet to take.
+    pub lead_row_count: usize,
+    pub has_rows_in_flight: bool,
+    /// No other site of its group can offer.
+    pub is_decided: bool,
+    /// Each site's next block can be had.
+    pub is_available: bool,
+    /// A site holds credit and has been silent for much longer than usual.
+    pub is_stalled: bool,
+    pub can_summarize: bool,
+    /// What a rebase needs again.
+    pub masked_fraction: f64,
+}
+
+/// What the disk keeps of a segment's rows.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Retention {
+    pub keeps_inputs: bool,
+    /// Rows that go straight into a sum are summarized too, in case the upstream changes.
+    pub keeps_summaries: bool,
+    /// A row is summarized even if all its inputs are spooled.
+    pub prefers_summaries: bool,
+    /// Its rows leave the memory instead of waiting for the sum.
+    pub is_evicting: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct SegmentGrant {
+    pub index: usize,
+    /// It collects rows that the sum cannot take yet.
+    pub runs_ahead: bool,
+    /// It asks the sites for spooled blocks where they answer sooner than the disk.
+    pub may_resend: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Grants {
+    /// The segments that may collect rows, in the order in which they get memory.
+    pub segments: Vec<SegmentGrant>,
+    /// One for each segment.
+    pub retentions: Vec<Retention>,
+    /// How many leading passes may rebase their summaries.
+    pub rebasing_pass_count: usize,
+    /// The idle segments, and how many of their sites may send into the spool.
+    pub prefetched_segments: Vec<usize>,
+    pub prefetch_site_count: usize,
+}
+
+/// The scheduler's view of one pass.
+struct Assessment {
+    /// For how long its sum has been unable to advance.
+    blocked_time: Option<Duration>,
+    /// It would otherwise finish after all other work.
+    is_urgent: bool,
+    /// At least one drop is expected before it, which would discard its sum.
+    is_provisional: bool,
+    /// A site other than a segment's own may still drop out.
+    is_at_risk: bool,
+    missing_row_count: usize,
+}
+
+/// How a segment gets credit, in order of precedence.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Mode {
+    Following,
+    Ahead,
+    /// Ahead, on bandwidth that nothing else uses, because most of the rows will be resent.
+    LastResort,
+    Waiting,
+}
+
+pub(super) struct CreditScheduler {
+    pub meter: RateMeter,
+    /// How many sites the last grants let send rows or masked lanes.
+    pub granted_count: f64,
+    spool_policy: SpoolPolicy,
+    is_long_round: bool,
+    /// By group.
+    blocked_since: BTreeMap<u32, Duration>,
+}
+
+impl CreditScheduler {
+    pub fn new(spool_policy: SpoolPolicy, rates: Rates, now: Duration) -> Self {
+        let meter = RateMeter::new(rates, now);
+        Self { meter, granted_count: 0.0, spool_policy, is_long_round: false, blocked_since: BTreeMap::new() }
+    }
+
+    /// Returns the rates with which the next round starts.
+    pub fn get_next_rates(&self, snapshot: &Snapshot) -> Rates {
+        let rates = self.meter.rates;
+        let decay = if self.is_long_round { 0.5 } else { 1.0 };
+        Rates { drop_rate: snapshot.drop_rate.max(decay * rates.drop_rate), ..rates }
+    }
+
+    pub fn compute_grants(&mut self, snapshot: &Snapshot, now: Duration) -> Grants {
+        let capacity = self.meter.rates.capacity;
+        self.is_long_round |= capacity > 0.0 && snapshot.remaining_bytes as f64 > MIN_KEPT_SECONDS * capacity;
+        let assessments = self.assess_passes(snapshot, now);
+        let masked_sum: f64 = snapshot.segments.iter().map(|segment| segment.masked_fraction).sum();
+        let is_rebase_cheap = masked_sum < CHEAP_ROUND_FRACTION * snapshot.segments.len() as f64;
+        let mut passes: Vec<_> = snapshot.passes.iter().zip(&assessments).collect();
+        let may_rebase = |(status, pass): &&(&PassStatus, &Assessment)| status.is_in_horizon && !pass.is_provisional;
+        let mut grants =
+            Grants { rebasing_pass_count: passes.iter().take_while(may_rebase).count(), ..Grants::default() };
+        let mut modes = Vec::new();
+        self.granted_count = 0.0;
+        for &(status, pass) in &passes {
+            for segment in &snapshot.segments[status.segments.clone()] {
+                let mode = choose_mode(snapshot, status, pass, segment, is_rebase_cheap);
+                modes.push(if segment.is_available && segment.missing_row_count > 0 { mode } else { Mode::Waiting });
+                grants.retentions.push(self.choose_retention(snapshot, status, pass, segment, mode));
+                self.granted_count +=
+                    f64::from(status.is_rebasing) * segment.site_count as f64 * segment.masked_fraction;
+            }
+        }
+
+        passes.sort_by_key(|(_, pass)| Reverse(if pass.is_urgent { pass.missing_row_count } else { 0 }));
+        let sender_limit = self.meter.get_sender_limit();
+        let mut is_idle: Vec<bool> = snapshot.segments.iter().map(|segment| segment.missing_row_count > 0).collect();
+        // Everything else may be waiting for this segment.
+        let first_index = modes.iter().position(|&mode| mode != Mode::Waiting);
+        for tier in [&[Mode::Following, Mode::Ahead][..], &[Mode::LastResort]] {
+            for &(status, pass) in &passes {
+                let is_admitted = pass.is_urgent
+                    || self.granted_count < sender_limit
+                    || first_index.is_some_and(|index| status.segments.contains(&index));
+                for index in status.segments.clone().filter(|&index| tier.contains(&modes[index])) {
+                    let (segment, runs_ahead) = (&snapshot.segments[index], modes[index] != Mode::Following);
+                    if is_admitted || segment.sender_count == 0 {
+                        let is_moving = runs_ahead || segment.lead_row_count == 0 || segment.has_rows_in_flight;
+                        let may_resend = is_admitted && !snapshot.is_disk_keeping_up;
+                        let sender_count = if may_resend { segment.site_count } else { segment.sender_count };
+                        let sender_count = if is_moving && !segment.is_stalled { sender_count } else { 0 };
+                        self.granted_count += sender_count as f64;
+                        is_idle[index] = 2 * sender_count <= segment.site_count;
+                        grants.segments.push(SegmentGrant { index, runs_ahead, may_resend });
+                    }
+                }
+            }
+        }
+        // Summaries make better use of a slow disk, unless their masks are large.
+        let is_prefetch_useful = (self.is_long_round || assessments.iter().any(|pass| pass.has_waited(BLOCKED_DELAY)))
+            && (snapshot.is_disk_keeping_up || !is_rebase_cheap);
+        if is_prefetch_useful || self.spool_policy == SpoolPolicy::All {
+            grants.prefetched_segments = (0..is_idle.len()).filter(|&index| is_idle[index]).collect();
+            grants.prefetch_site_count = (sender_limit - self.granted_count).ceil() as usize;
+        }
+        grants
+    }
+
+    fn assess_passes(&mut self, snapshot: &Snapshot, now: Duration) -> Vec<Assessment> {
+        // The ingress receives as many blocks as there are senders in the time that a pass needs for one row.
+        let urgent_row_count =
+            URGENT_TIME_FRACTION * count_missing_blocks(&snapshot.segments) / self.meter.get_sender_limit();
+        // The rows that the previous pass cannot supply for now.
+        let mut withheld_row_count = snapshot.baseless_row_count;
+        let mut preceding_update_count = 0.0;
+        let previous_times = std::mem::take(&mut self.blocked_since);
+        let assess_pass = |pass: &PassStatus| {
+            let segments = &snapshot.segments[pass.segments.clone()];
+            let is_provisional = snapshot.drop_rate * preceding_update_count >= 1.0;
+            let is_obstacle = |segment: &SegmentStatus| {
+                segment.is_stalled
+                    || (segment.missing_row_count > 0 && !segment.is_available)
+                    || (segment.lead_row_count > 0 && is_provisional)
+            };
+            let is_blocked = pass.unstarted_row_count > 0
+                && (!pass.is_runnable
+                    || pass.unstarted_row_count <= withheld_row_count
+                    || segments.iter().any(is_obstacle));
+            let blocked_since = is_blocked.then(|| previous_times.get(&pass.group_index).copied().unwrap_or(now));
+            self.blocked_since
+                .extend(blocked_since.filter(|_| pass.is_in_horizon).map(|time| (pass.group_index, time)));
+            withheld_row_count = match pass.unstarted_row_count {
+                1.. if pass.is_barrier => snapshot.row_count,
+                row_count => usize::from(is_blocked) * row_count,
+            };
+            let missing_row_count = segments.iter().map(|segment| segment.missing_row_count).max().unwrap_or(0);
+            let is_at_risk = preceding_update_count > 0.0 || segments.len() > 2 || snapshot.drop_rate > 0.0;
+            preceding_update_count += count_missing_blocks(segments) / snapshot.row_count as f64;
+            let (blocked_time, is_urgent) =
+                (blocked_since.map(|time| now - time), missing_row_count as f64 >= urgent_row_count);
+            Assessment { blocked_time, is_urgent, is_provisional, is_at_risk, missing_row_count }
+        };
+        let mut assessments: Vec<Assessment> = snapshot.passes.iter().map(assess_pass).collect();
+        // An urgent pass cannot overtake its upstream, which is therefore urgent too until it is a slice ahead.
+        let mut urgent_slice = None;
+        for (status, pass) in snapshot.passes.iter().zip(&mut assessments).rev() {
+            let slices = || snapshot.segments[status.segments.clone()].iter().filter_map(|segment| segment.next_slice);
+            pass.is_urgent |= slices().any(|slice| Some(slice) <= urgent_slice);
+            urgent_slice = urgent_slice.max(slices().min().filter(|_| pass.is_urgent));
+        }
+        assessments
+    }
+
+    fn choose_retention(
+        &self,
+        snapshot: &Snapshot,
+        status: &PassStatus,
+        pass: &Assessment,
+        segment: &SegmentStatus,
+        mode: Mode,
+    ) -> Retention {
+        let drop_rate = snapshot.drop_rate.max(self.meter.rates.drop_rate);
+        let expects_drops = self.is_long_round && drop_rate >= MIN_DROP_RATE;
+        let expects_offers =
+            self.is_long_round && snapshot.first_undecided_group.is_some_and(|index| index <= status.group_index);
+        // A dropout makes the rest of its segment resend half of their updates, on average.
+        let resend_fraction = drop_rate * segment.site_count as f64 / 2.0 + segment.masked_fraction;
+        // An urgent pass has no time for a resend.
+        let is_spool_worthwhile = (expects_drops && pass.is_urgent)
+            || ((expects_drops || expects_offers) && resend_fraction >= SPOOLED_RESEND_FRACTION);
+        let runs_ahead = matches!(mode, Mode::Ahead | Mode::LastResort);
+        Retention {
+            keeps_inputs: is_spool_worthwhile || self.spool_policy == SpoolPolicy::All,
+            keeps_summaries: ((expects_drops && pass.is_at_risk) || expects_offers) && segment.masked_fraction < 1.0,
+            prefers_summaries: runs_ahead || is_summary_better(segment),
+            is_evicting: runs_ahead || (segment.can_summarize && pass.has_waited(BLOCKED_DELAY)),
+        }
+    }
+}
+
+impl Assessment {
+    fn has_waited(&self, delay: Duration) -> bool {
+        self.blocked_time.is_some_and(|time| time >= delay)
+    }
+}
+
+fn choose_mode(
+    snapshot: &Snapshot,
+    status: &PassStatus,
+    pass: &Assessment,
+    segment: &SegmentStatus,
+    is_rebase_cheap: bool,
+) -> Mode {
+    let can_run_ahead = segment.can_summarize
+        && (segment.is_decided || status.is_runnable)
+        && (is_summary_better(segment) || !snapshot.can_spool);
+    let is_following_useless = pass.is_provisional || pass.has_waited(BLOCKED_DELAY);
+    match pass.blocked_time {
+        _ if can_run_ahead && (has_long_lead(segment) || (is_rebase_cheap && is_following_useless)) => Mode::Ahead,
+        None => Mode::Following,
+        Some(time) if can_run_ahead && time >= LAST_RESORT_DELAY => Mode::LastResort,
+        Some(_) => Mode::Waiting,
+    }
+}
+
+fn count_missing_blocks(segments: &[SegmentStatus]) -> f64 {
+    segments.iter().map(|segment| segment.site_count * segment.missing_row_count).sum::<usize>() as f64
+}
+
+fn is_summary_better(segment: &SegmentStatus) -> bool {
+    segment.masked_fraction < CHEAP_MASKED_FRACTION
+}
+
+/// Returns whether waiting for the sum to catch up would lose more time than rebasing the remaining rows.
+fn has_long_lead(segment: &SegmentStatus) -> bool {
+    let SegmentStatus { lead_row_count, missing_row_count, masked_fraction, .. } = *segment;
+    lead_row_count as f64 * (1.0 - masked_fraction) > missing_row_count as f64 * masked_fraction
+}

@@ -1,0 +1,280 @@
+//! The sums of all owned slices: routes the results of jobs and disk operations to their rows, and recovers from failures.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use super::action::{Action, SpoolFile, TaskId};
+use super::job::{BadInput, Detail, Origin, SumOutcome, Totals};
+use super::memory::Reservation;
+use super::slice::{Failure, SliceFold, Task};
+use super::{Context, Slices};
+use crate::chain::SumKey;
+use crate::digest::{Digest, SliceChecksum};
+use crate::geometry::get_length;
+use crate::ids::{SiteId, SliceIndex};
+
+/// A write waits for this many rows or for the next tick, because most of its cost is per call.
+const MIN_WRITE_BLOCK_COUNT: usize = 8;
+/// It keeps a failing disk from causing a stream of resends.
+const DISK_ERROR_BACKOFF: Duration = Duration::from_millis(500);
+
+pub(super) struct Sums<B> {
+    pub slices: Slices<B>,
+    /// The rows whose next step lacks memory.
+    pub blocked_rows: VecDeque<(TaskId, u32)>,
+    /// Rows that were started or summarized are missing again, or rows in memory are no longer needed.
+    pub is_rewind_due: bool,
+    /// No row starts before this time.
+    pub resume_at: Duration,
+    pub has_disk_failed: bool,
+    /// The (slice, group) pairs of the tasks with complete rows that no write has taken.
+    unflushed_tasks: BTreeSet<(SliceIndex, u32)>,
+}
+
+impl<B: Clone> Sums<B> {
+    pub fn new() -> Self {
+        Self {
+            slices: Slices::new(),
+            blocked_rows: VecDeque::new(),
+            is_rewind_due: false,
+            resume_at: Duration::ZERO,
+            has_disk_failed: false,
+            unflushed_tasks: BTreeSet::new(),
+        }
+    }
+
+    pub fn assign_slices(&mut self, context: &mut Context<B>, slices: &[SliceIndex]) {
+        let mut previous = std::mem::take(&mut self.slices);
+        let create_fold = |slice| SliceFold::new(slice, context.geometry.get_block_count(slice));
+        self.slices = slices
+            .iter()
+            .map(|&slice| (slice, previous.remove(&slice).unwrap_or_else(|| create_fold(slice))))
+            .collect();
+        previous.values_mut().for_each(|fold| _ = fold.discard_tasks(context, |_| true));
+    }
+
+    /// Brings the tasks in line with the chain and the local store.
+    pub fn reconcile_tasks(&mut self, context: &mut Context<B>) {
+        self.slices.values_mut().for_each(|fold| fold.sealed_groups.clear());
+        for key in context.sealed.keys() {
+            if let (Some(fold), Some(pass)) =
+                (self.slices.get_mut(&key.slice), context.chain.find_pass_by_name(&key.name))
+            {
+                fold.sealed_groups.insert(pass.group_index);
+            }
+        }
+        for (&slice, fold) in &mut self.slices {
+            fold.discard_tasks(context, |_| false);
+            let chain = &context.chain;
+            let followers =
+                fold.tasks.keys().chain(&fold.sealed_groups).filter_map(|&index| chain.find_next_group(index));
+            let groups = chain.passes.first().map(|pass| pass.group_index).into_iter().chain(followers);
+            context.ready_tasks.extend(groups.map(|group_index| (group_index, slice)));
+        }
+        self.is_rewind_due = true;
+    }
+
+    pub fn find_task(&mut self, id: TaskId) -> Option<&mut Task<B>> {
+        self.slices.get_mut(&id.key.slice)?.find_task(id)
+    }
+
+    /// Starts the row's next step, or writes the row if it is complete.
+    pub fn advance_row(&mut self, context: &mut Context<B>, id: TaskId, block: u32) {
+        let row = self.find_task(id).expect("the task is current").get_row(block);
+        if row.get_output().is_some() {
+            row.permits.clear();
+            context.ready_tasks.extend(context.chain.find_next_group(id.group_index).map(|next| (next, id.key.slice)));
+            self.start_write(context, id);
+        } else if !row.start_step(context) {
+            self.blocked_rows.push_back((id, block));
+        }
+    }
+
+    pub fn resume_blocked_rows(&mut self, context: &mut Context<B>) {
+        while let Some(&(id, block)) = self.blocked_rows.front()
+            && self.find_task(id).is_none_or(|task| task.get_row(block).start_step(context))
+        {
+            self.blocked_rows.pop_front();
+        }
+    }
+
+    fn start_write(&mut self, context: &mut Context<B>, id: TaskId) {
+        if self.find_task(id).is_some_and(|task| task.start_write(context, MIN_WRITE_BLOCK_COUNT)) {
+            self.unflushed_tasks.insert((id.key.slice, id.group_index));
+        }
+    }
+
+    pub fn flush_writes(&mut self, context: &mut Context<B>) {
+        for (slice, group_index) in std::mem::take(&mut self.unflushed_tasks) {
+            if let Some(task) = self.slices.get_mut(&slice).and_then(|fold| fold.tasks.get_mut(&group_index)) {
+                task.start_write(context, 1);
+            }
+        }
+    }
+
+    pub fn handle_upstream_read(&mut self, context: &mut Context<B>, id: TaskId, block: u32, buffer: Option<B>) {
+        context.disk_reservations.remove(&(id.attempt, Some(block)));
+        let Some(task) = self.find_task(id) else { return };
+        let Some(buffer) = buffer else { return self.restart_task(context, id, Failure::Upstream) };
+        task.get_row(block).set_totals(Totals::Upstream(buffer));
+        self.advance_row(context, id, block);
+    }
+
+    pub fn handle_summary_read(
+        &mut self,
+        context: &mut Context<B>,
+        (id, block): (TaskId, u32),
+        summary: Option<(Vec<B>, SliceChecksum)>,
+        reservation: Reservation,
+    ) {
+        let Some(task) = self.find_task(id) else { return };
+        let Some((summary, checksum)) = summary else { return self.restart_task(context, id, Failure::Summary) };
+        context.actions.push(task.get_row(block).handle_summary(summary, checksum, reservation));
+    }
+
+    pub fn handle_lanes(
+        &mut self,
+        context: &mut Context<B>,
+        (id, block): (TaskId, u32),
+        site: SiteId,
+        lanes: Vec<u8>,
+        checksum: SliceChecksum,
+    ) {
+        let Some(task) = self.find_task(id) else { return };
+        task.record_input(site, checksum, Origin::Resend);
+        match task.get_row(block).handle_lanes(site, lanes, checksum) {
+            Ok(job) => context.actions.extend(job),
+            Err(failure) => self.restart_task(context, id, failure),
+        }
+    }
+
+    /// Returns a site of the job's segment, and the fraction of its bytes that a rebase needs again.
+    pub fn handle_outcome(
+        &mut self,
+        context: &mut Context<B>,
+        (id, block): (TaskId, u32),
+        result: Result<SumOutcome<B>, BadInput>,
+    ) -> Option<(SiteId, f64)> {
+        let task = self.find_task(id)?;
+        let SumOutcome { buffer, upstream_checksum, detail } = match result {
+            Ok(SumOutcome { detail: Detail::LanesAdded { is_valid: false }, .. }) | Err(_) => {
+                self.restart_task(context, id, result.err().map_or(Failure::Summary, Failure::Input));
+                return None;
+            }
+            Ok(outcome) => outcome,
+        };
+        task.upstream_checksum.add(upstream_checksum);
+        let row = task.get_row(block);
+        row.set_totals(Totals::Running(buffer));
+        let sample = match detail {
+            Detail::Added { first_site, masked_fraction } => Some((first_site, masked_fraction)),
+            Detail::Rebased { mask, check } => {
+                let lanes = context.geometry.get_block_lanes(id.key.slice, block);
+                let packed_bytes = mask.count_packed_bytes(&context.geometry, lanes.clone());
+                let masked_fraction = packed_bytes as f64 / get_length(&context.geometry.get_input_range(lanes)) as f64;
+                Some((row.handle_mask(mask, packed_bytes, check).first_site, masked_fraction))
+            }
+            Detail::LanesAdded { .. } | Detail::Divided => None,
+        };
+        self.advance_row(context, id, block);
+        sample
+    }
+
+    pub fn handle_written(&mut self, context: &mut Context<B>, id: TaskId, is_written: bool) {
+        context.disk_reservations.remove(&(id.attempt, None));
+        let Some(task) = self.find_task(id) else { return };
+        if !is_written {
+            return self.restart_task(context, id, Failure::Disk);
+        }
+        task.finish_write();
+        self.start_write(context, id);
+        self.seal_task(context, id.key.slice, id.group_index);
+    }
+
+    fn seal_task(&mut self, context: &mut Context<B>, slice: SliceIndex, group_index: u32) {
+        let fold = self.slices.get_mut(&slice).expect("the slice is owned");
+        if let Err(failure) = fold.seal_task(context, group_index) {
+            let id = fold.tasks[&group_index].id;
+            self.restart_task(context, id, failure);
+        }
+    }
+
+    pub fn handle_sealed(&mut self, context: &mut Context<B>, id: TaskId, digest: Option<Digest>) {
+        match (self.find_task(id).is_some(), digest) {
+            (true, Some(digest)) => {
+                context.sealed.insert(id.key, digest);
+                let fold = self.slices.get_mut(&id.key.slice).expect("the task's slice is owned");
+                fold.tasks.remove(&id.group_index);
+                fold.sealed_groups.insert(id.group_index);
+                if let Some(next) = context.chain.find_next_group(id.group_index) {
+                    self.seal_task(context, id.key.slice, next);
+                }
+            }
+            (true, None) => self.restart_task(context, id, Failure::Disk),
+            (false, Some(digest)) => self.add_sum(context, id.key, digest),
+            (false, None) => {}
+        }
+    }
+
+    /// Records a sum that no current task has sealed.
+    pub fn add_sum(&mut self, context: &mut Context<B>, key: SumKey, digest: Digest) {
+        if !context.chain.is_live(&key.name) {
+            return;
+        }
+        context.sealed.insert(key, digest);
+        if context.chain.base == Some(key.name) {
+            context.ready_tasks.extend(context.chain.passes.first().map(|pass| (pass.group_index, key.slice)));
+        } else if self.slices.contains_key(&key.slice) {
+            self.reconcile_tasks(context);
+        }
+    }
+
+    /// Discards the task with its unsealed descendants, which may have consumed its output, and removes the cause.
+    fn restart_task(&mut self, context: &mut Context<B>, id: TaskId, failure: Failure) {
+        let (slice, fold) = (id.key.slice, self.slices.get_mut(&id.key.slice).expect("the task's slice is owned"));
+        fold.discard_tasks(context, |task| task.id == id);
+        context.ready_tasks.insert((id.group_index, slice));
+        self.is_rewind_due = true;
+        match failure {
+            Failure::Input(input) => reject_input(context, input),
+            Failure::Summary => {
+                let segments = context.chain.get_segments(id.group_index);
+                segments.iter().for_each(|segment| context.spool.disable_file(SpoolFile::Summaries(segment.id)));
+            }
+            Failure::Upstream => match fold.find_upstream_task(&context.chain, id.group_index).map(|task| task.id) {
+                Some(upstream) => self.restart_task(context, upstream, Failure::Disk),
+                None => self.reject_upstream(context, id),
+            },
+            Failure::Disk => {
+                // The disk may be full, so the spool goes first.
+                context.spool.shrink_files(0);
+                (self.has_disk_failed, self.resume_at) = (true, context.now + DISK_ERROR_BACKOFF);
+            }
+        }
+    }
+
+    /// The sealed upstream is computed again or, if it is the base, copied again. A checkpoint is verified first,
+    /// because only the read may have failed and the log may count on this copy.
+    fn reject_upstream(&mut self, context: &mut Context<B>, id: TaskId) {
+        let name = context.chain.find_pass(id.group_index).and_then(|pass| pass.upstream).expect("it read an upstream");
+        let key = SumKey { name, slice: id.key.slice };
+        if context.chain.find_pass_by_name(&name).is_none_or(|pass| pass.group.is_checkpoint) {
+            context.actions.push(Action::VerifySum(key));
+            self.resume_at = context.now + DISK_ERROR_BACKOFF;
+        } else {
+            context.sealed.remove(&key);
+            context.actions.push(Action::DiscardSum(key));
+            self.reconcile_tasks(context);
+        }
+    }
+}
+
+/// Blames the site only for bytes that never touched the local disk. The caller rewinds the intake.
+pub(super) fn reject_input<B>(context: &mut Context<B>, BadInput { site, cause, is_spooled }: BadInput) {
+    let Some(segment) = context.chain.find_segment(site) else { return };
+    context.spool.disable_file(SpoolFile::Inputs(site));
+    if !is_spooled {
+        context.spool.disable_file(SpoolFile::Summaries(segment.id));
+        context.sites.states.get_mut(&site).expect("a segment's site is pending").fault = Some(cause);
+    }
+}

@@ -1,0 +1,117 @@
+//! One lane's summary, on bit patterns and without branches. It is generic so that tests can exhaust a small format.
+
+/// A binary floating-point format of at most 32 bits.
+pub(super) trait Format {
+    const EXPONENT_BITS: u32;
+    const FRACTION_BITS: u32;
+    /// The overshoot is rounded up to a multiple of 2 to this power, and then fits in `OVERSHOOT_BITS`.
+    const OVERSHOOT_SHIFT: u32;
+
+    const FRACTION_MASK: u32 = (1 << Self::FRACTION_BITS) - 1;
+    const SIGN_MASK: u32 = 1 << (Self::EXPONENT_BITS + Self::FRACTION_BITS);
+    /// The exponent of infinity, which no sum has. It marks a lane whose terms are all zero.
+    const UNCHANGED_EXPONENT: u32 = (1 << Self::EXPONENT_BITS) - 1;
+    /// The fraction in the middle of a binade.
+    const ANCHOR_FRACTION: u32 = 1 << (Self::FRACTION_BITS - 1);
+
+    /// Rounds to nearest, ties to even.
+    fn add_values(left: u32, right: u32) -> u32;
+}
+
+pub(super) struct Float32;
+
+impl Format for Float32 {
+    const EXPONENT_BITS: u32 = 8;
+    const FRACTION_BITS: u32 = 23;
+    const OVERSHOOT_SHIFT: u32 = 15;
+
+    #[inline(always)]
+    fn add_values(left: u32, right: u32) -> u32 {
+        (f32::from_bits(left) + f32::from_bits(right)).to_bits()
+    }
+}
+
+const OVERSHOOT_BITS: u32 = 7;
+const MAX_OVERSHOOT: u32 = (1 << OVERSHOOT_BITS) - 1;
+const INCREMENT_SHIFT: u32 = OVERSHOOT_BITS + 2;
+/// The exponent of subnormals. It marks a lane that cannot be rebased.
+const UNUSABLE_EXPONENT: u32 = 0;
+/// An odd accumulator's increments are within 1 ULP of an even one's, and a value on a binade's edge may have been
+/// rounded from outside it.
+const MARGIN_ULP_COUNT: u32 = 2;
+
+/// Two accumulators that start in the middle of one positive binade, 1 ULP apart.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct Trajectory {
+    pub even: u32,
+    pub odd: u32,
+    /// The extremes of `even` as unsigned integers, so a negative value shows in `maximum`.
+    pub minimum: u32,
+    pub maximum: u32,
+    /// Nonzero once a term was.
+    pub term_bits: u32,
+}
+
+/// From the top, `word` has the even accumulator's signed increment in ULPs (23 bits), the odd accumulator's final
+/// distance from it (2 bits), and how far the trajectory went beyond its two ends (7 bits).
+#[derive(Clone, Copy)]
+pub(super) struct LaneSummary {
+    pub word: u32,
+    pub exponent: u8,
+}
+
+#[inline(always)]
+fn get_exponent<F: Format>(bits: u32) -> u32 {
+    (bits & !F::SIGN_MASK) >> F::FRACTION_BITS
+}
+
+impl Trajectory {
+    #[inline(always)]
+    pub fn start<F: Format>(estimate: u32) -> Self {
+        let exponent = get_exponent::<F>(estimate).clamp(1, F::UNCHANGED_EXPONENT - 1);
+        let anchor = exponent << F::FRACTION_BITS | F::ANCHOR_FRACTION;
+        Self { even: anchor, odd: anchor | 1, minimum: anchor, maximum: anchor, term_bits: 0 }
+    }
+
+    #[inline(always)]
+    pub fn add_term<F: Format>(self, term: u32) -> Self {
+        let (even, odd) = (F::add_values(self.even, term), F::add_values(self.odd, term));
+        let term_bits = self.term_bits | term & !F::SIGN_MASK;
+        Self { even, odd, minimum: self.minimum.min(even), maximum: self.maximum.max(even), term_bits }
+    }
+
+    #[inline(always)]
+    pub fn summarize<F: Format>(self) -> LaneSummary {
+        let Self { even, odd, minimum, maximum, term_bits } = self;
+        let exponent = minimum.wrapping_sub(MARGIN_ULP_COUNT) >> F::FRACTION_BITS;
+        let anchor = exponent << F::FRACTION_BITS | F::ANCHOR_FRACTION;
+        let overshoot = maximum.wrapping_sub(even.max(anchor)).max(even.min(anchor).wrapping_sub(minimum));
+        let overshoot = overshoot.wrapping_add((1 << F::OVERSHOOT_SHIFT) - 1) >> F::OVERSHOOT_SHIFT;
+        let is_usable = (maximum.wrapping_add(MARGIN_ULP_COUNT) >> F::FRACTION_BITS == exponent)
+            & (exponent < F::UNCHANGED_EXPONENT)
+            & (overshoot <= MAX_OVERSHOOT);
+        let word = even.wrapping_sub(anchor) << INCREMENT_SHIFT | odd.wrapping_sub(even) << OVERSHOOT_BITS | overshoot;
+        let exponent = if is_usable { exponent } else { UNUSABLE_EXPONENT };
+        LaneSummary { word, exponent: if term_bits == 0 { F::UNCHANGED_EXPONENT } else { exponent } as u8 }
+    }
+}
+
+impl LaneSummary {
+    /// Returns the sum of `upstream`, which is not -0.0, and the terms, with whether that sum is the sequential one.
+    #[inline(always)]
+    pub fn rebase<F: Format>(self, upstream: u32) -> (u32, bool) {
+        let (word, exponent) = (self.word, u32::from(self.exponent));
+        let even_increment = word as i32 >> INCREMENT_SHIFT;
+        let odd_correction = ((word >> OVERSHOOT_BITS & 3) as i32).wrapping_sub(1);
+        let increment = even_increment.wrapping_add(if upstream & 1 == 1 { odd_correction } else { 0 });
+        // The bits hold a magnitude, which falls when a negative value rises.
+        let orient = |ulp_count: i32| if upstream & F::SIGN_MASK == 0 { ulp_count } else { ulp_count.wrapping_neg() };
+        let margin = ((word & MAX_OVERSHOOT) << F::OVERSHOOT_SHIFT).wrapping_add(MARGIN_ULP_COUNT) as i32;
+        let start = (upstream & F::FRACTION_MASK) as i32;
+        let end = start.wrapping_add(orient(even_increment));
+        let is_inside = (start.min(end) >= margin) & (start.max(end).wrapping_add(margin) <= F::FRACTION_MASK as i32);
+        let is_same_binade = (exponent != UNUSABLE_EXPONENT) & (exponent == get_exponent::<F>(upstream));
+        let is_exact = (is_same_binade & is_inside) | (exponent == F::UNCHANGED_EXPONENT);
+        (upstream.wrapping_add_signed(orient(increment)), is_exact)
+    }
+}
