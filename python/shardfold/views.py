@@ -99,6 +99,7 @@ class NodeStatus(TypedDict):
     name: str
     role: Literal["coordinator", "aggregator"]
     state: Literal["up", "down", "unknown", "disk_failing", "catching_up", "draining", "drained"]
+    version: str | None
     public_address: str
     failure_domain: str
     slice_count: int

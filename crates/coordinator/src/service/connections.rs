@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use shardfold_core::identity::Identity;
+use shardfold_core::ids::NodeName;
+use shardfold_core::protocol::hello::Hello;
 use tokio_util::sync::CancellationToken;
 
 /// Handshakes and enrollments, which anyone who can reach the port may start.
@@ -32,6 +34,8 @@ struct Pools {
 pub struct ConnectionTable {
     pools: Arc<Mutex<Pools>>,
     descriptor_limit: usize,
+    /// The last hello of each node.
+    hellos: Arc<Mutex<HashMap<Identity, Hello>>>,
 }
 
 /// Counts a connection in one pool until it is dropped.
@@ -50,7 +54,24 @@ impl ConnectionTable {
     /// Sites and unauthenticated peers together get at most 7/8 of `descriptor_limit`. The rest is for the cluster's
     /// own nodes, operators and files.
     pub fn new(descriptor_limit: usize) -> Self {
-        Self { pools: Arc::default(), descriptor_limit }
+        Self { pools: Arc::default(), descriptor_limit, hellos: Arc::default() }
+    }
+
+    pub fn record_hello(&self, node: &Identity, hello: &Hello) {
+        let mut hellos = self.hellos.lock();
+        if hellos.get(node) != Some(hello) {
+            hellos.insert(node.clone(), hello.clone());
+        }
+    }
+
+    /// Returns the hellos of the connected nodes.
+    pub fn collect_node_hellos(&self) -> BTreeMap<NodeName, Hello> {
+        let hellos = self.hellos.lock().clone().into_iter().filter(|(node, _)| self.is_connected(node.clone()));
+        let key_by_name = |(node, hello)| match node {
+            Identity::Coordinator(name) | Identity::Aggregator(name) => Some((name, hello)),
+            _ => None,
+        };
+        hellos.filter_map(key_by_name).collect()
     }
 
     pub fn is_connected(&self, identity: Identity) -> bool {

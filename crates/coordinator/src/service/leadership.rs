@@ -306,8 +306,9 @@ impl Leadership {
             loop {
                 sleep(MEMBERSHIP_INTERVAL).await;
                 let states = self.replica.get_coordinator_states(&self.raft);
-                let update = |Decisions { leader, .. }: &mut Decisions, _: &ClusterState, _| {
+                let update = |Decisions { leader, .. }: &mut Decisions, state: &ClusterState, _| {
                     leader.set_coordinator_states(states);
+                    leader.set_node_hellos(state, connections.collect_node_hellos());
                     leader
                         .set_connected_aggregators(|name| connections.is_connected(Identity::Aggregator(name.clone())));
                 };

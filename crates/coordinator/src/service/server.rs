@@ -8,7 +8,7 @@ use serde_bytes::ByteBuf;
 use shardfold_core::error::{Error, ErrorCode};
 use shardfold_core::identity::Identity;
 use shardfold_core::protocol::control::{LONG_POLL_MS, Request, Response};
-use shardfold_transport::{Connection, MAX_CONTROL_MESSAGE_BYTES, TlsContext};
+use shardfold_transport::{Connection, FrameReader, MAX_CONTROL_MESSAGE_BYTES, TlsContext};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -104,7 +104,12 @@ async fn serve_requests(
             request => {
                 let request = request?;
                 service.metrics.requests.inc();
-                service.handle_remote_request(identity.as_ref(), &request, poll_ms, &mut relay_client).await
+                match check_hello(service, identity.as_ref(), &reader) {
+                    Ok(()) => {
+                        service.handle_remote_request(identity.as_ref(), &request, poll_ms, &mut relay_client).await
+                    }
+                    Err(error) => Response::Error(error),
+                }
             }
         };
         let announced_ms = std::mem::replace(&mut poll_ms, service.choose_poll_ms(identity.as_ref()));
@@ -120,11 +125,22 @@ async fn serve_requests(
 }
 
 async fn serve_peer(connection: Connection, service: &Service, mut session: PeerSession) -> io::Result<()> {
+    let identity = connection.get_peer_identity().cloned();
     let (mut reader, mut writer) = connection.split();
     loop {
         let request: ByteBuf = timeout(REQUEST_TIMEOUT, reader.read_message(MAX_CONTROL_MESSAGE_BYTES)).await??;
+        check_hello(service, identity.as_ref(), &reader).map_err(io::Error::other)?;
         // Boxed, so that the tasks of site connections do not reserve the memory of this future.
         let response = Box::pin(session.handle_frame(service, &request)).await;
         timeout(RESPONSE_TIMEOUT, writer.send_message(&ByteBuf::from(response))).await??;
     }
+}
+
+/// Records a node's release, and refuses one that is older than the cluster's feature version.
+fn check_hello(service: &Service, identity: Option<&Identity>, reader: &FrameReader) -> Result<(), Error> {
+    let Some((node, hello)) = identity.filter(|identity| identity.is_node()).zip(reader.get_peer_hello()) else {
+        return Ok(());
+    };
+    service.connections.record_hello(node, hello);
+    service.get_replica().storage.machine.read_state().check_node_version(hello.feature_version)
 }

@@ -9,7 +9,7 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder};
 use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard};
 use serde::{Deserialize, Serialize};
-use shardfold_core::cluster::{ClusterState, History};
+use shardfold_core::cluster::{ClusterState, FeatureVersion, History};
 use shardfold_core::ids::Version;
 use shardfold_core::protocol::metadata::Position;
 use tokio::sync::{Notify, watch};
@@ -56,6 +56,8 @@ impl StateMachine {
             bytes => {
                 let bytes = bytes?;
                 let applied: Applied = decode_record(&bytes)?;
+                let supported = applied.state.check_node_version(FeatureVersion::get_supported());
+                supported.map_err(|error| StorageError::Incompatible(error.message))?;
                 let snapshot = Snapshot { meta: applied.meta.clone(), snapshot: bytes.into() };
                 (applied, Some(snapshot))
             }

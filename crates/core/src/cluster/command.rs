@@ -111,6 +111,7 @@ pub enum Command {
         round: RoundId,
         reason: String,
     },
+    RaiseFeatureVersion(super::FeatureVersion),
     MoveSlices(Vec<SliceMove>),
     Resume(Resumption),
     ExtendDeadline {

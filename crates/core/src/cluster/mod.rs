@@ -7,6 +7,7 @@
 
 mod actions;
 mod command;
+mod feature_version;
 mod groups;
 mod history;
 mod lifecycle;
@@ -28,6 +29,7 @@ use std::sync::Arc;
 
 pub use self::groups::build_groups;
 pub use command::{Acceptance, Command, Outcome, SliceCopies, SliceMove};
+pub use feature_version::FeatureVersion;
 pub use history::{History, HistoryStore, MemoryHistory};
 use models::ModelChanges;
 pub use nodes::{Node, Registration, Shard};
@@ -74,6 +76,8 @@ pub struct ClusterState {
     /// The entry that opened the last round.
     #[serde(default)]
     pub(crate) round_opened_at: Version,
+    #[serde(default)]
+    pub(crate) feature_version: FeatureVersion,
     pub(crate) settings: ClusterSettings,
     pub(crate) schedule: Option<Schedule>,
     /// When the schedule last opened a round.
@@ -111,6 +115,7 @@ impl Default for ClusterState {
             models: ModelChanges::default(),
             round_opened_at: Version::default(),
             settings: ClusterSettings { site_timeout_ms: 0, keep_rounds: None },
+            feature_version: FeatureVersion::default(),
             schedule: None,
             scheduled_at_ms: None,
             sites: BTreeMap::new(),
@@ -171,6 +176,7 @@ impl ClusterState {
             Command::AddNode(spec) => self.add_node(spec)?,
             Command::DrainNode { node } => self.drain_node(&node)?,
             Command::RemoveNode { node } => self.remove_node(&node)?,
+            Command::RaiseFeatureVersion(raised) => self.feature_version = self.feature_version.max(raised),
             Command::MoveSlices(moves) => self.move_slices(moves),
             Command::ChangeRound { round, change } => self.change_round(round, change)?,
             Command::Offer { round, site, offer, base, waited_ms } => {

@@ -17,6 +17,7 @@ mod live;
 mod outages;
 mod placement;
 mod records;
+mod releases;
 mod replicas;
 mod requests;
 mod retention;
@@ -47,6 +48,7 @@ use crate::cluster::{ClusterState, Command, Round};
 use crate::identity::Identity;
 use crate::ids::{NodeName, RoundId, SiteId, UnixMillis, Version};
 use crate::protocol::control::{Response, RoundChange};
+use crate::protocol::hello::Hello;
 use crate::protocol::records::Inclusion;
 use crate::protocol::view::{Explanation, NodeState, RoundState};
 
@@ -101,6 +103,7 @@ pub enum ProposalId {
     Extend,
     Resume,
     Expire,
+    RaiseFeatureVersion,
     Evict,
 }
 
@@ -132,6 +135,7 @@ pub struct Leader {
     download_order: DownloadOrder,
     explanations: BTreeMap<RoundId, Explanation>,
     coordinator_states: BTreeMap<NodeName, NodeState>,
+    node_hellos: BTreeMap<NodeName, Hello>,
     proposals_in_flight: BTreeSet<ProposalId>,
     proposals: Vec<(ProposalId, Command)>,
     changed_topics: BTreeSet<Topic>,
@@ -159,6 +163,7 @@ impl Leader {
             download_order: DownloadOrder::default(),
             explanations: BTreeMap::new(),
             coordinator_states: BTreeMap::new(),
+            node_hellos: BTreeMap::new(),
             proposals_in_flight: BTreeSet::new(),
             proposals: Vec::new(),
             changed_topics: BTreeSet::new(),

@@ -126,6 +126,10 @@ impl Leader {
             (Some(identity), _) => authorize_request(state, identity, request)
                 .and_then(|()| self.dispatch_request(state, identity, request, may_wait)),
         };
+        let result = match &result {
+            Ok(Step::Propose(command)) => state.check_feature_version(command).and(result),
+            _ => result,
+        };
         match result {
             Ok(Step::Propose(_)) if self.is_resuming() => {
                 wait_or_respond(may_wait, Topic::Reports, || Response::Error(build_resumption_error()))

@@ -66,6 +66,7 @@ fn describe_logged_node(node: &Node) -> NodeStatus {
         name: node.spec.name.clone(),
         role: node.spec.role,
         state: NodeState::Unknown,
+        version: None,
         public_address: node.spec.public_address.clone(),
         failure_domain: node.spec.failure_domain.clone(),
         slice_count: 0,
@@ -83,6 +84,7 @@ impl Leader {
     pub(super) fn list_nodes(&self, state: &ClusterState) -> Vec<NodeStatus> {
         let mut nodes = list_logged_nodes(state);
         for node in &mut nodes {
+            node.version = self.node_hellos.get(&node.name).map(|hello| hello.release.clone());
             if let Some(aggregator) = self.aggregators.find_index(&node.name).map(|index| &self.aggregators[index]) {
                 node.state = self.get_aggregator_state(state, aggregator);
                 node.resources.clone_from(&aggregator.resources);

@@ -179,6 +179,8 @@ pub struct NodeStatus {
     pub name: NodeName,
     pub role: NodeRole,
     pub state: NodeState,
+    /// The node's release, while it is connected to the leader.
+    pub version: Option<String>,
     pub public_address: String,
     pub failure_domain: String,
     pub slice_count: u32,

@@ -44,12 +44,12 @@ fn format_status(status: &ClusterStatus) -> String {
     }
     lines.extend(status.rounds_until_disk_full.map(|count| format!("Rounds until the disks are full: {count}")));
     lines.extend(status.warnings.iter().map(|warning| format!("Warning: {}", sanitize_text(warning))));
-    let headers = ["NODE", "STATE", "ADDRESS", "SLICES", "INGRESS", "MEMORY", "DISK AVAILABLE"];
+    let headers = ["NODE", "STATE", "VERSION", "ADDRESS", "SLICES", "INGRESS", "MEMORY", "DISK AVAILABLE"];
     lines.extend([String::new(), format_table(headers, status.nodes.iter().map(format_node))]);
     lines.join("\n")
 }
 
-fn format_node(node: &NodeStatus) -> [String; 7] {
+fn format_node(node: &NodeStatus) -> [String; 8] {
     let resources = node.resources.as_ref().filter(|_| node.state != NodeState::Down);
     let [ingress, memory, disk] = resources.map_or_else(Default::default, |resources| {
         [
@@ -59,5 +59,14 @@ fn format_node(node: &NodeStatus) -> [String; 7] {
         ]
     });
     let slices = if node.role == NodeRole::Aggregator { node.slice_count.to_string() } else { String::new() };
-    [node.name.clone(), format_variant(&node.state), node.public_address.clone(), slices, ingress, memory, disk]
+    [
+        node.name.clone(),
+        format_variant(&node.state),
+        node.version.clone().unwrap_or_default(),
+        node.public_address.clone(),
+        slices,
+        ingress,
+        memory,
+        disk,
+    ]
 }

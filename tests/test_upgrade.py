@@ -1,0 +1,42 @@
+"""A rolling upgrade under load. The failpoint `next-release` makes `site set` a new log entry."""
+
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event
+
+from tests.support.command import EXIT_REFUSED, FAILPOINTS_BINARY, wait_until
+
+
+def test_rolling_upgrade_drops_no_site_and_gates_new_entries(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, binary=FAILPOINTS_BINARY)
+    is_upgraded = Event()
+
+    def run_rounds():
+        while not is_upgraded.is_set():
+            round_number = cluster.open_round()
+            submits = workload.start_submits(cluster, round_number, max_rate=workload.get_rate(2))
+            workload.check_commit(cluster, round_number, submits)
+
+    def use_new_entry():
+        return cluster.run_command("site", "set", 1, max_weight=5000)
+
+    with ThreadPoolExecutor() as executor:
+        load = executor.submit(run_rounds)
+        try:
+            for index, node in enumerate(
+                cluster.list_nodes("coordinator") + cluster.list_nodes("aggregator")
+            ):
+                if index >= 3:
+                    assert use_new_entry().expect_error(EXIT_REFUSED)["error"] == "upgrade_required"
+                cluster.kill_nodes(node)
+                cluster.start_nodes(node, failpoints="next-release=return")
+                cluster.wait_until_healthy()
+        finally:
+            is_upgraded.set()
+        load.result()
+    wait_until(lambda: use_new_entry().exit_code == 0, "raised feature version")
+    versions = {node["version"] for node in cluster.get_status()["nodes"]}
+    assert len(versions) == 1 and None not in versions
+
+    cluster.kill_nodes("aggregator-0")
+    assert cluster.spawn_nodes(["aggregator-0"])[0].wait_for_exit().exit_code != 0
+    assert "upgrade it" in (cluster.directory / "nodes/aggregator-0/log").read_text()
