@@ -67,7 +67,7 @@ def measure_transfers(arguments: argparse.Namespace, directory: Path) -> dict[st
     threading.Thread(target=serve_plain_tcp, args=server_arguments, daemon=True).start()
     link = ["--round-trip", arguments.round_trip, "--packet-loss", arguments.packet_loss]
     site = [binary, "--profile", cluster / "sites/1.toml"]
-    commands = {
+    commands: dict[str, list[object]] = {
         "tcp": [sys.executable, __file__, "--receive"],
         "submit": [*site, "submit", update, "--round", 1],
         "fetch": [*site, "fetch", output],

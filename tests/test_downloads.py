@@ -80,6 +80,7 @@ def test_damaged_encodings_are_replaced_by_raw_bytes(start_published_cluster, mo
             file.seek(20_000)
             file.write(bytes(100))
     assert fetch_wire_fraction(cluster, models, tmp_path / "second.npy", 2) > 0.85
+    wait_until(lambda: not list(cluster.directory.glob("nodes/*/data/work/*")), "deletion of the encodings")
 
 
 def get_received_bytes(fetch):

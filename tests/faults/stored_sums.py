@@ -14,6 +14,8 @@ from tests.support.resources import list_descriptors, list_files
 # A sum's file starts with a magic number, a format version and the length of the JSON header that follows.
 _PREAMBLE = struct.Struct("<8sII")
 _PAYLOAD_OFFSET = 4096
+# The compressed form of a slice, which exists while readers download its round.
+_ENCODED_PATH = re.compile(r"work/round-(?P<round>\d+)-slice-\d+-encoded-[0-9a-f]{16}")
 _RESULT_PATH = re.compile(
     r"(?:sums/round-|cold/\d+/)(?P<round>\d+)(?:-slice-|/)(?P<slice>\d+)-[fF]inal-[\w-]+"
 )
@@ -52,6 +54,9 @@ def list_leftover_files(cluster: Cluster, kept_rounds: Container[int]) -> list[s
         directory = cluster.get_data_directory(node)
         stored_slices = set()
         for path in list_files(directory):
+            encoded = _ENCODED_PATH.fullmatch(str(path.relative_to(directory)))
+            if encoded and int(encoded["round"]) in kept_rounds:
+                continue
             result = _RESULT_PATH.fullmatch(str(path.relative_to(directory)))
             if result and int(result["round"]) in kept_rounds and result.groups() not in stored_slices:
                 stored_slices.add(result.groups())

@@ -36,11 +36,6 @@ pub trait RangeSink: Send + Sync {
     fn is_blocking(&self) -> bool {
         false
     }
-
-    /// Returns a length from 1 to `max_length` for a write at `offset`, after which the next write is cheapest.
-    fn align_length(&self, _offset: u64, max_length: usize) -> usize {
-        max_length
-    }
 }
 
 /// Discards the result, which is still verified.

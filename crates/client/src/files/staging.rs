@@ -23,7 +23,6 @@ use super::build_file_error;
 use super::checkpoint::CheckpointDirectory;
 use super::direct::DirectFile;
 use super::output::{OutputPlan, PlannedFile};
-use crate::page_buffer::PAGE_BYTES;
 use crate::source::{RangeSink, RangeSource};
 
 const PROGRESS_FORMAT_VERSION: u32 = 2;
@@ -203,13 +202,6 @@ impl RangeSink for StagedOutput {
 
     fn is_blocking(&self) -> bool {
         true
-    }
-
-    /// Ends the write at a page boundary of its file.
-    fn align_length(&self, offset: u64, max_length: usize) -> usize {
-        let last_byte = self.plan.extents.iterate_pieces(offset + max_length as u64 - 1, 1).next();
-        let excess_count = last_byte.map_or(0, |(location, _)| (location.offset + 1) as usize % PAGE_BYTES);
-        if excess_count < max_length { max_length - excess_count } else { max_length }
     }
 }
 
