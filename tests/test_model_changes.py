@@ -4,6 +4,7 @@ import pytest
 from safetensors.numpy import load_file, save_file
 
 from tests.support.command import EXIT_REFUSED, EXIT_USAGE, wait_until
+from tests.support.disks import restore_disk, save_disk
 from tests.support.reference import assert_same_tensors, compute_model_mean, generate_vector
 
 SITES = (1, 2)
@@ -105,6 +106,7 @@ def test_added_aggregator_gets_work_once_there_are_enough_slices(start_cluster, 
 def test_frozen_tensors_are_neither_uploaded_nor_changed(start_cluster, save_updates, tmp_path):
     model_path = save_updates(1, backbone=300_000, head=1001, tail=77)[1]
     whole, partial = save_updates(2, backbone=300_000, head=1001, tail=77), save_updates(3, head=1001)
+    save_file(load_file(whole[1]) | load_file(partial[1]), whole[1])
     cluster = start_cluster(model_path, SITES, keep_rounds=1)
     cluster.run_command("model", "publish", model_path, freeze="*").expect_error(EXIT_USAGE, "not all")
     published = publish_model(cluster, model_path, "--freeze", "back*", "--freeze", "tail")
@@ -130,3 +132,29 @@ def test_frozen_tensors_are_neither_uploaded_nor_changed(start_cluster, save_upd
     check_round(cluster, publish_model(cluster, whole[2]), load_file(whole[2]))
     check_round(cluster, cluster.run_round(partial, WEIGHTS), load_file(whole[2]) | compute_mean(partial))
     wait_until(lambda: cluster.show_round(published)["is_deleted"], "deletion of the old frozen tensors")
+
+
+def test_optimizer_rollback_and_recovery_keep_the_changed_model(start_cluster, save_updates, tmp_path):
+    """The coordinators return to their state before the change. The frozen tensors' round is cold by then."""
+    model_path, paths = save_updates(1, backbone=300_000, head=50_001)[1], save_updates(2, head=50_001)
+    cluster = start_cluster(save_updates(3, other=10)[1], SITES)
+    copies = {node: save_disk(cluster, node) for node in cluster.list_nodes("coordinator")}
+    published = publish_model(cluster, model_path, "--freeze", "backbone", "--slices", 350)
+    output_path = tmp_path / "output.safetensors"
+    cluster.run_command("fetch", output_path, site=1).expect_success()
+    for _ in range(4):
+        cluster.run_round(paths, WEIGHTS)
+    assert cluster.run_command("fetch", output_path, site=1).expect_success()["bytes_received"] < 300_000
+    assert_same_tensors(load_file(output_path), load_file(model_path) | compute_mean(paths))
+    for node, copy in copies.items():
+        restore_disk(cluster, node, copy)
+    for process in cluster.spawn_nodes(list(copies)):
+        process.wait_for_exit()
+    cluster.run_command("recover").expect_success()
+
+    stepped = cluster.open_round(base=published, optimizer="nesterov")
+    for submit in [cluster.start_submit(site, paths[site], stepped, base=published) for site in SITES]:
+        submit.wait_for_exit().expect_success()
+    verify_round(cluster, stepped, paths)
+    restored = cluster.run_command("model", "rollback", published).expect_success()["round"]
+    check_round(cluster, restored, load_file(model_path))

@@ -215,7 +215,12 @@ impl Client {
         let (reference, mut current_slices) = (reference.await?, Vec::new());
         if let Some(source) = reference.clone() {
             let copy = LocalCopy { source, geometry: &geometry, download: &result.download };
-            current_slices = self.run_pinned(result, copy.find_current_slices(&slices)).await?;
+            // The frozen tensors of any earlier round are current.
+            let (updated, frozen) =
+                slices.split_at(slices.partition_point(|slice| slice.0 < result.model.vector.slice_count));
+            for group in [updated, frozen] {
+                current_slices.extend(self.run_pinned(result, copy.find_current_slices(group)).await?);
+            }
         }
         Ok(FetchPlan { geometry, slices, reference, current_slices })
     }

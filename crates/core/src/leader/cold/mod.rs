@@ -172,27 +172,21 @@ impl ColdMonitor {
 
     fn advance_repair(&mut self, state: &ClusterState, aggregators: &Aggregators, now: u64) {
         let batch = &mut self.repair_batch;
-        self.repairs.clear();
-        if batch.is_reported(aggregators, now) {
-            self.repairs.extend(batch.manifests.iter().flat_map(iterate_digests).filter(|&(key, digest)| {
-                !aggregators.is_replicated(key, digest)
-                    && aggregators.iterate_valid_copies(key, digest).next().is_some()
-            }));
-            let mut orders = aggregators.iterate_entries().flat_map(|(_, entry)| &entry.copies);
-            if orders.any(|order| self.kept.contains(order.sum.key.name.round.0)) {
-                self.repair_idle_since = now;
-            }
-            let mut slices = batch.manifests.iter().flat_map(iterate_digests);
-            let is_repaired =
-                self.repairs.is_empty() && slices.all(|(key, digest)| aggregators.is_replicated(key, digest));
-            drop(slices);
-            if is_repaired || now >= self.repair_idle_since + BATCH_TIMEOUT_MS {
-                self.repairs.clear();
-                self.findings.check_rounds(std::mem::take(&mut batch.manifests), aggregators);
-                self.repair_idle_since = now;
-            }
-        } else {
+        let is_repairable = |&(key, digest): &(SumKey, Digest)| {
+            !aggregators.is_replicated(key, digest) && aggregators.iterate_valid_copies(key, digest).next().is_some()
+        };
+        let mut orders = aggregators.iterate_entries().flat_map(|(_, entry)| &entry.copies);
+        let is_reported = batch.is_reported(aggregators, now);
+        if !is_reported || orders.any(|order| self.kept.contains(order.sum.key.name.round.0)) {
             self.repair_idle_since = now;
+        }
+        self.repairs.retain(|slice| is_reported && is_repairable(slice));
+        if is_reported && self.repairs.is_empty() {
+            self.repairs.extend(batch.manifests.iter().flat_map(iterate_digests).filter(is_repairable));
+        }
+        if is_reported && (self.repairs.is_empty() || now >= self.repair_idle_since + BATCH_TIMEOUT_MS) {
+            (self.repairs, self.repair_idle_since) = (Vec::new(), now);
+            self.findings.check_rounds(std::mem::take(&mut batch.manifests), aggregators);
         }
         if batch.manifests.is_empty() && aggregators.can_replicate() {
             batch.load_next(state, &self.findings.collect_rounds(|finding| finding == Finding::Repairable), now);
