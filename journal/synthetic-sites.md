@@ -30,3 +30,30 @@ The price is that sites read from cache. `bench` therefore says nothing about re
 - **A dropout hangs with its connections open.** That is what a power cut looks like, and it is slower to detect than a closed connection.
 - **Shares on separate machines meet in a round that each declines.** It needs no channel besides the cluster and no synchronized clocks.
 - **An exited node fails the benchmark.** Recovery would otherwise hide an aggregator that the kernel killed at its memory limit.
+
+## Values that resemble training updates
+
+Independent values over 21 binades test exactness well, and are the worst case for rebasing and for compression. Both gain from what real
+updates have: common weights, changes that correlate between sites, and trailing zero bits in deltas.
+
+A value is now a sum of up to three windows into one table of normal values: the weights (the same for all), the round's common change and
+the site's own. A delta is computed as (weights + change) - weights in float32, which gives it the zero bits. Two details mattered on paper
+and were not measured without: the table's mean is subtracted, because 1,800 sites would add it up like a correlation, and plain noise
+uses two windows, because overlapping windows of one table are literal repeats for a dictionary coder.
+
+## Delay and faults without hooks in the client
+
+`--round-trip` was a sleep before each reply to a credit, so handshakes, control calls, downloads and TCP's windows never saw it.
+
+| Option | Outcome |
+|---|---|
+| netem | The test kernel lacks it |
+| A TCP proxy that delays bytes | Ends TCP at the proxy, so windows still see no delay. Not tried |
+| One TUN device in a router's namespace, with rules by source address | Sites would have to bind addresses, and nodes to leave loopback. Not tried |
+| **A namespace for each process of sites, joined to the cluster's by two TUN devices** | With `route_localnet`, the cluster keeps its loopback addresses, and neither nodes nor the client change |
+
+The price is that the sites of a process share a round trip, so a spread has 7 values. The devices take segmentation offload, which passes
+up to 64 KiB in a system call while TCP still counts segments of 1,448 bytes. With loss it is off, so that a loss hits one segment.
+
+A stall or a dropout was a flag in `SubmitOptions` that four places checked. Such a site now runs on a single-threaded runtime of its own,
+and its update's read blocks that thread, which silences payload, pongs and heartbeats at once, as a stopped process does.

@@ -120,6 +120,13 @@ def test_all_sites_download_the_result(tmp_path, mode, expected_rounds):
     assert (summary["concurrent_download_slowdown"] is not None) == (mode == "concurrent")
 
 
+@pytest.mark.parametrize(("flags", "expected"), [([], 0.835), (["--no-compression"], 1)])
+def test_reports_wire_bytes_beside_payload_bytes(tmp_path, flags, expected):
+    options = {"sites": 2, "update_size": "4MB", "slices": 4, "max_egress": "2MB/s", "values": "weights"}
+    report = run_bench(tmp_path, "--download", *flags, **options).expect_success()
+    assert report["download_wire_bytes"] == pytest.approx(expected * report["download_bytes"], rel=0.05)
+
+
 def test_periods_time_the_download_the_training_and_the_upload(tmp_path):
     options = {"sites": 6, "update_size": "2MB", "uplink": "4MB/s", "training_time": "500ms", "rounds": 2}
     result = run_bench(tmp_path, values="weights", **options)
