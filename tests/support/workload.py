@@ -9,6 +9,9 @@ from tests.support.cluster import Cluster
 from tests.support.command import Process
 from tests.support.reference import assert_same_bits, compute_mean, generate_vector
 
+# What `generate_vector` compresses to at best. Rate limits count wire bytes.
+WIRE_FRACTION = 0.88
+
 
 class Workload:
     """One order-sensitive `.npy` update and one weight for each site."""
@@ -36,7 +39,7 @@ class Workload:
 
     def get_rate(self, upload_seconds: float) -> str:
         """Returns the `--max-rate` at which one update takes `upload_seconds`."""
-        return f"{int(self.update_bytes / upload_seconds)}B/s"
+        return f"{int(WIRE_FRACTION * self.update_bytes / upload_seconds)}B/s"
 
     def run_round(self, cluster: Cluster, **options: object) -> int:
         """Commits one round of all sites and checks its output."""

@@ -130,7 +130,7 @@ impl Budget {
         let fixed_bytes = BASE_BYTES
             + HOST_BYTES.load(Ordering::Relaxed)
             + memory_limit / 50 // Metadata grows with the rounds that a larger machine takes on.
-            + thread_count as u64 * THREAD_BYTES
+            + thread_count as u64 * (THREAD_BYTES + 2 * block_bytes as u64) // Decoding takes scratch space and an output.
             + upload_connection_count * CONNECTION_BYTES
             + (handshake_count + stripe_count) * HANDSHAKE_BYTES
             + reader_connection_count * READER_CONNECTION_BYTES

@@ -7,13 +7,15 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use shardfold_codec::{Codec, decode_block};
 use shardfold_core::digest::SliceChecksum;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::fold::{RoundFold, RowAddress};
 use shardfold_core::geometry::RoundKind;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{RoundId, SiteId};
-use shardfold_core::protocol::data::{PING_INTERVAL_MS, PUBLISHER_SITE, UploadCommand, UploadReply};
+use shardfold_core::protocol::data::{PING_INTERVAL_MS, PUBLISHER_SITE, UploadCommand, UploadCompression, UploadReply};
+use shardfold_core::protocol::hello::UPLOAD_COMPRESSION;
 use shardfold_transport::{FrameReader, FrameWriter};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::{MissedTickBehavior, timeout};
@@ -59,8 +61,9 @@ pub async fn serve_upload(
         Err(error) => return send_reply(&mut writer, Err(error)).await,
     };
     drop(admission_permit);
+    let can_compress = reader.get_peer_hello().is_some_and(|hello| hello.has_capability(UPLOAD_COMPRESSION));
     let result = tokio::select! {
-        result = upload.send_commands(&mut writer, commands) => result,
+        result = upload.send_commands(&mut writer, commands, can_compress) => result,
         result = upload.receive_replies(&mut reader) => result,
     };
     update_state(node, |state| {
@@ -114,6 +117,7 @@ impl Upload<'_> {
         &self,
         writer: &mut FrameWriter,
         mut commands: mpsc::UnboundedReceiver<UploadCommand>,
+        can_compress: bool,
     ) -> io::Result<()> {
         let period = Duration::from_millis(PING_INTERVAL_MS);
         let mut pings = tokio::time::interval_at(tokio::time::Instant::now() + period, period);
@@ -121,7 +125,12 @@ impl Upload<'_> {
         writer.queue_message(&Result::Ok(0u64))?;
         // The first ping precedes all credit, so it measures the bare round trip.
         let mut next = Some(UploadCommand::Ping);
+        let mut compression = UploadCompression::default();
         while let Some(first) = next {
+            let chosen = self.node.uploads.choose_compression();
+            if can_compress && std::mem::replace(&mut compression, chosen) != chosen {
+                writer.queue_message(&UploadCommand::SetCompression(chosen))?;
+            }
             for command in std::iter::once(first).chain(std::iter::from_fn(|| commands.try_recv().ok())) {
                 if command == UploadCommand::Ping {
                     self.unanswered_pings.lock().push_back(Instant::now());
@@ -141,7 +150,10 @@ impl Upload<'_> {
         loop {
             match reader.read_message(MAX_MESSAGE_BYTES).await? {
                 UploadReply::Block { slice, block } => {
-                    self.receive_block(reader, RowAddress { slice, block }).await?;
+                    self.receive_block(reader, RowAddress { slice, block }, None).await?;
+                }
+                UploadReply::EncodedBlock { slice, block, codec, length } => {
+                    self.receive_block(reader, RowAddress { slice, block }, Some((codec, length as usize))).await?;
                 }
                 UploadReply::Lanes { slice, block, checksum } => {
                     let row = RowAddress { slice, block };
@@ -164,9 +176,26 @@ impl Upload<'_> {
         }
     }
 
-    async fn receive_block(&self, reader: &mut FrameReader, row: RowAddress) -> io::Result<()> {
-        let mut buffer = self.node.uploads.block_pool.take_buffer(self.get_expected_length(row, false).await?);
+    async fn receive_block(
+        &self,
+        reader: &mut FrameReader,
+        row: RowAddress,
+        encoding: Option<(Codec, usize)>,
+    ) -> io::Result<()> {
+        let (uploads, block_bytes) = (&self.node.uploads, self.get_expected_length(row, false).await?);
+        let wire_bytes = encoding.map_or(block_bytes, |(_, length)| length);
+        if wire_bytes > block_bytes {
+            return Err(build_protocol_error(format!(
+                "{row:?} has length={wire_bytes}, above its {block_bytes} bytes"
+            )));
+        }
+        let mut buffer = uploads.block_pool.take_buffer(wire_bytes);
         self.read_payload(reader, buffer.get_bytes_mut()).await?;
+        if let Some((codec, _)) = encoding {
+            let encoded = std::mem::replace(&mut buffer, uploads.block_pool.take_buffer(block_bytes));
+            decode_block(codec, encoded.get_bytes(), None, buffer.get_bytes_mut())?;
+            uploads.record_saved_bytes(block_bytes - wire_bytes);
+        }
         let checksum = SliceChecksum::from_block(row.block, buffer.get_bytes());
         self.update_fold(|fold| {
             fold.handle_block(self.site, row, buffer.into(), checksum, self.node.uploads.get_time())

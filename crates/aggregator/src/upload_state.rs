@@ -14,7 +14,8 @@ use shardfold_core::identity::{Identity, Revocations};
 use shardfold_core::ids::SiteId;
 use shardfold_core::protocol::assignment::Assignment;
 use shardfold_core::protocol::data::UploadCommand;
-use shardfold_transport::RateLimiter;
+use shardfold_core::protocol::data::UploadCompression;
+use shardfold_transport::{CODEC_BYTES_PER_SECOND, CpuGovernor, RateLimiter};
 use tokio::sync::{Semaphore, mpsc};
 
 use crate::budget::Budget;
@@ -32,6 +33,7 @@ pub struct Uploads {
     /// All payload received since the last tick.
     pub ingress_bytes: AtomicU64,
     ingress: RateLimiter,
+    governor: CpuGovernor,
     limits: Limits,
     /// From the last round that ended.
     rates: Mutex<Rates>,
@@ -73,6 +75,7 @@ impl Uploads {
             received_bytes: AtomicU64::new(0),
             ingress_bytes: AtomicU64::new(0),
             ingress: RateLimiter::new(config.max_ingress),
+            governor: CpuGovernor::default(),
             limits: Limits {
                 spool_limit_bytes: config.spool_limit.unwrap_or(u64::MAX),
                 spool_policy: config.spool_policy,
@@ -88,6 +91,20 @@ impl Uploads {
     pub async fn record_ingress(&self, byte_count: usize) {
         self.ingress.acquire(byte_count as u64).await;
         self.ingress_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
+    }
+
+    /// Counts the payload that compression kept off the wire.
+    pub fn record_saved_bytes(&self, byte_count: usize) {
+        self.ingress_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
+        self.received_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
+    }
+
+    pub fn choose_compression(&self) -> UploadCompression {
+        match self.ingress.get_rate() {
+            _ if !self.governor.permits_compression() => UploadCompression::Never,
+            Some(..CODEC_BYTES_PER_SECOND) => UploadCompression::Always,
+            _ => UploadCompression::OnSlowLink,
+        }
     }
 
     /// Returns the fold's clock.

@@ -3,6 +3,7 @@
 //! A lane is one float32 accumulator. An averaged tensor has one lane per element, and a copied tensor one per byte.
 
 use serde::{Deserialize, Serialize};
+use shardfold_codec::Format;
 
 use crate::digest::Digest;
 
@@ -17,6 +18,14 @@ pub enum LaneType {
 }
 
 impl LaneType {
+    pub fn get_codec_format(self) -> Format {
+        match self {
+            Self::F32 | Self::Byte => Format::F32,
+            Self::BF16 => Format::BF16,
+            Self::F16 => Format::F16,
+        }
+    }
+
     pub fn get_byte_width(self) -> u64 {
         match self {
             Self::F32 => 4,

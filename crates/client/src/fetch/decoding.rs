@@ -9,7 +9,6 @@ use shardfold_codec::Format;
 use shardfold_core::chain::SumName;
 use shardfold_core::geometry::{Geometry, get_length};
 use shardfold_core::ids::SliceIndex;
-use shardfold_core::layout::LaneType;
 use shardfold_core::protocol::download::Compression;
 use shardfold_transport::CpuGovernor;
 
@@ -33,15 +32,8 @@ struct State {
 
 /// Returns the format of the slice's longest run of values.
 pub(super) fn choose_format(geometry: &Geometry, slice: SliceIndex) -> Format {
-    match geometry
-        .iterate_runs(geometry.get_slice_lanes(slice))
-        .max_by_key(|run| run.lane_count)
-        .map(|run| run.output_type)
-    {
-        Some(LaneType::BF16) => Format::BF16,
-        Some(LaneType::F16) => Format::F16,
-        _ => Format::F32,
-    }
+    let longest_run = geometry.iterate_runs(geometry.get_slice_lanes(slice)).max_by_key(|run| run.lane_count);
+    longest_run.map_or(Format::F32, |run| run.output_type.get_codec_format())
 }
 
 impl Decoding {

@@ -7,14 +7,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI32, Ordering};
 use std::time::Duration;
 
+use shardfold_codec::{Codec, Format, encode_block};
 use shardfold_core::digest::SliceChecksum;
 use shardfold_core::error::{Error, ErrorCode};
 use shardfold_core::geometry::get_length;
 use shardfold_core::ids::SliceIndex;
-use shardfold_core::protocol::data::{DataRequest, PING_INTERVAL_MS, UploadCommand, UploadReply};
+use shardfold_core::protocol::data::{DataRequest, PING_INTERVAL_MS, UploadCommand, UploadCompression, UploadReply};
 use shardfold_core::protocol::view::Endpoint;
 use shardfold_core::rebase::LaneMask;
-use shardfold_transport::{FrameReader, FrameWriter};
+use shardfold_transport::{CODEC_BYTES_PER_SECOND, FrameReader, FrameWriter, is_link_slower_than_codec};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 
@@ -179,6 +180,7 @@ async fn handle_commands(
 ) -> ConnectionResult<Infallible> {
     let geometry = &session.update.geometry;
     writer.set_write_bytes(WRITE_BYTES);
+    let mut compression = UploadCompression::default();
     while let Some(command) = commands.recv().await {
         match command {
             UploadCommand::Pull { slice, first_block, block_count }
@@ -187,7 +189,11 @@ async fn handle_commands(
             {
                 let end = first_block + block_count;
                 for block in first_block..end {
-                    send_block(session, writer, slice, block, block + 1 == end).await?;
+                    if is_compression_due(session, writer, compression) {
+                        send_encoded_block(session, writer, slice, block).await?;
+                    } else {
+                        send_block(session, writer, slice, block, block + 1 == end).await?;
+                    }
                 }
             }
             UploadCommand::PullLanes { slice, block, mask }
@@ -199,6 +205,7 @@ async fn handle_commands(
                 let proof = session.update.tree.build_proof(slice.0);
                 writer.send_message(&UploadReply::Proof { slice, proof }).await?;
             }
+            UploadCommand::SetCompression(chosen) => compression = chosen,
             UploadCommand::Ping => writer.send_message(&UploadReply::Pong).await?,
             command => {
                 let message = format!("the command {command:?} is outside the model");
@@ -224,7 +231,7 @@ async fn send_block(
         let length = get_length(&(offset..range.end.min(offset + chunk_bytes)));
         session.limiter.acquire(length as u64).await;
         let buffer = read_chunk(session, offset, length).await?;
-        session.record_payload(length as u64);
+        session.record_payload(length as u64, length as u64);
         let has_more = !is_last || offset + chunk_bytes < range.end;
         writer.write_payload_part(&buffer, has_more && session.limiter.get_rate().is_none()).await?;
         SPARE_CHUNK.set(buffer);
@@ -247,9 +254,55 @@ async fn send_lanes(
     writer.queue_message(&UploadReply::Lanes { slice, block, checksum: SliceChecksum::from_block(block, &buffer) })?;
     let packed = mask.pack_lanes(geometry, lanes, &buffer);
     SPARE_CHUNK.set(buffer);
-    for chunk in packed.chunks(choose_chunk_bytes(&session.limiter, CHUNK_BYTES) as usize) {
+    send_payload(session, writer, &packed, packed.len()).await
+}
+
+fn is_compression_due(session: &Session, writer: &FrameWriter, compression: UploadCompression) -> bool {
+    let is_link_slow = match compression {
+        UploadCompression::Never => false,
+        UploadCompression::OnSlowLink => {
+            matches!(session.limiter.get_rate(), Some(..CODEC_BYTES_PER_SECOND))
+                || is_link_slower_than_codec(writer.get_socket())
+        }
+        UploadCompression::Always => true,
+    };
+    is_link_slow && !session.options.is_uncompressed && session.governor.permits_compression()
+}
+
+async fn send_encoded_block(
+    session: &Session,
+    writer: &mut FrameWriter,
+    slice: SliceIndex,
+    block: u32,
+) -> ConnectionResult<()> {
+    let geometry = &session.update.geometry;
+    let lanes = geometry.get_block_lanes(slice, block);
+    let range = geometry.get_input_range(lanes.clone());
+    let longest_run = geometry.iterate_runs(lanes).max_by_key(|run| run.lane_count);
+    let format = longest_run.map_or(Format::F32, |run| run.lane_type.get_codec_format());
+    let (mut payload, mut encoded) = (read_chunk(session, range.start, get_length(&range)).await?, Vec::new());
+    let (codec, _) = encode_block(&payload, format, None, &mut encoded);
+    if codec == Codec::Raw {
+        writer.queue_message(&UploadReply::Block { slice, block })?;
+    } else {
+        SPARE_CHUNK.set(std::mem::replace(&mut payload, encoded));
+        writer.queue_message(&UploadReply::EncodedBlock { slice, block, codec, length: payload.len() as u32 })?;
+    }
+    send_payload(session, writer, &payload, get_length(&range)).await
+}
+
+/// Sends `bytes`, which decode to `payload_bytes`, within the rate limit.
+async fn send_payload(
+    session: &Session,
+    writer: &mut FrameWriter,
+    bytes: &[u8],
+    payload_bytes: usize,
+) -> ConnectionResult<()> {
+    let (mut sent_count, count_payload) = (0, |wire_count| (wire_count * payload_bytes / bytes.len()) as u64);
+    for chunk in bytes.chunks(choose_chunk_bytes(&session.limiter, CHUNK_BYTES) as usize) {
         session.limiter.acquire(chunk.len() as u64).await;
-        session.record_payload(chunk.len() as u64);
+        session.record_payload(count_payload(sent_count + chunk.len()) - count_payload(sent_count), chunk.len() as u64);
+        sent_count += chunk.len();
         writer.write_payload(chunk).await?;
     }
     Ok(writer.flush().await?)

@@ -42,12 +42,20 @@ pub struct SubmitOptions {
     /// Bytes per second, over all connections.
     pub max_rate: Option<u64>,
     pub until: Until,
+    pub is_uncompressed: bool,
     pub progress: Progress,
 }
 
 impl Default for SubmitOptions {
     fn default() -> Self {
-        Self { weight: 1, base: None, max_rate: None, until: Until::default(), progress: Progress::default() }
+        Self {
+            weight: 1,
+            base: None,
+            max_rate: None,
+            until: Until::default(),
+            is_uncompressed: false,
+            progress: Progress::default(),
+        }
     }
 }
 

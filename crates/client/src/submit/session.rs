@@ -14,7 +14,7 @@ use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::data::PING_INTERVAL_MS;
 use shardfold_core::protocol::report::SiteReport;
 use shardfold_core::protocol::view::{Endpoint, SiteOutcome, SiteView};
-use shardfold_transport::RateLimiter;
+use shardfold_transport::{CpuGovernor, RateLimiter};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
@@ -40,6 +40,7 @@ pub(super) struct Session {
     pub update: PreparedUpdate,
     pub options: SubmitOptions,
     pub limiter: RateLimiter,
+    pub governor: CpuGovernor,
     pub handshake_permits: Semaphore,
     /// The most aggregators that the site has been told to connect to at once.
     pub target_count: AtomicUsize,
@@ -66,6 +67,7 @@ pub(super) async fn run_session(
         round,
         update: update.clone(),
         options: options.clone(),
+        governor: CpuGovernor::default(),
         limiter: RateLimiter::new(options.max_rate),
         handshake_permits: Semaphore::new(MAX_HANDSHAKE_COUNT),
         target_count: AtomicUsize::new(0),
@@ -149,7 +151,8 @@ impl Session {
     }
 
     /// Counts `byte_count` payload bytes that are about to be sent.
-    pub fn record_payload(&self, byte_count: u64) {
+    pub fn record_payload(&self, byte_count: u64, wire_bytes: u64) {
+        self.options.progress.add_wire_bytes(wire_bytes);
         self.bytes_sent.fetch_add(byte_count, Ordering::Relaxed);
         self.options.progress.add_transferred_bytes(byte_count);
     }
@@ -205,7 +208,10 @@ impl Session {
 
     fn build_report(&self, targets: &Targets) -> SiteReport {
         let update_bytes = count_update_bytes(&self.update.geometry);
-        let min_upload_ms = self.limiter.get_rate().map_or(0, |rate| update_bytes * 1000 / rate);
+        let progress = &self.options.progress;
+        let wire_fraction = (progress.get_wire_bytes() + 1) as f64 / (progress.get_transferred_bytes() + 1) as f64;
+        let wire_bytes = (update_bytes as f64 * wire_fraction) as u64;
+        let min_upload_ms = self.limiter.get_rate().map_or(0, |rate| wire_bytes * 1000 / rate);
         let mut report = SiteReport { bytes_sent: self.get_bytes_sent(), min_upload_ms, ..SiteReport::default() };
         for (endpoint, target) in targets.lock().iter() {
             match target.liveness.is_reachable() {

@@ -278,7 +278,7 @@ impl MockCluster {
                             return Ok(());
                         }
                     }
-                    UploadReply::Pong | UploadReply::Lanes { .. } => {}
+                    UploadReply::Pong | UploadReply::Lanes { .. } | UploadReply::EncodedBlock { .. } => {}
                 }
             }
         };

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use shardfold_codec::Codec;
 
 use super::download::DownloadRequest;
 use super::metadata::MetadataPart;
@@ -63,10 +64,23 @@ pub enum UploadCommand {
     PullLanes { slice: SliceIndex, block: u32, mask: Arc<LaneMask> },
     /// The site sends a `Proof`.
     Prove { slice: SliceIndex },
+    /// Applies to the blocks of later commands, and has no answer.
+    SetCompression(UploadCompression),
     /// The site sends a `Pong`.
     Ping,
     /// The last message. `Conflict` means that a newer connection of the same site replaced this one.
     Close(Error),
+}
+
+/// When an aggregator takes `EncodedBlock` instead of `Block`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UploadCompression {
+    /// The aggregator has no CPU time to spare.
+    #[default]
+    Never,
+    OnSlowLink,
+    /// The aggregator's own ingress limit is a slow link.
+    Always,
 }
 
 /// From the site.
@@ -76,6 +90,13 @@ pub enum UploadReply {
     Block {
         slice: SliceIndex,
         block: u32,
+    },
+    /// Replaces a `Block`. `length` encoded bytes follow, fewer than the block has.
+    EncodedBlock {
+        slice: SliceIndex,
+        block: u32,
+        codec: Codec,
+        length: u32,
     },
     /// `LaneMask::pack_lanes` of the block follows. `checksum` is that of the whole block as it was just read.
     Lanes {

@@ -4,8 +4,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster::FeatureVersion;
 
+/// The site understands `UploadCommand::SetCompression`.
+pub const UPLOAD_COMPRESSION: &str = "upload-compression";
 /// The optional protocol behaviors that this release implements.
-const CAPABILITIES: [&str; 0] = [];
+const CAPABILITIES: [&str; 1] = [UPLOAD_COMPRESSION];
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {

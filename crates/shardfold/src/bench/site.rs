@@ -160,6 +160,7 @@ impl SyntheticSite {
 
     async fn upload_update(self: &Arc<Self>, round: RoundId, base: Option<RoundId>) -> Result<()> {
         let [options, resumed_options] = (self.progress.clone()).map(|progress| SubmitOptions {
+            is_uncompressed: self.is_uncompressed,
             max_rate: self.plan.uplink,
             base,
             progress,

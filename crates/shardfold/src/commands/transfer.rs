@@ -45,6 +45,9 @@ pub struct SubmitArguments {
     /// When to return; after `accepted`, the round can still abort
     #[arg(long, value_enum, default_value = "committed")]
     until: Milestone,
+    /// Send raw bytes even on a slow link
+    #[arg(long = "no-compression")]
+    is_uncompressed: bool,
     #[command(flatten)]
     transfer: TransferArguments,
 }
@@ -151,16 +154,17 @@ impl TransferArguments {
 }
 
 pub async fn submit_update(arguments: SubmitArguments, context: &Context) -> CommandResult {
-    let SubmitArguments { update, round, weight, base, until, transfer } = arguments;
+    let SubmitArguments { update, round, weight, base, until, is_uncompressed, transfer } = arguments;
     let until = match until {
         Milestone::Accepted => Until::Accepted,
         Milestone::Committed => Until::Committed,
     };
-    let options = SubmitOptions { weight, base, max_rate: transfer.max_rate, until, ..Default::default() };
+    let options =
+        SubmitOptions { weight, base, max_rate: transfer.max_rate, until, is_uncompressed, ..Default::default() };
     let client = context.create_client()?;
     let upload = client.submit(round, Update::Path(update), &options);
     let receipt = transfer.show_progress(context, "bytes_sent", &options.progress, upload).await?;
-    print_receipt(&receipt, &format!("Update with weight {weight}"), context)
+    print_receipt(&receipt, options.progress.get_wire_bytes(), &format!("Update with weight {weight}"), context)
 }
 
 pub async fn run_model_command(command: ModelCommand, context: &Context) -> CommandResult {
@@ -179,17 +183,17 @@ pub async fn run_model_command(command: ModelCommand, context: &Context) -> Comm
     let options = SubmitOptions { max_rate: transfer.max_rate, ..Default::default() };
     let upload = client.publish_model(Update::Path(file), change, &options);
     let receipt = transfer.show_progress(context, "bytes_sent", &options.progress, upload).await?;
-    print_receipt(&receipt, "Model", context)
+    print_receipt(&receipt, options.progress.get_wire_bytes(), "Model", context)
 }
 
-fn print_receipt(receipt: &Receipt, subject: &str, context: &Context) -> CommandResult {
+fn print_receipt(receipt: &Receipt, wire_bytes: u64, subject: &str, context: &Context) -> CommandResult {
     let Receipt { round, weight, digest, update_bytes, bytes_sent, .. } = receipt;
     let state = if receipt.is_committed { "committed" } else { "accepted" };
     let value = json!({
         "round": round, "state": state, "weight": weight, "digest": digest,
-        "update_bytes": update_bytes, "bytes_sent": bytes_sent,
+        "update_bytes": update_bytes, "bytes_sent": bytes_sent, "wire_bytes": wire_bytes,
     });
-    let (size, sent) = (format_size(*update_bytes), format_size(*bytes_sent));
+    let (size, sent) = (format_size(*update_bytes), format_size(wire_bytes));
     let text = format!("{subject} {state} in round {round}: {size}, {sent} sent.");
     context.output.finish_command(&value, text, None)
 }

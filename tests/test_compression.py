@@ -1,0 +1,37 @@
+"""Compressed uploads keep every bit, and are used where a link is slower than the codec."""
+
+import pytest
+from safetensors.numpy import load_file
+
+from tests.support.models import generate_model, save_models
+from tests.support.reference import assert_same_tensors, compute_model_mean
+from tests.support.workload import WIRE_FRACTION
+
+
+def get_wire_fraction(submit):
+    result = submit.wait_for_exit().expect_success()
+    return result["wire_bytes"] / result["bytes_sent"]
+
+
+def test_only_sites_that_allow_it_compress_for_a_limited_aggregator(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, max_ingress="1MB/s", slices=4)
+    round_number = cluster.open_round()
+    submits = workload.start_submits(cluster, round_number, [1, 2, 3])
+    options = {"site": 4, "round": round_number, "weight": workload.weights[4]}
+    submits[4] = cluster.start_command("submit", workload.paths[4], "--no-compression", **options)
+    workload.check_commit(cluster, round_number, submits)
+    assert WIRE_FRACTION <= get_wire_fraction(submits[1]) < get_wire_fraction(submits[4]) == 1
+
+
+@pytest.mark.parametrize("slices", [1, 7])
+def test_mixed_dtypes_are_exact_on_a_slow_uplink(start_cluster, tmp_path, slices):
+    models = {site: generate_model(site) for site in [1, 2]}
+    paths = save_models(tmp_path, models)
+    cluster = start_cluster(paths[1], paths, slices=slices)
+    round_number = cluster.open_round()
+    submits = [
+        cluster.start_submit(site, path, round_number, max_rate="1MB/s") for site, path in paths.items()
+    ]
+    assert all(get_wire_fraction(submit) < 1 for submit in submits)
+    fetched = load_file(cluster.fetch_round(round_number, ".safetensors"))
+    assert_same_tensors(fetched, compute_model_mean(models, {1: 1, 2: 1}))
