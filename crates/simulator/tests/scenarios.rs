@@ -122,3 +122,14 @@ fn bound_the_cost_of_a_lost_aggregator_or_leader() {
     assert!(without_aggregator <= 1.25 * fault_free);
     assert!(without_leader <= fault_free + 3.0);
 }
+
+/// Without moves, the round would take 3.5 times the lower bound.
+#[test]
+fn move_slices_away_from_a_link_that_degrades_during_the_round() {
+    let rates = vec![INGRESS_RATE; AGGREGATOR_COUNT];
+    let mut simulation = start_cluster(build_config(0, rates.clone(), INGRESS_RATE / 3));
+    let processes = vec![shardfold_simulator::Process::Aggregator(5)];
+    simulation.schedule_fault(20 * SECOND, Fault::SlowLinks { processes, factor: 5, duration: 3600 * SECOND });
+    let ratio = measure_round_seconds(&mut simulation) / compute_lower_bound_seconds(&rates);
+    assert!(ratio <= 1.3, "ratio {ratio}");
+}
