@@ -39,6 +39,9 @@ over a dead site, which then never reached its timeout. Only a connection or a b
 |---|---|---|
 | One, or all, of four links fall from 75 to 15 Mbit/s | `dropped_slow` | All accepted |
 | A 7 s pause after a deadline that the aggregators missed, timeout 10 s | `dropped_slow` | All accepted |
+| All 8 sites pause for 11 s, timeout 5 s | `dropped_silent` | All accepted |
+| No other aggregator can dial one of four | 133.6 s | 4.8 s |
+| From killing one site to its drop, timeout 30 s | 30.2 s | 30.3 s |
 | Two sites with 3 Mbit/s uplinks | Those two dropped | The same |
 | All sites with a `--max-rate` that misses the deadline | Commits late | Dropped at the deadline |
 
