@@ -44,7 +44,8 @@ pub(crate) struct History {
     /// When the process of each incarnation started.
     pub start_times: BTreeMap<Incarnation, u64>,
     pub overloaded_until: u64,
-    pub slowed_processes: BTreeSet<Process>,
+    /// The usual rate of each link that is slow now.
+    pub usual_rates: BTreeMap<Process, u64>,
 }
 
 impl History {
@@ -109,6 +110,9 @@ impl Simulation {
 
     /// Applies a committed entry and checks the transition.
     pub(crate) fn apply_checked_entry(&mut self, now_ms: u64, command: Command) -> Result<Outcome> {
+        if self.config.is_traced && matches!(command, Command::DropSites { .. }) {
+            self.trace_aggregators();
+        }
         let state = &mut self.control.state;
         let (previous, version) = (state.get_live_round().cloned(), Version(state.get_version().0 + 1));
         let (clock_offset_ms, head_position) = (state.get_clock_offset_ms(), state.get_head_position());
@@ -302,6 +306,10 @@ impl Simulation {
                 self.print_trace(|| format!("{step:?}"));
             }
         }
+        self.trace_aggregators();
+    }
+
+    fn trace_aggregators(&self) {
         for (index, aggregator) in self.aggregators.iter().enumerate() {
             let fold = aggregator.memory.fold.as_ref();
             let progress = fold

@@ -250,15 +250,15 @@ impl Simulation {
     fn slow_link(&mut self, process: Process, factor: u64, duration: u64) {
         self.permit_process_failure_for(process, duration);
         // A transfer keeps the rate at which it started, so slowdowns that multiply would outlast the faults.
-        if !self.history.slowed_processes.insert(process) {
+        if self.history.usual_rates.contains_key(&process) {
             return;
         }
-        let rate = self.get_link_rate(process);
-        let reduction = *rate - rate.div_ceil(factor);
-        *rate -= reduction;
+        let usual_rate = *self.get_link_rate(process);
+        self.history.usual_rates.insert(process, usual_rate);
+        *self.get_link_rate(process) = usual_rate.div_ceil(factor);
         self.events.schedule(Process::Operator, duration, move |simulation| {
-            *simulation.get_link_rate(process) += reduction;
-            simulation.history.slowed_processes.remove(&process);
+            *simulation.get_link_rate(process) = usual_rate;
+            simulation.history.usual_rates.remove(&process);
         });
     }
 

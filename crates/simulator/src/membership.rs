@@ -23,7 +23,8 @@ impl Simulation {
     pub(crate) fn replace_aggregator(&mut self, index: usize) {
         let new_index = self.aggregators.len();
         self.config.aggregators_per_failure_domain = self.config.aggregators_per_failure_domain.min(new_index - 1);
-        self.config.ingress_rates.push(self.config.ingress_rates[index]);
+        let usual_rate = self.history.usual_rates.get(&Process::Aggregator(index));
+        self.config.ingress_rates.push(*usual_rate.unwrap_or(&self.config.ingress_rates[index]));
         self.aggregators.push(Aggregator::new(new_index));
         let request = Request::AddNode(self.config.build_node_spec(new_index));
         self.call_until_answered(Process::Operator, Identity::Operator, request, move |simulation, _| {
