@@ -1,4 +1,4 @@
-//! Lossless compression of independent blocks of floats. journal/compression.md compares the codecs.
+//! Lossless compression of independent blocks of floats. journal/codecs.md compares the codecs.
 //!
 //! Any bytes round-trip under any `Format`; a wrong format only costs ratio. Decoding writes to the caller's buffer and
 //! to a thread's scratch buffer of the same size, so no input makes it allocate more.

@@ -1,0 +1,25 @@
+# Which codecs
+
+A period moves 432 TB, and the links are the limit. The data below is from real training on CPU with AdamW: four sites, a
+3.3M-parameter GPT from scratch (50 local steps), and distilgpt2 fine-tuned for 50 steps at 5e-5 or 10 steps at 1e-5.
+`cargo run --release --example measure_codec` gave these ratios for 256 KiB blocks; 16 KiB blocks add at most 0.01.
+
+| Data | Pretraining | Fine-tuning, 50 | Fine-tuning, 10 | The same in BF16 |
+|---|---|---|---|---|
+| Weights, planes | 0.836 | 0.838 | 0.838 | 0.676 |
+| Deltas, planes | 0.773 | 0.636 | 0.535 | 0.127 |
+| Weights, difference from the base | 0.741 | 0.575 | 0.455 | 0.065 |
+| Mean, difference from the base | 0.714 | 0.561 | 0.447 | 0.066 |
+
+On one core of a loaded machine, float32 planes encoded at 0.4 to 1.6 GB/s and decoded at 3.1 to 6.9 (weights) or 1.0 to 2.5
+(deltas). Differences encoded at 0.7 to 1.5 and decoded at 1.3 to 2.5.
+
+- **Planes** need no state, so they are the default of uploads. Three of a weight's four planes are uniform. A sample of 512
+  bytes finds them, and they are copied without reaching zstd.
+- **Differences** in byte planes were not built: an earlier survey had them at 0.61 for the 50-step mean, above the goal of 0.60,
+  because a plane wastes the partly used byte. Coding the bit length and storing the remaining bits gives 0.56. pco reached 0.58
+  in that survey, at a tenth of the encoding speed.
+- **When.** Timing both modes in turn was rejected: rates are too noisy for a 17% difference. The sender instead asks the kernel
+  for the connection's delivery rate, and each end watches its own threads' utilization.
+
+The fuzzers ran for a minute each without a finding: 965,767 inputs for the codecs, and 40,215 TLS sessions.
