@@ -73,3 +73,14 @@ def test_lone_aggregator_of_a_failure_domain_stays_within_its_limit(start_cluste
     run_shardfold("node", "add", cluster.directory).expect_success()
     workload.run_round(cluster)
     assert measure_stored_bytes(cluster, "aggregator-3") <= disk_limit
+
+
+@pytest.mark.parametrize("disk_limit", ["15MB", "18MB"])
+def test_rounds_with_many_checkpoints_commit_on_nearly_full_disks(start_cluster, tmp_path, disk_limit):
+    workload = Workload(tmp_path / "updates", range(1, 13), element_count=2_000_000)
+    cluster = start_cluster(
+        workload.model_path, workload.sites, disk_limit=disk_limit, aggregators_per_domain=2
+    )
+    for pass_size in (2, 1, 2):
+        round_number = workload.run_round(cluster, pass_size=pass_size)
+        cluster.run_command("round", "delete", round_number).expect_success()

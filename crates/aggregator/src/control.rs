@@ -95,7 +95,7 @@ async fn send_reports(node: &Arc<Node>, holder: &Holder) -> Result<Infallible> {
         let report = update_state(node, |state| {
             let disk_bytes = count_available_disk_bytes(state).saturating_sub(state.surplus_replica_bytes);
             if let Some(round) = &mut state.round {
-                round.fold.handle_disk_space(if round.has_filled_disk { 0 } else { disk_bytes });
+                round.fold.handle_disk_space(if round.disk_filled_at.is_some() { 0 } else { disk_bytes });
             }
             AggregatorReport {
                 holder: holder.clone(),

@@ -21,7 +21,7 @@ use crate::buffer::{Buffer, BufferPool};
 use crate::copy::Copies;
 use crate::download::Downloads;
 use crate::resources::Usage;
-use crate::store::{DataDirectory, StoredSum, SumIndex};
+use crate::store::{DataDirectory, DiskLimitError, StoredSum, SumIndex};
 use crate::upload_state::{LiveRound, Uploads};
 
 /// How long a failed write or sync marks the disk as failing.
@@ -142,8 +142,12 @@ impl Node {
         tracing::error!(%error, "cannot store a sum");
         let mut state = self.state.lock();
         let has_spool = state.round.as_ref().is_some_and(|round| !round.spool_files.is_empty());
-        if let Some(round) = &mut state.round {
-            round.has_filled_disk |= error.kind() == io::ErrorKind::StorageFull;
+        if let Some(round) = state.round.as_mut().filter(|_| error.kind() == io::ErrorKind::StorageFull) {
+            let is_recent = round.disk_filled_at.get_or_insert_with(Instant::now).elapsed() < DISK_FAILURE_DURATION;
+            // The leader has planned for `disk_limit`, so caches hold the missing space and are about to release it.
+            if is_recent && error.get_ref().is_some_and(|cause| cause.is::<DiskLimitError>()) {
+                return;
+            }
         }
         if error.kind() != io::ErrorKind::StorageFull || !has_spool {
             state.disk_failed_at = Some(Instant::now());

@@ -47,8 +47,8 @@ pub struct LiveRound {
     pub uploads: HashMap<SiteId, UploadHandle>,
     pub writers: HashMap<TaskId, Arc<TaskWriter>>,
     pub spool_files: HashMap<SpoolFile, Arc<EncryptedFile>>,
-    /// A sum found no space, so the fold keeps only what the next checkpoint needs.
-    pub has_filled_disk: bool,
+    /// When a sum first found no space. From then on, the fold keeps only what the next checkpoint needs.
+    pub disk_filled_at: Option<Instant>,
 }
 
 /// The current connection of a site. Dropping it ends the connection.
@@ -132,7 +132,7 @@ impl Uploads {
                 uploads: HashMap::new(),
                 writers: HashMap::new(),
                 spool_files: HashMap::new(),
-                has_filled_disk: false,
+                disk_filled_at: None,
             }
         };
         round.get_or_insert_with(start_round).fold.handle_assignment(assigned);

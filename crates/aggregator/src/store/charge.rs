@@ -1,10 +1,24 @@
 //! Accounts for the files in `work/` and `sums/`, so that no write takes the data directory past `disk_limit`.
 
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::{fmt, io};
 
 use super::DataDirectory;
+
+#[derive(Debug)]
+pub struct DiskLimitError {
+    byte_count: u64,
+    limit_bytes: u64,
+}
+
+impl fmt::Display for DiskLimitError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} more bytes would exceed disk_limit={}", self.byte_count, self.limit_bytes)
+    }
+}
+
+impl std::error::Error for DiskLimitError {}
 
 /// The disk space of one file. Dropping it frees the space.
 pub(super) struct DiskCharge {
@@ -25,8 +39,7 @@ impl DiskCharge {
         let max_bytes = limit_bytes.saturating_sub(cold.get_used_bytes());
         let add_bytes = |total_bytes| Some(total_bytes + byte_count).filter(|&total_bytes| total_bytes <= max_bytes);
         charged_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_bytes).map_err(|_| {
-            let message = format!("{byte_count} more bytes would exceed disk_limit={limit_bytes}");
-            io::Error::new(io::ErrorKind::StorageFull, message)
+            io::Error::new(io::ErrorKind::StorageFull, DiskLimitError { byte_count, limit_bytes: *limit_bytes })
         })?;
         self.byte_count.fetch_add(byte_count, Ordering::Relaxed);
         Ok(())

@@ -13,6 +13,7 @@ mod sum_file;
 mod tests;
 mod work_file;
 
+pub use charge::DiskLimitError;
 pub use directory::DataDirectory;
 pub use index::{StoredSum, SumIndex};
 pub use sum_file::{SumReader, SumWriter};

@@ -19,6 +19,8 @@ pub(super) struct SliceCosts {
     pub owner_bytes: u64,
     /// The most on its replica: the result, the base and the next checkpoint.
     pub replica_bytes: u64,
+    /// What its replica needs in addition to hold every other checkpoint as well.
+    pub lookahead_bytes: u64,
     /// What the average slice keeps on each of the two after the commit.
     result_bytes: u64,
 }
@@ -32,7 +34,8 @@ impl SliceCosts {
         let partial_bytes = 4 * geometry.lane_count.div_ceil(slice_count) + SUM_FILE_OVERHEAD_BYTES;
         let spans = shape.groups.split_inclusive(|group| group.is_checkpoint).map(|span| span.len() as u64);
         let longest_span = spans.clone().max().unwrap_or(1);
-        let (owner_count, replica_count) = if spans.count() > 1 || shape.step_output_count > 0 {
+        let checkpoint_count = spans.count().max(1) as u64;
+        let (owner_count, replica_count) = if checkpoint_count > 1 || shape.step_output_count > 0 {
             (longest_span + 1, 2)
         } else {
             (longest_span - 1, 0)
@@ -41,6 +44,7 @@ impl SliceCosts {
         Self {
             owner_bytes: largest_bytes + state_bytes + owner_count * partial_bytes,
             replica_bytes: largest_bytes + state_bytes + replica_count * partial_bytes,
+            lookahead_bytes: (checkpoint_count - 1).saturating_sub(replica_count) * partial_bytes,
             result_bytes: state_bytes
                 + geometry.get_output_range(0..geometry.lane_count).end / slice_count
                 + SUM_FILE_OVERHEAD_BYTES,

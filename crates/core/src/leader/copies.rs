@@ -197,7 +197,10 @@ impl Planner<'_> {
     /// with a fold that outruns the copies.
     fn plan_checkpoints(&mut self, live: &LiveState) {
         let Self { aggregators, previous, .. } = *self;
-        let (superseded, current) = live.checkpoints.split_at(live.find_last_sealed_index(aggregators));
+        // The copies of a skipped checkpoint keep their space until a later one is accepted.
+        let can_skip = self.ring.iter().all(|&index| aggregators.can_hold_all_checkpoints(&aggregators[index]));
+        let (superseded, current) =
+            live.checkpoints.split_at(if can_skip { live.find_last_sealed_index(aggregators) } else { 0 });
         let is_started = |pass: &&Pass| previous.range(get_key_range(pass.name)).next().is_some();
         for (earlier_count, pass) in superseded.iter().find(is_started).into_iter().chain(current).enumerate() {
             if self.transfers.len() >= MAX_CHECKPOINT_TRANSFER_COUNT {
@@ -213,7 +216,8 @@ impl Planner<'_> {
         let Some(copy) = aggregators.iterate_copies(key).min_by_key(|copy| Some(copy.holder) != owner) else { return };
         let has_space = |replica: &Aggregator| {
             let sum_count = (earlier_count * replica.replica_count) as u64;
-            aggregators.count_spare_bytes(replica) >= sum_count * (copy.byte_count + SUM_FILE_OVERHEAD_BYTES)
+            aggregators.can_hold_all_checkpoints(replica)
+                || aggregators.count_lookahead_bytes(replica) >= sum_count * (copy.byte_count + SUM_FILE_OVERHEAD_BYTES)
         };
         if aggregators.replica_plan.get_destination(key.slice).is_none_or(|index| has_space(&aggregators[index])) {
             self.replicate_live_sum(key, copy.digest);

@@ -86,9 +86,14 @@ impl Aggregators {
         self.replica_plan = ReplicaPlan { costs: Some(costs), destinations, ring, is_outdated: false, is_incomplete };
     }
 
+    /// Returns the replicas to which `owner` may forward its sums before they are ordered.
     pub(in crate::leader) fn list_replicas(&self, owner: &Aggregator) -> Vec<Replica> {
         let describe_replica = |&slice: &SliceIndex| {
-            let spec = &self[self.replica_plan.get_destination(slice)?].spec;
+            let index = self
+                .replica_plan
+                .get_destination(slice)
+                .filter(|&index| self.can_hold_all_checkpoints(&self[index]))?;
+            let spec = &self[index].spec;
             Some(Replica { slice, node: spec.name.clone(), address: spec.private_address.clone() })
         };
         owner.slices.iter().filter_map(describe_replica).collect()
@@ -105,9 +110,24 @@ impl Aggregators {
             .map_or(0, |resources| resources.disk_available_bytes.saturating_sub(reserved_bytes))
     }
 
-    /// Returns the disk space for the replicas of `aggregator` beyond one for each slice that it owns.
+    /// Returns the disk space for copies of the checkpoints after the next one. The fold and the spool get the rest of
+    /// the spare space: if both counted on it, later sums could leave no space for the one whose acceptance frees some.
+    pub(in crate::leader) fn count_lookahead_bytes(&self, aggregator: &Aggregator) -> u64 {
+        self.count_max_lookahead_bytes(aggregator).min(self.count_spare_bytes(aggregator) / 2)
+    }
+
+    fn count_max_lookahead_bytes(&self, aggregator: &Aggregator) -> u64 {
+        self.replica_plan.costs.map_or(0, |costs| aggregator.replica_count as u64 * costs.lookahead_bytes)
+    }
+
+    pub(in crate::leader) fn can_hold_all_checkpoints(&self, aggregator: &Aggregator) -> bool {
+        self.count_lookahead_bytes(aggregator) == self.count_max_lookahead_bytes(aggregator)
+    }
+
+    /// Returns the disk space that the fold of `aggregator` must leave to replicas, besides those that it expects.
     pub(in crate::leader) fn count_surplus_replica_bytes(&self, aggregator: &Aggregator) -> u64 {
         let surplus_count = aggregator.replica_count.saturating_sub(aggregator.slices.len());
         self.replica_plan.costs.map_or(0, |costs| surplus_count as u64 * costs.replica_bytes)
+            + self.count_lookahead_bytes(aggregator)
     }
 }

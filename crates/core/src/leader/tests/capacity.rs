@@ -23,11 +23,10 @@ fn open_round(harness: &mut Harness, pass_size: Option<u32>) -> Option<Vec<[usiz
         return None;
     }
     harness.run_for(REPORT_INTERVAL_MS);
-    let mut pairs = Vec::new();
-    for owner in 0..harness.scripts.len() {
-        let replicas = harness.get_assignment(owner).replicas;
-        pairs.extend(replicas.iter().map(|replica| [owner, replica.node["aggregator-".len()..].parse().unwrap()]));
-    }
+    let aggregators = &harness.leader.aggregators;
+    let replicas = (0..).map(|slice| aggregators.replica_plan.get_destination(SliceIndex(slice)));
+    let pairs: Vec<_> =
+        aggregators.owners.iter().zip(replicas).filter_map(|(&owner, replica)| Some([owner?.0, replica?.0])).collect();
     assert_eq!(pairs.len(), harness.fixture.state.shards.len());
     assert!(pairs.iter().all(|[owner, replica]| owner / 2 != replica / 2), "{pairs:?}");
     let costs = compute_costs(harness, pass_size);
