@@ -121,6 +121,22 @@ def test_cold_round_can_be_shown_pinned_deleted_and_expired(cluster, workloads):
     check_rounds(cluster, {round_number: workloads[round_number] for round_number in (1, 4)})
 
 
+def test_aggregator_starts_with_every_round_in_one_directory(start_cluster, workloads):
+    """Version 0.1.0 stored them that way."""
+    cluster = start_cluster(workloads[1].model_path, [1, 2], aggregators=2, slices=1000)
+    run_rounds(cluster, workloads[1], range(1, 11))
+    expected = cluster.fetch_round(1).read_bytes()
+    cluster.kill_nodes(*cluster.list_nodes("aggregator"))
+    directory = cluster.get_data_directory("aggregator-0")
+    for index, path in enumerate(list(directory.glob("cold/*/*/*"))):
+        slice_index = path.name.split("-")[0]
+        path.rename(directory / f"sums/round-{path.parent.name}-slice-{slice_index}-final-{index:016x}")
+    shutil.rmtree(directory / "cold")
+    cluster.start_nodes("aggregator-0")
+    assert cluster.fetch_round(1).read_bytes() == expected
+    wait_until(lambda: len(list(directory.glob("sums/*"))) <= 4000, "eviction of the old rounds")
+
+
 def test_schedule_requires_the_last_base_after_every_round_is_deleted(start_cluster, workload):
     cluster = start_cluster(workload.model_path, workload.sites)
     cluster.run_command("round", "delete", workload.run_round(cluster)).expect_success()

@@ -35,6 +35,8 @@ const BODY_PART: usize = 0;
 const SUMMARY_PART: usize = 1;
 const MANIFEST_PART: usize = 2;
 const CACHE_BYTES: usize = 1 << 20;
+/// A small row takes several times its size in memory, so a batch is limited by count too.
+const MAX_BATCH_ROW_COUNT: usize = 256;
 const COMPRESSION_LEVEL: u8 = 1;
 
 /// One record, encoded, as it travels to a coordinator that receives a snapshot.
@@ -95,7 +97,7 @@ impl HistoryFile {
         })
     }
 
-    /// Returns the written rows after the key `after`, in order, until they have `max_bytes`. It blocks.
+    /// Returns the next written rows after the key `after`: about `max_bytes` at most, and none at the end. It blocks.
     pub fn read_rows(&self, after: RowKey, max_bytes: usize) -> Vec<HistoryRow> {
         self.run_read(|transaction| {
             let (mut rows, mut byte_count) = (Vec::new(), 0);
@@ -105,7 +107,7 @@ impl HistoryFile {
                 let row = build_row(key.value(), parts.value());
                 byte_count += row.parts.iter().map(|part| part.len()).sum::<usize>();
                 rows.push(row);
-                if byte_count >= max_bytes {
+                if byte_count >= max_bytes || rows.len() == MAX_BATCH_ROW_COUNT {
                     break;
                 }
             }
