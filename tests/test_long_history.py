@@ -150,7 +150,7 @@ LARGE = [pytest.mark.large, pytest.mark.timeout(0)]
 
 @pytest.mark.parametrize(
     ("round_count", "aggregator_count", "slice_count"),
-    [(100, 2, 32), pytest.param(5000, 4, 32, marks=LARGE), pytest.param(50_000, 2, 8, marks=LARGE)],
+    [(200, 2, 8), pytest.param(5000, 4, 32, marks=LARGE), pytest.param(50_000, 2, 8, marks=LARGE)],
 )
 def test_memory_does_not_grow_with_kept_rounds(
     start_cluster, tmp_path, round_count, aggregator_count, slice_count

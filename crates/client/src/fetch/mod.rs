@@ -201,8 +201,14 @@ impl Client {
         options.progress.set_total_bytes(result.byte_count);
         let geometry = result.geometry.clone();
         let slices: Vec<_> = geometry.iterate_slices().filter(|&slice| self.is_own_slice(slice)).collect();
-        let (reference, output, layout) =
+        let (mut reference, output, layout) =
             (options.reference.clone(), output.map(Path::to_owned), result.layout.clone());
+        if let (Some(Update::Tensors(tensors)), Some(frozen)) = (&mut reference, &result.model.frozen)
+            && geometry.slice_count == result.model.vector.slice_count
+        {
+            let skipped_names: BTreeSet<_> = frozen.layout.tensors.iter().map(|tensor| &tensor.name).collect();
+            tensors.retain(|tensor| !skipped_names.contains(&tensor.name));
+        }
         if reference.is_some() || output.is_some() {
             options.progress.set_phase(Phase::Checking);
         }

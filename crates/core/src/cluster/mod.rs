@@ -235,12 +235,12 @@ impl ClusterState {
     }
 
     /// Returns the hot rounds that are committed and not deleted, with their manifests, oldest first.
-    pub fn iterate_kept_rounds(&self) -> impl DoubleEndedIterator<Item = (&Round, &Acceptance)> {
+    pub fn iterate_hot_results(&self) -> impl DoubleEndedIterator<Item = (&Round, &Acceptance)> {
         self.rounds.values().filter_map(|round| Some((round.as_ref(), round.get_manifest()?)))
     }
 
-    pub fn list_kept_results(&self) -> Vec<SumName> {
-        self.iterate_kept_rounds().map(|(_, manifest)| manifest.name).collect()
+    pub fn list_hot_results(&self) -> Vec<SumName> {
+        self.iterate_hot_results().map(|(_, manifest)| manifest.name).collect()
     }
 
     fn apply_genesis(&mut self, genesis: Genesis) {

@@ -97,7 +97,7 @@ impl ClusterState {
     /// Returns the hot and cold rounds that are committed and not deleted.
     pub fn collect_kept_rounds(&self) -> RoundSet {
         let mut rounds = self.cold.kept.clone();
-        rounds.extend(self.iterate_kept_rounds().map(|(round, _)| round.shape.round.0));
+        rounds.extend(self.iterate_hot_results().map(|(round, _)| round.shape.round.0));
         rounds
     }
 
@@ -118,16 +118,16 @@ impl ClusterState {
     }
 
     pub fn count_kept_rounds(&self) -> u64 {
-        self.cold.kept.len() + self.iterate_kept_rounds().count() as u64
+        self.cold.kept.len() + self.iterate_hot_results().count() as u64
     }
 
     pub fn get_latest_kept_round(&self) -> Option<RoundId> {
-        let hot = self.iterate_kept_rounds().next_back().map(|(round, _)| round.shape.round);
+        let hot = self.iterate_hot_results().next_back().map(|(round, _)| round.shape.round);
         hot.or_else(|| self.cold.kept.max().map(RoundId))
     }
 
     pub(crate) fn find_latest_readable_round(&self, reader: &Identity) -> Option<RoundId> {
-        let hot = self.iterate_kept_rounds().rfind(|(round, _)| round.is_readable_by(reader));
+        let hot = self.iterate_hot_results().rfind(|(round, _)| round.is_readable_by(reader));
         hot.map(|(round, _)| round.shape.round).or_else(|| match reader {
             Identity::Site { .. } => (&self.cold.kept - &self.cold.hidden).max().map(RoundId),
             _ => self.get_latest_kept_round(),
@@ -152,7 +152,7 @@ impl ClusterState {
     /// Returns the oldest `limit` kept rounds that are older than the newest `keep_rounds` and are not pinned.
     pub(crate) fn list_expirable_rounds(&self, limit: usize, is_candidate: impl Fn(RoundId) -> bool) -> Vec<RoundId> {
         let keep_count = self.settings.keep_rounds.map_or(u64::MAX, u64::from);
-        let hot = self.iterate_kept_rounds().map(|(round, _)| round.shape.round);
+        let hot = self.iterate_hot_results().map(|(round, _)| round.shape.round);
         let kept = self.cold.kept.iter().map(RoundId).chain(hot);
         let old = kept.take(self.count_kept_rounds().saturating_sub(keep_count) as usize);
         old.filter(|&id| {
@@ -196,13 +196,13 @@ impl ClusterState {
 
     /// Returns the round up to which kept rounds are evicted, once two batches of them are hot.
     pub(crate) fn find_eviction_limit(&self) -> Option<RoundId> {
-        let (mut newest, batch_count) = (self.iterate_kept_rounds().rev(), self.get_batch_round_count());
+        let (mut newest, batch_count) = (self.iterate_hot_results().rev(), self.get_batch_round_count());
         let (round, _) = newest.nth(batch_count)?;
         newest.nth(batch_count - 2).map(|_| round.shape.round)
     }
 
     pub(super) fn evict_kept_rounds(&mut self, last_round: RoundId) {
-        let kept = self.iterate_kept_rounds().map(|(round, _)| round.shape.round);
+        let kept = self.iterate_hot_results().map(|(round, _)| round.shape.round);
         self.evict_rounds(kept.take_while(|&id| id <= last_round).collect());
         self.kept_changed_at = self.version;
     }

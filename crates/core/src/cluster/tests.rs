@@ -356,7 +356,7 @@ fn bound_history_and_keep_pinned_round() {
         fixture.run_round();
         fixture.commit(Command::ExpireRounds((1..=301).map(RoundId).collect()));
     }
-    let kept: Vec<u64> = fixture.state.list_kept_results().iter().map(|name| name.round.0).collect();
+    let kept: Vec<u64> = fixture.state.list_hot_results().iter().map(|name| name.round.0).collect();
     assert_eq!(kept, [1, 300, 301]);
     assert_eq!(fixture.state.rounds.len(), MAX_HISTORY_ROUND_COUNT + 3);
     assert_eq!(fixture.state.get_round(RoundId(2)).unwrap_err().code, ErrorCode::Expired);

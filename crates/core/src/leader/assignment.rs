@@ -10,7 +10,7 @@ use crate::protocol::assignment::{Assignment, AssignmentCursor, KeptResults, Rou
 const MAX_HOT_BATCH_COUNT: usize = 3;
 
 fn build_kept_results(state: &ClusterState) -> KeptResults {
-    let hot = state.iterate_kept_rounds().rev().take(MAX_HOT_BATCH_COUNT * state.get_batch_round_count());
+    let hot = state.iterate_hot_results().rev().take(MAX_HOT_BATCH_COUNT * state.get_batch_round_count());
     let hot_results = hot.flat_map(|(_, manifest)| manifest.iterate_names()).collect();
     KeptResults { rounds: state.collect_kept_rounds(), hot_results }
 }

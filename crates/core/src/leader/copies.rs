@@ -231,7 +231,7 @@ impl Leader {
         let Self { aggregators, replication, .. } = self;
         // A holder can fail between the proposal of a commit and its application, so each new result is checked.
         let checked_round = replication.last_checked_round;
-        let new_rounds = state.iterate_kept_rounds().rev().take_while(|(round, _)| round.shape.round > checked_round);
+        let new_rounds = state.iterate_hot_results().rev().take_while(|(round, _)| round.shape.round > checked_round);
         for (round, manifest) in new_rounds {
             replication.repair_keys.extend(iterate_digests(manifest).map(|(key, _)| key));
             replication.last_checked_round = replication.last_checked_round.max(round.shape.round);

@@ -170,7 +170,7 @@ impl Leader {
         }
         let layout_id = model.vector.layout_id;
         let mut earlier = state
-            .iterate_kept_rounds()
+            .iterate_hot_results()
             .filter(|(kept, _)| (model.origin..id).contains(&kept.shape.round) && kept.is_readable_by(reader));
         let (previous, ticket) = (earlier.next_back().map(|(_, kept)| kept.name), self.issue_ticket(state, reader));
         Ok(Download {

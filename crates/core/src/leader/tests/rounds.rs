@@ -126,7 +126,7 @@ fn keep_old_round_until_every_reader_of_a_site_releases_it() {
     for (reader, kept_count) in [(0, 2), (1, 1)] {
         harness.call(&identity, Request::ReleaseDownload { round: RoundId(1), reader, report: None });
         harness.run_for(REPORT_INTERVAL_MS);
-        assert_eq!(harness.fixture.state.list_kept_results().len(), kept_count);
+        assert_eq!(harness.fixture.state.list_hot_results().len(), kept_count);
     }
 }
 
@@ -139,10 +139,10 @@ fn keep_old_round_while_a_reader_pins_it() {
         harness.call(&get_site_identity(site), Request::GetDownload { selector: RoundSelector::Latest, reader: 0 });
     }
     harness.run_round();
-    assert_eq!(harness.fixture.state.list_kept_results().len(), 3);
+    assert_eq!(harness.fixture.state.list_hot_results().len(), 3);
     harness.call(&get_site_identity(2), Request::ReleaseDownload { round: RoundId(2), reader: 0, report: None });
     harness.run_for(REPORT_INTERVAL_MS);
-    assert_eq!(harness.fixture.state.list_kept_results().len(), 2);
+    assert_eq!(harness.fixture.state.list_hot_results().len(), 2);
     harness.run_for(READER_PIN_MS);
     let request = Request::GetDownload { selector: RoundSelector::Exactly(RoundId(1)), reader: 0 };
     assert_eq!(harness.get_error_code(&Identity::Operator, request), Some(ErrorCode::Expired));
