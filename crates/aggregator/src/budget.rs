@@ -113,7 +113,9 @@ impl Budget {
 
     pub fn new(memory_limit: u64, thread_count: usize, block_bytes: usize) -> anyhow::Result<Self> {
         validate_memory_limit(memory_limit)?;
-        let upload_connection_limit = (memory_limit.saturating_sub(56_000_000) / 100_000).clamp(160, 12_000);
+        // Large blocks leave credit for few sites, so their memory is not spent on connections.
+        let bytes_per_site = (block_bytes as u64 * 5 / 2).max(100_000);
+        let upload_connection_limit = (memory_limit.saturating_sub(56_000_000) / bytes_per_site).clamp(160, 12_000);
         let handshake_count = (memory_limit / 2_000_000).clamp(40, 3000);
         let upload_connection_count = upload_connection_limit + handshake_count;
         let disk_operation_count = (memory_limit / 32_000_000).clamp(2, 12);
@@ -186,6 +188,21 @@ mod tests {
             let block_bytes = VectorSpec::new(&layout, 1, memory_limit, false).block_lane_count as usize * 4;
             let budget = Budget::new(memory_limit, (memory_limit / 32_000_000).min(64) as usize, block_bytes).unwrap();
             assert!(budget.block_count as u64 * block_bytes as u64 * 2 < memory_limit, "{budget:?}");
+        }
+    }
+
+    #[test]
+    fn let_every_site_hold_credit_at_once() {
+        for (memory_limit, site_count) in [(256_000_000, 2000), (8_000_000_000, 10_000)] {
+            let (layout_id, segments) = Default::default();
+            let vector =
+                VectorSpec { layout_id, segments, slice_count: 1, block_lane_count: 1 << 16, is_output_f32: false };
+            let block_bytes = vector.fit_sites(site_count, memory_limit).block_lane_count as usize * 4;
+            let budget = Budget::new(memory_limit, 8, block_bytes).unwrap();
+            assert!(
+                budget.upload_connection_limit >= site_count && budget.block_count > site_count + 100,
+                "{budget:?}"
+            );
         }
     }
 

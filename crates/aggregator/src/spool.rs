@@ -68,3 +68,36 @@ impl EncryptedFile {
         buffers.iter_mut().try_for_each(|buffer| io::Read::read_exact(&mut unread, buffer.get_bytes_mut()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use shardfold_core::geometry::{RoundKind, VectorSpec};
+    use shardfold_core::ids::{SiteId, SliceIndex};
+    use shardfold_core::layout::{LaneType, Segment};
+
+    use super::*;
+
+    #[test]
+    fn write_no_plaintext_and_repeat_no_keystream() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = Arc::new(DataDirectory::open(root.path(), "certificate").unwrap());
+        let (layout_id, segments) = (Default::default(), vec![Segment { lane_type: LaneType::F32, lane_count: 2048 }]);
+        let vector = VectorSpec { layout_id, segments, slice_count: 1, block_lane_count: 1024, is_output_f32: false };
+        let (geometry, pool) = (Geometry::new(&vector, RoundKind::Average), BufferPool::new(PAGE_BYTES, 0));
+        let files = [(); 2].map(|()| EncryptedFile::new(&directory, &geometry, SpoolFile::Inputs(SiteId(1))));
+        for (file, block) in files.iter().flat_map(|file| [(file, 0), (file, 1)]) {
+            let (row, mut buffer) = (RowAddress { slice: SliceIndex(0), block }, pool.take_buffer(PAGE_BYTES));
+            buffer.get_bytes_mut().fill(7);
+            let mut buffers = [pool.take_buffer(PAGE_BYTES)];
+            buffers[0].get_bytes_mut().fill(0);
+            file.write_entry(row, vec![buffer.into()], &pool).unwrap();
+            file.read_entry(row, &mut buffers, &pool).unwrap();
+            assert_eq!(buffers[0].get_bytes(), [7; PAGE_BYTES]);
+        }
+
+        let entries = std::fs::read_dir(root.path().join("work")).unwrap();
+        let stored: Vec<u8> = entries.flat_map(|entry| std::fs::read(entry.unwrap().path()).unwrap()).collect();
+        let chunks: std::collections::HashSet<&[u8]> = stored.chunks(16).collect();
+        assert!(chunks.len() == 4 * PAGE_BYTES / 16 && !chunks.contains(&[7; 16][..]));
+    }
+}

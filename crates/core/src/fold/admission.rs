@@ -14,7 +14,7 @@ use super::sites::{Request, RequestKind};
 use super::snapshot::compute_stall_timeout;
 use super::sum_row::ROW_BLOCK_COUNT;
 use super::sums::Sums;
-use super::window::{MIN_WINDOW, WINDOW_ROUND_TRIP_COUNT};
+use super::window::{MIN_WINDOW, WINDOW_ROUND_TRIP_COUNT, compute_min_window};
 use super::{Context, Slices};
 use crate::ids::{SiteId, SliceIndex};
 use crate::settings::SpoolPolicy;
@@ -83,6 +83,11 @@ impl Admission {
             .min(block_count / sharing_count.max(1))
             .max(1);
         (self.is_credit_due, self.has_segment_finished) = (true, false);
+        for grant in &grants.segments {
+            let window = &mut intake.get_segment(context.chain.segments[grant.index].id).window;
+            *window = window
+                .max(compute_min_window(self.max_window, snapshot.segments[grant.index].round_trip.as_secs_f64()));
+        }
         self.segments = grants.segments;
     }
 
@@ -211,11 +216,11 @@ impl Admission {
         context: &mut Context<B>,
         slices: &Slices<B>,
         intake: &mut Intake<B>,
-        SegmentGrant { index, runs_ahead, may_resend }: SegmentGrant,
+        SegmentGrant { index, runs_ahead, may_resend, is_yielding }: SegmentGrant,
     ) -> bool {
         let segment = &context.chain.segments[index];
         let state = intake.get_segment(segment.id);
-        let window = (state.window as usize).min(self.max_window);
+        let window = (if is_yielding { MIN_WINDOW } else { state.window } as usize).min(self.max_window);
         let free_count = window.saturating_sub(state.rows.len());
         // Credit goes out for several rows at once, which saves a system call per block at both ends.
         if free_count < (window / 3).max(1) {

@@ -90,6 +90,7 @@ pub(super) enum Operation<B> {
         inputs: Vec<(Vec<u8>, u64)>,
     },
     Divide,
+    Copy,
 }
 
 /// A summary's buffers, and an estimate of the fraction of the lanes that its rebase will mask.
@@ -126,7 +127,7 @@ pub(super) enum Detail {
     LanesAdded {
         is_valid: bool,
     },
-    Divided,
+    Finished,
 }
 
 /// Bytes that are not a valid part of the site's offer.
@@ -238,7 +239,7 @@ impl<B: BlockBuffer> FoldJob<B> {
             (Totals::Upstream(totals) | Totals::Running(totals), Operation::Divide) => {
                 let mut mean = allocate(get_length(&geometry.get_output_range(lanes.clone())));
                 write_mean(geometry, lanes, get_values(&totals), job.total_weight, mean.get_bytes_mut());
-                return Ok(SumOutcome { buffer: mean, upstream_checksum, detail: Detail::Divided });
+                return Ok(SumOutcome { buffer: mean, upstream_checksum, detail: Detail::Finished });
             }
             (Totals::Running(buffer), _) => buffer,
             (totals, _) => {
@@ -271,6 +272,7 @@ impl<B: BlockBuffer> FoldJob<B> {
             Operation::AddLanes { mask, inputs } => {
                 Detail::LanesAdded { is_valid: mask.add_packed_lanes(geometry, lanes, totals, &inputs) }
             }
+            Operation::Copy => return Ok(SumOutcome { buffer, upstream_checksum, detail: Detail::Finished }),
             Operation::Divide => unreachable!("a final pass without an upstream has sites"),
         };
         if let Some(estimate) = self.estimate.as_ref().filter(|_| !matches!(detail, Detail::Rebased { .. })) {

@@ -5,8 +5,11 @@ use std::time::Duration;
 const INITIAL_SENDER_LIMIT: f64 = 32.0;
 /// The sender limit over the count that fills the ingress. The surplus fills in for stalls, and shows more capacity.
 const HEADROOM: f64 = 1.5;
-/// Below this fraction of the capacity, the senders set the rate.
-const SHORTFALL_FRACTION: f64 = 0.88;
+/// The senders set the rate once it falls short of the capacity by a multiple of its noise, within these fractions.
+const MIN_SHORTFALL: f64 = 0.12;
+const MAX_SHORTFALL: f64 = 0.5;
+const SHORTFALL_NOISE_FACTOR: f64 = 12.0;
+const NOISE_EPOCH_COUNT: f64 = 24.0;
 /// A shortfall lowers the sender rate again only once the ingress rate has grown by this factor, or after the delay.
 const GROWTH_FACTOR: f64 = 1.25;
 const SHORTFALL_DELAY: Duration = Duration::from_secs(10);
@@ -58,6 +61,8 @@ pub(super) struct RateMeter {
     /// The ingress rate of the last epoch, and the highest sustained one of this round.
     pub rate: f64,
     pub peak_rate: f64,
+    /// The mean fall of the rate from one epoch to the next, as a fraction. A rate that senders set is steady.
+    noise: f64,
     /// The last epoch's rate for each granted site.
     granted_rate: f64,
     /// The time and the ingress rate of the last shortfall that lowered the sender rate.
@@ -67,7 +72,12 @@ pub(super) struct RateMeter {
 
 impl RateMeter {
     pub fn new(rates: Rates, now: Duration) -> Self {
-        Self { rates, epoch: Epoch { started_at: now, ..Epoch::default() }, ..Self::default() }
+        Self {
+            rates,
+            noise: MAX_SHORTFALL / SHORTFALL_NOISE_FACTOR,
+            epoch: Epoch { started_at: now, ..Epoch::default() },
+            ..Self::default()
+        }
     }
 
     /// Returns how many sites should send at once.
@@ -112,12 +122,16 @@ impl RateMeter {
             rates.sender_rate = rates.sender_rate.max(sustained_rate);
         }
 
+        if is_at_limit && previous_rate > 0.0 {
+            self.noise += ((1.0 - rate / previous_rate).max(0.0) - self.noise) / NOISE_EPOCH_COUNT;
+        }
+        let shortfall = (SHORTFALL_NOISE_FACTOR * self.noise).clamp(MIN_SHORTFALL, MAX_SHORTFALL);
         let recent_rate = rate.max(previous_rate);
         let is_due =
             |(time, rate): (Duration, f64)| now - time >= SHORTFALL_DELAY || recent_rate >= GROWTH_FACTOR * rate;
         if is_at_limit
             && rate > 0.0
-            && recent_rate < SHORTFALL_FRACTION * rates.capacity
+            && recent_rate < (1.0 - shortfall) * rates.capacity
             && self.shortfall.is_none_or(is_due)
         {
             rates.sender_rate = (recent_rate / senders.credited).clamp(rates.sender_rate / 2.0, rates.sender_rate);

@@ -14,6 +14,12 @@ use crate::settings::SpoolPolicy;
 
 /// A pass is urgent once it needs this fraction of the time that all remaining work needs at the sender limit.
 const URGENT_TIME_FRACTION: f64 = 0.7;
+/// The same after a drop. The passes that finish together then have to be rebased at the end, so they should be few.
+const URGENT_TIME_FRACTION_AFTER_DROP: f64 = 1.1;
+/// Among urgent passes, the first should lead the last by this fraction of its rows, because all later sums wait for it.
+const FIRST_PASS_LEAD: f64 = 0.25;
+/// A segment yields to a distant one once it leads by this fraction of the rows.
+const YIELDING_LEAD: f64 = 0.05;
 /// Below this masked fraction, a summary is better than spooled inputs.
 const CHEAP_MASKED_FRACTION: f64 = 0.1;
 /// Below this mean masked fraction, a blocked segment keeps its turn and runs ahead.
@@ -71,6 +77,8 @@ pub(super) struct SegmentStatus {
     pub next_slice: Option<SliceIndex>,
     /// The summarized rows that the sum has yet to take.
     pub lead_row_count: usize,
+    /// The longest of its sites.
+    pub round_trip: Duration,
     pub has_rows_in_flight: bool,
     /// No other site of its group can offer.
     pub is_decided: bool,
@@ -102,6 +110,8 @@ pub(super) struct SegmentGrant {
     pub runs_ahead: bool,
     /// It asks the sites for spooled blocks where they answer sooner than the disk.
     pub may_resend: bool,
+    /// It gets only the smallest window.
+    pub is_yielding: bool,
 }
 
 #[derive(Default)]
@@ -123,6 +133,8 @@ struct Assessment {
     blocked_time: Option<Duration>,
     /// It would otherwise finish after all other work.
     is_urgent: bool,
+    /// A resend after its last row would end after all other work.
+    has_no_slack: bool,
     /// At least one drop is expected before it, which would discard its sum.
     is_provisional: bool,
     /// A site other than a segment's own may still drop out.
@@ -185,16 +197,19 @@ impl CreditScheduler {
             }
         }
 
-        passes.sort_by_key(|(_, pass)| Reverse(if pass.is_urgent { pass.missing_row_count } else { 0 }));
+        // All other passes may be waiting for this one, so it always gets credit, and memory before them.
+        let first_index = modes.iter().position(|&mode| mode != Mode::Waiting);
+        let is_first = |status: &PassStatus| first_index.is_some_and(|index| status.segments.contains(&index));
+        passes.sort_by_key(|(status, pass)| {
+            let later_fraction = 1.0 - status.segments.end as f64 / snapshot.segments.len() as f64;
+            let lead_row_count = FIRST_PASS_LEAD * later_fraction * snapshot.row_count as f64;
+            Reverse((is_first(status), pass.is_urgent.then_some(pass.missing_row_count + lead_row_count as usize)))
+        });
         let sender_limit = self.meter.get_sender_limit();
         let mut is_idle: Vec<bool> = snapshot.segments.iter().map(|segment| segment.missing_row_count > 0).collect();
-        // Everything else may be waiting for this segment.
-        let first_index = modes.iter().position(|&mode| mode != Mode::Waiting);
         for tier in [&[Mode::Following, Mode::Ahead][..], &[Mode::LastResort]] {
             for &(status, pass) in &passes {
-                let is_admitted = pass.is_urgent
-                    || self.granted_count < sender_limit
-                    || first_index.is_some_and(|index| status.segments.contains(&index));
+                let is_admitted = pass.is_urgent || self.granted_count < sender_limit || is_first(status);
                 for index in status.segments.clone().filter(|&index| tier.contains(&modes[index])) {
                     let (segment, runs_ahead) = (&snapshot.segments[index], modes[index] != Mode::Following);
                     if is_admitted || segment.sender_count == 0 {
@@ -204,11 +219,12 @@ impl CreditScheduler {
                         let sender_count = if is_moving && !segment.is_stalled { sender_count } else { 0 };
                         self.granted_count += sender_count as f64;
                         is_idle[index] = 2 * sender_count <= segment.site_count;
-                        grants.segments.push(SegmentGrant { index, runs_ahead, may_resend });
+                        grants.segments.push(SegmentGrant { index, runs_ahead, may_resend, is_yielding: false });
                     }
                 }
             }
         }
+        yield_to_distant_segment(snapshot, &mut grants.segments);
         // Summaries make better use of a slow disk, unless their masks are large.
         let is_prefetch_useful = (self.is_long_round || assessments.iter().any(|pass| pass.has_waited(BLOCKED_DELAY)))
             && (snapshot.is_disk_keeping_up || !is_rebase_cheap);
@@ -220,9 +236,10 @@ impl CreditScheduler {
     }
 
     fn assess_passes(&mut self, snapshot: &Snapshot, now: Duration) -> Vec<Assessment> {
+        let time_fraction =
+            if snapshot.drop_rate > 0.0 { URGENT_TIME_FRACTION_AFTER_DROP } else { URGENT_TIME_FRACTION };
         // The ingress receives as many blocks as there are senders in the time that a pass needs for one row.
-        let urgent_row_count =
-            URGENT_TIME_FRACTION * count_missing_blocks(&snapshot.segments) / self.meter.get_sender_limit();
+        let urgent_row_count = time_fraction * count_missing_blocks(&snapshot.segments) / self.meter.get_sender_limit();
         // The rows that the previous pass cannot supply for now.
         let mut withheld_row_count = snapshot.baseless_row_count;
         let mut preceding_update_count = 0.0;
@@ -251,7 +268,9 @@ impl CreditScheduler {
             preceding_update_count += count_missing_blocks(segments) / snapshot.row_count as f64;
             let (blocked_time, is_urgent) =
                 (blocked_since.map(|time| now - time), missing_row_count as f64 >= urgent_row_count);
-            Assessment { blocked_time, is_urgent, is_provisional, is_at_risk, missing_row_count }
+            let has_no_slack = (missing_row_count + snapshot.row_count) as f64
+                >= urgent_row_count * URGENT_TIME_FRACTION / time_fraction;
+            Assessment { blocked_time, is_urgent, has_no_slack, is_provisional, is_at_risk, missing_row_count }
         };
         let mut assessments: Vec<Assessment> = snapshot.passes.iter().map(assess_pass).collect();
         // An urgent pass cannot overtake its upstream, which is therefore urgent too until it is a slice ahead.
@@ -278,8 +297,7 @@ impl CreditScheduler {
             self.is_long_round && snapshot.first_undecided_group.is_some_and(|index| index <= status.group_index);
         // A dropout makes the rest of its segment resend half of their updates, on average.
         let resend_fraction = drop_rate * segment.site_count as f64 / 2.0 + segment.masked_fraction;
-        // An urgent pass has no time for a resend.
-        let is_spool_worthwhile = (expects_drops && pass.is_urgent)
+        let is_spool_worthwhile = (expects_drops && pass.has_no_slack)
             || ((expects_drops || expects_offers) && resend_fraction >= SPOOLED_RESEND_FRACTION);
         let runs_ahead = matches!(mode, Mode::Ahead | Mode::LastResort);
         Retention {
@@ -313,6 +331,20 @@ fn choose_mode(
         None => Mode::Following,
         Some(time) if can_run_ahead && time >= LAST_RESORT_DELAY => Mode::LastResort,
         Some(_) => Mode::Waiting,
+    }
+}
+
+/// TCP favors short round trips, which would leave the most distant sites to finish alone, at the rate of their
+/// window. Once every segment sends, those that are nearer than the last one and well ahead of it therefore yield.
+fn yield_to_distant_segment(snapshot: &Snapshot, grants: &mut [SegmentGrant]) {
+    let unfinished = || snapshot.segments.iter().filter(|segment| segment.missing_row_count > 0);
+    let Some(last) = unfinished().max_by_key(|segment| segment.missing_row_count) else { return };
+    let is_due = unfinished().count() == grants.len() && last.has_rows_in_flight && snapshot.drop_rate == 0.0;
+    for grant in grants.iter_mut().filter(|_| is_due) {
+        let segment = &snapshot.segments[grant.index];
+        let lead_row_count = last.missing_row_count - segment.missing_row_count;
+        grant.is_yielding = 2 * segment.round_trip < last.round_trip
+            && lead_row_count as f64 > YIELDING_LEAD * snapshot.row_count as f64;
     }
 }
 

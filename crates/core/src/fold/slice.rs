@@ -172,6 +172,7 @@ impl<B: Clone> SliceFold<B> {
             }
         }
         steps.extend((pass.name.kind == SumKind::Final).then_some(Step::Divide { total_weight: pass.total_weight }));
+        steps.extend(steps.is_empty().then_some(Step::Copy));
         let (id, block) = (task.id, task.get_next_block());
         let mut row = SumRow::new(context, id, block, steps, estimate);
         let upstream = match (pass.upstream, self.find_upstream_task(&context.chain, group_index)) {

@@ -132,6 +132,7 @@ fn describe_segment<B: Clone>(
         lead_row_count: summarized_count - duplicate_count,
         has_rows_in_flight: intake.rows.values().any(|row| row.missing_count > 0),
         is_decided: segment.is_decided,
+        round_trip: Duration::ZERO,
         is_available: true,
         is_stalled: false,
         can_summarize: context.can_summarize(segment),
@@ -149,6 +150,7 @@ fn describe_segment<B: Clone>(
         let is_sender = next_row.is_some_and(|row| !context.spool.contains_row(SpoolFile::Inputs(site), row));
         status.sender_count += usize::from(is_sender);
         status.is_available &= state.fault.is_none() && (state.is_connected || !is_sender);
+        status.round_trip = status.round_trip.max(state.round_trip.unwrap_or_default());
         status.is_stalled |= state.get_silence(context.now) > stall_timeout;
     }
     // A site that waits for the rest of its row counts too, because the segment sends at one rate.

@@ -42,6 +42,8 @@ pub(super) enum Step<B> {
     Divide {
         total_weight: u64,
     },
+    /// The only step of a last pass that neither has sites nor divides.
+    Copy,
 }
 
 pub(super) struct MaskedRow {
@@ -112,7 +114,7 @@ impl<B: Clone> SumRow<B> {
                 let block_bytes = context.geometry.get_max_block_bytes();
                 count_lane_blocks(segment.sites.len(), packed_bytes + mask.get_byte_count(), block_bytes)
             }
-            Some(Step::Add { .. } | Step::Divide { .. }) if self.totals.is_some() => 0,
+            Some(Step::Add { .. } | Step::Divide { .. } | Step::Copy) if self.totals.is_some() => 0,
             _ => return true,
         };
         let Some(reservation) = context.memory.try_reserve_blocks(required_count) else { return false };
@@ -140,6 +142,7 @@ impl<B: Clone> SumRow<B> {
             Step::Divide { total_weight } => {
                 context.actions.push(Action::Fold(self.build_job(Operation::Divide, total_weight, reservation)));
             }
+            Step::Copy => context.actions.push(Action::Fold(self.build_job(Operation::Copy, 0, reservation))),
             _ => unreachable!("the other steps only wait"),
         }
         true

@@ -174,7 +174,7 @@ impl<B: Clone> Sums<B> {
                 let masked_fraction = packed_bytes as f64 / get_length(&context.geometry.get_input_range(lanes)) as f64;
                 Some((row.handle_mask(mask, packed_bytes, check).first_site, masked_fraction))
             }
-            Detail::LanesAdded { .. } | Detail::Divided => None,
+            Detail::LanesAdded { .. } | Detail::Finished => None,
         };
         self.advance_row(context, id, block);
         sample

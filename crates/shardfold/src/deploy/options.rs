@@ -56,6 +56,9 @@ pub struct ClusterOptions {
     /// Keep the mean of BF16 and F16 tensors in float32
     #[arg(long, value_name = "DTYPE", value_parser = ["f32"], ignore_case = true)]
     pub output_dtype: Option<String>,
+    /// The site count that the cluster will grow to. Blocks are sized so that all can send at once [default: the initial sites]
+    #[arg(long, value_name = "N")]
+    pub expected_sites: Option<usize>,
 }
 
 impl ClusterOptions {
@@ -93,7 +96,7 @@ impl ClusterOptions {
             settings: ClusterSettings { site_timeout_ms, keep_rounds: self.keep_rounds },
             vector: Arc::new(
                 VectorSpec::new(&layout, slice_count, memory_limit, self.output_dtype.is_some())
-                    .fit_sites(sites.len(), memory_limit),
+                    .fit_sites(self.expected_sites.unwrap_or(sites.len()), memory_limit),
             ),
             layout: Arc::new(layout),
             nodes,
