@@ -53,7 +53,7 @@ impl RateMeter {
         self.degraded_since.is_some()
     }
 
-    fn get_mean_rate(&self) -> Option<f64> {
+    pub fn get_mean_rate(&self) -> Option<f64> {
         let (start_bytes, start_ms) = self.degraded_since.unwrap_or_default();
         let (byte_count, busy_ms) =
             (self.received_bytes.checked_sub(start_bytes)?, self.busy_ms.checked_sub(start_ms)?);

@@ -10,8 +10,8 @@ use crate::leader::live::LiveState;
 
 /// An aggregator is degraded when its share takes this many times as long as the vector takes all together.
 const DEGRADED_DURATION_RATIO: f64 = 1.25;
-/// Early in a round, the ratio must also exceed what a delay of this long would explain.
-const START_DELAY_MS: f64 = 5000.0;
+/// It must also have lost this much time, which is more than the order of the first connections explains.
+const MIN_LAG_MS: f64 = 5000.0;
 /// Moves must shorten the rest of the round by both this many seconds and this fraction, plus the time that all
 /// aggregators together need for the discarded work, which is lost if the sites or a shared link are the limit.
 const MIN_GAIN_SECONDS: f64 = 2.0;
@@ -49,11 +49,15 @@ fn list_backlogs(aggregators: &Aggregators, shares: &Shares) -> Option<Vec<Backl
     let median_rate = aggregators.compute_median_rate(RateMeter::get_recent_rate)?;
     let members = shares.entries.iter().map(|share| &aggregators[share.index]);
     let get_rate = |member: &Aggregator| member.rate_meter.get_recent_rate().unwrap_or(median_rate * member.speed);
-    let total_rate: f64 = members.clone().filter(|member| !member.slices.is_empty()).map(get_rate).sum();
-    let even_duration = shares.count_slices() as f64 / total_rate;
+    let owners = members.clone().filter(|member| !member.slices.is_empty());
+    let (total_rate, slice_count) = (owners.clone().map(get_rate).sum::<f64>(), shares.count_slices() as f64);
+    let total_mean_rate: f64 = owners.filter_map(|owner| owner.rate_meter.get_mean_rate()).sum();
     let is_degraded = |member: &Aggregator| {
-        let ratio = DEGRADED_DURATION_RATIO.max(1.0 + START_DELAY_MS / member.rate_meter.busy_ms as f64);
-        member.rate_meter.was_degraded() || member.slices.len() as f64 / get_rate(member) >= ratio * even_duration
+        let (meter, fraction) = (&member.rate_meter, member.slices.len() as f64 / slice_count);
+        let lag_ms =
+            meter.get_mean_rate().map(|rate| meter.busy_ms as f64 * (1.0 - rate / (fraction * total_mean_rate)));
+        meter.was_degraded()
+            || (DEGRADED_DURATION_RATIO * get_rate(member) <= fraction * total_rate && lag_ms >= Some(MIN_LAG_MS))
     };
     members.clone().any(is_degraded).then(|| members.map(|member| Backlog::new(member, get_rate(member))).collect())
 }

@@ -23,12 +23,15 @@ const MAJORITY_REPORT_TIMEOUT_MS: u64 = 6000;
 /// the round's expected duration, which bounds the cost if it is lost, and at most for `MAX_LATE_REPORT_TIMEOUT_MS`.
 const LATE_REPORT_ROUND_FRACTION: f64 = 0.1;
 const MAX_LATE_REPORT_TIMEOUT_MS: u64 = 15_000;
+/// Where sites are the limit, a rate follows the share, so rates must settle after moves.
+const SHEDDING_INTERVAL_MS: u64 = 5000;
 
 type Moves = Vec<(SliceIndex, AggregatorIndex)>;
 
 /// The state of placement in the live round.
 #[derive(Default)]
 pub(super) struct PlacementTimers {
+    next_shedding_at: u64,
     /// The disk space that a slice needs in the next round, while none is live.
     expected_costs: Option<SliceCosts>,
     /// No disk has space for a slice of a lost aggregator.
@@ -75,9 +78,11 @@ impl Leader {
         } else if live.is_none_or(|(_, round)| round.members.is_empty()) {
             let moves = plan_balance(&self.aggregators, &shares).unwrap_or_default();
             self.propose_planned_moves(state, moves, |owner| format!("its relative speed is {:.2}", owner.speed));
-        } else if let Some((live, _)) = live.filter(|(live, _)| !live.sites.is_delay_common)
+        } else if let Some((live, _)) =
+            live.filter(|(live, _)| !live.sites.is_delay_common && now >= self.placement_timers.next_shedding_at)
             && let Some((moves, gain_seconds)) = degraded::plan_load_shedding(&self.aggregators, shares, live)
         {
+            self.placement_timers.next_shedding_at = now + SHEDDING_INTERVAL_MS;
             for (slice, _) in &moves {
                 let donor = self.aggregators.owners[slice.0 as usize].expect("a degraded aggregator owns the slice");
                 self.aggregators[donor].rate_meter.mark_degraded();

@@ -153,7 +153,8 @@ impl Shares {
         self.entries.iter().map(|share| share.owned_count as f64 * share.get_duration(1)).sum()
     }
 
-    /// Adds to `replica_counts` until there is one replica for each slice, or no disk can take another.
+    /// Adds to `replica_counts` until there is one replica for each slice, or no disk can take another. An
+    /// aggregator that owns more slices gets fewer replicas.
     pub fn distribute_replicas(&self, replica_counts: &mut [usize]) {
         let slice_count = self.count_slices();
         let slot_counts: Vec<_> =
@@ -164,7 +165,7 @@ impl Shares {
             let get_cost = |position: usize| {
                 let (share, count) = (&self.entries[position], replica_counts[position]);
                 (count < slot_counts[position] && copy_counts[share.domain_index] < slice_count)
-                    .then(|| (count + 1) as f64 / share.speed)
+                    .then(|| share.get_duration(count + 1))
             };
             let Some(position) = find_minimum(self.entries.len(), get_cost) else { return };
             replica_counts[position] += 1;
