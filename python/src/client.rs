@@ -10,7 +10,7 @@ use serde_json::json;
 use shardfold_client::{
     FetchOptions, ModelChange, Progress, SubmitOptions, Until, Update, WritableTensor, verify_receipt,
 };
-use shardfold_config::{Profile, parse_duration, parse_rate};
+use shardfold_config::{parse_duration, parse_rate};
 use shardfold_core::error::Result;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{RoundId, SiteId};
@@ -111,7 +111,7 @@ impl Client {
         let runtime = Runtime::new()?;
         let build_client = || {
             let _context = runtime.enter();
-            let client = shardfold_client::Client::new(&Profile::load(&profile_path)?)?;
+            let client = shardfold_client::Client::load_profile(&profile_path)?;
             Ok(match connect_timeout {
                 Some(timeout) => client.with_timeout(parse_duration(timeout)?),
                 None => client,
@@ -218,7 +218,7 @@ impl Client {
     fn verify_receipt(&self, py: Python<'_>, receipt: &str, source: Option<Location<'_>>) -> PyResult<String> {
         let (receipt, client) = (parse_arguments(receipt)?, self.clone_client());
         let (update, _lease) = source.as_ref().map(Location::build_update).unzip();
-        let future = async move { verify_receipt(receipt, &client.ca_certificate, update).await };
+        let future = async move { verify_receipt(receipt, &client.get_credentials().ca_certificate, update).await };
         Ok(json!(self.wait_for_future(py, future, &Progress::default(), None)?).to_string())
     }
 

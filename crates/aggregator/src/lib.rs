@@ -22,24 +22,30 @@ mod sum_source;
 mod upload;
 mod upload_state;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
 pub use budget::{Budget, MIN_MEMORY_LIMIT, choose_thread_count, reserve_host_memory};
 use shardfold_config::AggregatorConfig;
+use shardfold_transport::ca_chain::CaChain;
+use shardfold_transport::renewal::Renewer;
 use shardfold_transport::{ControlClient, TlsContext, bind_listener};
 
 use crate::node::Node;
 use crate::store::DataDirectory;
 
 /// Runs until the aggregator is removed from the cluster or cannot start. Needs a multi-threaded Tokio runtime with
-/// `choose_thread_count` workers.
-pub async fn run_aggregator(config: AggregatorConfig) -> anyhow::Result<()> {
+/// `choose_thread_count` workers. Renewed certificates are saved to `config_path`.
+pub async fn run_aggregator(config: AggregatorConfig, config_path: PathBuf) -> anyhow::Result<()> {
     let tls = TlsContext::new(&config.credentials)?;
-    let mut directory = DataDirectory::open(&config.data_directory, &config.credentials.ca_certificate)?;
+    let first_ca = CaChain::parse(&config.credentials.ca_certificate)?.encode_first_ca();
+    let mut directory = DataDirectory::open(&config.data_directory, &first_ca)?;
     directory.limit_bytes = config.disk_limit.unwrap_or(u64::MAX);
     let listener = bind_listener(config.listen).with_context(|| format!("cannot listen on {}", config.listen))?;
     let control = ControlClient::new(tls.clone(), config.coordinators.clone());
+    let renewer = Renewer::new(config_path, tls.clone(), control.clone());
+    tokio::spawn(async move { renewer.run_checks().await });
     let vector = control::fetch_vector(&control).await?;
     let node = Arc::new(Node::new(config, tls, control, vector, directory)?);
     let (timeline_sender, timelines) = tokio::sync::watch::channel(Default::default());

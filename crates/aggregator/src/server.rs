@@ -52,7 +52,12 @@ pub async fn serve_connections(node: Arc<Node>, listener: TcpListener) {
             Ok((socket, address)) => {
                 let server = server.clone();
                 tokio::spawn(async move {
-                    if let Err(error) = server.serve_socket(socket, waiting_permit).await {
+                    let retirement = server.node.tls.get_retirement_token();
+                    let result = tokio::select! {
+                        result = server.serve_socket(socket, waiting_permit) => result,
+                        () = retirement.cancelled() => Ok(()),
+                    };
+                    if let Err(error) = result {
                         tracing::debug!(%address, %error, "connection ended");
                     }
                 });
@@ -78,10 +83,7 @@ pub fn build_overload_error(resource: &str) -> Error {
 }
 
 pub fn check_revocation(node: &Node, identity: &Identity) -> Result<()> {
-    match node.state.lock().revocations.is_revoked(identity) {
-        true => Err(Error::new(ErrorCode::Unauthorized, format!("the certificate of {identity} is revoked"))),
-        false => Ok(()),
-    }
+    node.state.lock().revocations.check_identity(identity)
 }
 
 impl SumSource for Arc<Node> {

@@ -46,7 +46,7 @@ pub async fn serve_upload(
 ) -> io::Result<()> {
     let (site, kind) = match identity {
         Identity::Site { site, .. } => (site, RoundKind::Average),
-        Identity::Operator => (PUBLISHER_SITE, RoundKind::Publish),
+        Identity::Operator { .. } => (PUBLISHER_SITE, RoundKind::Publish),
         _ => return send_reply(&mut writer, Err(Error::new(ErrorCode::Unauthorized, "a node cannot upload"))).await,
     };
     if let Err(error) = check_revocation(node, &identity) {

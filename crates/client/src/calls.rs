@@ -1,7 +1,6 @@
 //! Typed calls to the coordinators. `protocol::control::Request` says who may make each.
 
 use shardfold_core::error::Result;
-use shardfold_core::identity::Identity;
 use shardfold_core::ids::{NodeName, RoundId, SiteId};
 use shardfold_core::protocol::control::{
     MAX_PAGE_LENGTH, NewSite, Request, Response, RoundChange, RoundOptions, Schedule,
@@ -97,16 +96,6 @@ impl Client {
         expect_response!(self.call(Request::ListSites).await?, Response::Sites(sites) => sites)
     }
 
-    /// Returns the certificate as PEM.
-    pub async fn issue_certificate(&self, identity: Identity, request_pem: String) -> Result<String> {
-        self.call_for_certificate(Request::IssueCertificate { identity, request_pem }).await
-    }
-
-    /// Returns a new certificate for the caller's identity as PEM.
-    pub async fn renew_certificate(&self, request_pem: String) -> Result<String> {
-        self.call_for_certificate(Request::RenewCertificate { request_pem }).await
-    }
-
     pub async fn add_node(&self, node: NodeSpec) -> Result<()> {
         self.call_for_done(Request::AddNode(node)).await
     }
@@ -146,9 +135,5 @@ impl Client {
 
     async fn call_for_done(&self, request: Request) -> Result<()> {
         expect_response!(self.call(request).await?, Response::Done => ())
-    }
-
-    async fn call_for_certificate(&self, request: Request) -> Result<String> {
-        expect_response!(self.call(request).await?, Response::Certificate { certificate_pem } => certificate_pem)
     }
 }

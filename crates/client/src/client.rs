@@ -12,6 +12,7 @@ use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::view::Endpoint;
 use shardfold_transport::{ControlClient, ExpectedPeer, FrameReader, FrameWriter, RateLimiter, TlsContext};
 
+use crate::access::SiteRenewal;
 use crate::model::ModelCache;
 use crate::ranks::RankGroup;
 
@@ -24,14 +25,14 @@ pub(crate) const MAX_DATA_MESSAGE_BYTES: usize = 64 << 10;
 /// Clones share the connections to the coordinators and the cached model.
 #[derive(Clone)]
 pub struct Client {
-    tls: TlsContext,
+    pub(crate) tls: TlsContext,
     pub(crate) control: ControlClient,
     pub(crate) timeout: Duration,
     /// Distinguishes this identity in this cluster from all others on the machine.
     pub(crate) profile_id: Digest,
     /// Set during a collective call.
     pub(crate) ranks: Option<Arc<RankGroup>>,
-    pub ca_certificate: Arc<str>,
+    pub(crate) renewal: Option<Arc<SiteRenewal>>,
     pub(crate) model: ModelCache,
 }
 
@@ -77,7 +78,7 @@ impl Client {
             profile_id,
             timeout: DEFAULT_TIMEOUT,
             ranks: None,
-            ca_certificate: profile.credentials.ca_certificate.as_str().into(),
+            renewal: None,
             model: ModelCache::default(),
         })
     }
@@ -93,7 +94,7 @@ impl Client {
     }
 
     pub async fn call(&self, request: Request) -> Result<Response> {
-        self.control.call(&request, self.timeout).await
+        self.call_and_renew(&request, self.timeout).await
     }
 
     pub(crate) fn get_outage_timeout(&self) -> Duration {
@@ -102,9 +103,9 @@ impl Client {
 
     /// Repeats a long poll until `is_final` holds for its response.
     pub(crate) async fn poll_until(&self, request: Request, is_final: fn(&Response) -> bool) -> Result<Response> {
-        let mut response = self.control.call(&request, self.timeout).await?;
+        let mut response = self.call_and_renew(&request, self.timeout).await?;
         while !is_final(&response) {
-            response = self.control.call(&request, self.get_outage_timeout()).await?;
+            response = self.call_and_renew(&request, self.get_outage_timeout()).await?;
         }
         Ok(response)
     }

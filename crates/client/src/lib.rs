@@ -2,6 +2,7 @@
 //!
 //! Dropping the future of any call cancels it.
 
+mod access;
 mod archive;
 mod calls;
 mod client;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use shardfold_core::error::Result;
 use shardfold_core::protocol::data::DataRequest;
 use shardfold_core::protocol::view::Endpoint;
-use shardfold_transport::{FrameReader, FrameWriter, read_round_trip};
+use shardfold_transport::{FrameReader, FrameWriter};
 
 use crate::client::{Client, MAX_DATA_MESSAGE_BYTES};
 
@@ -40,7 +40,7 @@ impl Client {
         max_rate: Option<u64>,
     ) -> io::Result<Result<(FrameReader, FrameWriter)>> {
         let (mut reader, mut writer) = self.connect_aggregator(endpoint).await?;
-        let round_trip = read_round_trip(writer.get_socket())?;
+        let round_trip = writer.get_round_trip()?;
         let needed_count = max_rate.map_or(u64::MAX, |rate| count_needed_flows(rate as f64, round_trip));
         let flow_count = needed_count.min(byte_count / MIN_FLOW_BYTES).min(TARGET_FLOW_COUNT);
         let (stream, count) = (rand::random(), (flow_count / target_count.max(1) as u64) as u32);

@@ -14,7 +14,6 @@ use half::{bf16, f16};
 use shardfold_core::digest::{Digest, DigestTree, InputDigests};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::geometry::{Geometry, RoundKind, get_length};
-use shardfold_core::identity::Identity;
 use shardfold_core::ids::{RoundId, SiteId, SliceIndex};
 use shardfold_core::layout::LaneType;
 use shardfold_core::protocol::control::RoundSelector;
@@ -52,7 +51,7 @@ impl Client {
     /// Fails with `VerificationFailed` if an update is not the offered one, or the result is not their mean.
     /// The updates of sites that were not accepted are ignored.
     pub async fn verify(&self, round: RoundId, mut updates: BTreeMap<SiteId, Update>) -> Result<Verification> {
-        if *self.get_identity() != Identity::Operator {
+        if !self.get_identity().is_operator() {
             return Err(Error::new(ErrorCode::Unauthorized, "verifying a round needs the operator's profile"));
         }
         let mut download = self.fetch_manifest(round).await?;

@@ -1,6 +1,7 @@
 //! Node configuration files, profiles and units.
 
 mod file;
+mod identity_file;
 mod node;
 mod profile;
 mod site_list;
@@ -10,6 +11,7 @@ pub use file::{
     FORMAT_VERSION, build_file_error, load_versioned, parse_toml, quote_path, read_limited_text, read_text,
     save_versioned, write_private_file,
 };
+pub use identity_file::IdentityFile;
 pub use node::{AggregatorConfig, CoordinatorConfig, SpoolPolicy};
 pub use profile::{Credentials, Profile};
 pub use site_list::{MAX_SITE_COUNT, format_site_list, parse_site_list};

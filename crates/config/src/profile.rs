@@ -11,7 +11,11 @@ use crate::file::{FORMAT_VERSION, load_versioned, save_versioned};
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Credentials {
+    /// Every CA that the cluster has had, oldest first.
     pub ca_certificate: String,
+    /// How many of them are no longer trusted.
+    #[serde(default)]
+    pub retired_ca_count: u32,
     pub certificate: String,
     pub private_key: String,
 }

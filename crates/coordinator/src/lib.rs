@@ -7,18 +7,17 @@ mod service;
 mod storage;
 mod types;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use consensus::{Peers, Replica};
 use monitor::Metrics;
 pub use service::compute_site_connection_limit;
-use service::{Service, serve_connections};
+use service::{Keys, Service, serve_connections};
 use shardfold_config::CoordinatorConfig;
 use shardfold_core::identity::Identity;
 use shardfold_core::settings::Genesis;
-use shardfold_transport::pki::CertificateAuthority;
 use shardfold_transport::{TlsContext, bind_listener};
 use storage::{Storage, StorageError};
 pub use storage::{restore_backup, write_backup_header, write_backup_record};
@@ -33,8 +32,13 @@ pub fn format_coordinator(config: &CoordinatorConfig, genesis: &Genesis) -> anyh
 
 /// Runs a coordinator until it fails. A failed write to its data directory exits the process.
 ///
+/// Renewed certificates and a new CA are saved to `config_path`.
 /// `trust_disk` overrides the restart gate. It can lose committed rounds if the data directory is an old copy.
-pub async fn run_coordinator(config: CoordinatorConfig, trust_disk: bool) -> anyhow::Result<()> {
+pub async fn run_coordinator(
+    config: CoordinatorConfig,
+    config_path: Option<PathBuf>,
+    trust_disk: bool,
+) -> anyhow::Result<()> {
     let tls = TlsContext::new(&config.credentials)?;
     let identity = tls.get_identity();
     ensure!(
@@ -42,10 +46,10 @@ pub async fn run_coordinator(config: CoordinatorConfig, trust_disk: bool) -> any
         "the certificate is for {identity}, but name={}",
         config.name
     );
-    let authority = CertificateAuthority::from_pem(&config.credentials.ca_certificate, &config.ca_private_key)?;
+    let keys = Keys::new(&config, config_path, tls.clone())?;
     let metrics = Metrics::default();
     let peers = Arc::new(Peers::new(tls.clone(), config.coordinators.clone()));
-    let service = Arc::new(Service::new(open_replica(&config, &peers, &metrics).await?, authority, metrics));
+    let service = Arc::new(Service::new(open_replica(&config, &peers, &metrics).await?, keys, metrics));
     let listener = bind_listener(config.listen)?;
     tracing::info!(name = config.name, listen = %config.listen, "coordinator started");
 
@@ -67,6 +71,7 @@ pub async fn run_coordinator(config: CoordinatorConfig, trust_disk: bool) -> any
     server.spawn(serve_connections(listener, tls, service.clone()));
     tokio::select! {
         result = run_replicas => result,
+        never = service.keys.run_renewals() => match never {},
         () = peers.replaced.cancelled() => {
             bail!("another process has run as {} at its address since this one started", config.name)
         }

@@ -1,16 +1,25 @@
 //! Who a certificate says a peer is, and whether the cluster still admits that peer.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::error::{Error, ErrorCode, Result};
 use crate::ids::{NodeName, SiteId};
+
+/// The operator that a cluster is created with.
+pub const FIRST_OPERATOR_NAME: &str = "operator";
 
 /// The subject of a certificate.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Identity {
-    Operator,
+    /// Each certificate that a coordinator signs for an operator has a `generation` of its own.
+    Operator {
+        name: Cow<'static, str>,
+        generation: u32,
+    },
     Coordinator(NodeName),
     Aggregator(NodeName),
     /// `generation` starts at 0 and rises with each revocation of the site.
@@ -21,6 +30,18 @@ pub enum Identity {
 }
 
 impl Identity {
+    pub const FIRST_OPERATOR: Self = Self::Operator { name: Cow::Borrowed(FIRST_OPERATOR_NAME), generation: 0 };
+    /// What a holder of the CA's key signs for itself. No operator can have this name, so it cannot be revoked.
+    pub const AUTHORITY: Self = Self::Operator { name: Cow::Borrowed("(authority)"), generation: 0 };
+
+    pub fn build_operator(name: &str, generation: u32) -> Self {
+        Self::Operator { name: name.to_owned().into(), generation }
+    }
+
+    pub fn is_operator(&self) -> bool {
+        matches!(self, Self::Operator { .. })
+    }
+
     /// Nodes dial private addresses, and sites and operators public ones.
     pub fn is_node(&self) -> bool {
         matches!(self, Self::Coordinator(_) | Self::Aggregator(_))
@@ -30,7 +51,8 @@ impl Identity {
 impl fmt::Display for Identity {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Operator => write!(formatter, "operator"),
+            Self::Operator { name, .. } if name == FIRST_OPERATOR_NAME => write!(formatter, "operator"),
+            Self::Operator { name, .. } => write!(formatter, "operator {name}"),
             Self::Coordinator(name) => write!(formatter, "coordinator {name}"),
             Self::Aggregator(name) => write!(formatter, "aggregator {name}"),
             Self::Site { site, .. } => write!(formatter, "site {site}"),
@@ -45,12 +67,30 @@ pub struct Revocations {
     pub site_generations: BTreeMap<SiteId, u32>,
     /// A removed node's name is never reused.
     pub removed_nodes: BTreeSet<NodeName>,
+    #[serde(default)]
+    pub operators: BTreeMap<String, OperatorRevocation>,
+}
+
+/// Revokes the generations up to `last_generation`, except `kept_generation`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OperatorRevocation {
+    pub last_generation: u32,
+    pub kept_generation: Option<u32>,
 }
 
 impl Revocations {
+    pub fn check_identity(&self, identity: &Identity) -> Result<()> {
+        match self.is_revoked(identity) {
+            true => Err(Error::new(ErrorCode::Unauthorized, format!("the certificate of {identity} is revoked"))),
+            false => Ok(()),
+        }
+    }
+
     pub fn is_revoked(&self, identity: &Identity) -> bool {
         match identity {
-            Identity::Operator => false,
+            Identity::Operator { name, generation } => self.operators.get(&**name).is_some_and(|revocation| {
+                *generation <= revocation.last_generation && Some(*generation) != revocation.kept_generation
+            }),
             Identity::Coordinator(name) | Identity::Aggregator(name) => self.removed_nodes.contains(name),
             Identity::Site { site, generation } => {
                 self.site_generations.get(site).is_some_and(|lowest| generation < lowest)

@@ -10,6 +10,7 @@ pub mod error;
 pub mod failure_domain;
 pub mod fold;
 pub mod gate;
+pub mod gateway;
 pub mod geometry;
 mod half_float;
 pub mod identity;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::geometry::VectorSpec;
+use crate::identity::Identity;
 use crate::ids::{NodeName, SiteId};
 use crate::layout::Layout;
 
@@ -29,6 +30,13 @@ pub struct NodeSpec {
 }
 
 impl NodeSpec {
+    pub fn build_identity(&self) -> Identity {
+        match self.role {
+            NodeRole::Coordinator => Identity::Coordinator(self.name.clone()),
+            NodeRole::Aggregator => Identity::Aggregator(self.name.clone()),
+        }
+    }
+
     pub fn get_address(&self, is_private: bool) -> &String {
         if is_private { &self.private_address } else { &self.public_address }
     }

@@ -30,15 +30,18 @@ impl Context {
 
     /// Returns a client with the profile's identity. It connects on its first call.
     pub fn create_client(&self) -> Result<Client> {
-        self.create_client_for(&Profile::load(self.get_profile_path()?)?)
+        Client::load_profile(self.get_profile_path()?).map(|client| self.apply_timeout(client))
     }
 
     pub fn create_client_for(&self, profile: &Profile) -> Result<Client> {
-        let client = Client::new(profile)?;
-        Ok(match self.leader_timeout {
+        Client::new(profile).map(|client| self.apply_timeout(client))
+    }
+
+    fn apply_timeout(&self, client: Client) -> Client {
+        match self.leader_timeout {
             Some(timeout) => client.with_timeout(timeout),
             None => client,
-        })
+        }
     }
 }
 

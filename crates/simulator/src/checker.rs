@@ -301,7 +301,7 @@ impl Simulation {
             if self.control.has_leader() {
                 let now_ms = self.get_leader_time(term);
                 let step = self.control.with_leader(term, |leader, state| {
-                    leader.handle_request(state, now_ms, Some(&Identity::Operator), request, false)
+                    leader.handle_request(state, now_ms, Some(&Identity::FIRST_OPERATOR), request, false)
                 });
                 self.print_trace(|| format!("{step:?}"));
             }

@@ -200,9 +200,9 @@ impl Simulation {
         match proposer {
             Proposer::Leader(proposal) => self.control.with_leader(term, |leader, _| leader.finish_proposal(proposal)),
             Proposer::Call(call) => {
-                let step = self
-                    .control
-                    .with_leader(term, |leader, state| leader.complete_request(state, &call.request, result));
+                let step = self.control.with_leader(term, |leader, state| {
+                    leader.complete_request(state, Some(&call.identity), &call.request, result)
+                });
                 self.follow_step(term, call, step);
             }
         }

@@ -280,7 +280,7 @@ impl Simulation {
         (0..self.sites.len()).for_each(|index| self.events.pause_process(Process::Site(index), duration));
         self.events.schedule(Process::Operator, duration * 9 / 10, |simulation| {
             let request = Request::ExplainRound { round: simulation.history.get_last_round() };
-            simulation.call_leader(Process::Operator, Identity::Operator, request, |simulation, response| {
+            simulation.call_leader(Process::Operator, Identity::FIRST_OPERATOR, request, |simulation, response| {
                 let Some(Response::Explanation(explanation)) = response else { return };
                 let is_detected = explanation.findings.iter().any(|finding| finding.contains("common cause"));
                 simulation.statistics.overload_count += u64::from(is_detected);

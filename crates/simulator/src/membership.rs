@@ -27,7 +27,7 @@ impl Simulation {
         self.config.ingress_rates.push(*usual_rate.unwrap_or(&self.config.ingress_rates[index]));
         self.aggregators.push(Aggregator::new(new_index));
         let request = Request::AddNode(self.config.build_node_spec(new_index));
-        self.call_until_answered(Process::Operator, Identity::Operator, request, move |simulation, _| {
+        self.call_until_answered(Process::Operator, Identity::FIRST_OPERATOR, request, move |simulation, _| {
             // The real process first passes a read barrier, so it registers with no leader that was deposed earlier.
             simulation.events.schedule(Process::Operator, MAX_STALE_DURATION, move |simulation| {
                 simulation.start_aggregator(new_index)

@@ -18,13 +18,13 @@ use crate::site::Submission;
 
 impl Simulation {
     pub(crate) fn call_as_operator(&mut self, request: Request) {
-        self.call_leader(Process::Operator, Identity::Operator, request, |_, _| {});
+        self.call_leader(Process::Operator, Identity::FIRST_OPERATOR, request, |_, _| {});
     }
 
     pub(crate) fn open_round(&mut self) {
         let request =
             Request::OpenRound { request_id: self.random.random(), options: self.config.round_options.clone() };
-        self.call_until_answered(Process::Operator, Identity::Operator, request, |_, response| {
+        self.call_until_answered(Process::Operator, Identity::FIRST_OPERATOR, request, |_, response| {
             assert!(matches!(response, Response::Round(_)), "OpenRound got {response:?}");
         });
     }
@@ -58,25 +58,30 @@ impl Simulation {
 
     pub(crate) fn restore_drained_aggregators(&mut self) {
         for spec in self.get_state().iterate_nodes().cloned().collect::<Vec<_>>() {
-            self.call_until_answered(Process::Operator, Identity::Operator, Request::AddNode(spec), |_, _| {});
+            self.call_until_answered(Process::Operator, Identity::FIRST_OPERATOR, Request::AddNode(spec), |_, _| {});
         }
     }
 
     fn read_latest_round(&mut self) {
         let latest_round = self.get_state().get_latest_kept_round();
         let request = Request::GetDownload { selector: RoundSelector::Latest, reader: 0 };
-        self.call_leader(Process::Operator, Identity::Operator, request, move |simulation, response| match response {
-            Some(Response::Download(download)) => {
-                assert!(Some(download.name.round) >= latest_round, "P1: a reader got a round older than the latest");
-                simulation.check_download(&download);
-                simulation.call_as_operator(Request::ReleaseDownload {
-                    round: download.name.round,
-                    reader: 0,
-                    report: None,
-                });
+        self.call_leader(Process::Operator, Identity::FIRST_OPERATOR, request, move |simulation, response| {
+            match response {
+                Some(Response::Download(download)) => {
+                    assert!(
+                        Some(download.name.round) >= latest_round,
+                        "P1: a reader got a round older than the latest"
+                    );
+                    simulation.check_download(&download);
+                    simulation.call_as_operator(Request::ReleaseDownload {
+                        round: download.name.round,
+                        reader: 0,
+                        report: None,
+                    });
+                }
+                Some(response) => assert!(latest_round.is_none(), "P1: GetDownload got {response:?}"),
+                None => {}
             }
-            Some(response) => assert!(latest_round.is_none(), "P1: GetDownload got {response:?}"),
-            None => {}
         });
     }
 

@@ -41,7 +41,6 @@ type Channel = (FrameReader, FrameWriter);
 #[derive(Clone)]
 pub struct ControlClient {
     dialer: Dialer,
-    uses_private_addresses: bool,
     state: Arc<Mutex<State>>,
 }
 
@@ -96,8 +95,7 @@ impl State {
 
 impl ControlClient {
     pub fn new(tls: TlsContext, coordinator_addresses: Vec<String>) -> Self {
-        let is_node = tls.get_identity().is_node();
-        Self::with_dialer(tls.dialer, is_node, coordinator_addresses)
+        Self::with_dialer(tls.dialer, coordinator_addresses)
     }
 
     pub fn from_profile(profile: &Profile) -> Result<Self> {
@@ -106,10 +104,10 @@ impl ControlClient {
 
     /// Creates a client without a certificate, which may only enroll.
     pub fn new_anonymous(ca_certificate: &str, coordinator_addresses: Vec<String>) -> Result<Self> {
-        Ok(Self::with_dialer(Dialer::new_anonymous(ca_certificate)?, false, coordinator_addresses))
+        Ok(Self::with_dialer(Dialer::new_anonymous(ca_certificate)?, coordinator_addresses))
     }
 
-    fn with_dialer(dialer: Dialer, uses_private_addresses: bool, addresses: Vec<String>) -> Self {
+    fn with_dialer(dialer: Dialer, addresses: Vec<String>) -> Self {
         let endpoints = addresses.into_iter().map(Endpoint::new).collect();
         let state = State {
             endpoints,
@@ -119,7 +117,7 @@ impl ControlClient {
             relayed_leader: None,
             leader_probe: None,
         };
-        Self { dialer, uses_private_addresses, state: Arc::new(Mutex::new(state)) }
+        Self { dialer, state: Arc::new(Mutex::new(state)) }
     }
 
     /// Returns the configured addresses and those learned from responses.
@@ -241,11 +239,18 @@ impl ControlClient {
         Ok(self.attempt_call(address, None, &|| Cow::Borrowed(request), BASE_SILENCE_TIMEOUT).await?.0)
     }
 
+    /// Like `call_address`, and sends nothing unless the peer proves that it is `node`.
+    pub async fn call_coordinator(&self, node: &NodeSpec, request: &Request) -> io::Result<Response> {
+        let connection =
+            self.dialer.connect(self.get_address(node), ExpectedPeer::Coordinator(node.name.clone())).await?;
+        Ok(self.exchange_messages(connection.split(), request, MAX_ADAPTIVE_TIMEOUT).await?.0)
+    }
+
     /// Returns whether this is a node whose last call to `leader` failed. It then uses a relay until it can connect.
     fn start_relay(&self, leader: &NodeSpec) -> bool {
         let mut state = self.state.lock();
         let index = state.find_or_add_endpoint(self.get_address(leader));
-        let is_needed = self.uses_private_addresses && state.endpoints[index].is_unreachable;
+        let is_needed = self.dialer.uses_private_addresses && state.endpoints[index].is_unreachable;
         if is_needed && state.relayed_leader.replace(leader.name.clone()).as_ref() != Some(&leader.name) {
             let probe = probe_leader(Arc::downgrade(&self.state), self.dialer.clone(), leader.clone(), index);
             state.leader_probe = Some(AbortOnDropHandle::new(tokio::spawn(probe)));
@@ -314,7 +319,7 @@ impl ControlClient {
     }
 
     fn get_address<'a>(&self, node: &'a NodeSpec) -> &'a str {
-        node.get_address(self.uses_private_addresses)
+        node.get_address(self.dialer.uses_private_addresses)
     }
 }
 
@@ -366,10 +371,13 @@ fn classify_refusal(error: &io::Error) -> Option<(ErrorCode, &'static str)> {
     use rustls::AlertDescription::{
         BadCertificate, CertificateExpired, DecryptError, NoApplicationProtocol, UnknownCA,
     };
+    if error.get_ref()?.is::<crate::proxy::ProxySettingError>() {
+        return Some((ErrorCode::InvalidArgument, "the proxy setting is wrong"));
+    }
     match error.get_ref()?.downcast_ref()? {
         rustls::Error::InvalidCertificate(_)
         | rustls::Error::AlertReceived(BadCertificate | CertificateExpired | DecryptError | UnknownCA) => {
-            Some((ErrorCode::Unauthorized, "a certificate is expired or belongs to another cluster"))
+            Some((ErrorCode::Unauthorized, "a certificate is expired, has a retired CA or belongs to another cluster"))
         }
         rustls::Error::AlertReceived(NoApplicationProtocol) => Some((
             ErrorCode::UpgradeRequired,

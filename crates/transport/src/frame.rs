@@ -167,11 +167,24 @@ pub struct FrameWriter {
     /// How many bytes of `queue` the stream has taken.
     sent_count: usize,
     has_queued_hello: bool,
+    pub(crate) relayed_round_trip: Option<std::time::Duration>,
 }
 
 impl FrameWriter {
     pub(crate) fn new(stream: StreamWriter) -> Self {
-        Self { stream, stripes: None, queue: Vec::new(), sent_count: 0, has_queued_hello: false }
+        Self {
+            stream,
+            stripes: None,
+            queue: Vec::new(),
+            sent_count: 0,
+            has_queued_hello: false,
+            relayed_round_trip: None,
+        }
+    }
+
+    /// Returns the round trip to the peer, like `Connection::get_round_trip`.
+    pub fn get_round_trip(&self) -> io::Result<std::time::Duration> {
+        self.relayed_round_trip.map_or_else(|| crate::read_round_trip(self.get_socket()), Ok)
     }
 
     /// Spreads the stream over one more connection, if `dialer` succeeds. Background tasks then finish each write, and

@@ -1,5 +1,6 @@
 //! Identities, mutual TLS, control calls and data frames.
 
+pub mod ca_chain;
 mod compression;
 mod control;
 mod dial;
@@ -8,13 +9,16 @@ mod gcm;
 pub mod monitor;
 pub mod object_store;
 pub mod pki;
+mod proxy;
 mod rate_limiter;
 pub mod receipt;
 mod record;
+pub mod renewal;
 mod socket;
 mod stream;
 mod stripe;
 mod tls;
+mod tls_config;
 mod upgrade_notice;
 
 pub use compression::{CODEC_BYTES_PER_SECOND, CpuGovernor, is_link_slower_than_codec};

@@ -10,12 +10,13 @@ use shardfold_config::Credentials;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::UnixMillis;
+use shardfold_core::protocol::access::CertificateRecord;
 use time::{Duration, OffsetDateTime};
+
+use crate::ca_chain::CaChain;
 
 const CA_VALIDITY: Duration = Duration::days(20 * 365);
 const CERTIFICATE_VALIDITY: Duration = Duration::days(2 * 365);
-/// Certificates are valid from this long before their issue, for peers whose clocks are behind.
-const CLOCK_SKEW_ALLOWANCE: Duration = Duration::days(1);
 
 /// The DNS names in node certificates. They stand for roles, so a node can change its address.
 pub(crate) const COORDINATOR_SERVER_NAME: &str = "coordinator.shardfold.invalid";
@@ -33,22 +34,40 @@ pub struct CertificateAuthority {
 impl CertificateAuthority {
     /// Creates the CA of a new cluster.
     pub fn generate() -> Result<Self> {
+        Self::generate_after(None)
+    }
+
+    /// Creates the CA that replaces this one, which signs it.
+    pub fn generate_successor(&self) -> Result<Self> {
+        Self::generate_after(Some(self))
+    }
+
+    fn generate_after(predecessor: Option<&Self>) -> Result<Self> {
         let key = generate_key()?;
         let mut parameters = build_parameters(&format!("shardfold CA {:08x}", rand::random::<u32>()), CA_VALIDITY);
-        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        let certificate = parameters.self_signed(&key).map_err(|error| build_credential_error("CA", error))?;
-        Ok(Self { certificate_pem: certificate.pem(), issuer: Issuer::new(parameters, key) })
+        let certificate =
+            predecessor.map_or_else(|| parameters.self_signed(&key), |ca| parameters.signed_by(&key, &ca.issuer));
+        let certificate = certificate.map_err(|error| build_credential_error("CA", error))?;
+        let certificate_pem = format!("{}{}", predecessor.map_or("", Self::get_certificate_pem), certificate.pem());
+        Ok(Self { certificate_pem, issuer: Issuer::new(parameters, key) })
     }
 
     pub fn from_pem(certificate_pem: &str, private_key_pem: &str) -> Result<Self> {
         let key =
             KeyPair::from_pem(private_key_pem).map_err(|error| build_credential_error("ca_private_key", error))?;
-        let issuer = Issuer::from_ca_cert_pem(certificate_pem, key)
+        let chain = CaChain::parse(certificate_pem)?;
+        let last_index = chain.count_cas() - 1;
+        if chain.find_signer(&[], &key.sign(&[]).unwrap_or_default()) != Some(last_index as usize) {
+            return Err(build_credential_error("ca_private_key", "it is not the key of the last CA in ca_certificate"));
+        }
+        let issuer = Issuer::from_ca_cert_der(&chain.get_trusted_cas(last_index)[0], key)
             .map_err(|error| build_credential_error("ca_certificate", error))?;
         Ok(Self { certificate_pem: certificate_pem.to_owned(), issuer })
     }
 
+    /// Returns the `CaChain` that ends with this CA.
     pub fn get_certificate_pem(&self) -> &str {
         &self.certificate_pem
     }
@@ -67,6 +86,7 @@ impl CertificateAuthority {
         let key = generate_key()?;
         Ok(Credentials {
             ca_certificate: self.certificate_pem.clone(),
+            retired_ca_count: 0,
             certificate: self.sign_key(&key, identity, CERTIFICATE_VALIDITY)?,
             private_key: key.serialize_pem(),
         })
@@ -84,7 +104,7 @@ impl CertificateAuthority {
         let server_name = match identity {
             Identity::Coordinator(_) => Some(COORDINATOR_SERVER_NAME),
             Identity::Aggregator(_) => Some(AGGREGATOR_SERVER_NAME),
-            Identity::Operator | Identity::Site { .. } => None,
+            Identity::Operator { .. } | Identity::Site { .. } => None,
         };
         if let Some(server_name) = server_name {
             parameters.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
@@ -130,6 +150,13 @@ pub fn read_certificate(certificate_pem: &str) -> Result<CertificateInfo> {
     read_certificate_der(&decode_certificate("certificate", certificate_pem)?)
 }
 
+pub fn describe_credentials(credentials: &Credentials) -> Result<CertificateRecord> {
+    let certificate = decode_certificate("certificate", &credentials.certificate)?;
+    let CertificateInfo { identity, expires_at } = read_certificate_der(&certificate)?;
+    let ca_index = CaChain::parse(&credentials.ca_certificate)?.find_issuer(&certificate).unwrap_or(0) as u32;
+    Ok(CertificateRecord { identity, ca_index, expires_at_ms: expires_at })
+}
+
 /// Returns the PEM text of a DER certificate.
 pub fn encode_certificate(der: &[u8]) -> String {
     pem::encode_config(
@@ -161,19 +188,19 @@ fn generate_key() -> Result<KeyPair> {
 }
 
 fn build_parameters(common_name: &str, validity: Duration) -> CertificateParams {
-    let now = OffsetDateTime::now_utc();
     let mut parameters = CertificateParams::default();
     parameters.distinguished_name = DistinguishedName::new();
     parameters.distinguished_name.push(DnType::CommonName, common_name);
     parameters.serial_number = Some(SerialNumber::from_slice(&rand::random::<[u8; 16]>()));
-    parameters.not_before = now - CLOCK_SKEW_ALLOWANCE;
-    parameters.not_after = now + validity;
+    // A node whose clock is far ahead renews early, and must not replace its certificate by one that nobody accepts yet.
+    parameters.not_before = OffsetDateTime::UNIX_EPOCH;
+    parameters.not_after = OffsetDateTime::now_utc() + validity;
     parameters
 }
 
 fn encode_identity(identity: &Identity) -> String {
     match identity {
-        Identity::Operator => "operator".into(),
+        Identity::Operator { name, generation } => format!("operator:{name}:{generation}"),
         Identity::Coordinator(name) => format!("coordinator:{name}"),
         Identity::Aggregator(name) => format!("aggregator:{name}"),
         Identity::Site { site, generation } => format!("site:{site}:{generation}"),
@@ -182,7 +209,11 @@ fn encode_identity(identity: &Identity) -> String {
 
 fn decode_identity(common_name: &str) -> Option<Identity> {
     match common_name.split_once(':') {
-        None => (common_name == "operator").then_some(Identity::Operator),
+        None => (common_name == "operator").then_some(Identity::FIRST_OPERATOR),
+        Some(("operator", rest)) => {
+            let (name, generation) = rest.split_once(':')?;
+            Some(Identity::build_operator(name, generation.parse().ok()?))
+        }
         Some(("coordinator", name)) => Some(Identity::Coordinator(name.into())),
         Some(("aggregator", name)) => Some(Identity::Aggregator(name.into())),
         Some(("site", rest)) => {

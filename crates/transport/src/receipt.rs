@@ -3,14 +3,14 @@
 //! The signature is ECDSA P-256 with SHA-256, in ASN.1 DER. It covers `SIGNED_PREFIX` and then the statement as JSON
 //! with sorted keys and no spaces. No certificate starts with that prefix.
 
-use aws_lc_rs::signature::{ECDSA_P256_SHA256_ASN1, UnparsedPublicKey};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::Deserialize;
 use serde_json::Value;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::protocol::records::{Inclusion, SignedReceipt};
 
-use crate::pki::{CertificateAuthority, build_credential_error, decode_certificate};
+use crate::ca_chain::CaChain;
+use crate::pki::CertificateAuthority;
 
 const SIGNED_PREFIX: &str = "shardfold receipt 1\n";
 
@@ -23,17 +23,15 @@ fn encode_statement(statement: &Value) -> Vec<u8> {
 pub fn sign_inclusion(authority: &CertificateAuthority, inclusion: &Inclusion) -> Result<SignedReceipt> {
     let statement = serde_json::json!(inclusion);
     let signature = BASE64_STANDARD.encode(authority.sign_message(&encode_statement(&statement))?);
-    Ok(SignedReceipt { statement, signature, model: None })
+    Ok(SignedReceipt { statement, signature, ca_certificate: authority.get_certificate_pem().into(), model: None })
 }
 
-/// Returns the statement if the CA of `ca_certificate` signed it.
+/// Returns the statement if a CA in `ca_certificate`, or a successor of the last one, signed it.
 pub fn verify_signature(receipt: &SignedReceipt, ca_certificate: &str) -> Result<Inclusion> {
-    let der = decode_certificate("ca_certificate", ca_certificate)?;
-    let (_, certificate) =
-        x509_parser::parse_x509_certificate(&der).map_err(|error| build_credential_error("ca_certificate", error))?;
-    let key = UnparsedPublicKey::new(&ECDSA_P256_SHA256_ASN1, &certificate.public_key().subject_public_key.data);
+    let mut chain = CaChain::parse(ca_certificate)?;
+    CaChain::parse(&receipt.ca_certificate).iter().for_each(|signers| chain.append_successors(signers));
     let signature = BASE64_STANDARD.decode(&receipt.signature).unwrap_or_default();
-    key.verify(&encode_statement(&receipt.statement), &signature).map_err(|_| {
+    chain.find_signer(&encode_statement(&receipt.statement), &signature).ok_or_else(|| {
         Error::new(ErrorCode::VerificationFailed, "the receipt was changed, or another cluster signed it")
     })?;
     Inclusion::deserialize(&receipt.statement)

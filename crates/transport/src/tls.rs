@@ -1,32 +1,31 @@
 //! TLS 1.3 connections between identities of one cluster.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use rustls::crypto::{CryptoProvider, aws_lc_rs};
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{PrivateKeyDer, ServerName};
-use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
-use rustls::sign::{CertifiedKey, SingleCertAndKey};
-use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
+use parking_lot::RwLock;
+use rustls::pki_types::ServerName;
+use rustls::{ClientConnection, ServerConfig, ServerConnection};
 use shardfold_config::Credentials;
 use shardfold_core::error::Result;
+use shardfold_core::gateway::split_address;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::NodeName;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio_util::sync::CancellationToken;
 
 use crate::dial::connect_socket;
 use crate::frame::{FrameReader, FrameWriter};
-use crate::pki::{self, CertificateInfo, build_credential_error};
+use crate::pki::{self, CertificateInfo};
+use crate::proxy::{Proxy, ProxySettings};
 use crate::record::{RecordCipher, convert_tls_error, extract_ciphers};
 use crate::stream::{StreamReader, StreamWriter, complete_handshake};
+use crate::tls_config::{ClientConfigs, ServerConfigs, build_anonymous_configs, build_configs};
 use crate::upgrade_notice::{RETIRED_PROTOCOL_NAME, send_upgrade_notice};
 
-/// The ALPN name of the wire protocol version.
-const PROTOCOL_NAME: &[u8] = b"shardfold/2";
 /// Covers name resolution, the TCP handshake and the TLS handshake.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The kernel lowers it to `net.core.somaxconn`.
@@ -47,48 +46,61 @@ pub enum ExpectedPeer {
 pub struct TlsContext {
     identity: Arc<Identity>,
     pub(crate) dialer: Dialer,
-    server: Arc<ServerConfig>,
-    enrollment_server: Arc<ServerConfig>,
+    current: Arc<RwLock<CurrentCredentials>>,
+}
+
+struct CurrentCredentials {
+    credentials: Credentials,
+    servers: ServerConfigs,
+    retirement: CancellationToken,
 }
 
 impl TlsContext {
+    /// A site or an operator dials through the proxy that the environment names.
     pub fn new(credentials: &Credentials) -> Result<Self> {
-        let provider = build_provider();
-        let roots = build_roots(&credentials.ca_certificate)?;
-        let certificate = pki::decode_certificate("certificate", &credentials.certificate)?;
-        let identity = Arc::new(pki::read_certificate_der(&certificate)?.identity);
-        let key = PrivateKeyDer::from_pem_slice(credentials.private_key.as_bytes())
-            .map_err(|_| build_credential_error("private_key", "it is not a PEM private key"))?;
-        let key = CertifiedKey::from_der(vec![certificate], key, &provider)
-            .map_err(|error| build_credential_error("private_key for this certificate", error))?;
-        let resolver = Arc::new(SingleCertAndKey::from(key));
+        let (servers, clients) = build_configs(credentials)?;
+        let identity = Arc::new(pki::read_certificate(&credentials.certificate)?.identity);
+        let current =
+            CurrentCredentials { credentials: credentials.clone(), servers, retirement: CancellationToken::new() };
+        Ok(Self { dialer: Dialer::new(clients, identity.is_node()), identity, current: Arc::new(RwLock::new(current)) })
+    }
 
-        let build_server = |verifier: rustls::server::ClientCertVerifierBuilder| {
-            let mut config = ServerConfig::builder_with_provider(provider.clone())
-                .with_protocol_versions(&[&rustls::version::TLS13])
-                .expect("the provider has TLS 1.3 cipher suites")
-                .with_client_cert_verifier(verifier.build().expect("the root store is not empty"))
-                .with_cert_resolver(resolver.clone());
-            config.alpn_protocols = vec![PROTOCOL_NAME.to_vec(), RETIRED_PROTOCOL_NAME.to_vec()];
-            config.session_storage = Arc::new(NoServerSessionStorage {});
-            config.send_tls13_tickets = 0;
-            config.enable_secret_extraction = true;
-            Arc::new(config)
-        };
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
-        Ok(Self {
-            identity,
-            server: build_server(verifier.clone()),
-            enrollment_server: build_server(verifier.allow_unauthenticated()),
-            dialer: Dialer::new(roots, Some(resolver)),
-        })
+    /// Dials as a node does: private addresses, and never through a proxy.
+    pub fn with_private_addresses(mut self) -> Self {
+        self.dialer.uses_private_addresses = true;
+        self
+    }
+
+    pub fn get_credentials(&self) -> Credentials {
+        self.current.read().credentials.clone()
+    }
+
+    /// Applies to the later handshakes of every clone. `credentials` must have the same identity.
+    pub fn replace_credentials(&self, credentials: &Credentials) -> Result<()> {
+        let (servers, clients) = build_configs(credentials)?;
+        let mut current = self.current.write();
+        if credentials.retired_ca_count > current.credentials.retired_ca_count {
+            std::mem::take(&mut current.retirement).cancel();
+        }
+        (current.credentials, current.servers, *self.dialer.configs.write()) = (credentials.clone(), servers, clients);
+        Ok(())
+    }
+
+    /// Returns a token that is cancelled when a CA is retired. A server then closes its connections.
+    pub fn get_retirement_token(&self) -> CancellationToken {
+        self.current.read().retirement.child_token()
+    }
+
+    /// Returns the `host:port` of the proxy through which `address` is dialed.
+    pub fn find_proxy_address(&self, address: &str) -> Option<String> {
+        Some(self.dialer.find_proxy(split_address(address).1).ok()??.format_address())
     }
 
     pub fn get_identity(&self) -> &Identity {
         &self.identity
     }
 
-    /// Dials `address` (`host:port`) and verifies the peer's CA and identity, not its host name.
+    /// Dials `address` (`host:port` or `label@host:port`) and verifies the peer's CA and identity, not its host name.
     ///
     /// In TLS 1.3 the peer's refusal of this side's certificate surfaces at the first read.
     pub async fn connect(&self, address: &str, expected: ExpectedPeer) -> io::Result<Connection> {
@@ -97,51 +109,63 @@ impl TlsContext {
 
     /// Completes the handshake with a peer that must present a certificate of this cluster.
     pub async fn accept(&self, socket: TcpStream) -> io::Result<Connection> {
-        accept_with_config(&self.server, socket).await
+        let config = self.current.read().servers.authenticated.clone();
+        accept_with_config(config, socket).await
     }
 
     /// Like `accept`, but also admits a peer without a certificate, so that a site can enroll.
     pub async fn accept_allowing_anonymous(&self, socket: TcpStream) -> io::Result<Connection> {
-        accept_with_config(&self.enrollment_server, socket).await
+        let config = self.current.read().servers.enrollment.clone();
+        accept_with_config(config, socket).await
     }
 }
 
 /// The client side of a `TlsContext`, which may lack a certificate.
 #[derive(Clone)]
-pub(crate) struct Dialer(Arc<ClientConfig>);
+pub(crate) struct Dialer {
+    configs: Arc<RwLock<ClientConfigs>>,
+    proxy_settings: Option<Arc<ProxySettings>>,
+    pub uses_private_addresses: bool,
+}
 
 impl Dialer {
-    fn new(roots: Arc<RootCertStore>, resolver: Option<Arc<SingleCertAndKey>>) -> Self {
-        let builder = ClientConfig::builder_with_provider(build_provider())
-            .with_protocol_versions(&[&rustls::version::TLS13])
-            .expect("the provider has TLS 1.3 cipher suites")
-            .with_root_certificates(roots);
-        let mut config = match resolver {
-            Some(resolver) => builder.with_client_cert_resolver(resolver),
-            None => builder.with_no_client_auth(),
-        };
-        config.alpn_protocols = vec![PROTOCOL_NAME.to_vec()];
-        config.resumption = rustls::client::Resumption::disabled();
-        config.enable_sni = false;
-        config.enable_secret_extraction = true;
-        Self(Arc::new(config))
+    fn new(configs: ClientConfigs, uses_private_addresses: bool) -> Self {
+        let proxy_settings = ProxySettings::read_environment().map(Arc::new);
+        Self { configs: Arc::new(RwLock::new(configs)), proxy_settings, uses_private_addresses }
     }
 
     pub fn new_anonymous(ca_certificate: &str) -> Result<Self> {
-        Ok(Self::new(build_roots(ca_certificate)?, None))
+        Ok(Self::new(build_anonymous_configs(ca_certificate)?, false))
+    }
+
+    fn find_proxy(&self, address: &str) -> io::Result<Option<Proxy>> {
+        let settings = self.proxy_settings.as_ref().filter(|_| !self.uses_private_addresses);
+        settings.map_or(Ok(None), |settings| settings.find_proxy(address))
     }
 
     pub async fn connect(&self, address: &str, expected: ExpectedPeer) -> io::Result<Connection> {
-        let (server_name, expected_identity) = match expected {
-            ExpectedPeer::AnyCoordinator => (pki::COORDINATOR_SERVER_NAME, None),
-            ExpectedPeer::Coordinator(name) => (pki::COORDINATOR_SERVER_NAME, Some(Identity::Coordinator(name))),
-            ExpectedPeer::Aggregator(name) => (pki::AGGREGATOR_SERVER_NAME, Some(Identity::Aggregator(name))),
+        let (config, expected_identity) = match (expected, self.configs.read()) {
+            (ExpectedPeer::AnyCoordinator, configs) => (configs.coordinator.clone(), None),
+            (ExpectedPeer::Coordinator(name), configs) => {
+                (configs.coordinator.clone(), Some(Identity::Coordinator(name)))
+            }
+            (ExpectedPeer::Aggregator(name), configs) => (configs.aggregator.clone(), Some(Identity::Aggregator(name))),
         };
-        let server_name = ServerName::try_from(server_name).expect("the server names are valid DNS names");
+        let (server_name, address) = split_address(address);
+        let proxy = self.find_proxy(address)?;
+        let is_relayed = server_name.is_some() || proxy.is_some();
+        // rustls sends no server name for an IP address.
+        let server_name =
+            server_name.map_or(Ok(Ipv4Addr::UNSPECIFIED.into()), ServerName::try_from).map_err(io::Error::other)?;
         let connection = run_with_timeout(HANDSHAKE_TIMEOUT, "the handshake", async {
-            let socket = connect_socket(address).await?;
-            let session = ClientConnection::new(self.0.clone(), server_name).map_err(convert_tls_error)?;
-            Connection::complete_handshake(socket, Box::new(session.into())).await
+            let socket = match &proxy {
+                Some(proxy) => Box::pin(proxy.open_tunnel(address)).await?,
+                None => connect_socket(address).await?,
+            };
+            let session = ClientConnection::new(config, server_name).map_err(convert_tls_error)?;
+            let started_at = Instant::now();
+            let connection = Connection::complete_handshake(socket, Box::new(session.into())).await?;
+            Ok(Connection { relayed_round_trip: is_relayed.then(|| started_at.elapsed()), ..connection })
         })
         .await?;
         match (expected_identity, connection.get_peer_identity()) {
@@ -158,6 +182,7 @@ pub struct Connection {
     socket: TcpStream,
     ciphers: (RecordCipher, RecordCipher),
     peer_certificate: Option<CertificateInfo>,
+    relayed_round_trip: Option<Duration>,
 }
 
 impl Connection {
@@ -174,8 +199,12 @@ impl Connection {
         }
         let certificate = session.peer_certificates().and_then(<[_]>::first);
         let info = certificate.map(|der| pki::read_certificate_der(der)).transpose().map_err(io::Error::other)?;
-        let connection =
-            Self { socket, ciphers: extract_ciphers(*session).map_err(convert_tls_error)?, peer_certificate: info };
+        let connection = Self {
+            socket,
+            ciphers: extract_ciphers(*session).map_err(convert_tls_error)?,
+            peer_certificate: info,
+            relayed_round_trip: None,
+        };
         if is_retired { Err(Box::pin(send_upgrade_notice(connection.split())).await) } else { Ok(connection) }
     }
 
@@ -188,6 +217,11 @@ impl Connection {
         self.peer_certificate.as_ref()
     }
 
+    /// The kernel sees only the first hop to a proxy or a gateway, so the dialing side then takes the handshake's time.
+    pub fn get_round_trip(&self) -> io::Result<Duration> {
+        self.relayed_round_trip.map_or_else(|| crate::read_round_trip(&self.socket), Ok)
+    }
+
     /// Returns the socket, for its addresses and options.
     pub fn get_socket(&self) -> &TcpStream {
         &self.socket
@@ -197,7 +231,9 @@ impl Connection {
     pub fn split(self) -> (FrameReader, FrameWriter) {
         let ((read_half, write_half), (read_cipher, write_cipher)) = (self.socket.into_split(), self.ciphers);
         let reader = FrameReader::new(StreamReader::new(read_half, read_cipher));
-        (reader, FrameWriter::new(StreamWriter::new(write_half, write_cipher)))
+        let mut writer = FrameWriter::new(StreamWriter::new(write_half, write_cipher));
+        writer.relayed_round_trip = self.relayed_round_trip;
+        (reader, writer)
     }
 }
 
@@ -222,25 +258,12 @@ pub(crate) async fn run_with_timeout<T>(
     })
 }
 
-async fn accept_with_config(config: &Arc<ServerConfig>, socket: TcpStream) -> io::Result<Connection> {
-    let session = Box::new(ServerConnection::new(config.clone()).map_err(convert_tls_error)?.into());
+async fn accept_with_config(config: Arc<ServerConfig>, socket: TcpStream) -> io::Result<Connection> {
+    let session = Box::new(ServerConnection::new(config).map_err(convert_tls_error)?.into());
     run_with_timeout(HANDSHAKE_TIMEOUT, "the handshake", Connection::complete_handshake(socket, session)).await
 }
 
 fn configure_socket(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
     SockRef::from(socket).set_tcp_keepalive(&KEEPALIVE)
-}
-
-fn build_provider() -> Arc<CryptoProvider> {
-    use aws_lc_rs::cipher_suite::{TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384};
-    let cipher_suites = vec![TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384];
-    Arc::new(CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() })
-}
-
-fn build_roots(ca_certificate: &str) -> Result<Arc<RootCertStore>> {
-    let mut roots = RootCertStore::empty();
-    let certificate = pki::decode_certificate("ca_certificate", ca_certificate)?;
-    roots.add(certificate).map_err(|error| build_credential_error("ca_certificate", error))?;
-    Ok(Arc::new(roots))
 }

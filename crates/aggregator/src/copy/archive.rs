@@ -60,7 +60,7 @@ impl Archives {
         mut reader: FrameReader,
         mut writer: FrameWriter,
     ) -> io::Result<()> {
-        if !matches!(identity, Identity::Operator) {
+        if !identity.is_operator() {
             let error = Error::new(ErrorCode::Unauthorized, format!("{identity} may not archive a round"));
             return send_reply(&mut writer, ArchiveReply::Failed(error)).await;
         }

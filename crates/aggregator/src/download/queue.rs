@@ -256,7 +256,7 @@ mod tests {
     use super::*;
 
     fn add_connection(queue: &SendQueue, position: i64) -> Option<Slot<'_>> {
-        queue.add_connection(&Identity::Operator, Priority { position, ..Priority::default() }, Duration::ZERO)
+        queue.add_connection(&Identity::FIRST_OPERATOR, Priority { position, ..Priority::default() }, Duration::ZERO)
     }
 
     #[tokio::test]

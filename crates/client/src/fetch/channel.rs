@@ -8,7 +8,7 @@ use shardfold_core::error::Error;
 use shardfold_core::protocol::data::DataRequest;
 use shardfold_core::protocol::download::{DownloadRequest, ReadReply};
 use shardfold_core::protocol::view::Endpoint;
-use shardfold_transport::{FrameReader, FrameWriter, read_round_trip};
+use shardfold_transport::{FrameReader, FrameWriter};
 use tokio::time::timeout;
 
 use crate::client::{Client, MAX_DATA_MESSAGE_BYTES};
@@ -32,13 +32,7 @@ impl Channel {
     ) -> io::Result<Self> {
         let (reader, mut writer) = timeout(stall_timeout, client.connect_aggregator(endpoint)).await??;
         writer.queue_message(&DataRequest::Download(request))?;
-        Ok(Self {
-            round_trip: read_round_trip(writer.get_socket())?,
-            reader,
-            writer,
-            stall_timeout,
-            is_admitted: false,
-        })
+        Ok(Self { round_trip: writer.get_round_trip()?, reader, writer, stall_timeout, is_admitted: false })
     }
 
     /// A refused connection reads as `Close`. After a `Block`, the caller must call `read_payload`.

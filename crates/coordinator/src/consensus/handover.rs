@@ -34,7 +34,7 @@ impl ClientKind {
     pub fn from_identity(identity: &Identity) -> Option<Self> {
         match identity {
             Identity::Site { .. } => Some(Self::Site),
-            Identity::Operator => Some(Self::Operator),
+            Identity::Operator { .. } => (*identity != Identity::AUTHORITY).then_some(Self::Operator),
             Identity::Coordinator(_) | Identity::Aggregator(_) => None,
         }
     }

@@ -148,6 +148,11 @@ fn list_cluster_samples(status: &ClusterStatus) -> Vec<Sample> {
                 .and_then(|round| Some(round.ended_at_ms?.saturating_sub(round.opened_at_ms)))
                 .map(convert_to_seconds),
         ),
+        (
+            "cluster_certificate_expiry_timestamp_seconds",
+            "When the first certificate of a node, a site or an operator expires.",
+            status.first_certificate_expiry_ms.map(convert_to_seconds),
+        ),
         ("round_number", "The live round.", live.map(|round| round.summary.round.0 as f64)),
         (
             "round_opened_timestamp_seconds",

@@ -25,11 +25,11 @@ pub async fn run_monitor(config: &CoordinatorConfig, service: &Arc<Service>) -> 
     let latest_status = Arc::new(Mutex::new(None));
     let registry = build_registry(StateCollector { service: service.clone(), status: latest_status.clone() });
     let checked_service = service.clone();
-    let routes = page::build_routes(config, service.clone())?;
+    let routes = page::build_routes(service.clone());
     let address = start_monitor(address, Arc::new(registry), move || check_health(&checked_service), routes)?;
     tracing::info!("the status page is at http://{address}/");
     loop {
-        let status = match service.handle_request(Some(&Identity::Operator), &Request::GetStatus).await {
+        let status = match service.handle_request(Some(&Identity::AUTHORITY), &Request::GetStatus).await {
             Response::Status(status) if service.is_leading() => Some(*status),
             _ => None,
         };

@@ -7,11 +7,9 @@ use axum::Router;
 use axum::extract::State;
 use axum::http::{HeaderName, header};
 use axum::routing::get;
-use shardfold_config::CoordinatorConfig;
 use shardfold_core::identity::Identity;
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::view::RoundSummary;
-use shardfold_transport::{ControlClient, TlsContext};
 use tokio::sync::Mutex;
 
 use super::past_round::{ListedRound, RoundDetails};
@@ -25,29 +23,21 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; st
 
 struct Page {
     service: Arc<Service>,
-    /// Has an operator's certificate, which never leaves this process, so that a follower can show the leader's status.
-    client: ControlClient,
     cache: Mutex<Option<(Instant, String)>>,
     /// Newest first. The details of each are fetched again only when its summary changes.
     rounds: Mutex<Vec<ListedRound>>,
 }
 
-pub fn build_routes(config: &CoordinatorConfig, service: Arc<Service>) -> anyhow::Result<Router> {
-    let tls = TlsContext::new(&service.authority.issue_credentials(&Identity::Operator)?)?;
-    let page = Page {
-        service,
-        client: ControlClient::new(tls, config.coordinators.clone()),
-        cache: Mutex::default(),
-        rounds: Mutex::default(),
-    };
+pub fn build_routes(service: Arc<Service>) -> Router {
+    let page = Page { service, cache: Mutex::default(), rounds: Mutex::default() };
     let serve_file = |content_type, text: &'static str| get(move || async move { (build_headers(content_type), text) });
-    Ok(Router::new()
+    Router::new()
         .route("/", serve_file("text/html; charset=utf-8", include_str!("page.html")))
         .route("/page.css", serve_file("text/css; charset=utf-8", include_str!("page.css")))
         .route("/page.js", serve_file("text/javascript; charset=utf-8", include_str!("page.js")))
         .route("/elements.js", serve_file("text/javascript; charset=utf-8", include_str!("elements.js")))
         .route("/status.json", get(serve_status))
-        .with_state(Arc::new(page)))
+        .with_state(Arc::new(page))
 }
 
 fn build_headers(content_type: &'static str) -> [(HeaderName, &'static str); 4] {
@@ -120,8 +110,10 @@ impl Page {
     }
 
     async fn forward_request(&self, request: &Request) -> Option<Response> {
-        match self.service.handle_request(Some(&Identity::Operator), request).await {
-            Response::NotLeader(leader) => self.client.call_address(&leader?.private_address, request).await.ok(),
+        match self.service.handle_request(Some(&Identity::AUTHORITY), request).await {
+            Response::NotLeader(leader) => {
+                self.service.keys.client.call_address(&leader?.private_address, request).await.ok()
+            }
             response => Some(response),
         }
     }

@@ -148,9 +148,11 @@ impl Leadership {
                         _ => identity.cloned(),
                     };
                     let result = self.propose_command(command, caller).await?;
-                    fail::fail_point!("coordinator-before-reply");
+                    if !matches!(request, Request::ReportCertificate(_)) {
+                        fail::fail_point!("coordinator-before-reply");
+                    }
                     let complete = |decisions: &mut Decisions, state: &ClusterState, _| {
-                        decisions.leader.complete_request(state, request, result)
+                        decisions.leader.complete_request(state, identity, request, result)
                     };
                     return Some(self.update_decisions_for(identity, complete).await);
                 }

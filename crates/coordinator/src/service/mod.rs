@@ -2,6 +2,7 @@
 
 mod aggregator_calls;
 mod connections;
+mod keys;
 mod leadership;
 mod mirrors;
 mod recovery;
@@ -12,6 +13,7 @@ use std::sync::Arc;
 
 use connections::ConnectionTable;
 pub use connections::compute_site_connection_limit;
+pub use keys::Keys;
 use leadership::Leadership;
 use mirrors::Mirrors;
 use parking_lot::RwLock;
@@ -24,7 +26,6 @@ use shardfold_core::leader::{Step, build_leaderless_status, compute_site_poll_ms
 use shardfold_core::protocol::control::{LONG_POLL_MS, Request, Response};
 use shardfold_core::protocol::view::{ClusterStatus, NodeState};
 use shardfold_core::settings::NodeRole;
-use shardfold_transport::pki::CertificateAuthority;
 use shardfold_transport::receipt::sign_inclusion;
 
 use crate::consensus::{ClientKind, PeerClient, Replica};
@@ -39,12 +40,12 @@ pub struct Service {
     restore_check: RwLock<Option<Arc<RestoreCheck>>>,
     mirrors: Mirrors,
     connections: ConnectionTable,
-    pub authority: CertificateAuthority,
+    pub keys: Keys,
     pub metrics: Metrics,
 }
 
 impl Service {
-    pub fn new(replica: Arc<Replica>, authority: CertificateAuthority, metrics: Metrics) -> Self {
+    pub fn new(replica: Arc<Replica>, keys: Keys, metrics: Metrics) -> Self {
         let descriptor_limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
         let connections = ConnectionTable::new(descriptor_limit);
         Self {
@@ -53,7 +54,7 @@ impl Service {
             restore_check: RwLock::default(),
             mirrors: Mirrors::default(),
             connections,
-            authority,
+            keys,
             metrics,
         }
     }
@@ -101,6 +102,18 @@ impl Service {
 
     /// Like `handle_request`, and waits up to `poll_ms` for a change.
     async fn handle_poll(&self, identity: Option<&Identity>, request: &Request, poll_ms: u64) -> Response {
+        // Some requests of operators are answered without the leader's authorization.
+        if let Some(operator) = identity.filter(|identity| identity.is_operator()) {
+            if let Err(error) =
+                self.get_replica().storage.machine.read_state().get_revocations().check_identity(operator)
+            {
+                return Response::Error(error);
+            }
+            if let Request::InstallAuthority { ca_certificate, ca_private_key } = request {
+                let result = Box::pin(self.keys.install_authority(ca_certificate, ca_private_key)).await;
+                return result.map_or_else(Response::Error, |()| Response::Done);
+            }
+        }
         let leadership = self.leadership.read().clone();
         let Some(leadership) = leadership else { return self.handle_without_leadership(identity, request).await };
         // Boxed, so that the tasks of site connections do not reserve the memory of this future.
@@ -127,25 +140,33 @@ impl Service {
                 record.map_or(Response::NotLeader(None), Response::BackupRecord)
             }
             Some(Step::Respond(response)) => response,
-            Some(Step::Sign { identity, request_pem }) => match self.authority.sign_request(&request_pem, &identity) {
-                Ok(certificate_pem) => {
-                    tracing::info!("issued a certificate for {identity}");
-                    Response::Certificate { certificate_pem }
-                }
-                Err(error) => Response::Error(error),
-            },
+            Some(Step::Sign { identity, request_pem }) => {
+                self.sign_request(&identity, &request_pem).unwrap_or_else(Response::Error)
+            }
             Some(Step::SignReceipt(inclusion)) => {
-                sign_inclusion(&self.authority, &inclusion).map_or_else(Response::Error, Response::Receipt)
+                sign_inclusion(&self.keys.get_authority(), &inclusion).map_or_else(Response::Error, Response::Receipt)
             }
             Some(Step::Propose(_) | Step::Wait(_)) => unreachable!("the leadership runs these steps"),
         }
+    }
+
+    fn sign_request(&self, identity: &Identity, request_pem: &str) -> Result<Response> {
+        let authority = self.keys.get_authority();
+        let certificate_pem = authority.sign_request(request_pem, identity)?;
+        tracing::info!("issued a certificate for {identity}");
+        let retired_ca_count = self.get_replica().storage.machine.read_state().get_trusted_cas().first_index;
+        Ok(Response::Certificate {
+            certificate_pem,
+            ca_certificate: authority.get_certificate_pem().into(),
+            retired_ca_count,
+        })
     }
 
     async fn handle_without_leadership(&self, identity: Option<&Identity>, request: &Request) -> Response {
         let check = self.restore_check.read().clone();
         match (check, identity, request) {
             (None, ..) => self.redirect_request(identity, request),
-            (Some(check), Some(Identity::Operator), Request::GetStatus) => {
+            (Some(check), Some(Identity::Operator { .. }), Request::GetStatus) => {
                 let mut status = build_own_status(&self.get_replica());
                 status.warnings.insert(0, check.build_refusal().message);
                 Response::Status(Box::new(status))
@@ -162,7 +183,7 @@ impl Service {
         match (identity, request, replica.get_raft()) {
             // A malformed certificate request must not use up the invitation.
             (_, Request::Enroll { request_pem, .. }, _) => shardfold_transport::pki::check_request(request_pem),
-            (Some(Identity::Operator), Request::RemoveNode { node, .. }, Some(raft)) => {
+            (Some(Identity::Operator { .. }), Request::RemoveNode { node, .. }, Some(raft)) => {
                 replica.check_removal(raft, node).await
             }
             (Some(Identity::Aggregator(node)), &Request::Register { boot_id, timeline, .. }, _) => {
@@ -212,10 +233,11 @@ impl Service {
     fn redirect_request(&self, identity: Option<&Identity>, request: &Request) -> Response {
         let replica = self.get_replica();
         let leader = replica.find_remote_leader().and_then(|leader| {
-            replica.storage.machine.read_state().iterate_nodes().find(|node| node.name == leader.name).cloned()
+            let state = replica.storage.machine.read_state();
+            state.iterate_nodes().find(|node| node.name == leader.name).map(|node| state.apply_gateway(node))
         });
         match (leader, identity, request) {
-            (None, Some(Identity::Operator), Request::GetStatus) => {
+            (None, Some(Identity::Operator { .. }), Request::GetStatus) => {
                 Response::Status(Box::new(build_own_status(&replica)))
             }
             (leader, ..) => Response::NotLeader(leader),

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use serde::de::DeserializeOwned;
 use shardfold_core::cluster::{Configuration, Recovery, TimelineCommand, Witnesses};
 use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::identity::Identity;
 use shardfold_core::ids::{NodeName, RoundId, TimelineId};
 use shardfold_core::protocol::metadata::{MetadataHead, MetadataPart, RecoveryOptions};
 
 use super::aggregator_calls::read_part;
-use super::restore_check::{format_names, propose_command};
+use super::restore_check::{format_names, propose_command, propose_command_as};
 use crate::consensus::Replica;
 
 /// The aggregators that have seen the lost entries.
@@ -41,7 +42,12 @@ impl Sources<'_> {
     }
 }
 
-pub async fn recover_state(replica: Arc<Replica>, witnesses: Witnesses, options: RecoveryOptions) -> Result<()> {
+pub async fn recover_state(
+    replica: Arc<Replica>,
+    witnesses: Witnesses,
+    caller: Identity,
+    options: RecoveryOptions,
+) -> Result<()> {
     let machine = &replica.storage.machine;
     let mut sources = Sources { replica: &replica, heads: witnesses.list_later_heads(&machine.read_state()).into() };
     let mut source = None;
@@ -73,7 +79,8 @@ pub async fn recover_state(replica: Arc<Replica>, witnesses: Witnesses, options:
         Some(_) => TimelineCommand::Recover(Box::new(Recovery { timeline, source })),
         None => TimelineCommand::Begin(timeline),
     };
-    propose_command(&replica, command).await.inspect(|()| tracing::info!(?options, "recovered"))
+    let caller = matches!(command, TimelineCommand::Recover(_)).then_some(caller);
+    propose_command_as(&replica, caller, command).await.inspect(|()| tracing::info!(?options, "recovered"))
 }
 
 async fn import_round(

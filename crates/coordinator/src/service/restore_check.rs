@@ -36,9 +36,12 @@ pub struct RestoreCheck {
 }
 
 pub async fn propose_command(replica: &Replica, command: TimelineCommand) -> Result<()> {
+    propose_command_as(replica, None, command).await
+}
+
+pub async fn propose_command_as(replica: &Replica, caller: Option<Identity>, command: TimelineCommand) -> Result<()> {
     let offset_ms = replica.storage.machine.read_state().get_clock_offset_ms();
     let now_ms = replica.clock.get_reading().now_ms.saturating_add_signed(offset_ms);
-    let caller = matches!(command, TimelineCommand::Recover(_)).then_some(Identity::Operator);
     let proposal = Proposal { caller, now_ms, command: Arc::new(Command::Timeline(command)) };
     let response = replica.get_raft().expect("a leader runs Raft").client_write(proposal).await;
     let result = response.ok().and_then(|response| response.data);
@@ -128,8 +131,9 @@ impl RestoreCheck {
             }
             // `Unavailable` would send all of the aggregator's calls to another coordinator, its poll included.
             (Some(Identity::Aggregator(_)), _) => Err(Error { code: ErrorCode::Overloaded, ..self.build_refusal() }),
-            (Some(Identity::Operator), &Request::Recover(options)) => {
-                let recovery = timeout(Duration::from_millis(LONG_POLL_MS), self.wait_for_recovery(options)).await;
+            (Some(caller @ Identity::Operator { .. }), &Request::Recover(options)) => {
+                let recovery =
+                    timeout(Duration::from_millis(LONG_POLL_MS), self.wait_for_recovery(caller, options)).await;
                 recovery.map_or(Ok(Response::Pending), |result| result.map(|()| Response::Done))
             }
             (None | Some(Identity::Site { .. }), _) => {
@@ -140,13 +144,18 @@ impl RestoreCheck {
     }
 
     /// A recovery outlasts a long poll, so it runs in a task for which each repetition of the request waits.
-    async fn wait_for_recovery(&self, options: RecoveryOptions) -> Result<()> {
+    async fn wait_for_recovery(&self, caller: &Identity, options: RecoveryOptions) -> Result<()> {
         // The aggregators that run must have had the time to report.
         tokio::time::sleep_until((self.started_at + GRACE_PERIOD).into()).await;
         let mut recovery = self.recovery.lock().await;
         let start_task = || {
             let witnesses = self.witnesses.borrow().clone();
-            AbortOnDropHandle::new(tokio::spawn(recover_state(self.replica.clone(), witnesses, options)))
+            AbortOnDropHandle::new(tokio::spawn(recover_state(
+                self.replica.clone(),
+                witnesses,
+                caller.clone(),
+                options,
+            )))
         };
         let result = recovery.get_or_insert_with(start_task).await;
         *recovery = None;

@@ -50,7 +50,7 @@ pub async fn serve_connections(listener: TcpListener, tls: TlsContext, service: 
         let (tls, service) = (tls.clone(), service.clone());
         service.metrics.connection_count.inc();
         tasks.spawn(async move {
-            let closed = CancellationToken::new();
+            let closed = tls.get_retirement_token();
             match closed.run_until_cancelled(serve_socket(socket, &tls, &service, &closed)).await {
                 None => _ = service.metrics.evicted_connections.inc(),
                 Some(result) => tracing::trace!(%address, ?result, "connection closed"),
@@ -78,7 +78,7 @@ async fn serve_socket(
     let (_site_pool, max_bytes) = match identity {
         Identity::Coordinator(name) => return serve_peer(connection, service, PeerSession::new(name)).await,
         Identity::Site { .. } => (Some(table.admit_connection(Pool::AllSites, closed)), MAX_SITE_REQUEST_BYTES),
-        Identity::Operator | Identity::Aggregator(_) => (None, MAX_CONTROL_MESSAGE_BYTES),
+        Identity::Operator { .. } | Identity::Aggregator(_) => (None, MAX_CONTROL_MESSAGE_BYTES),
     };
     serve_requests(connection, service, max_bytes, REQUEST_TIMEOUT).await
 }

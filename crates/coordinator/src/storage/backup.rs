@@ -11,6 +11,7 @@ use shardfold_config::CoordinatorConfig;
 use shardfold_core::cluster::ClusterState;
 use shardfold_core::gate::FENCE_TERM_MARGIN;
 use shardfold_core::protocol::metadata::{BackupCursor, BackupRecord};
+use shardfold_transport::ca_chain::is_same_cluster;
 
 use super::state_machine::Applied;
 use super::{
@@ -83,8 +84,10 @@ fn write_state(
 ) -> anyhow::Result<ClusterState> {
     ensure!(read_bytes(file, MAGIC.len() as u64)? == MAGIC, "it is not from `shardfold backup create`");
     let ca_certificate: String = decode_record(&read_record(file)?)?;
-    let is_own = ca_certificate.split_whitespace().eq(config.credentials.ca_certificate.split_whitespace());
-    ensure!(is_own, "it is from a cluster with another CA");
+    ensure!(
+        is_same_cluster(&ca_certificate, &config.credentials.ca_certificate),
+        "it is from a cluster with another CA"
+    );
     let snapshot = read_record(file)?;
     let Applied { meta, state, history_version } = decode_record(&snapshot)?;
 

@@ -23,7 +23,7 @@ fn refuses_requests_outside_the_role_and_after_revocation() {
     for (client, request) in [
         (&site, Request::ListSites),
         (&site, Request::Register { disk: DiskId(1), boot_id: 1, timeline: Default::default() }),
-        (&site, Request::IssueCertificate { identity: Identity::Operator, request_pem: request_pem.clone() }),
+        (&site, Request::IssueCertificate { identity: Identity::FIRST_OPERATOR, request_pem: request_pem.clone() }),
         (&aggregator, Request::RevokeSite { site: SiteId(1) }),
         (&anonymous, Request::GetDirectory),
         (&anonymous, Request::RenewCertificate { request_pem }),
@@ -48,7 +48,7 @@ fn enrolls_one_key_and_renews_its_certificate() {
         cluster.call_as(&cluster.create_anonymous_client(), &request)
     };
     let get_identity = |response| match response {
-        Ok(Response::Certificate { certificate_pem }) => read_certificate(&certificate_pem).unwrap().identity,
+        Ok(Response::Certificate { certificate_pem, .. }) => read_certificate(&certificate_pem).unwrap().identity,
         other => panic!("expected a certificate, got {other:?}"),
     };
 

@@ -96,7 +96,7 @@ impl Cluster {
     pub fn start_node_with(&mut self, index: usize, trust_disk: bool) {
         let config = CoordinatorConfig { coordinators: self.list_addresses(), ..self.nodes[index].config.clone() };
         let runtime = build_runtime();
-        runtime.spawn(async move { run_coordinator(config, trust_disk).await.unwrap() });
+        runtime.spawn(async move { run_coordinator(config, None, trust_disk).await.unwrap() });
         assert!(self.nodes[index].runtime.replace(runtime).is_none());
     }
 
@@ -149,14 +149,14 @@ impl Cluster {
     }
 
     pub fn call_as_operator(&self, request: &Request) -> Response {
-        self.call_as(&self.create_client(&Identity::Operator), request).unwrap()
+        self.call_as(&self.create_client(&Identity::FIRST_OPERATOR), request).unwrap()
     }
 
     /// Adds `count` new sites concurrently, with one log entry each.
     pub fn add_sites(&mut self, count: u64) {
         let first = self.added_sites.last().map_or(1, |site| site.0 + 1);
         let sites: Vec<_> = (first..first + count).map(SiteId).collect();
-        let client = &self.create_client(&Identity::Operator);
+        let client = &self.create_client(&Identity::FIRST_OPERATOR);
         let add_chunk = |chunk: Vec<SiteId>| async move {
             for site in chunk {
                 let new_site = NewSite { site, name: None, max_weight: None, invitation: None };
@@ -177,7 +177,7 @@ impl Cluster {
 
     /// Asserts that for longer than two elections take, no coordinator answers a read.
     pub fn assert_unavailable(&self) {
-        let client = self.create_client(&Identity::Operator);
+        let client = self.create_client(&Identity::FIRST_OPERATOR);
         let result = self.runtime.block_on(client.call(&Request::ListSites, Duration::from_secs(6)));
         assert!(result.is_err(), "expected no answer, got {result:?}");
     }

@@ -26,7 +26,7 @@ impl Command {
     pub fn build_action(&self, version: Version, time_ms: UnixMillis, caller: Identity) -> Option<ActionRecord> {
         let is_recorded = match self {
             Self::Enroll { .. } | Self::ExpireRounds(_) => true,
-            Self::Offer { .. } => false,
+            Self::Offer { .. } | Self::RecordCertificate(_) => false,
             _ => !caller.is_node() && !matches!(caller, Identity::Site { .. }),
         };
         if !is_recorded {
@@ -34,6 +34,7 @@ impl Command {
         }
         let encoded = match self {
             Self::Timeline(command) => serde_json::to_value(command),
+            Self::ChangeAccess { change, .. } => serde_json::to_value(change),
             _ => serde_json::to_value(self),
         };
         let (name, mut parameters) = match encoded.ok()? {

@@ -10,6 +10,7 @@ use crate::error::Error;
 use crate::identity::Identity;
 use crate::ids::{DiskId, Holder, Incarnation, NodeName, RoundId, SiteId, SliceIndex};
 use crate::model::Model;
+use crate::protocol::access::{AccessChange, CertificateRecord};
 use crate::protocol::control::{NewSite, RoundChange, RoundOptions, Schedule};
 use crate::settings::{Genesis, NodeSpec};
 
@@ -71,6 +72,11 @@ pub enum Command {
     IssueCertificate {
         identity: Identity,
     },
+    ChangeAccess {
+        caller: Identity,
+        change: AccessChange,
+    },
+    RecordCertificate(CertificateRecord),
     ChangeRound {
         round: RoundId,
         change: RoundChange,
@@ -175,4 +181,6 @@ pub enum Outcome {
     Done,
     Opened(RoundId),
     Registered(Incarnation),
+    /// Of an operator's new certificate.
+    Generation(u32),
 }

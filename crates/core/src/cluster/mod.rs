@@ -5,6 +5,7 @@
 //! - A live round can still reach `min_sites`.
 //! - No site at or below the last accepted group is undecided, and none of them is dropped afterwards.
 
+mod access;
 mod actions;
 mod command;
 mod feature_version;
@@ -28,6 +29,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 pub use self::groups::build_groups;
+use access::Access;
 pub use command::{Acceptance, Command, Outcome, SliceCopies, SliceMove};
 pub use feature_version::FeatureVersion;
 pub use history::{History, HistoryStore, MemoryHistory};
@@ -49,6 +51,7 @@ use crate::failure_domain::are_independent;
 use crate::identity::Revocations;
 use crate::ids::{NodeName, RoundId, SiteId, UnixMillis, Version};
 use crate::model::Model;
+use crate::protocol::access::{CertificateRecord, TrustedCas};
 use crate::protocol::control::Schedule;
 use crate::settings::{ClusterSettings, Genesis, NodeSpec};
 
@@ -90,6 +93,11 @@ pub struct ClusterState {
     pub(crate) nodes_changed_at: Version,
     pub(crate) revocations: Revocations,
     pub(crate) revocations_changed_at: Version,
+    #[serde(default)]
+    pub(crate) access: Access,
+    /// By the text of the identity. A recovery does not restore them, because their owners report them again.
+    #[serde(default)]
+    certificates: BTreeMap<String, CertificateRecord>,
     pub(crate) last_round: RoundId,
     /// The hot rounds: the live one, and a bounded number of the newest others.
     pub(crate) rounds: BTreeMap<RoundId, Arc<Round>>,
@@ -124,6 +132,8 @@ impl Default for ClusterState {
             nodes_changed_at: Version::default(),
             revocations: Revocations::default(),
             revocations_changed_at: Version::default(),
+            access: Access::default(),
+            certificates: BTreeMap::new(),
             last_round: RoundId::default(),
             rounds: BTreeMap::new(),
             cold: ColdRounds::default(),
@@ -166,6 +176,8 @@ impl ClusterState {
                 return self.open_model_change(request_id, model).map(Outcome::Opened);
             }
             Command::IssueCertificate { .. } => {}
+            Command::ChangeAccess { caller, change } => return self.change_access(&caller, change),
+            Command::RecordCertificate(record) => _ = self.certificates.insert(record.identity.to_string(), record),
             Command::Genesis(genesis) => self.apply_genesis(genesis),
             Command::SetSettings { site_timeout_ms, keep_rounds } => self.set_settings(site_timeout_ms, keep_rounds)?,
             Command::SetSchedule(schedule) => self.set_schedule(schedule)?,
@@ -214,6 +226,10 @@ impl ClusterState {
 
     pub fn get_shards(&self) -> &[Shard] {
         &self.shards
+    }
+
+    pub fn get_trusted_cas(&self) -> TrustedCas {
+        self.access.trusted_cas
     }
 
     pub fn get_revocations(&self) -> &Revocations {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::models::ModelChanges;
 use super::timeline::{TimelineEnd, Timelines};
-use super::{ClusterState, Node, Round, Site};
+use super::{Access, ClusterState, Node, Round, Site};
 use crate::error::{Error, ErrorCode, Result};
 use crate::geometry::RoundKind;
 use crate::identity::Revocations;
@@ -33,6 +33,8 @@ pub struct Configuration {
     clock_offset_ms: i64,
     pub(crate) nodes: BTreeMap<NodeName, Node>,
     pub(crate) revocations: Revocations,
+    #[serde(default)]
+    access: Access,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -53,6 +55,7 @@ impl ClusterState {
             clock_offset_ms: self.clock_offset_ms,
             nodes: self.nodes.clone(),
             revocations: self.revocations.clone(),
+            access: self.access.clone(),
         }
     }
 
@@ -153,9 +156,19 @@ impl ClusterState {
     }
 
     fn merge_configuration(&mut self, other: Configuration, has_forked: bool) {
-        let Configuration { timelines: _, models, settings, schedule, sites, clock_offset_ms, nodes, revocations } =
-            other;
-        let Revocations { site_generations, mut removed_nodes } = revocations;
+        let Configuration {
+            timelines: _,
+            models,
+            settings,
+            schedule,
+            sites,
+            clock_offset_ms,
+            nodes,
+            revocations,
+            access,
+        } = other;
+        let Revocations { site_generations, mut removed_nodes, operators } = revocations;
+        self.merge_access(access, operators, has_forked);
         self.merge_models(models);
         if !has_forked {
             (self.settings, self.schedule) = (settings, schedule);

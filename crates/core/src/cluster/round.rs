@@ -72,7 +72,7 @@ impl Round {
     }
 
     pub fn is_readable_by(&self, reader: &Identity) -> bool {
-        !self.is_hidden_from_sites || *reader == Identity::Operator
+        !self.is_hidden_from_sites || reader.is_operator()
     }
 
     pub fn is_invited(&self, site: SiteId) -> bool {

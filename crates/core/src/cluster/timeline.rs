@@ -65,6 +65,7 @@ impl Timelines {
             | Command::Resume(_)
             | Command::ExtendDeadline { .. }
             | Command::IssueCertificate { .. }
+            | Command::RecordCertificate(_)
             | Command::EvictRounds { .. } => {}
             Command::OpenRound { .. }
             | Command::OpenPublish { .. }

@@ -12,7 +12,7 @@ use crate::settings::NodeRole;
 pub(super) fn is_known(state: &ClusterState, identity: &Identity) -> bool {
     let has_role = |name: &String, role| state.nodes.get(name).is_some_and(|node| node.spec.role == role);
     match identity {
-        Identity::Operator => true,
+        Identity::Operator { name, .. } => state.access.has_operator(name) || *identity == Identity::AUTHORITY,
         Identity::Coordinator(name) => has_role(name, NodeRole::Coordinator),
         Identity::Aggregator(name) => has_role(name, NodeRole::Aggregator),
         Identity::Site { site, .. } => state.sites.get(site).is_some_and(|site| !site.is_revoked),
@@ -43,11 +43,14 @@ pub(super) fn authorize_request(state: &ClusterState, identity: &Identity, reque
         | Request::GetReceipt { .. }
         | Request::GetDownload { .. }
         | Request::ReportDownload(_)
-        | Request::ReleaseDownload { .. } => matches!(identity, Identity::Operator | Identity::Site { .. }),
+        | Request::ReleaseDownload { .. } => matches!(identity, Identity::Operator { .. } | Identity::Site { .. }),
         Request::FailStep { .. } | Request::Register { .. } => matches!(identity, Identity::Aggregator(_)),
         Request::Report(report) => is_aggregator(&report.holder.node),
         Request::PollAssignment { holder, .. } => is_aggregator(&holder.node),
-        _ => *identity == Identity::Operator,
+        // A coordinator's own certificate is for Raft, so it reports as the authority.
+        Request::ReportCertificate(record) => record.identity == *identity || *identity == Identity::AUTHORITY,
+        Request::IssueCertificate { identity: subject, .. } => identity.is_operator() && !subject.is_operator(),
+        _ => identity.is_operator(),
     };
     if is_allowed {
         Ok(())
@@ -61,7 +64,7 @@ pub(super) fn get_participant(round: &Round, identity: &Identity) -> Result<Site
     let id = round.shape.round;
     match (identity, round.shape.kind) {
         (Identity::Site { site, .. }, RoundKind::Average) => Ok(*site),
-        (Identity::Operator, RoundKind::Publish) => Ok(PUBLISHER_SITE),
+        (Identity::Operator { .. }, RoundKind::Publish) => Ok(PUBLISHER_SITE),
         (_, RoundKind::Publish) => Err(Error::new(
             ErrorCode::NotInvited,
             format!("round {id} publishes an operator's model and invites no site"),

@@ -3,6 +3,7 @@
 //! The coordinator creates a `Leader` for each term in which it leads. It passes every request to `handle_request`,
 //! and calls `handle_tick` every `TICK_INTERVAL_MS` and whenever `is_tick_needed`.
 
+mod access;
 mod aggregators;
 mod assignment;
 mod authorization;

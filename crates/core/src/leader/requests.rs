@@ -1,5 +1,6 @@
 //! Maps each request to a reply or a command.
 
+use super::access::{handle_certificate_report, propose_change};
 use super::authorization::{authorize_request, get_participant, is_known};
 use super::records::{build_inclusion, list_round_records};
 use super::step::build_step_abort;
@@ -12,6 +13,7 @@ use crate::geometry::RoundKind;
 use crate::identity::Identity;
 use crate::ids::{RoundId, SiteId, UnixMillis};
 use crate::model::Model;
+use crate::protocol::access::AccessChange;
 use crate::protocol::control::{MAX_PAGE_LENGTH, ReaderId, Request, Response, RoundSelector};
 use crate::protocol::report::SiteReport;
 use crate::protocol::view::{RoundState, SiteOutcome};
@@ -34,7 +36,7 @@ pub fn is_linearizable(request: &Request) -> bool {
 
 /// Sites learn only the addresses that they dial.
 fn build_directory(state: &ClusterState, identity: &Identity) -> Response {
-    let mut nodes: Vec<NodeSpec> = state.iterate_nodes().cloned().collect();
+    let mut nodes: Vec<NodeSpec> = state.iterate_nodes().map(|node| state.apply_gateway(node)).collect();
     if matches!(identity, Identity::Site { .. }) {
         nodes.iter_mut().for_each(|node| node.private_address.clone_from(&node.public_address));
     }
@@ -139,10 +141,16 @@ impl Leader {
     }
 
     /// Turns the result of a proposed request into `Respond` or `Sign`.
-    pub fn complete_request(&mut self, state: &ClusterState, request: &Request, result: Result<Outcome>) -> Step {
+    pub fn complete_request(
+        &mut self,
+        state: &ClusterState,
+        caller: Option<&Identity>,
+        request: &Request,
+        result: Result<Outcome>,
+    ) -> Step {
         // Only operators open and change rounds.
         let show_round =
-            |id| Ok(Step::Respond(Response::Round(build_round_view(&*state.load_round(id)?, &Identity::Operator))));
+            |id| Ok(Step::Respond(Response::Round(build_round_view(&*state.load_round(id)?, &Identity::AUTHORITY))));
         let step = result.and_then(|outcome| match (outcome, request) {
             (Outcome::Opened(round), _) | (_, &Request::ChangeRound { round, .. }) => show_round(round),
             (Outcome::Registered(incarnation), _) => Ok(Step::Respond(Response::Registered(incarnation))),
@@ -150,8 +158,16 @@ impl Leader {
                 handle_issuance(state, &state.get_site_identity(*site), request_pem)
             }
             (_, Request::IssueCertificate { identity, request_pem }) => handle_issuance(state, identity, request_pem),
-            (_, Request::RenewCertificate { request_pem }) => handle_issuance(state, &Identity::Operator, request_pem),
-            (Outcome::Done, _) => Ok(Step::Respond(Response::Done)),
+            (Outcome::Generation(generation), Request::AddOperator { name, request_pem }) => {
+                handle_issuance(state, &Identity::build_operator(name, generation), request_pem)
+            }
+            (Outcome::Generation(generation), Request::RenewCertificate { request_pem })
+                if let Some(Identity::Operator { name, .. }) = caller =>
+            {
+                handle_issuance(state, &Identity::build_operator(name, generation), request_pem)
+            }
+            (_, Request::ReportCertificate(_)) => Ok(Step::Respond(Response::TrustedCas(state.get_trusted_cas()))),
+            (Outcome::Done | Outcome::Generation(_), _) => Ok(Step::Respond(Response::Done)),
         });
         step.unwrap_or_else(|error| Step::Respond(Response::Error(error)))
     }
@@ -172,9 +188,15 @@ impl Leader {
                 respond(Response::Model { origin, vector, layout, frozen })
             }
             Request::GetDirectory => respond(build_directory(state, identity)),
-            Request::RenewCertificate { .. } if *identity == Identity::Operator => {
-                propose(Command::IssueCertificate { identity: identity.clone() })
+            Request::RenewCertificate { .. } if identity.is_operator() => {
+                propose_change(identity, AccessChange::RenewOperator)
             }
+            Request::AddOperator { name, .. } => {
+                propose_change(identity, AccessChange::AddOperator { name: name.clone() })
+            }
+            Request::ChangeAccess(change) => propose_change(identity, change.clone()),
+            Request::GetAccess => respond(Response::Access(state.build_access_view())),
+            Request::ReportCertificate(record) => handle_certificate_report(state, record),
             Request::RenewCertificate { request_pem } => handle_issuance(state, identity, request_pem)?,
             Request::IssueCertificate { identity: subject, request_pem } => {
                 handle_issuance(state, subject, request_pem)?;
@@ -287,7 +309,10 @@ impl Leader {
             Request::Recover(_) => respond(Response::Done),
             // The coordinator reads its storage after this authorization.
             Request::ReadBackup(_) => respond(Response::Done),
-            Request::PollMetadata(_) | Request::ReadMetadata { .. } | Request::Relay { .. } => {
+            Request::PollMetadata(_)
+            | Request::ReadMetadata { .. }
+            | Request::Relay { .. }
+            | Request::InstallAuthority { .. } => {
                 return Err(Error::new(ErrorCode::Unauthorized, format!("{identity} may not make this request")));
             }
 

@@ -30,13 +30,15 @@ pub fn build_leaderless_status(state: &ClusterState) -> ClusterStatus {
         consecutive_abort_count: ended_rounds.take_while(|round| round.state == RoundState::Aborted).count() as u32,
         next_round_at_ms: (state.schedule.as_ref().zip(state.scheduled_at_ms))
             .map(|(schedule, at_ms)| at_ms.saturating_add(schedule.every_ms)),
+        first_certificate_expiry_ms: state.iterate_certificates().map(|record| record.expires_at_ms).min(),
         ..ClusterStatus::default()
     }
 }
 
 /// Returns the nodes in natural order, in which `aggregator-2` precedes `aggregator-10`.
 fn list_logged_nodes(state: &ClusterState) -> Vec<NodeStatus> {
-    let mut nodes: BTreeMap<_, _> = state.nodes.iter().map(|(name, node)| (name, describe_logged_node(node))).collect();
+    let mut nodes: BTreeMap<_, _> =
+        state.nodes.iter().map(|(name, node)| (name, describe_logged_node(state, node))).collect();
     for shard in &state.shards {
         nodes.entry(&shard.owner).and_modify(|node| node.slice_count += 1);
     }
@@ -61,13 +63,13 @@ fn describe_logged_round(round: &Round) -> LiveRound {
     }
 }
 
-fn describe_logged_node(node: &Node) -> NodeStatus {
+fn describe_logged_node(state: &ClusterState, node: &Node) -> NodeStatus {
     NodeStatus {
         name: node.spec.name.clone(),
         role: node.spec.role,
         state: NodeState::Unknown,
         version: None,
-        public_address: node.spec.public_address.clone(),
+        public_address: state.apply_gateway(&node.spec).public_address,
         failure_domain: node.spec.failure_domain.clone(),
         slice_count: 0,
         site_ingress_rate: 0.0,

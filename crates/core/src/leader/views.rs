@@ -21,7 +21,7 @@ use crate::protocol::view::{
 /// Returns the site IDs that `reader` may see in `round`.
 fn get_visible_sites(round: &Round, reader: &Identity) -> Option<RangeInclusive<SiteId>> {
     match *reader {
-        Identity::Operator => Some(SiteId(0)..=SiteId(u64::MAX)),
+        Identity::Operator { .. } => Some(SiteId(0)..=SiteId(u64::MAX)),
         Identity::Site { site, .. } if round.shape.kind == RoundKind::Average => Some(site..=site),
         _ => None,
     }
@@ -162,7 +162,7 @@ impl Leader {
             slices.extend(locate_slices(source).into_iter().skip(slices.len()));
         }
         let (mut accepted, mut step, mut state_sums) = (Vec::new(), None, Vec::new());
-        if *reader == Identity::Operator {
+        if reader.is_operator() {
             let members = round.members.iter().filter(|(_, member)| !member.is_dropped);
             step.clone_from(&round.step);
             state_sums.extend(manifest.state.iter().map(|sum| (sum.name, locate_slices(sum))));

@@ -1,6 +1,7 @@
 //! The conditions that need an operator, each with its remedy. One warning covers all nodes or rounds in a condition.
 
 use super::Leader;
+use super::access::describe_expiring_certificates;
 use super::copies::find_kept_digest;
 use super::explain::format_list;
 use crate::cluster::ClusterState;
@@ -50,6 +51,7 @@ impl Leader {
             warnings
                 .push("the live round is waiting for disk space; free some, or add aggregators with `node add`".into());
         }
+        warnings.extend(describe_expiring_certificates(state, self.clock.get_wall_time()));
         warnings.extend(self.describe_unreadable_rounds(state));
         warnings.extend(self.cold.describe_unchecked_rounds(&self.aggregators));
         if let Some(count @ 1..MIN_STORABLE_ROUND_COUNT) = status.rounds_until_disk_full {

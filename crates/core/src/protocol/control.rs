@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::access::{AccessChange, AccessView, CertificateRecord, TrustedCas};
 use super::assignment::{Assignment, AssignmentCursor};
 use super::download::DownloadReport;
 use super::metadata::{
@@ -41,6 +42,8 @@ pub enum Request {
     GetDirectory,
     /// Replies `Certificate` for the caller's own identity.
     RenewCertificate { request_pem: String },
+    /// Reports the certificate that the caller has stored. Replies `TrustedCas`.
+    ReportCertificate(CertificateRecord),
 
     // Sites and operators. An operator offers and polls only in a publish round, as `PUBLISHER_SITE`.
     /// Replies `Done`. After an outage, the `waited_ms` for which the site waited for a leader do not make it late.
@@ -103,6 +106,14 @@ pub enum Request {
     ListSites,
     /// Signs for a known site or node. A site gets its current generation. Replies `Certificate`.
     IssueCertificate { identity: Identity, request_pem: String },
+    /// Replies `Certificate`.
+    AddOperator { name: String, request_pem: String },
+    /// Replies `Done`.
+    ChangeAccess(AccessChange),
+    /// Replies `Access`.
+    GetAccess,
+    /// Any coordinator stores this CA, if it descends from its own. It is not logged. Replies `Done`.
+    InstallAuthority { ca_certificate: String, ca_private_key: String },
     /// Replies `Done`.
     AddNode(NodeSpec),
     /// Replies `Done`.
@@ -162,7 +173,11 @@ pub enum Response {
     },
     Certificate {
         certificate_pem: String,
+        ca_certificate: String,
+        retired_ca_count: u32,
     },
+    TrustedCas(TrustedCas),
+    Access(AccessView),
     Site(SiteView),
     Round(RoundView),
     Rounds(Vec<RoundSummary>),

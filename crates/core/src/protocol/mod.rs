@@ -5,6 +5,7 @@
 //! - A coordinator answers a request that it does not know with `UpgradeRequired`.
 //! - Any other new variant, and a field that must not be skipped, goes only to a peer whose `Hello` has its capability.
 
+pub mod access;
 pub mod archive;
 pub mod assignment;
 pub mod control;

@@ -73,6 +73,9 @@ pub struct SignedReceipt {
     pub statement: serde_json::Value,
     /// In Base64.
     pub signature: String,
+    /// The signing CA and its predecessors, for a reader who knows only an earlier one.
+    #[serde(default)]
+    pub ca_certificate: String,
     /// Lets an update's tensors be matched by name. The statement has the layout's ID.
     pub model: Option<Model>,
 }

@@ -228,6 +228,8 @@ pub struct ClusterStatus {
     pub rounds_until_disk_full: Option<u64>,
     /// The slices of kept rounds that working aggregators hold in fewer than two failure domains. `None` when unknown.
     pub under_replicated_slice_count: Option<u64>,
+    /// The earliest expiry of a certificate that a node, a site or an operator has reported.
+    pub first_certificate_expiry_ms: Option<UnixMillis>,
     /// Conditions that need an operator, each with its remedy.
     pub warnings: Vec<String>,
 }

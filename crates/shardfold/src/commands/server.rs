@@ -43,12 +43,13 @@ impl AggregatorArguments {
 
 pub async fn serve_coordinator(arguments: CoordinatorArguments, context: &Context) -> CommandResult {
     let config = CoordinatorConfig::load(&arguments.config)?;
-    serve_node(shardfold_coordinator::run_coordinator(config, arguments.trust_disk), context).await
+    serve_node(shardfold_coordinator::run_coordinator(config, Some(arguments.config), arguments.trust_disk), context)
+        .await
 }
 
 pub async fn serve_aggregator(arguments: AggregatorArguments, context: &Context) -> CommandResult {
     let config = AggregatorConfig::load(&arguments.config)?;
-    serve_node(shardfold_aggregator::run_aggregator(config), context).await
+    serve_node(shardfold_aggregator::run_aggregator(config, arguments.config), context).await
 }
 
 async fn serve_node(node: impl Future<Output = anyhow::Result<()>>, context: &Context) -> CommandResult {

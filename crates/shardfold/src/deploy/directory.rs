@@ -49,6 +49,11 @@ pub fn load_authority(path: &Path) -> Result<CertificateAuthority> {
     CertificateAuthority::from_pem(&file.ca_certificate, &file.ca_private_key)
 }
 
+pub fn save_authority(path: &Path, authority: &CertificateAuthority) -> Result<()> {
+    let (ca_certificate, ca_private_key) = (authority.get_certificate_pem().into(), authority.get_private_key_pem());
+    save_versioned(path, &AuthorityFile { format_version: FORMAT_VERSION, ca_certificate, ca_private_key })
+}
+
 /// Creates `path` and its parents with mode 0700.
 pub fn create_private_directory(path: &Path) -> Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(build_file_error("create", path))
@@ -57,13 +62,6 @@ pub fn create_private_directory(path: &Path) -> Result<()> {
 /// Returns the address that `get_address` selects of each coordinator in `nodes`.
 pub fn list_coordinator_addresses(nodes: &[NodeSpec], get_address: impl Fn(&NodeSpec) -> &String) -> Vec<String> {
     nodes.iter().filter(|node| node.role == NodeRole::Coordinator).map(|node| get_address(node).clone()).collect()
-}
-
-pub fn build_node_identity(node: &NodeSpec) -> Identity {
-    match node.role {
-        NodeRole::Coordinator => Identity::Coordinator(node.name.clone()),
-        NodeRole::Aggregator => Identity::Aggregator(node.name.clone()),
-    }
 }
 
 #[derive(Clone)]
@@ -127,18 +125,13 @@ impl ClusterDirectory {
 
     fn write_files(&self, genesis: &Genesis, plans: &[NodePlan]) -> Result<()> {
         let authority = CertificateAuthority::generate()?;
-        let authority_file = AuthorityFile {
-            format_version: FORMAT_VERSION,
-            ca_certificate: authority.get_certificate_pem().to_owned(),
-            ca_private_key: authority.get_private_key_pem(),
-        };
-        save_versioned(&self.path.join(AUTHORITY_FILE_NAME), &authority_file)?;
+        save_authority(&self.path.join(AUTHORITY_FILE_NAME), &authority)?;
 
         let public_addresses = list_coordinator_addresses(&genesis.nodes, |node| &node.public_address);
         let write_profile = |identity: Identity, path: PathBuf| {
             Profile::new(public_addresses.clone(), authority.issue_credentials(&identity)?).save(&path)
         };
-        write_profile(Identity::Operator, self.get_operator_profile_path())?;
+        write_profile(Identity::FIRST_OPERATOR, self.get_operator_profile_path())?;
         create_private_directory(&self.path.join(SITES_DIRECTORY_NAME))?;
         for &site in &genesis.sites {
             write_profile(Identity::Site { site, generation: 0 }, self.get_site_profile_path(site))?;
@@ -161,7 +154,7 @@ impl ClusterDirectory {
         let node_path = self.get_node_path(&spec.name);
         let data_directory = PathBuf::from("data");
         create_private_directory(&node_path.join(&data_directory))?;
-        let credentials = authority.issue_credentials(&build_node_identity(&spec))?;
+        let credentials = authority.issue_credentials(&spec.build_identity())?;
         let coordinators = list_coordinator_addresses(nodes, |node| &node.private_address);
         let config_path = node_path.join(CONFIG_FILE_NAME);
         match spec.role {

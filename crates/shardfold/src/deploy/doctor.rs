@@ -6,32 +6,34 @@ use std::time::{Instant, SystemTime};
 use futures::StreamExt;
 use serde::Serialize;
 use serde_json::json;
-use shardfold_config::format_size;
+use shardfold_config::{IdentityFile, format_size};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{NodeName, UnixMillis};
+use shardfold_core::protocol::access::EXPIRY_WARNING_MS;
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::data::DataRequest;
 use shardfold_core::settings::{NodeRole, NodeSpec};
-use shardfold_transport::{ControlClient, ExpectedPeer, TlsContext, pki, read_round_trip};
+use shardfold_transport::{ControlClient, ExpectedPeer, TlsContext, pki};
 
 use super::build_argument_error;
-use super::identity_file::{IdentityFile, IdentityFileArguments};
+use super::identity_file::IdentityFileArguments;
 use super::path_rates::{Flow, PathRates, measure_path};
 use crate::Context;
 use crate::output::{CommandResult, format_table, format_time};
 
-const RENEWAL_WARNING_MS: u64 = 90 * 86_400_000;
 const CONCURRENT_PROBE_COUNT: usize = 128;
 const PROBE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
 pub(super) const MAX_REPLY_BYTES: usize = 1 << 16;
 
 /// The outcome of one connection to one address.
 #[derive(Serialize)]
-struct Probe {
+pub(super) struct Probe {
     node: Option<NodeName>,
     address: String,
-    error: Option<String>,
+    /// The `host:port` from `HTTPS_PROXY`, if it applies to this address.
+    proxy: Option<String>,
+    pub error: Option<String>,
     elapsed_ms: u64,
     round_trip_ms: Option<f64>,
     /// For an aggregator.
@@ -65,8 +67,7 @@ pub async fn run_doctor(arguments: IdentityFileArguments, context: &Context) -> 
         }
         _ => file.coordinators.iter().map(|address| (address.clone(), None)).collect(),
     };
-    let probes: Vec<_> = targets.into_iter().map(|(address, node)| probe_address(&tls, address, node)).collect();
-    let mut probes: Vec<Probe> = futures::stream::iter(probes).buffered(CONCURRENT_PROBE_COUNT).collect().await;
+    let mut probes = probe_addresses(&tls, targets).await;
     if let Ok(Response::Directory { nodes, .. }) = &directory {
         // All at once, as in a round, so that the rates add up to what this machine's link allows.
         futures::future::join_all(probes.iter_mut().zip(nodes).map(|(probe, node)| measure_rates(&tls, probe, node)))
@@ -76,7 +77,7 @@ pub async fn run_doctor(arguments: IdentityFileArguments, context: &Context) -> 
     let node_expiries = probes.iter().filter_map(|probe| Some((probe.node.clone()?, probe.expires_at?)));
     let warnings: Vec<_> = std::iter::once((identity.to_string(), expires_at))
         .chain(node_expiries)
-        .filter(|(_, expires_at)| *expires_at < now + RENEWAL_WARNING_MS)
+        .filter(|(_, expires_at)| *expires_at < now + EXPIRY_WARNING_MS)
         .map(|(owner, expires_at)| {
             format!("the certificate of {owner} expires at {}; see `shardfold renew`", format_time(expires_at))
         })
@@ -100,7 +101,7 @@ pub async fn run_doctor(arguments: IdentityFileArguments, context: &Context) -> 
             .unwrap_or_default();
         [
             probe.node.clone().unwrap_or_else(|| "coordinator".to_owned()),
-            probe.address.clone(),
+            probe.proxy.iter().fold(probe.address.clone(), |address, proxy| format!("{address} via {proxy}")),
             round_trip,
             upload,
             download,
@@ -154,6 +155,11 @@ fn describe_limits(probes: &[Probe]) -> impl Iterator<Item = String> {
     })
 }
 
+pub(super) async fn probe_addresses(tls: &TlsContext, targets: Vec<(String, Option<&NodeSpec>)>) -> Vec<Probe> {
+    let probes: Vec<_> = targets.into_iter().map(|(address, node)| probe_address(tls, address, node)).collect();
+    futures::stream::iter(probes).buffered(CONCURRENT_PROBE_COUNT).collect().await
+}
+
 /// `node` is `None` for a coordinator whose name is unknown.
 async fn probe_address(tls: &TlsContext, address: String, node: Option<&NodeSpec>) -> Probe {
     let started_at = Instant::now();
@@ -163,6 +169,7 @@ async fn probe_address(tls: &TlsContext, address: String, node: Option<&NodeSpec
     };
     Probe {
         node: node.map(|node| node.name.clone()),
+        proxy: tls.find_proxy_address(&address),
         address,
         elapsed_ms: started_at.elapsed().as_millis() as u64,
         round_trip_ms: outcome.as_ref().ok().map(|(_, round_trip)| round_trip.as_micros() as f64 / 1000.0),
@@ -186,7 +193,7 @@ async fn exchange_probe(
     };
     let connection = tls.connect(address, expected.clone()).await?;
     let expires_at = connection.get_peer_certificate().map(|certificate| certificate.expires_at);
-    let round_trip = read_round_trip(connection.get_socket())?;
+    let round_trip = connection.get_round_trip()?;
     if let ExpectedPeer::Aggregator(_) = expected {
         let (mut reader, mut writer) = connection.split();
         writer.send_message(&DataRequest::Probe).await?;

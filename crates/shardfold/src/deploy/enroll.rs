@@ -6,12 +6,13 @@ use std::time::Duration;
 use clap::Args;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use shardfold_config::{Credentials, FORMAT_VERSION, Profile, load_versioned, quote_path, save_versioned};
-use shardfold_core::error::{Error, ErrorCode, Result};
-use shardfold_core::protocol::control::{Request, Response};
+use shardfold_config::{FORMAT_VERSION, Profile, load_versioned, quote_path, save_versioned};
+use shardfold_core::error::Result;
+use shardfold_core::protocol::control::Request;
+use shardfold_transport::renewal::build_credentials;
 use shardfold_transport::{ControlClient, pki};
 
-use super::build_argument_error;
+use super::refuse_existing_output;
 use super::token::Token;
 use crate::Context;
 
@@ -48,12 +49,7 @@ fn load_or_generate_key(path: &Path) -> Result<PendingKey> {
 pub async fn run_enroll(arguments: EnrollArguments, context: &Context) -> Result<()> {
     let Token { site, secret, coordinators, ca_certificate_der } = arguments.token.parse()?;
     let profile_path = arguments.output.unwrap_or_else(|| format!("site-{site}.toml").into());
-    if profile_path.exists() {
-        return Err(build_argument_error(format!(
-            "{} already exists; move it or pass --output",
-            profile_path.display()
-        )));
-    }
+    refuse_existing_output(&profile_path)?;
     let ca_certificate = pki::encode_certificate(&ca_certificate_der);
     let control = ControlClient::new_anonymous(&ca_certificate, coordinators)?;
     let key_path = profile_path.with_added_extension("pending");
@@ -61,12 +57,11 @@ pub async fn run_enroll(arguments: EnrollArguments, context: &Context) -> Result
 
     let request = Request::Enroll { site, secret, request_pem: key.request };
     let response = control.call(&request, context.leader_timeout.unwrap_or(DEFAULT_LEADER_TIMEOUT)).await?;
-    let Response::Certificate { certificate_pem: certificate } = response else {
-        return Err(Error::new(ErrorCode::Unavailable, "the coordinator's response is not a certificate"));
-    };
-    let credentials = Credentials { ca_certificate, certificate, private_key: key.private_key };
-    Profile::new(control.get_coordinator_addresses(), credentials).save(&profile_path)?;
+    let profile = Profile::new(control.get_coordinator_addresses(), build_credentials(response, key.private_key)?);
+    profile.save(&profile_path)?;
     let _ = std::fs::remove_file(key_path);
+    // If this fails, the site's next command repeats it.
+    let _ = context.create_client_for(&profile)?.report_certificate().await;
 
     let path = profile_path.to_string_lossy();
     let text = format!(

@@ -173,7 +173,7 @@ fn plan_node(role: NodeRole, entry: &NodeEntry, defaults: &AggregatorOptions) ->
 }
 
 /// Parses `host`, `host:port` or `[IPv6]:port`.
-fn parse_address(address: &str, default_port: u16) -> std::result::Result<(Host, u16), String> {
+pub fn parse_address(address: &str, default_port: u16) -> std::result::Result<(Host, u16), String> {
     let (host, port) = match address.trim().rsplit_once(':') {
         Some((host, port)) if !port.ends_with(']') => (host, port.parse().ok().filter(|port| *port != 0)),
         _ => (address.trim(), Some(default_port)),

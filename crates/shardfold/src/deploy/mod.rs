@@ -1,13 +1,16 @@
 //! The commands that create clusters and manage their nodes and sites.
 
+mod ca;
 mod directory;
 mod doctor;
 mod enroll;
+mod gateway;
 mod identity_file;
 mod init;
 mod inventory;
 mod local;
 mod node;
+mod operator;
 mod options;
 mod path_rates;
 mod renew;
@@ -40,6 +43,15 @@ pub enum DeployCommand {
     /// Add, invite, limit, revoke and list sites (operator)
     #[command(subcommand)]
     Site(site::SiteCommand),
+    /// Add, revoke and list operators (operator)
+    #[command(subcommand)]
+    Operator(operator::OperatorCommand),
+    /// Rotate the certificate authority (operator)
+    #[command(subcommand)]
+    Ca(ca::CaCommand),
+    /// Let sites reach all nodes at one host name and port (operator)
+    #[command(subcommand)]
+    Gateway(gateway::GatewayCommand),
     /// Join a cluster with an invitation token, and write the site's profile
     Enroll(enroll::EnrollArguments),
     /// Replace the key and certificate of a profile or a node
@@ -54,6 +66,9 @@ pub async fn run_deploy_command(command: DeployCommand, context: &Context) -> Co
         DeployCommand::Init(arguments) => init::run_init(*arguments, context),
         DeployCommand::Node(command) => node::run_node_command(command, context).await,
         DeployCommand::Site(command) => site::run_site_command(command, context).await,
+        DeployCommand::Operator(command) => operator::run_operator_command(command, context).await,
+        DeployCommand::Ca(command) => ca::run_ca_command(command, context).await,
+        DeployCommand::Gateway(command) => gateway::run_gateway_command(command, context).await,
         DeployCommand::Enroll(arguments) => enroll::run_enroll(arguments, context).await,
         DeployCommand::Renew(arguments) => renew::run_renew(arguments, context).await,
         DeployCommand::Doctor(arguments) => return doctor::run_doctor(arguments, context).await,
@@ -68,4 +83,11 @@ pub(crate) fn build_argument_error(message: impl Into<String>) -> Error {
 /// Returns a function for `map_err` that names the failed `action` and its `path`.
 fn build_file_error<E: Display>(action: &str, path: &Path) -> impl FnOnce(E) -> Error {
     move |cause| shardfold_config::build_file_error(action, path, cause)
+}
+
+fn refuse_existing_output(path: &Path) -> Result<(), Error> {
+    match path.exists() {
+        true => Err(build_argument_error(format!("{} already exists; move it or pass --output", path.display()))),
+        false => Ok(()),
+    }
 }

@@ -9,9 +9,11 @@ use serde_json::json;
 use shardfold_client::Client;
 use shardfold_config::Profile;
 use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::gateway::split_address;
 use shardfold_core::ids::NodeName;
 use shardfold_core::protocol::view::{NodeState, NodeStatus};
 use shardfold_core::settings::{NodeRole, NodeSpec};
+use shardfold_transport::ca_chain::is_same_cluster;
 
 use super::directory::{ClusterDirectory, NodePlan};
 use super::inventory::Inventory;
@@ -103,8 +105,15 @@ async fn fetch_node_state(client: &Client, name: &str) -> Result<NodeState> {
 async fn add_nodes(arguments: AddArguments, context: &Context) -> Result<()> {
     let directory = ClusterDirectory::new(&arguments.directory)?;
     let authority = directory.load_authority()?;
-    let profile_path = directory.get_operator_profile_path();
-    let client = context.create_client_for(&Profile::load(&profile_path)?)?;
+    // SHARDFOLD_PROFILE may name a site, or another cluster than DIR.
+    let is_suitable = |client: &Client| {
+        client.get_identity().is_operator()
+            && is_same_cluster(&client.get_credentials().ca_certificate, authority.get_certificate_pem())
+    };
+    let client = match context.create_client().ok().filter(is_suitable) {
+        Some(client) => client,
+        None => context.create_client_for(&Profile::load(&directory.get_operator_profile_path())?)?,
+    };
     // The files come second, so that a refused node leaves none.
     let add_node = async |plan: &NodePlan| {
         plan.resources.validate_values()?;
@@ -143,6 +152,9 @@ async fn add_nodes(arguments: AddArguments, context: &Context) -> Result<()> {
         (Some(_), true) => return Err(build_argument_error("--inventory does not apply to a local cluster")),
         (None, false) => return Err(build_argument_error("--inventory FILE is required for a cluster from `init`")),
     };
+    let has_gateway = !names.is_empty() && client.get_access().await?.gateway.is_some();
+    let text =
+        if has_gateway { text + "\nFirst reload the gateway with the new output of `gateway config`." } else { text };
     let warning = describe_idle_aggregators(&client.list_nodes().await?, &names);
     let text = warning.iter().fold(text, |text, warning| format!("{text}\nWarning: {warning}."));
     context.output.print_result(&json!({"nodes": names, "warning": warning}), text);
@@ -170,7 +182,12 @@ fn select_new_plans<'a>(
     written_names: &[NodeName],
 ) -> Result<Vec<&'a NodePlan>> {
     for NodePlan { spec, .. } in &inventory.plans {
-        if members.iter().any(|member| member.name == spec.name && member != spec) {
+        // A gateway hides the members' own public addresses.
+        let is_unchanged = |member: &NodeSpec| match split_address(&member.public_address) {
+            (Some(_), _) => NodeSpec { public_address: spec.public_address.clone(), ..member.clone() } == *spec,
+            (None, _) => member == spec,
+        };
+        if members.iter().any(|member| member.name == spec.name && !is_unchanged(member)) {
             return Err(build_argument_error(format!(
                 "the inventory changes the role, an address or the failure domain of {}; \
                  add a node with a new name and remove this one",

@@ -9,7 +9,7 @@ use shardfold_core::protocol::data::DataRequest;
 use shardfold_core::protocol::download::{
     DownloadRequest, FILLER_BLOCK_COUNT, MAX_REQUEST_COUNT, ReadCommand, ReadReply, TcpSettings,
 };
-use shardfold_transport::{Connection, FrameReader, FrameWriter, read_round_trip, read_tcp_info, read_tcp_settings};
+use shardfold_transport::{Connection, FrameReader, FrameWriter, read_tcp_info, read_tcp_settings};
 use tokio::time::timeout;
 
 use super::doctor::MAX_REPLY_BYTES;
@@ -139,7 +139,7 @@ async fn measure_download(
 }
 
 pub async fn measure_path(connection: Connection) -> anyhow::Result<PathRates> {
-    let (round_trip, local) = (read_round_trip(connection.get_socket())?, read_tcp_settings(connection.get_socket()));
+    let (round_trip, local) = (connection.get_round_trip()?, read_tcp_settings(connection.get_socket()));
     let (mut reader, mut writer) = connection.split();
     writer.queue_message(&DataRequest::Download(DownloadRequest::default()))?;
     writer.send_message(&ReadCommand::GetSettings).await?;

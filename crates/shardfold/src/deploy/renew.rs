@@ -4,15 +4,14 @@ use std::path::{Path, PathBuf};
 
 use clap::Args;
 use serde_json::json;
-use shardfold_config::{Credentials, read_text, write_private_file};
-use shardfold_core::error::Result;
-use shardfold_transport::TlsContext;
-use shardfold_transport::pki::{self, CertificateAuthority};
-use toml_edit::{Array, DocumentMut, value};
+use shardfold_config::{IdentityFile, Profile};
+use shardfold_core::error::{Error, Result};
+use shardfold_core::protocol::access::AccessChange;
+use shardfold_transport::pki::{self, CertificateAuthority, CertificateInfo};
+use shardfold_transport::renewal::{read_authority, renew_with_authority};
 
 use super::directory::{list_coordinator_addresses, load_authority};
-use super::identity_file::{IdentityFile, IdentityFileArguments};
-use super::{build_argument_error, build_file_error};
+use super::identity_file::IdentityFileArguments;
 use crate::Context;
 use crate::output::format_time;
 
@@ -26,49 +25,49 @@ pub struct RenewArguments {
 }
 
 pub async fn run_renew(arguments: RenewArguments, context: &Context) -> Result<()> {
-    let path = arguments.file.get_path(context)?;
-    let file = IdentityFile::load(path)?;
-    let identity = pki::read_certificate(&file.credentials.certificate)?.identity;
-    let ca_certificate = file.credentials.ca_certificate.clone();
-    let authority = match (&arguments.authority, &file.ca_private_key) {
-        (Some(authority_path), _) => Some(load_authority(authority_path)?),
-        (None, Some(private_key)) => Some(CertificateAuthority::from_pem(&ca_certificate, private_key)?),
-        (None, None) => None,
+    let authority = arguments.authority.as_deref().map(load_authority).transpose()?;
+    let CertificateInfo { identity, expires_at } =
+        renew_file(arguments.file.get_path(context)?, authority, context).await?;
+    let expires_at = format_time(expires_at);
+    let note = match (identity.is_operator(), arguments.authority) {
+        (true, None) => " Its other profiles are revoked.",
+        (true, Some(_)) => " Its other profiles stay valid until `renew` runs without --authority.",
+        (false, _) => "",
     };
-    let (credentials, coordinators) = match authority {
-        Some(authority) if authority.get_certificate_pem() != ca_certificate => {
-            return Err(build_argument_error(format!(
-                "--authority is the CA of another cluster than {}",
-                path.display()
-            )));
-        }
-        Some(authority) => (authority.issue_credentials(&identity)?, file.coordinators),
-        None => {
-            let client = context.create_client_for(&file.to_profile())?;
-            let key = pki::generate_key_request()?;
-            let certificate = client.renew_certificate(key.request_pem).await?;
-            let (nodes, _) = client.get_directory().await?;
-            let credentials = Credentials { ca_certificate, certificate, private_key: key.private_key_pem };
-            (credentials, list_coordinator_addresses(&nodes, |node| node.get_address(identity.is_node())))
-        }
-    };
-    // Credentials that do not load must not replace ones that do.
-    TlsContext::new(&credentials)?;
-    update_file(path, &credentials, coordinators)?;
-
-    let expires_at = format_time(pki::read_certificate(&credentials.certificate)?.expires_at);
-    let next_step = if identity.is_node() { " Restart the node to use it." } else { "" };
-    let text = format!("The new certificate of {identity} is valid until {expires_at}.{next_step}");
+    let text = format!("The new certificate of {identity} is valid until {expires_at}.{note}");
     context.output.print_result(&json!({"identity": identity.to_string(), "expires_at": expires_at}), text);
     Ok(())
 }
 
-/// Keeps the file's other settings and its comments.
-fn update_file(path: &Path, credentials: &Credentials, coordinators: Vec<String>) -> Result<()> {
-    let mut document: DocumentMut =
-        read_text(path)?.parse().map_err(|_| build_file_error("parse", path)("it changed"))?;
-    document["coordinators"] = value(Array::from_iter(coordinators));
-    document["credentials"]["certificate"] = value(&credentials.certificate);
-    document["credentials"]["private_key"] = value(&credentials.private_key);
-    write_private_file(path, document.to_string().as_bytes())
+pub async fn renew_file(
+    path: &Path,
+    authority: Option<CertificateAuthority>,
+    context: &Context,
+) -> Result<CertificateInfo> {
+    let mut file = IdentityFile::load(path)?;
+    let create_client = |file: &IdentityFile| {
+        context.create_client_for(&Profile::new(file.coordinators.clone(), file.credentials.clone()))
+    };
+    if let Some(authority) = authority.map_or_else(|| read_authority(&file), |given| Ok(Some(given)))? {
+        renew_with_authority(&mut file, &authority)?;
+        file.update_file(path)?;
+    } else {
+        let client = create_client(&file)?;
+        let (identity, (nodes, _)) = (client.get_identity(), client.get_directory().await?);
+        client.renew_credentials(&mut file).await?;
+        let renewed_client = create_client(&file)?;
+        file.coordinators = list_coordinator_addresses(&nodes, |node| node.get_address(identity.is_node()));
+        file.update_file(path)?;
+        // Only now, so that an interruption never leaves an operator without a working profile.
+        if identity.is_operator() {
+            renewed_client.change_access(AccessChange::ConfirmRenewal).await.map_err(|error| {
+                Error::new(
+                    error.code,
+                    format!("the previous certificate may still be valid; run `renew` again: {error}"),
+                )
+            })?;
+        }
+        renewed_client.report_certificate().await?;
+    }
+    pki::read_certificate(&file.credentials.certificate)
 }

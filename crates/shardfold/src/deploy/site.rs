@@ -8,13 +8,13 @@ use futures::{StreamExt, TryStreamExt};
 use serde::Serialize;
 use serde_json::json;
 use shardfold_client::Client;
-use shardfold_config::{Credentials, Profile, format_duration, parse_duration, parse_site_list};
+use shardfold_config::{Profile, format_duration, parse_duration, parse_site_list};
 use shardfold_core::error::Result;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::SiteId;
 use shardfold_core::protocol::control::{Invitation, NewSite};
 use shardfold_core::protocol::view::SiteInfo;
-use shardfold_transport::pki;
+use shardfold_transport::ca_chain::{CaChain, is_same_cluster};
 
 use super::build_argument_error;
 use super::directory::{create_private_directory, list_coordinator_addresses};
@@ -159,8 +159,9 @@ async fn fetch_public_addresses(client: &Client) -> Result<Vec<String>> {
 /// Replaces only profiles of the same cluster, whose keys can be issued again.
 async fn add_sites(client: &Client, ca_certificate: &str, sites: &[NewSite], output_directory: &Path) -> Result<()> {
     let get_path = |site: &NewSite| output_directory.join(format!("{}.toml", site.site));
-    let is_replaceable =
-        |path: &Path| Profile::load(path).is_ok_and(|old| old.credentials.ca_certificate == ca_certificate);
+    let is_replaceable = |path: &Path| {
+        Profile::load(path).is_ok_and(|old| is_same_cluster(&old.credentials.ca_certificate, ca_certificate))
+    };
     if let Some(path) = sites.iter().map(get_path).find(|path| path.exists() && !is_replaceable(path)) {
         return Err(build_argument_error(format!("{} exists and is not a profile of this cluster", path.display())));
     }
@@ -168,11 +169,7 @@ async fn add_sites(client: &Client, ca_certificate: &str, sites: &[NewSite], out
     create_private_directory(output_directory)?;
     register_sites(client, sites).await?;
     let write_profile = |site: NewSite| async move {
-        let key = pki::generate_key_request()?;
-        let certificate =
-            client.issue_certificate(Identity::Site { site: site.site, generation: 0 }, key.request_pem).await?;
-        let credentials =
-            Credentials { ca_certificate: ca_certificate.to_owned(), certificate, private_key: key.private_key_pem };
+        let credentials = client.issue_credentials(Identity::Site { site: site.site, generation: 0 }).await?;
         Profile::new(coordinators.clone(), credentials).save(&get_path(&site))
     };
     futures::stream::iter(sites.to_vec()).map(Ok).try_for_each_concurrent(CONCURRENT_ISSUE_COUNT, write_profile).await
@@ -202,7 +199,9 @@ async fn invite_sites(
         sites = table.sites;
     }
     let coordinators = fetch_public_addresses(client).await?;
-    let ca_certificate_der = pki::decode_certificate("ca_certificate", ca_certificate)?;
+    // Every node's certificate descends from the first trusted CA, also during a rotation.
+    let chain = CaChain::parse(ca_certificate)?;
+    let ca_certificate_der = &chain.get_trusted_cas(client.get_access().await?.trusted_cas.first_index)[0];
     let mut rows = Vec::new();
     for site in &mut sites {
         let token = Token::generate(site.site, coordinators.clone(), ca_certificate_der.to_vec());

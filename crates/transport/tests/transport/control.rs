@@ -74,7 +74,7 @@ async fn prefer_the_status_of_a_leader() {
         (build_status(None, &["a", "b"]), build_status(None, &["a", "b"])),
     ] {
         let addresses = [build_status(None, &["a"]), second].map(|status| start_coordinator(&authority, status));
-        let client = ControlClient::new(build_context(&authority, Identity::Operator), addresses.into());
+        let client = ControlClient::new(build_context(&authority, Identity::FIRST_OPERATOR), addresses.into());
         assert_eq!(client.call(&Request::GetStatus, RETRY_TIMEOUT).await, Ok(expected));
     }
 }

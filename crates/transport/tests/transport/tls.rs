@@ -26,7 +26,7 @@ async fn connect_verifies_role_and_name() {
 #[tokio::test]
 async fn accept_refuses_a_certificate_of_another_cluster() {
     let authority = CertificateAuthority::generate().unwrap();
-    let foreign = CertificateAuthority::generate().unwrap().issue_credentials(&Identity::Operator).unwrap();
+    let foreign = CertificateAuthority::generate().unwrap().issue_credentials(&Identity::FIRST_OPERATOR).unwrap();
     let credentials = Credentials { ca_certificate: authority.get_certificate_pem().into(), ..foreign };
     let coordinator = build_context(&authority, Identity::Coordinator("c".into()));
     let (_, server) =
@@ -60,7 +60,13 @@ async fn sign_request_takes_only_the_key_from_the_request() {
     assert_eq!(pki::read_certificate(&certificate).unwrap().identity, SITE);
 
     let ca_certificate = authority.get_certificate_pem().to_owned();
-    let site = TlsContext::new(&Credentials { ca_certificate, certificate, private_key: key.serialize_pem() }).unwrap();
+    let site = TlsContext::new(&Credentials {
+        ca_certificate,
+        retired_ca_count: 0,
+        certificate,
+        private_key: key.serialize_pem(),
+    })
+    .unwrap();
     let coordinator = build_context(&generated, Identity::Coordinator("c".into()));
     assert!(run_handshake(&site, &coordinator, ExpectedPeer::AnyCoordinator).await.1.is_ok());
     assert!(run_handshake(&coordinator, &site, ExpectedPeer::AnyCoordinator).await.0.is_err());

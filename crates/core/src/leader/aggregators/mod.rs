@@ -272,6 +272,7 @@ impl Aggregators {
                 self.indexes.insert(node.spec.name.clone(), AggregatorIndex(self.entries.len() - 1));
                 AggregatorIndex(self.entries.len() - 1)
             });
+            self[index].spec = state.apply_gateway(&node.spec);
             if self[index].is_draining != node.is_draining {
                 self[index].is_draining = node.is_draining;
                 self.mark_degraded(index);

@@ -18,7 +18,7 @@ fn compute_costs(harness: &Harness, pass_size: Option<u32>) -> SliceCosts {
 /// Returns the owner and the replica of each slice, or `None` if the round is refused.
 fn open_round(harness: &mut Harness, pass_size: Option<u32>) -> Option<Vec<[usize; 2]>> {
     let request = Request::OpenRound { request_id: harness.sequence, options: build_options(pass_size) };
-    if let Some(code) = harness.get_error_code(&Identity::Operator, request) {
+    if let Some(code) = harness.get_error_code(&Identity::FIRST_OPERATOR, request) {
         assert_eq!(code, ErrorCode::DiskFull);
         return None;
     }

@@ -71,7 +71,7 @@ impl Harness {
         let mut step = self.handle_request(identity, &request, false);
         if let Step::Propose(command) = step {
             let result = self.fixture.apply(command);
-            step = self.leader.complete_request(&self.fixture.state, &request, result);
+            step = self.leader.complete_request(&self.fixture.state, Some(identity), &request, result);
         }
         let Step::Respond(response) = step else { panic!("{request:?} led to {step:?}") };
         response
@@ -148,7 +148,9 @@ impl Harness {
     }
 
     fn get_status(&mut self) -> ClusterStatus {
-        let Response::Status(status) = self.call(&Identity::Operator, Request::GetStatus) else { panic!("no status") };
+        let Response::Status(status) = self.call(&Identity::FIRST_OPERATOR, Request::GetStatus) else {
+            panic!("no status")
+        };
         *status
     }
 

@@ -150,14 +150,14 @@ fn drain_aggregator_and_refuse_to_remove_the_last_copy() {
     harness.run_for(REPORT_INTERVAL_MS);
     assert!(!sums.is_disjoint(&harness.scripts[0].sums));
     let removal = Request::RemoveNode { node: get_name(0), force: false };
-    assert_eq!(harness.get_error_code(&Identity::Operator, removal.clone()), Some(ErrorCode::Conflict));
-    harness.call(&Identity::Operator, Request::DrainNode { node: get_name(0) });
+    assert_eq!(harness.get_error_code(&Identity::FIRST_OPERATOR, removal.clone()), Some(ErrorCode::Conflict));
+    harness.call(&Identity::FIRST_OPERATOR, Request::DrainNode { node: get_name(0) });
     harness.run_for(REPORT_INTERVAL_MS);
     assert_eq!((harness.count_slices()[0], harness.get_status().nodes[0].state), (0, NodeState::Draining));
     harness.execute_copies();
     harness.execute_copies();
     assert_eq!(harness.get_status().nodes[0].state, NodeState::Drained);
-    assert_eq!(harness.get_error_code(&Identity::Operator, removal), None);
+    assert_eq!(harness.get_error_code(&Identity::FIRST_OPERATOR, removal), None);
     assert!(harness.get_status().healthy);
 }
 

@@ -19,7 +19,7 @@ fn refuse_requests_of_other_roles() {
     let poll = Request::PollAssignment { holder: harness.fixture.get_holder(0), cursor: AssignmentCursor::default() };
     let cases = [
         (&site, Request::ChangeRound { round: RoundId(1), change: RoundChange::Abort }),
-        (&site, Request::IssueCertificate { identity: Identity::Operator, request_pem: String::new() }),
+        (&site, Request::IssueCertificate { identity: Identity::FIRST_OPERATOR, request_pem: String::new() }),
         (&site, Request::ListSites),
         (&site, Request::GetStatus),
         (&site, Request::ExplainRound { round: RoundId(1) }),
@@ -28,7 +28,7 @@ fn refuse_requests_of_other_roles() {
         (&aggregator, report),
         (&aggregator, poll),
         (&aggregator, Request::GetDownload { selector: RoundSelector::Latest, reader: 0 }),
-        (&Identity::Operator, build_offer_request(&harness)),
+        (&Identity::FIRST_OPERATOR, build_offer_request(&harness)),
         (&get_site_identity(99), Request::ListRounds),
     ];
     for (identity, request) in cases {
@@ -41,12 +41,14 @@ fn refuse_requests_of_other_roles() {
 #[test]
 fn refuse_old_certificate_after_a_revoked_site_is_restored() {
     let mut harness = Harness::new(2, 2, 2);
-    harness.call(&Identity::Operator, Request::RevokeSite { site: SiteId(1) });
+    harness.call(&Identity::FIRST_OPERATOR, Request::RevokeSite { site: SiteId(1) });
     let site = NewSite { site: SiteId(1), name: None, max_weight: None, invitation: None };
-    harness.call(&Identity::Operator, Request::AddSites(vec![site]));
+    harness.call(&Identity::FIRST_OPERATOR, Request::AddSites(vec![site]));
     assert_eq!(harness.get_error_code(&get_site_identity(1), Request::ListRounds), Some(ErrorCode::Unauthorized));
     let request = Request::IssueCertificate { identity: get_site_identity(1), request_pem: String::new() };
-    let Step::Sign { identity, .. } = harness.handle_request(&Identity::Operator, &request, true) else { panic!() };
+    let Step::Sign { identity, .. } = harness.handle_request(&Identity::FIRST_OPERATOR, &request, true) else {
+        panic!()
+    };
     assert_eq!(harness.get_error_code(&identity, Request::ListRounds), None);
 }
 
@@ -59,10 +61,10 @@ fn keep_site_zero_out_of_a_publish_round() {
         max_weight: None,
         invitation: None,
     }]));
-    harness.call(&Identity::Operator, Request::OpenPublish { request_id: 1 });
+    harness.call(&Identity::FIRST_OPERATOR, Request::OpenPublish { request_id: 1 });
     let request = build_offer_request(&harness);
     assert_eq!(harness.get_error_code(&get_site_identity(0), request.clone()), Some(ErrorCode::NotInvited));
-    assert_eq!(harness.get_error_code(&Identity::Operator, request), None);
+    assert_eq!(harness.get_error_code(&Identity::FIRST_OPERATOR, request), None);
     harness.finish_pass(0);
     assert_eq!(harness.fixture.state.get_latest_kept_round(), Some(RoundId(1)));
 }

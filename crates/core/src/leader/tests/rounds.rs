@@ -145,7 +145,7 @@ fn keep_old_round_while_a_reader_pins_it() {
     assert_eq!(harness.fixture.state.list_hot_results().len(), 2);
     harness.run_for(READER_PIN_MS);
     let request = Request::GetDownload { selector: RoundSelector::Exactly(RoundId(1)), reader: 0 };
-    assert_eq!(harness.get_error_code(&Identity::Operator, request), Some(ErrorCode::Expired));
+    assert_eq!(harness.get_error_code(&Identity::FIRST_OPERATOR, request), Some(ErrorCode::Expired));
 }
 
 #[test]
@@ -156,7 +156,7 @@ fn refuse_round_that_the_disks_cannot_hold() {
         harness.scripts.iter_mut().for_each(|script| script.resources.disk_available_bytes = available_bytes);
         harness.run_for(REPORT_INTERVAL_MS);
         let request = Request::OpenRound { request_id: harness.sequence, options: build_options(pass_size) };
-        let code = harness.get_error_code(&Identity::Operator, request);
+        let code = harness.get_error_code(&Identity::FIRST_OPERATOR, request);
         let _ = harness
             .fixture
             .apply(Command::ChangeRound { round: harness.fixture.state.last_round, change: RoundChange::Abort });
@@ -172,7 +172,7 @@ fn refuse_round_that_the_disks_cannot_hold() {
 fn open_scheduled_round_after_its_interval_on_the_latest_base() {
     let mut harness = Harness::new(2, 2, 2);
     let schedule = Schedule { every_ms: 10_000, options: build_options(None), is_base_latest: true };
-    harness.call(&Identity::Operator, Request::SetSchedule(Some(schedule)));
+    harness.call(&Identity::FIRST_OPERATOR, Request::SetSchedule(Some(schedule)));
     harness.run_for(REPORT_INTERVAL_MS);
     harness.fixture.offer_updates([1, 2]);
     harness.finish_pass(0);

@@ -49,7 +49,7 @@ fn give_one_warning_for_all_silent_aggregators() {
 fn report_degraded_while_the_scheduled_rounds_keep_aborting() {
     let mut harness = Harness::new(2, 4, 8);
     let schedule = Schedule { every_ms: 1, options: build_options(None), is_base_latest: false };
-    harness.call(&Identity::Operator, Request::SetSchedule(Some(schedule)));
+    harness.call(&Identity::FIRST_OPERATOR, Request::SetSchedule(Some(schedule)));
     for expected in [Health::Healthy, Health::Healthy, Health::Degraded] {
         harness.run_for(REPORT_INTERVAL_MS);
         harness.fixture.change_round(RoundChange::Abort);

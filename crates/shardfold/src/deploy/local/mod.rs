@@ -198,7 +198,11 @@ impl LocalCluster {
     /// A new cluster that fails to start is stopped. In an existing one, the other nodes keep running.
     pub async fn start(&self, name: Option<&str>) -> Result<StartOutcome> {
         let nodes = name.map_or_else(|| self.load_nodes(), |name| Ok(vec![self.find_node(name)?]))?;
-        let operator = Profile::load(&self.get_operator_profile_path())?;
+        let mut operator = Profile::load(&self.get_operator_profile_path())?;
+        // The first operator may be revoked, and authority.toml may be in offline storage.
+        if let Ok(authority) = self.directory.load_authority() {
+            operator.credentials = authority.issue_credentials(&shardfold_core::identity::Identity::AUTHORITY)?;
+        }
         let mut started: Vec<LocalNode> = Vec::new();
         let start_once = |node: &LocalNode| {
             if started.iter().all(|other| other.name != node.name) && node.start_process(&self.manifest.launch)? {

@@ -1,0 +1,198 @@
+//! The operators, the trusted CAs, the certificates in use and the gateway. No key is in the replicated state.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterState, Outcome, check_argument};
+use crate::error::{Error, ErrorCode, Result};
+use crate::gateway::build_routed_address;
+use crate::identity::{FIRST_OPERATOR_NAME, Identity, OperatorRevocation};
+use crate::protocol::access::{AccessChange, AccessView, CertificateRecord, OperatorInfo, TrustedCas};
+use crate::settings::NodeSpec;
+
+const MAX_OPERATOR_COUNT: usize = 10_000;
+const MAX_NAME_BYTES: usize = 40;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Access {
+    operators: BTreeMap<String, Operator>,
+    pub trusted_cas: TrustedCas,
+    gateway: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Operator {
+    last_generation: u32,
+    is_revoked: bool,
+}
+
+impl Default for Access {
+    fn default() -> Self {
+        let operators = [(FIRST_OPERATOR_NAME.into(), Operator::default())].into();
+        Self { operators, trusted_cas: TrustedCas::default(), gateway: None }
+    }
+}
+
+impl Access {
+    pub fn has_operator(&self, name: &str) -> bool {
+        self.operators.get(name).is_some_and(|operator| !operator.is_revoked)
+    }
+}
+
+impl ClusterState {
+    /// Returns `node` with the address that sites and operators dial now.
+    pub fn apply_gateway(&self, node: &NodeSpec) -> NodeSpec {
+        let routed = self.access.gateway.as_ref().map(|gateway| build_routed_address(&node.name, gateway));
+        NodeSpec { public_address: routed.unwrap_or_else(|| node.public_address.clone()), ..node.clone() }
+    }
+
+    pub(super) fn change_access(&mut self, caller: &Identity, change: AccessChange) -> Result<Outcome> {
+        // Checked in the log too, so that two operators cannot revoke each other at once.
+        self.revocations.check_identity(caller)?;
+        match (change, caller) {
+            (AccessChange::AddOperator { name }, _) => return self.add_operator(name),
+            (AccessChange::RenewOperator, Identity::Operator { name, .. }) => {
+                return self.add_operator(name.to_string());
+            }
+            (AccessChange::ConfirmRenewal, Identity::Operator { name, generation }) => {
+                self.revoke_generations(name, Some(*generation))?
+            }
+            (AccessChange::RenewOperator | AccessChange::ConfirmRenewal, _) => {
+                return Err(Error::new(ErrorCode::Unauthorized, format!("{caller} is not an operator")));
+            }
+            (AccessChange::RevokeOperator { name }, _) => {
+                let is_caller = matches!(caller, Identity::Operator { name: own, .. } if *own == name);
+                if is_caller || self.access.operators.iter().all(|(other, entry)| *other == name || entry.is_revoked) {
+                    let message = format!("only another operator can revoke {name}; `renew` replaces a leaked profile");
+                    return Err(Error::new(ErrorCode::Conflict, message));
+                }
+                self.revoke_generations(&name, None)?
+            }
+            (AccessChange::RotateCa { ca_count }, _) => {
+                let last_index = &mut self.access.trusted_cas.last_index;
+                *last_index = ca_count.saturating_sub(1).max(*last_index);
+            }
+            (AccessChange::RetireCa { retired_count, force }, _) => self.retire_cas(retired_count, force)?,
+            (AccessChange::SetGateway { address }, _) => {
+                (self.access.gateway, self.nodes_changed_at) = (address, self.version);
+            }
+        }
+        Ok(Outcome::Done)
+    }
+
+    fn add_operator(&mut self, name: String) -> Result<Outcome> {
+        let is_valid = name.len() <= MAX_NAME_BYTES
+            && name.starts_with(|c: char| c.is_ascii_alphanumeric())
+            && name.chars().all(|c| c.is_ascii_alphanumeric() || "._-@".contains(c));
+        check_argument(is_valid, || {
+            format!(
+                "the name {name:?} must have 1 to {MAX_NAME_BYTES} ASCII letters, digits, '.', '_', '-' or '@', and \
+                 start with a letter or digit"
+            )
+        })?;
+        let operators = &mut self.access.operators;
+        check_argument(operators.len() < MAX_OPERATOR_COUNT || operators.contains_key(&name), || {
+            format!("the cluster is at its limit of {MAX_OPERATOR_COUNT} operator names")
+        })?;
+        let operator = operators.entry(name.clone()).or_default();
+        *operator = Operator { last_generation: operator.last_generation + 1, is_revoked: false };
+        Ok(Outcome::Generation(operator.last_generation))
+    }
+
+    fn revoke_generations(&mut self, name: &str, kept_generation: Option<u32>) -> Result<()> {
+        let operator = (self.access.operators.get_mut(name))
+            .ok_or_else(|| Error::new(ErrorCode::NotFound, format!("operator {name} does not exist")))?;
+        // A certificate can be from log entries that a restore has lost.
+        let last_generation = operator.last_generation.max(kept_generation.unwrap_or(0));
+        *operator = Operator { last_generation, is_revoked: kept_generation.is_none() };
+        self.revocations.operators.insert(name.into(), OperatorRevocation { last_generation, kept_generation });
+        self.revocations_changed_at = self.version;
+        Ok(())
+    }
+
+    fn retire_cas(&mut self, retired_count: u32, force: bool) -> Result<()> {
+        let TrustedCas { first_index, last_index } = self.access.trusted_cas;
+        check_argument(retired_count <= last_index, || "the CA that signs cannot be retired".into())?;
+        let outdated = self.list_outdated_owners();
+        if let Some(example) = outdated.first().filter(|_| !force && retired_count > first_index) {
+            let message = format!(
+                "{} certificates, such as that of {example}, are not renewed yet; `ca status` lists them, and --force \
+                 locks their owners out",
+                outdated.len()
+            );
+            return Err(Error::new(ErrorCode::Conflict, message));
+        }
+        self.access.trusted_cas.first_index = first_index.max(retired_count);
+        Ok(())
+    }
+
+    /// Returns whether `record` is to be logged. A site or an operator may have several profiles, and its newest counts.
+    pub(crate) fn is_certificate_new(&self, record: &CertificateRecord) -> bool {
+        self.find_certificate(&record.identity.to_string())
+            .is_none_or(|known| record.is_newer_than(known) || record.identity.is_node() && record != known)
+    }
+
+    fn find_certificate(&self, owner: &str) -> Option<&CertificateRecord> {
+        self.certificates.get(owner).filter(|record| !self.revocations.is_revoked(&record.identity))
+    }
+
+    /// Returns the reported certificates that are not revoked.
+    pub(crate) fn iterate_certificates(&self) -> impl Iterator<Item = &CertificateRecord> {
+        self.certificates.values().filter(|record| !self.revocations.is_revoked(&record.identity))
+    }
+
+    /// Returns those who may depend on an earlier CA than the last. A site that can still enroll does not.
+    fn list_outdated_owners(&self) -> Vec<String> {
+        let last_index = self.access.trusted_cas.last_index;
+        let operators = self.access.operators.iter().filter(|(_, operator)| !operator.is_revoked);
+        let sites =
+            self.sites.iter().filter(|(_, site)| !site.is_revoked && !site.has_open_invitation(self.applied_at_ms));
+        (self.iterate_nodes().map(NodeSpec::build_identity))
+            .chain(operators.map(|(name, _)| Identity::build_operator(name, 0)))
+            .chain(sites.map(|(&site, _)| self.get_site_identity(site)))
+            .map(|identity| identity.to_string())
+            .filter(|owner| self.find_certificate(owner).map_or(0, |record| record.ca_index) < last_index)
+            .collect()
+    }
+
+    pub(crate) fn build_access_view(&self) -> AccessView {
+        let describe_operator = |(name, operator): (&String, &Operator)| OperatorInfo {
+            name: name.clone(),
+            is_revoked: operator.is_revoked,
+            expires_at_ms: (self.find_certificate(&Identity::build_operator(name, 0).to_string()))
+                .map(|record| record.expires_at_ms),
+        };
+        AccessView {
+            operators: self.access.operators.iter().map(describe_operator).collect(),
+            trusted_cas: self.access.trusted_cas,
+            outdated: self.list_outdated_owners(),
+            gateway: self.access.gateway.clone(),
+        }
+    }
+
+    /// Keeps the later revocations and retirements of the two states.
+    pub(super) fn merge_access(
+        &mut self,
+        other: Access,
+        revocations: BTreeMap<String, OperatorRevocation>,
+        has_forked: bool,
+    ) {
+        for (name, operator) in other.operators {
+            let own = self.access.operators.entry(name).or_insert(operator);
+            *own = std::cmp::max_by_key(*own, operator, |entry| (entry.last_generation, entry.is_revoked));
+        }
+        for (name, revocation) in revocations {
+            let own = self.revocations.operators.entry(name).or_insert(revocation);
+            *own = std::cmp::max_by_key(*own, revocation, |entry| {
+                (entry.last_generation, entry.kept_generation.is_none())
+            });
+        }
+        let own = &mut self.access.trusted_cas;
+        own.first_index = own.first_index.max(other.trusted_cas.first_index);
+        own.last_index = own.last_index.max(other.trusted_cas.last_index);
+        if !has_forked {
+            self.access.gateway = other.gateway;
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! `shardfold operator`: adds, revokes and lists operators.
+
+use std::path::PathBuf;
+
+use clap::Subcommand;
+use serde_json::json;
+use shardfold_config::Profile;
+use shardfold_core::error::Result;
+use shardfold_core::identity::Identity;
+use shardfold_core::protocol::access::AccessChange;
+
+use super::directory::{list_coordinator_addresses, load_authority};
+use super::refuse_existing_output;
+use crate::Context;
+use crate::output::{format_table, format_time};
+
+#[derive(Subcommand)]
+pub enum OperatorCommand {
+    /// Admit an operator and write its profile
+    Add {
+        /// The name in the audit record
+        name: String,
+        /// The profile to write [default: operator-NAME.toml]
+        #[arg(long, value_name = "FILE")]
+        output: Option<PathBuf>,
+        /// Authenticate with the cluster's authority.toml, and take only the addresses from the profile
+        #[arg(long, value_name = "FILE")]
+        authority: Option<PathBuf>,
+    },
+    /// Refuse every certificate that another operator has now
+    Revoke { name: String },
+    /// List the operators
+    List,
+}
+
+pub async fn run_operator_command(command: OperatorCommand, context: &Context) -> Result<()> {
+    match command {
+        OperatorCommand::Add { name, output, authority } => {
+            let path = output.unwrap_or_else(|| format!("operator-{name}.toml").into());
+            refuse_existing_output(&path)?;
+            let mut caller = Profile::load(context.get_profile_path()?)?;
+            if let Some(authority_path) = authority {
+                caller.credentials = load_authority(&authority_path)?.issue_credentials(&Identity::AUTHORITY)?;
+            }
+            let client = context.create_client_for(&caller)?;
+            let coordinators =
+                list_coordinator_addresses(&client.get_directory().await?.0, |node| &node.public_address);
+            let profile = Profile::new(coordinators, client.add_operator(name.clone()).await?);
+            profile.save(&path)?;
+            context.create_client_for(&profile)?.report_certificate().await?;
+            let text = format!("Added operator {name}. Its profile is {}.", path.display());
+            context.output.print_result(&json!({"operator": name, "profile": path.to_string_lossy()}), text);
+        }
+        OperatorCommand::Revoke { name } => {
+            context.create_client()?.change_access(AccessChange::RevokeOperator { name: name.clone() }).await?;
+            context.output.print_result(&json!({"operator": name}), format!("Revoked operator {name}."));
+        }
+        OperatorCommand::List => {
+            let client = context.create_client()?;
+            client.report_certificate().await?;
+            let operators = client.get_access().await?.operators;
+            let rows = operators.iter().map(|operator| {
+                let state = if operator.is_revoked { "revoked" } else { "active" };
+                [operator.name.clone(), state.into(), operator.expires_at_ms.map(format_time).unwrap_or_default()]
+            });
+            let table = format_table(["OPERATOR", "STATE", "VALID UNTIL"], rows);
+            context.output.print_result(&json!({"operators": operators}), table);
+        }
+    }
+    Ok(())
+}
