@@ -67,7 +67,7 @@ def test_archive_a_model_and_publish_it_again(create_cluster, store, tmp_path):
     assert_same_tensors(load_object(cluster, store, "run 1+ä/round-1.safetensors"), expected)
     assert not cluster.run_command("archive", archived["url"]).expect_success()["written"]
 
-    cluster.run_command("model", "publish", paths[1]).expect_success()
+    cluster.run_command("model", "publish", paths[1], freeze=min(expected)).expect_success()
     cluster.run_command("round", "delete", 1).expect_success()
     assert cluster.run_command("model", "publish", archived["url"]).expect_success()["round"] == 3
     assert_same_tensors(load_file(cluster.fetch_round(3, ".safetensors")), expected)

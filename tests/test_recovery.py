@@ -7,7 +7,9 @@ import pytest
 from tests.support.command import EXIT_REFUSED, EXIT_UNAVAILABLE, wait_until
 from tests.support.disks import save_disk
 from tests.support.duplicates import start_duplicate
+from tests.support.models import save_models
 from tests.support.recovery import restore_coordinators, save_coordinators, wait_for_warning
+from tests.support.reference import generate_vector
 from tests.support.workload import Workload
 
 
@@ -90,6 +92,30 @@ def test_round_that_was_live_in_the_copy_is_recovered_as_committed(cluster, work
     cluster.run_command("recover").expect_success()
     assert cluster.wait_for_commit(round_number)["accepted"] == workload.sites
     workload.check_output(cluster.fetch_round(round_number))
+
+
+def test_recovery_keeps_a_new_model_and_optimizer_state(start_cluster, tmp_path):
+    """Round 1 cannot be deleted in the restored state, where it has the current model's frozen tensors."""
+    paths = save_models(
+        tmp_path, {site: {name: generate_vector([site, ord(name)], 5001) for name in "ab"} for site in (1, 2)}
+    )
+    cluster = start_cluster(paths[1], paths)
+    cluster.run_command("model", "publish", paths[1], freeze="a").expect_success()
+    snapshots = save_coordinators(cluster)
+    cluster.run_command("model", "publish", paths[2], freeze="b").expect_success()
+    cluster.run_command("round", "delete", 1).expect_success()
+
+    def run_step(base):
+        round_number = cluster.run_round(paths, base=base, optimizer="nesterov", learning_rate=0.5)
+        return cluster.fetch_round(round_number, ".safetensors").read_bytes()
+
+    run_step(2)
+    expected = run_step(3)
+    restore_coordinators(cluster, snapshots)
+    cluster.run_command("recover").expect_success()
+    assert cluster.show_round(1)["is_deleted"]
+    assert run_step(3) == expected
+    cluster.wait_until_healthy()
 
 
 def test_late_witnesses_suspend_a_log_that_has_grown_past_theirs(cluster, workload, other_workload):

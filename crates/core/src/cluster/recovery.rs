@@ -131,18 +131,19 @@ impl ClusterState {
 
     fn merge_round_sets(&mut self, other: &RoundSets, has_forked: bool) {
         let own = self.collect_round_sets();
-        let mut changes =
-            vec![(RoundChange::Pin, other.pinned.clone()), (RoundChange::HideFromSites, other.hidden.clone())];
-        if !has_forked {
-            changes.extend([
-                (RoundChange::Unpin, own.pinned - &other.pinned),
-                (RoundChange::Delete, &own.kept - &other.kept),
-            ]);
-        }
+        let unpinned = if has_forked { RoundSet::new() } else { own.pinned - &other.pinned };
+        let changes = [
+            (RoundChange::Pin, &other.pinned),
+            (RoundChange::Unpin, &unpinned),
+            (RoundChange::HideFromSites, &other.hidden),
+        ];
         for (change, rounds) in changes {
             for id in rounds & &own.kept {
-                self.change_round(RoundId(id), change).expect("the round is kept, and unpinned before its deletion");
+                self.change_round(RoundId(id), change).expect("these changes apply to any kept round");
             }
+        }
+        if !has_forked {
+            (own.kept - &other.kept).into_iter().for_each(|id| self.delete_round(RoundId(id)));
         }
     }
 
