@@ -90,7 +90,7 @@ pub(crate) async fn open_tensors(update: Update) -> Result<TensorSet> {
         Update::Path(ref path)
             if let Some(url) = path.to_str().filter(|text| text.starts_with(archive::URL_PREFIX)) =>
         {
-            TensorSet::from_memory(archive::open_tensors(url).await?)
+            archive::open_tensors(url).await
         }
         Update::Path(path) => run_blocking(move || TensorSet::open(&path)).await,
         Update::Tensors(tensors) => run_blocking(move || TensorSet::from_memory(tensors)).await,

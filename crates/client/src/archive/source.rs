@@ -11,6 +11,7 @@ use tokio::runtime::Handle;
 
 use super::StoredObject;
 use super::object::retry_request;
+use crate::files::TensorSet;
 use crate::files::formats::{self, SIGNATURE_BYTES, TensorEntry};
 use crate::source::{MemoryTensor, RangeSource};
 
@@ -43,7 +44,7 @@ fn build_read_error(error: Error) -> Error {
     Error::new(ErrorCode::InvalidFile, format!("cannot read {error}"))
 }
 
-pub async fn open_tensors(url: &str) -> Result<Vec<MemoryTensor>> {
+pub async fn open_tensors(url: &str) -> Result<TensorSet> {
     let object = StoredObject::from_url(url)?;
     let build_error = |cause| Error::new(ErrorCode::InvalidFile, format!("{url}: {cause}"));
     let response = object.read_headers().await.map_err(build_read_error)?;
@@ -65,12 +66,10 @@ pub async fn open_tensors(url: &str) -> Result<Vec<MemoryTensor>> {
         let bytes = Arc::new(ObjectTensor { reader: reader.clone(), offset });
         MemoryTensor { name, dtype: dtype.to_string(), shape, bytes }
     };
-    Ok(formats::parse_safetensors_header(&prefix, byte_count)
-        .map_err(build_error)?
-        .tensors
-        .into_iter()
-        .map(build_tensor)
-        .collect())
+    let header = formats::parse_safetensors_header(&prefix, byte_count).map_err(build_error)?;
+    let mut tensors = TensorSet::from_memory(header.tensors.into_iter().map(build_tensor).collect())?;
+    (tensors.origin, tensors.metadata) = (url.into(), header.metadata);
+    Ok(tensors)
 }
 
 impl ObjectReader {

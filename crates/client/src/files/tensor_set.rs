@@ -25,11 +25,11 @@ pub(super) struct StoredTensor {
 /// Tensors in open files or in memory. No tensor byte has been read yet.
 pub struct TensorSet {
     /// Names the set in messages.
-    pub(super) origin: String,
+    pub(crate) origin: String,
     /// Sorted by name.
     pub(super) tensors: Vec<StoredTensor>,
     pub(super) storages: Vec<Storage>,
-    pub(super) metadata: BTreeMap<String, String>,
+    pub(crate) metadata: BTreeMap<String, String>,
 }
 
 impl TensorSet {
