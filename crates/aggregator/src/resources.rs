@@ -11,7 +11,7 @@ use crate::node::{Node, State};
 /// The last measurements, which take system calls and so are made outside the lock.
 #[derive(Clone, Copy, Default)]
 pub struct Usage {
-    /// The free space and all that is stored outside `cold/`, within `disk_limit`.
+    /// The free space and all that is stored in `work/` and `sums/`, within `disk_limit`.
     disk_capacity_bytes: u64,
     memory_bytes: u64,
     peak_memory_bytes: u64,
@@ -34,7 +34,7 @@ pub fn measure_usage(node: &Node) -> io::Result<()> {
     let free_bytes = node.directory.measure_free_bytes()?;
     let mut state = node.state.lock();
 
-    let limit_bytes = node.config.disk_limit.unwrap_or(u64::MAX).saturating_sub(node.directory.cold.get_used_bytes());
+    let limit_bytes = node.directory.compute_hot_limit_bytes();
     let stored_bytes = node.directory.get_work_bytes() + state.index.count_hot_bytes(|_| true);
 
     // Sockets hold at most the outstanding credit, and what downloads have queued.

@@ -3,34 +3,43 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use shardfold_core::digest::Digest;
 use shardfold_core::ids::RoundSet;
 use shardfold_core::protocol::metadata::{MetadataHead, MetadataPart};
 use tempfile::NamedTempFile;
 
+use crate::buffer::PAGE_BYTES;
+use crate::store::DataDirectory;
+
 const HEAD_FILE: &str = "head";
 const ROUND_PREFIX: &str = "round-";
 const TEMPORARY_PREFIX: &str = ".tmp";
 
 #[derive(Clone)]
-pub struct MetadataFiles(PathBuf);
+pub struct MetadataFiles {
+    path: PathBuf,
+    directory: Arc<DataDirectory>,
+}
 
 impl MetadataFiles {
-    pub fn new(data_directory: &Path) -> Self {
-        Self(data_directory.join("metadata"))
+    pub fn new(directory: &Arc<DataDirectory>) -> Self {
+        Self { path: directory.sums_path.with_file_name("metadata"), directory: directory.clone() }
     }
 
     /// Returns the head, unless it is missing or damaged, and the rounds that have a file.
     pub fn open_directory(&self) -> io::Result<(Option<MetadataHead>, RoundSet)> {
-        fs::create_dir_all(&self.0)?;
-        File::open(self.0.join(".."))?.sync_all()?;
+        fs::create_dir_all(&self.path)?;
+        File::open(self.path.join(".."))?.sync_all()?;
         let (mut head, mut rounds) = (None, RoundSet::new());
-        for entry in fs::read_dir(&self.0)? {
+        for entry in fs::read_dir(&self.path)? {
             let path = entry?.path();
+            self.directory.metadata_bytes.fetch_add(measure_file_bytes(&path), Ordering::Relaxed);
             match path.file_name().and_then(|name| name.to_str()).unwrap_or_default() {
                 HEAD_FILE => head = decode_head(&fs::read(&path)?),
-                name if name.starts_with(TEMPORARY_PREFIX) => fs::remove_file(&path)?,
+                name if name.starts_with(TEMPORARY_PREFIX) => self.delete_file(&path)?,
                 name => rounds.extend(name.strip_prefix(ROUND_PREFIX).and_then(|id| id.parse::<u64>().ok())),
             }
         }
@@ -39,27 +48,40 @@ impl MetadataFiles {
 
     pub fn get_path(&self, part: MetadataPart) -> PathBuf {
         match part {
-            MetadataPart::Configuration => self.0.join("configuration"),
-            MetadataPart::Round(id) => self.0.join(format!("{ROUND_PREFIX}{id}")),
+            MetadataPart::Configuration => self.path.join("configuration"),
+            MetadataPart::Round(id) => self.path.join(format!("{ROUND_PREFIX}{id}")),
         }
     }
 
     pub fn create_file(&self) -> io::Result<NamedTempFile> {
-        NamedTempFile::with_prefix_in(TEMPORARY_PREFIX, &self.0)
+        NamedTempFile::with_prefix_in(TEMPORARY_PREFIX, &self.path)
     }
 
     /// `file` is synced already.
     pub fn persist_file(&self, file: NamedTempFile, path: &Path) -> io::Result<()> {
+        let replaced_bytes = measure_file_bytes(path);
         file.persist(path)?;
-        File::open(&self.0)?.sync_all()
+        self.directory
+            .metadata_bytes
+            .fetch_add(measure_file_bytes(path).wrapping_sub(replaced_bytes), Ordering::Relaxed);
+        File::open(&self.path)?.sync_all()
+    }
+
+    pub fn delete_file(&self, path: &Path) -> io::Result<()> {
+        let byte_count = measure_file_bytes(path);
+        fs::remove_file(path).map(|()| _ = self.directory.metadata_bytes.fetch_sub(byte_count, Ordering::Relaxed))
     }
 
     pub fn write_head(&self, head: &MetadataHead) -> io::Result<()> {
         let body = rmp_serde::to_vec_named(head).map_err(io::Error::other)?;
         let mut file = self.create_file()?;
         append_and_sync(&mut file, &[&Digest::hash_parts(&[&body]).0, body.as_slice()].concat())?;
-        self.persist_file(file, &self.0.join(HEAD_FILE))
+        self.persist_file(file, &self.path.join(HEAD_FILE))
     }
+}
+
+fn measure_file_bytes(path: &Path) -> u64 {
+    path.metadata().map_or(0, |metadata| metadata.len().next_multiple_of(PAGE_BYTES as u64))
 }
 
 /// Syncing each chunk bounds the dirty pages, which count toward the memory limit.

@@ -42,7 +42,7 @@ struct Mirror {
 
 /// Sends to `timelines` each timeline whose leader has checked what this aggregator has seen.
 pub async fn mirror_metadata(node: Arc<Node>, timelines: watch::Sender<TimelineId>) -> anyhow::Result<Infallible> {
-    let files = MetadataFiles::new(&node.config.data_directory);
+    let files = MetadataFiles::new(&node.directory);
     let mut mirror = Mirror { node, files, head: None, rounds: RoundSet::new(), configuration: None };
     (mirror.head, mirror.rounds) =
         mirror.run_blocking(MetadataFiles::open_directory).await.context("cannot read metadata/")?;
@@ -115,7 +115,8 @@ impl Mirror {
     async fn delete_rounds(&mut self, rounds: RoundSet) -> io::Result<()> {
         for id in rounds {
             self.rounds.remove(id);
-            tokio::fs::remove_file(self.files.get_path(MetadataPart::Round(RoundId(id)))).await?;
+            self.run_blocking(move |files| files.delete_file(&files.get_path(MetadataPart::Round(RoundId(id)))))
+                .await?;
         }
         Ok(())
     }
@@ -153,7 +154,7 @@ pub async fn serve_part(
         let error = Error::new(ErrorCode::Unauthorized, format!("{identity} may not read the metadata"));
         return send_reply(&mut writer, Err(error)).await;
     }
-    let mut file = match tokio::fs::File::open(MetadataFiles::new(&node.config.data_directory).get_path(part)).await {
+    let mut file = match tokio::fs::File::open(MetadataFiles::new(&node.directory).get_path(part)).await {
         Ok(file) => file,
         Err(error) => return send_reply(&mut writer, Err(Error::new(ErrorCode::NotFound, error.to_string()))).await,
     };

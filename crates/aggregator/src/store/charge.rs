@@ -35,8 +35,8 @@ impl DiskCharge {
 
     /// Fails as a full file system does.
     pub fn reserve_bytes(&self, directory: &DataDirectory, byte_count: u64) -> io::Result<()> {
-        let DataDirectory { charged_bytes, limit_bytes, cold, .. } = directory;
-        let max_bytes = limit_bytes.saturating_sub(cold.get_used_bytes());
+        let DataDirectory { charged_bytes, limit_bytes, .. } = directory;
+        let max_bytes = directory.compute_hot_limit_bytes();
         let add_bytes = |total_bytes| Some(total_bytes + byte_count).filter(|&total_bytes| total_bytes <= max_bytes);
         charged_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_bytes).map_err(|_| {
             io::Error::new(io::ErrorKind::StorageFull, DiskLimitError { byte_count, limit_bytes: *limit_bytes })

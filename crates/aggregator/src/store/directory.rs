@@ -35,6 +35,8 @@ pub struct DataDirectory {
     pub(super) work_bytes: AtomicU64,
     /// The bytes of all `DiskCharge`s.
     pub(super) charged_bytes: Arc<AtomicU64>,
+    /// The bytes in `metadata/`.
+    pub metadata_bytes: AtomicU64,
     pub limit_bytes: u64,
     /// Holds the lock that keeps a second process out.
     root: File,
@@ -80,6 +82,7 @@ impl DataDirectory {
             cold,
             work_bytes: AtomicU64::new(0),
             charged_bytes: Arc::default(),
+            metadata_bytes: AtomicU64::new(0),
             limit_bytes: u64::MAX,
             root,
         })
@@ -87,6 +90,11 @@ impl DataDirectory {
 
     pub fn list_sum_files(&self) -> io::Result<impl Iterator<Item = io::Result<PathBuf>> + use<>> {
         list_own_files(&self.sums_path)
+    }
+
+    /// Returns what `disk_limit` leaves for `work/` and `sums/`.
+    pub fn compute_hot_limit_bytes(&self) -> u64 {
+        self.limit_bytes.saturating_sub(self.cold.get_used_bytes() + self.metadata_bytes.load(Ordering::Relaxed))
     }
 
     pub fn get_work_bytes(&self) -> u64 {
