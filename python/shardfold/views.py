@@ -77,6 +77,7 @@ class Explanation(TypedDict):
     aggregators: list[Any]
     received_bytes: int
     resent_bytes: int
+    masked_bytes: int
 
 
 class Verification(TypedDict):

@@ -18,7 +18,7 @@ use shardfold_core::protocol::data::UploadCompression;
 use shardfold_transport::{CODEC_BYTES_PER_SECOND, CpuGovernor, RateLimiter};
 use tokio::sync::{Semaphore, mpsc};
 
-use crate::budget::Budget;
+use crate::budget::{Budget, MIN_BLOCK_COUNT};
 use crate::buffer::{Block, BufferPool};
 use crate::copy::TaskWriter;
 use crate::spool::{EncryptedFile, MAX_ENTRY_BLOCK_COUNT};
@@ -124,8 +124,11 @@ impl Uploads {
             tracing::info!(round = %assigned.shape.round, slice_count = assigned.slices.len(), "starting a round");
             let (vector, geometry) = assignment.geometry.clone().expect("a round's first assignment has its geometry");
             let rates = *self.rates.lock();
+            // A hung disk keeps the buffers of an earlier round's writes.
+            let free_count = self.limits.memory_block_count.saturating_sub(self.block_pool.count_taken_buffers());
+            let limits = Limits { memory_block_count: free_count.max(MIN_BLOCK_COUNT as usize), ..self.limits };
             let sealed = index.iterate_sums().map(|stored| (stored.sum.key, stored.sum.digest));
-            let fold = RoundFold::new(geometry, assigned.shape.clone(), self.limits, sealed, rates, self.get_time());
+            let fold = RoundFold::new(geometry, assigned.shape.clone(), limits, sealed, rates, self.get_time());
             LiveRound {
                 vector,
                 fold,

@@ -137,7 +137,7 @@ function drawRound({ leader, live_round: round }) {
   setText("round-summary", facts);
   drawSlices(round.slices);
   const passRows = round.passes.map((pass) => [
-    `${pass.group_index}${pass.is_speculative ? " (ahead of its sum)" : ""}`,
+    `${pass.group_index}${pass.is_ahead ? " (ahead of its sum)" : ""}`,
     createBar(pass.done_fraction),
   ]);
   fillTable("passes", ["Pass", "Folded, of its offered updates"], passRows);

@@ -205,7 +205,7 @@ impl<B: BlockBuffer> FoldJob<B> {
             _ => self.estimate.clone().unwrap_or_default().update_mean(lane_count, |mean| {
                 let weight = segment.get_weight();
                 let merge_sums = |offset: usize, sums: &[f32], upstream: &mut [f32]| {
-                    let fraction = mean.merge_sums(offset, sums, weight, segment.preceding_weight, upstream);
+                    let fraction = mean.merge_sums(offset, sums, weight, segment.expected_weight, upstream);
                     if mean.weight > 0 {
                         *masked_fraction.get_or_insert(0.0) += fraction * sums.len() as f64 / lane_count as f64;
                     }

@@ -32,6 +32,8 @@ pub(super) struct Segment {
     pub sites: Arc<[(SiteId, Offer)]>,
     /// The weight of all earlier sites. It is 0 for the segment that supplies the copied lanes, which has no summary.
     pub preceding_weight: u64,
+    /// The same once the earlier sites that can still offer have done so, with the mean weight.
+    pub expected_weight: u64,
     /// No other site of its group can offer.
     pub is_decided: bool,
 }
@@ -70,7 +72,7 @@ pub(super) struct Chain {
 impl Chain {
     pub fn rebuild(&mut self, members: &Members, assignment: &RoundAssignment, limits: &Limits) {
         let (shape, accepted_group_count) = (&assignment.shape, assignment.accepted_group_count);
-        self.first_undecided_group = assignment.undecided_groups.first().copied();
+        self.first_undecided_group = assignment.undecided_groups.first().map(|(index, _)| *index);
         self.passes = build_chain(shape, members, &[]);
         let accepted_count = self.passes.partition_point(|pass| pass.group_index < accepted_group_count);
         self.base = self.passes.drain(..accepted_count).next_back().map(|pass| pass.name);
@@ -78,13 +80,19 @@ impl Chain {
             self.merge_passes(limits.memory_block_count.min(limits.upload_connection_limit) / MERGED_PASSES_PER_LIMIT);
         }
 
+        let mean_weight = self.passes.last().map_or(0, |pass| pass.total_weight / members.len() as u64);
+        let (mut undecided_groups, mut absent_weight) = (assignment.undecided_groups.iter().peekable(), 0);
         let previous = std::mem::take(&mut self.segments);
         for pass in &self.passes {
             let is_earlier = |group: &Group| pass.sites.first().is_none_or(|(site, _)| group.last_site < *site);
             let groups = (shape.groups.partition_point(is_earlier) as u32).min(pass.group_index)..=pass.group_index;
             let mut preceding_weight =
                 pass.total_weight - pass.sites.iter().map(|(_, offer)| offer.weight).sum::<u64>();
-            let is_decided = groups.clone().all(|index| assignment.undecided_groups.binary_search(&index).is_err());
+            let mut is_decided = true;
+            while let Some((index, site_count)) = undecided_groups.next_if(|(index, _)| index <= groups.end()) {
+                absent_weight += u64::from(*site_count) * mean_weight;
+                is_decided &= !groups.contains(index);
+            }
             for sites in cut_segments(shape, members, groups) {
                 self.max_segment_size = self.max_segment_size.max(sites.len());
                 let first_site = sites[0].0;
@@ -94,7 +102,9 @@ impl Chain {
                 self.next_serial += 1;
                 let new_id = SegmentId { first_site, serial: self.next_serial };
                 let id = previous.get(index).filter(is_unchanged).map_or(new_id, |old| old.id);
-                let segment = Segment { id, group_index: pass.group_index, sites, preceding_weight, is_decided };
+                let expected_weight = preceding_weight + absent_weight;
+                let segment =
+                    Segment { id, group_index: pass.group_index, sites, preceding_weight, expected_weight, is_decided };
                 preceding_weight += segment.get_weight();
                 self.segments.push(segment);
             }

@@ -22,6 +22,7 @@ const MIN_ASSUMED_CAPACITY: f64 = 10e6;
 #[derive(Default)]
 pub(super) struct ProgressMeter {
     pub leases: LeaseTable,
+    pub masked_bytes: u64,
     ticked_at: Duration,
     received_bytes: u64,
     resent_bytes: u64,
@@ -94,15 +95,11 @@ impl ProgressMeter {
     ) -> RoundProgress {
         let passes = snapshot.passes.iter().filter_map(|pass| {
             let segments = snapshot.segments[pass.segments.clone()].iter();
-            let is_speculative = segments.clone().any(|segment| segment.lead_row_count > 0);
+            let is_ahead = segments.clone().any(|segment| segment.lead_row_count > 0);
             let missing_count =
                 segments.map(|segment| segment.missing_row_count).max().unwrap_or(pass.unstarted_row_count);
             let done_fraction = 1.0 - missing_count as f32 / snapshot.row_count as f32;
-            (done_fraction > 0.0).then_some(PassProgress {
-                group_index: pass.group_index,
-                is_speculative,
-                done_fraction,
-            })
+            (done_fraction > 0.0).then_some(PassProgress { group_index: pass.group_index, is_ahead, done_fraction })
         });
         RoundProgress {
             share_bytes: context.share_bytes,
@@ -119,6 +116,7 @@ impl ProgressMeter {
             times: self.times,
             received_bytes: self.received_bytes,
             resent_bytes: self.resent_bytes,
+            masked_bytes: self.masked_bytes,
             ..RoundProgress::default()
         }
     }

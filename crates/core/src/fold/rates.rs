@@ -19,6 +19,8 @@ const MAX_EPOCH_SECONDS: f64 = 1.5;
 const CAPACITY_DECAY: f64 = 0.99;
 /// Until a round shows otherwise.
 const INITIAL_DROP_RATE: f64 = 0.01;
+/// A drop rate has the weight of this many updates.
+pub(super) const DROP_RATE_UPDATE_COUNT: f64 = 100.0;
 
 /// Rates are in bytes per second.
 #[derive(Clone, Copy, Debug)]

@@ -9,7 +9,7 @@ use super::intake::Intake;
 use super::job::{Input, Origin};
 use super::memory::Memory;
 use super::progress::ProgressMeter;
-use super::rates::{SenderCounts, smooth_sample};
+use super::rates::{DROP_RATE_UPDATE_COUNT, SenderCounts, smooth_sample};
 use super::scheduler::{CreditScheduler, Snapshot};
 use super::sites::{Request, RequestKind};
 use super::snapshot::take_snapshot;
@@ -25,9 +25,6 @@ use crate::protocol::assignment::RoundAssignment;
 use crate::protocol::report::RoundProgress;
 use crate::rebase::SUMMARY_LANE_BYTES;
 use crate::settings::SpoolPolicy;
-
-/// A drop rate is measured over at least this many updates.
-const MIN_DROP_RATE_UPDATE_COUNT: f64 = 100.0;
 
 /// The caller reports an event with a `handle_*` method, then calls `poll_actions` with the current time and executes
 /// what it returns. It calls `handle_tick` about every `TICK_INTERVAL`. `B` is a shared handle to one block buffer.
@@ -187,8 +184,10 @@ impl<B: Clone> RoundFold<B> {
             return;
         }
         let update_count = self.progress.get_uploaded_bytes() as f64 / context.share_bytes.max(1) as f64;
-        let drop_rate = self.dropped_count as f64 / update_count.max(MIN_DROP_RATE_UPDATE_COUNT);
-        self.snapshot = Snapshot { drop_rate, ..take_snapshot(context, &sums.slices, intake, admission) };
+        let member_count = self.members.len();
+        let drop_rate =
+            self.dropped_count as f64 / update_count.max(DROP_RATE_UPDATE_COUNT.min(member_count.max(1) as f64));
+        self.snapshot = Snapshot { drop_rate, member_count, ..take_snapshot(context, &sums.slices, intake, admission) };
         let grants = scheduler.compute_grants(&self.snapshot, context.now);
         admission.apply_grants(context, &sums.slices, intake, &self.snapshot, grants, scheduler.meter.rates.capacity);
         (self.is_schedule_due, self.is_admission_due) = (false, true);
@@ -342,6 +341,7 @@ impl<B: Clone> RoundFold<B> {
         self.context.now = self.context.now.max(now);
         let (request, origin) = self.context.sites.states.get_mut(&site)?.take_request(byte_count, self.context.now);
         self.progress.record_payload(site, byte_count, origin);
+        self.progress.masked_bytes += if is_masked { byte_count } else { 0 };
         Some((request, origin))
     }
 

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
-use super::rates::{RateMeter, Rates};
+use super::rates::{DROP_RATE_UPDATE_COUNT, RateMeter, Rates};
 use crate::ids::{SiteId, SliceIndex};
 use crate::settings::SpoolPolicy;
 
@@ -26,12 +26,13 @@ const CHEAP_MASKED_FRACTION: f64 = 0.1;
 const CHEAP_ROUND_FRACTION: f64 = 0.25;
 /// Inputs are spooled where at least this fraction of them is expected to be needed again.
 const SPOOLED_RESEND_FRACTION: f64 = 0.18;
-/// Below this drop rate, nothing is kept against dropouts. A round without a drop halves the rate.
-const MIN_DROP_RATE: f64 = 0.002;
+/// Below this many expected drops in a round, nothing is kept against dropouts.
+const MIN_EXPECTED_DROP_COUNT: f64 = 0.5;
 /// Work that the ingress can repeat within this time is not worth keeping on disk.
 const MIN_KEPT_SECONDS: f64 = 10.0;
 /// Passes wait this long for a blockage to end before they work around it.
 const BLOCKED_DELAY: Duration = Duration::from_millis(200);
+/// They wait this long before they send rows of which most will be resent.
 const LAST_RESORT_DELAY: Duration = Duration::from_millis(1250);
 
 #[derive(Default)]
@@ -45,6 +46,7 @@ pub(super) struct Snapshot {
     pub remaining_bytes: u64,
     /// This round's drops over the updates received in it.
     pub drop_rate: f64,
+    pub member_count: usize,
     /// The sites that hold credit and are not stalled. One that sends only masked lanes counts in proportion.
     pub sender_count: f64,
     pub first_undecided_group: Option<u32>,
@@ -139,6 +141,8 @@ struct Assessment {
     is_provisional: bool,
     /// A site other than a segment's own may still drop out.
     is_at_risk: bool,
+    /// An unreliable site before it, or in it, is still sending.
+    follows_barrier: bool,
     missing_row_count: usize,
 }
 
@@ -171,7 +175,7 @@ impl CreditScheduler {
     /// Returns the rates with which the next round starts.
     pub fn get_next_rates(&self, snapshot: &Snapshot) -> Rates {
         let rates = self.meter.rates;
-        let decay = if self.is_long_round { 0.5 } else { 1.0 };
+        let decay = DROP_RATE_UPDATE_COUNT / (DROP_RATE_UPDATE_COUNT + snapshot.member_count as f64);
         Rates { drop_rate: snapshot.drop_rate.max(decay * rates.drop_rate), ..rates }
     }
 
@@ -242,7 +246,7 @@ impl CreditScheduler {
         let urgent_row_count = time_fraction * count_missing_blocks(&snapshot.segments) / self.meter.get_sender_limit();
         // The rows that the previous pass cannot supply for now.
         let mut withheld_row_count = snapshot.baseless_row_count;
-        let mut preceding_update_count = 0.0;
+        let (mut preceding_update_count, mut follows_barrier) = (0.0, false);
         let previous_times = std::mem::take(&mut self.blocked_since);
         let assess_pass = |pass: &PassStatus| {
             let segments = &snapshot.segments[pass.segments.clone()];
@@ -259,10 +263,9 @@ impl CreditScheduler {
             let blocked_since = is_blocked.then(|| previous_times.get(&pass.group_index).copied().unwrap_or(now));
             self.blocked_since
                 .extend(blocked_since.filter(|_| pass.is_in_horizon).map(|time| (pass.group_index, time)));
-            withheld_row_count = match pass.unstarted_row_count {
-                1.. if pass.is_barrier => snapshot.row_count,
-                row_count => usize::from(is_blocked) * row_count,
-            };
+            follows_barrier |= pass.is_barrier && pass.unstarted_row_count > 0;
+            withheld_row_count =
+                if follows_barrier { snapshot.row_count } else { usize::from(is_blocked) * pass.unstarted_row_count };
             let missing_row_count = segments.iter().map(|segment| segment.missing_row_count).max().unwrap_or(0);
             let is_at_risk = preceding_update_count > 0.0 || segments.len() > 2 || snapshot.drop_rate > 0.0;
             preceding_update_count += count_missing_blocks(segments) / snapshot.row_count as f64;
@@ -270,7 +273,15 @@ impl CreditScheduler {
                 (blocked_since.map(|time| now - time), missing_row_count as f64 >= urgent_row_count);
             let has_no_slack = (missing_row_count + snapshot.row_count) as f64
                 >= urgent_row_count * URGENT_TIME_FRACTION / time_fraction;
-            Assessment { blocked_time, is_urgent, has_no_slack, is_provisional, is_at_risk, missing_row_count }
+            Assessment {
+                blocked_time,
+                is_urgent,
+                has_no_slack,
+                is_provisional,
+                is_at_risk,
+                follows_barrier,
+                missing_row_count,
+            }
         };
         let mut assessments: Vec<Assessment> = snapshot.passes.iter().map(assess_pass).collect();
         // An urgent pass cannot overtake its upstream, which is therefore urgent too until it is a slice ahead.
@@ -292,7 +303,7 @@ impl CreditScheduler {
         mode: Mode,
     ) -> Retention {
         let drop_rate = snapshot.drop_rate.max(self.meter.rates.drop_rate);
-        let expects_drops = self.is_long_round && drop_rate >= MIN_DROP_RATE;
+        let expects_drops = self.is_long_round && drop_rate * snapshot.member_count as f64 >= MIN_EXPECTED_DROP_COUNT;
         let expects_offers =
             self.is_long_round && snapshot.first_undecided_group.is_some_and(|index| index <= status.group_index);
         // A dropout makes the rest of its segment resend half of their updates, on average.
@@ -329,7 +340,7 @@ fn choose_mode(
     match pass.blocked_time {
         _ if can_run_ahead && (has_long_lead(segment) || (is_rebase_cheap && is_following_useless)) => Mode::Ahead,
         None => Mode::Following,
-        Some(time) if can_run_ahead && time >= LAST_RESORT_DELAY => Mode::LastResort,
+        Some(time) if can_run_ahead && !pass.follows_barrier && time >= LAST_RESORT_DELAY => Mode::LastResort,
         Some(_) => Mode::Waiting,
     }
 }

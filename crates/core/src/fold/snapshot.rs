@@ -19,7 +19,7 @@ pub(super) fn compute_stall_timeout(latency_seconds: f64) -> Duration {
     Duration::from_secs_f64(2.0 * latency_seconds + 0.05)
 }
 
-/// Leaves `drop_rate` at 0.
+/// Leaves `drop_rate` and `member_count` at 0.
 pub(super) fn take_snapshot<B: Clone>(
     context: &Context<B>,
     slices: &Slices<B>,

@@ -77,6 +77,7 @@ impl Leader {
             aggregators: Vec::new(),
             received_bytes: 0,
             resent_bytes: 0,
+            masked_bytes: 0,
         };
         let Some(live) = self.live.as_ref().filter(|live| live.round == round.shape.round) else {
             explanation.findings.push("This leader has no measurements of the round.".into());
@@ -87,6 +88,7 @@ impl Leader {
                 explanation.aggregators.push((aggregator.spec.name.clone(), progress.times));
                 explanation.received_bytes += progress.received_bytes;
                 explanation.resent_bytes += progress.resent_bytes;
+                explanation.masked_bytes += progress.masked_bytes;
             }
         }
         explanation.aggregators.sort_by_key(|(_, times)| std::cmp::Reverse(times.get_busy_ms()));

@@ -43,8 +43,8 @@ pub(super) struct LiveState {
     pub checkpoints: Vec<Pass>,
     /// How often an offer invalidated speculative work.
     pub invalidation_count: u32,
-    /// The groups in which a site can still offer, in ascending order.
-    pub undecided_groups: Vec<u32>,
+    /// As in `RoundAssignment`.
+    pub undecided_groups: Vec<(u32, u32)>,
     decided_group_count: u32,
     /// The counts of member changes, decided sites and accepted groups that the plan reflects.
     plan_inputs: Option<(usize, u32, bool, u32)>,
@@ -137,8 +137,8 @@ impl LiveState {
             self.checkpoints.retain(|pass| pass.group.is_checkpoint && pass.group_index >= round.accepted_group_count);
             self.uploading_sites = round.iterate_uploading_sites().collect();
             self.decided_group_count = round.count_decided_groups();
-            self.undecided_groups = round.iterate_undecided_sites().map(|site| round.get_group_index(site)).collect();
-            self.undecided_groups.dedup();
+            let groups: Vec<u32> = round.iterate_undecided_sites().map(|site| round.get_group_index(site)).collect();
+            self.undecided_groups = groups.chunk_by(u32::eq).map(|run| (run[0], run.len() as u32)).collect();
         }
         let previous_count = self.runnable_group_count;
         let group_count = round.shape.groups.len() as u32;

@@ -339,10 +339,7 @@ impl Leader {
             can_accept: self.aggregators.can_replicate(),
         };
         let decisions = live.sites.evaluate_sites(round, &mut self.aggregators, &limits, &self.clock);
-        if live.suspects != decisions.suspects {
-            live.suspects = decisions.suspects;
-            self.aggregators.mark_all_assignments_changed();
-        }
+        live.suspects = decisions.suspects;
         if let Some(deadline_at_ms) = extension {
             self.propose(ProposalId::Extend, Command::ExtendDeadline { round: id, deadline_at_ms });
         }

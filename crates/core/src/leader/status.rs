@@ -233,7 +233,8 @@ impl Leader {
             }
             for pass in &progress.passes {
                 let initial = PassProgress { done_fraction: 0.0, ..*pass };
-                let entry = passes.entry((pass.group_index, pass.is_speculative)).or_insert(initial);
+                let entry = passes.entry(pass.group_index).or_insert(initial);
+                entry.is_ahead |= pass.is_ahead;
                 entry.done_fraction += pass.done_fraction / owner_count;
             }
             remaining_bytes += progress.remaining_bytes as f64;

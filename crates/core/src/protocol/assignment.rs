@@ -73,8 +73,8 @@ pub struct RoundAssignment {
     pub base_digests: Vec<Digest>,
     /// The passes of groups below this index may run. Sites of later groups may only be spooled or summarized.
     pub runnable_group_count: u32,
-    /// The groups in which a site can still offer, in ascending order.
-    pub undecided_groups: Vec<u32>,
+    /// The groups in which sites can still offer, in ascending order, with the count of those sites.
+    pub undecided_groups: Vec<(u32, u32)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

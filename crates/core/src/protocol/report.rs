@@ -102,6 +102,8 @@ pub struct RoundProgress {
     pub received_bytes: u64,
     /// The part of `received_bytes` that had been received before.
     pub resent_bytes: u64,
+    /// The part of `resent_bytes` that were the masked lanes of rebased rows.
+    pub masked_bytes: u64,
 }
 
 /// A started pass that is not yet accepted.
@@ -109,7 +111,7 @@ pub struct RoundProgress {
 pub struct PassProgress {
     pub group_index: u32,
     /// Its sites have sent rows that its sum has yet to take.
-    pub is_speculative: bool,
+    pub is_ahead: bool,
     pub done_fraction: f32,
 }
 

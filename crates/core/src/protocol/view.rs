@@ -139,6 +139,7 @@ pub struct Explanation {
     pub aggregators: Vec<(NodeName, TimeBreakdown)>,
     pub received_bytes: u64,
     pub resent_bytes: u64,
+    pub masked_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
