@@ -122,9 +122,12 @@ def test_all_sites_download_the_result(tmp_path, mode, expected_rounds):
 
 @pytest.mark.parametrize(("flags", "expected"), [([], 0.835), (["--no-compression"], 1)])
 def test_reports_wire_bytes_beside_payload_bytes(tmp_path, flags, expected):
-    options = {"sites": 2, "update_size": "4MB", "slices": 4, "max_egress": "2MB/s", "values": "weights"}
-    report = run_bench(tmp_path, "--download", *flags, **options).expect_success()
-    assert report["download_wire_bytes"] == pytest.approx(expected * report["download_bytes"], rel=0.05)
+    options = {"sites": 2, "update_size": "4MB", "slices": 4, "max_egress": "2MB/s", "uplink": "4MB/s"}
+    report = run_bench(tmp_path, "--download", *flags, values="weights", **options).expect_success()
+    for direction in ("sent", "download"):
+        assert report[f"{direction}_wire_bytes"] == pytest.approx(
+            expected * report[f"{direction}_bytes"], rel=0.1
+        )
 
 
 def test_periods_time_the_download_the_training_and_the_upload(tmp_path):

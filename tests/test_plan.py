@@ -61,10 +61,11 @@ def test_states_how_much_training_fits_the_period():
     assert plan["max_training_seconds"] == pytest.approx(120 - plan["period_seconds"] + 10)
 
 
-def test_compression_shortens_the_download():
-    options = f"{HARDWARE} --uplink 2MB/s"
+def test_compression_shortens_both_directions():
+    options = f"{HARDWARE} --uplink 2MB/s --values weights"
     raw, compressed = run_plan(options)[1], run_plan(options.replace("--no-compression", ""))[1]
-    assert compressed["download_seconds"] == pytest.approx(0.835 * raw["download_seconds"], rel=0.02)
+    for key in ("download_seconds", "round_seconds"):
+        assert compressed[key] == pytest.approx(0.835 * raw[key], rel=0.02)
 
 
 def test_explicit_options_override_a_reference_workload():

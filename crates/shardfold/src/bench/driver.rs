@@ -268,7 +268,7 @@ impl<'a> Driver<'a> {
         }
         report.round = round;
         report.round_seconds = end.elapsed.as_secs_f64();
-        report.sent_bytes = upload.sent_bytes;
+        (report.sent_bytes, report.sent_wire_bytes) = (upload.traffic.payload_bytes, upload.traffic.wire_bytes);
         report.last_byte_to_commit_seconds =
             end.time.duration_since(upload.last_byte_at).unwrap_or_default().as_secs_f64();
         report.usage = counters.compute_usage_since(&start_counters);

@@ -76,7 +76,7 @@ impl WorkerPool {
     pub async fn upload_updates(&self, round: RoundId, period: Option<Period>) -> Result<UploadResult> {
         let results = self.call_all::<UploadResult>(|_| WorkerRequest::Upload(round, period)).await?;
         let merged = results.into_iter().reduce(|mut merged, result| {
-            merged.sent_bytes += result.sent_bytes;
+            merged.traffic = [merged.traffic, result.traffic].into_iter().sum();
             merged.last_byte_at = merged.last_byte_at.max(result.last_byte_at);
             merged.sites.extend(result.sites);
             merged

@@ -23,6 +23,7 @@ pub struct RoundReport {
     pub accepted_bytes_per_second: f64,
     pub accepted_bytes_per_cpu_second: Option<f64>,
     pub sent_bytes: u64,
+    pub sent_wire_bytes: u64,
     pub sent_bytes_per_accepted_byte: Option<f64>,
     pub written_bytes_per_accepted_byte: Option<f64>,
     pub last_byte_to_commit_seconds: f64,
@@ -133,7 +134,13 @@ impl RoundReport {
 
     fn format_text(&self) -> String {
         let usage = &self.usage;
-        let format_sent = |ratio| format!("{}, {ratio:.3} per accepted byte", format_size(self.sent_bytes));
+        let format_sent = |ratio| {
+            format!(
+                "{} ({} on the wire), {ratio:.3} per accepted byte",
+                format_size(self.sent_bytes),
+                format_size(self.sent_wire_bytes)
+            )
+        };
         let cpu = usage.aggregator_cpu_seconds.zip(self.accepted_bytes_per_cpu_second);
         let memory = usage.aggregator_peak_memory_bytes.zip(usage.aggregator_memory_limit_bytes);
         let coordinator = usage.coordinator_cpu_seconds.zip(usage.coordinator_peak_memory_bytes);

@@ -121,8 +121,8 @@ impl SyntheticSite {
         Self { plan, profile, client, is_uncompressed, source, update: OnceCell::new(), progress }
     }
 
-    pub fn count_sent_bytes(&self) -> u64 {
-        self.progress.iter().map(Progress::get_transferred_bytes).sum()
+    pub fn measure_upload(&self) -> Traffic {
+        self.progress.iter().map(Traffic::from).sum()
     }
 
     /// Validates and checksums the update, unless that is done.

@@ -89,7 +89,7 @@ pub enum WorkerRequest {
 
 #[derive(Serialize, Deserialize)]
 pub struct UploadResult {
-    pub sent_bytes: u64,
+    pub traffic: Traffic,
     /// When the last payload byte was handed to a socket.
     pub last_byte_at: SystemTime,
     /// One for each site that offered.
@@ -132,7 +132,7 @@ impl Worker {
                 Value::Null
             }
             WorkerRequest::Upload(round, period) => json!(upload_updates(&sites, round, period).await?),
-            WorkerRequest::GetSentBytes => json!(count_sent_bytes(&sites)),
+            WorkerRequest::GetSentBytes => json!(measure_uploads(&sites).payload_bytes),
             WorkerRequest::Download(round) => {
                 let downloads =
                     sites.iter().cloned().map(|site| run_task(async move { site.download_result(round).await }));
@@ -165,8 +165,8 @@ async fn prepare_sites(
     futures::stream::iter(plans).map(prepare_site).buffer_unordered(PREPARATION_CONCURRENCY).try_collect().await
 }
 
-fn count_sent_bytes(sites: &[Arc<SyntheticSite>]) -> u64 {
-    sites.iter().map(|site| site.count_sent_bytes()).sum()
+fn measure_uploads(sites: &[Arc<SyntheticSite>]) -> Traffic {
+    sites.iter().map(|site| site.measure_upload()).sum()
 }
 
 async fn upload_updates(sites: &[Arc<SyntheticSite>], round: RoundId, period: Option<Period>) -> Result<UploadResult> {
@@ -177,13 +177,13 @@ async fn upload_updates(sites: &[Arc<SyntheticSite>], round: RoundId, period: Op
     loop {
         let polled_at = SystemTime::now();
         let outcomes = tokio::time::timeout(LAST_BYTE_POLL_INTERVAL, &mut uploads).await;
-        let current_bytes = count_sent_bytes(sites);
+        let current_bytes = measure_uploads(sites).payload_bytes;
         if current_bytes != sent_bytes {
             // The start of the interval, so that the time from the last byte to the commit is never understated.
             (sent_bytes, last_byte_at) = (current_bytes, polled_at);
         }
         if let Ok(outcomes) = outcomes {
-            return Ok(UploadResult { sent_bytes, last_byte_at, sites: outcomes? });
+            return Ok(UploadResult { traffic: measure_uploads(sites), last_byte_at, sites: outcomes? });
         }
     }
 }

@@ -216,8 +216,18 @@ impl PlanArguments {
         let lane_type = scenario.vector.segments[0].lane_type;
         let get_wire_fraction =
             |distribution| if self.is_uncompressed { 1.0 } else { measure_wire_fraction(lane_type, distribution) };
+        let upload_fraction = get_wire_fraction(scenario.distribution);
+        let convert_to_payload = |wire_rate: u64| (wire_rate as f64 / upload_fraction) as u64;
+        for rate in &mut scenario.hardware.ingress_rates {
+            *rate = convert_to_payload(*rate).min(self.get_cpu_rate());
+        }
+        for rate in
+            scenario.sites.iter_mut().flat_map(|site| &mut site.uplink).chain([&mut scenario.hardware.total_egress])
+        {
+            *rate = convert_to_payload(*rate);
+        }
         // A mean of any updates has no trailing zero bits, and so compresses as weights do.
-        let download_scale = get_wire_fraction(Distribution::Weights);
+        let download_scale = get_wire_fraction(Distribution::Weights) / upload_fraction;
         let scenario = &scenario;
         let (round, transfer_seconds) = rayon::join(
             || predict_round(scenario),
@@ -232,7 +242,7 @@ impl PlanArguments {
             let closes_in_time = training_seconds <= spare_seconds;
             let (cause, remedies) = rayon::join(
                 || {
-                    (round_seconds > round_bound * NEAR_BOUND_RATIO)
+                    (round_seconds > round_bound * upload_fraction * NEAR_BOUND_RATIO)
                         .then(|| find_bottleneck(scenario, round_seconds))?
                 },
                 || {
