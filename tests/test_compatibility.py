@@ -56,13 +56,27 @@ def renew_certificates(cluster):
         renewal.wait_for_exit().expect_success()
 
 
+def prepare_stored_cluster(cluster):
+    """Starts the nodes, with the stored certificates while those are valid."""
+    manifest = json.loads((cluster.directory.parent / "manifest.json").read_text())
+    if not are_certificates_valid(manifest):
+        renew_certificates(cluster)
+    cluster.start_nodes(*cluster.list_nodes())
+    cluster.wait_until_healthy()
+    return cluster
+
+
+def are_certificates_valid(manifest):
+    return manifest["valid_from"] <= time.time() <= manifest["valid_until"] - TEST_DURATION_SECONDS
+
+
 @pytest.mark.parametrize("certificates", ["stored", "renewed"])
 def test_fetch_stored_rounds_and_commit_a_new_one(stored_cluster, tmp_path, certificates):
     cluster = stored_cluster
     manifest = json.loads((tmp_path / "manifest.json").read_text())
     if certificates == "renewed":
         renew_certificates(cluster)
-    elif not manifest["valid_from"] <= time.time() <= manifest["valid_until"] - TEST_DURATION_SECONDS:
+    elif not are_certificates_valid(manifest):
         pytest.skip("the stored certificates are not valid at the current time")
     paths = {site: tmp_path / f"updates/site-{site}.safetensors" for site in (1, 2, 3)}
 

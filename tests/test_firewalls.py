@@ -1,0 +1,181 @@
+"""Sites behind tinyproxy, and clusters behind HAProxy or nginx. Each test has a network namespace of its own."""
+
+import shutil
+import subprocess
+import tomllib
+
+import pytest
+
+from tests.support.cluster import Cluster
+from tests.support.command import EXIT_REFUSED, EXIT_UNAVAILABLE, EXIT_USAGE, Process, wait_until
+from tests.support.network import can_isolate_network
+from tests.support.resources import list_sockets
+from tests.test_compatibility import prepare_stored_cluster, stored_cluster  # noqa: F401
+
+# Addresses for documentation, which the namespace's loopback interface gets.
+HOST, SECOND_HOST = "192.0.2.1", "192.0.2.2"
+NODE_PORTS = {"c1": 7401, "c2": 7402, "c3": 7403, "a1": 7404, "Rack_2.a": 7405}
+PROXY_ADDRESS = "127.0.0.1:3128"
+PROXY_URL = f"http://partner:pass%2Dword@{PROXY_ADDRESS}"
+
+pytestmark = pytest.mark.skipif(not can_isolate_network(), reason="needs a network namespace")
+
+
+def set_proxy(cluster, url, exceptions=""):
+    cluster.environment.update(HTTPS_PROXY=url, NO_PROXY=exceptions, https_proxy="", no_proxy="")
+
+
+@pytest.fixture
+def start_server(tmp_path):
+    processes = []
+
+    def start_program(cluster, program, configuration):
+        if shutil.which(program) is None:
+            pytest.skip(f"needs {program} on PATH")
+        path = tmp_path / f"{program}.conf"
+        options = {"tinyproxy": ["-d", "-c"], "haproxy": ["-db", "-f"], "nginx": ["-e", "stderr", "-c"]}
+        if program == "nginx":
+            module = "load_module /usr/lib/nginx/modules/ngx_stream_module.so;"
+            configuration = (
+                f"{module} daemon off; master_process off; pid {path}.pid; events {{}}\n{configuration}"
+            )
+        path.write_text(configuration)
+        process = Process([*cluster.network.get_command_prefix(program), program, *options[program], path])
+        processes.append(process)
+
+        def is_listening():
+            assert process.is_running(), process.wait_for_exit()
+            return any(socket.is_listening for socket in list_sockets(process.child.pid))
+
+        wait_until(is_listening, f"listener of {program}")
+        return process
+
+    yield start_program
+    for process in processes:
+        process.kill()
+
+
+def start_proxy(cluster, start_server, ports):
+    rules = "".join(f"ConnectPort {port}\n" for port in ports)
+    settings = "Listen 127.0.0.1\nPort 3128\nMaxClients 200\nBasicAuth partner pass-word\n"
+    return start_server(cluster, "tinyproxy", settings + rules)
+
+
+def start_gateway(cluster, start_server, program):
+    configuration = cluster.run_command("gateway", "config", program).expect_success()["configuration"]
+    return start_server(cluster, program, configuration)
+
+
+@pytest.fixture
+def remote_cluster(tmp_path, workload):
+    """Has sites 1 to 3. The proxy refuses the URL in its nodes' environment."""
+    cluster = Cluster(tmp_path / "cluster", isolated=True)
+    for host in (HOST, SECOND_HOST):
+        subprocess.run(
+            [*cluster.network.get_command_prefix("ip"), "ip", "address", "add", host, "dev", "lo"], check=True
+        )
+    roles = {name: "coordinator" if name.startswith("c") else "aggregator" for name in NODE_PORTS}
+    hosts = dict.fromkeys(NODE_PORTS, HOST) | {"Rack_2.a": SECOND_HOST}
+    inventory = tmp_path / "hosts.toml"
+    inventory.write_text(
+        "".join(
+            f'[[{roles[name]}]]\nname = "{name}"\naddress = "{hosts[name]}:{port}"\n'
+            for name, port in NODE_PORTS.items()
+        )
+    )
+    try:
+        options = {"like": workload.model_path, "inventory": inventory, "sites": "1-3"}
+        cluster.run_command("init", cluster.directory, **options).expect_success()
+        set_proxy(cluster, PROXY_ADDRESS)
+        for name, role in roles.items():
+            cluster.spawn(role, "--config", cluster.directory / "nodes" / name / "config.toml", name=name)
+        set_proxy(cluster, "")
+        cluster.wait_until_healthy()
+        yield cluster
+    finally:
+        cluster.close()
+
+
+def block_sites(cluster, ports):
+    for site in range(1, 5):
+        cluster.network.cut_link(f"site-{site}", ports)
+
+
+def enroll_site(cluster, site):
+    token = cluster.run_command("site", "invite", site).expect_success()["invitations"][0]["token"]
+    cluster.run_command("enroll", token, site=site, output=cluster.get_profile(site)).expect_success()
+
+
+def test_sites_use_the_proxy_and_nodes_do_not(remote_cluster, start_server, workload):
+    cluster = remote_cluster
+    start_proxy(cluster, start_server, NODE_PORTS.values())
+    block_sites(cluster, NODE_PORTS.values())
+    set_proxy(cluster, PROXY_URL)
+    enroll_site(cluster, 4)
+    workload.run_round(cluster)
+    probes = cluster.run_command("doctor", site=4).expect_success()["probes"]
+    assert [probe["proxy"] for probe in probes] == [PROXY_ADDRESS] * len(NODE_PORTS)
+
+
+def test_doctor_names_each_proxy_fault(remote_cluster, start_server):
+    cluster = remote_cluster
+    proxy = start_proxy(cluster, start_server, set(NODE_PORTS.values()) - {NODE_PORTS["a1"]})
+
+    def run_doctor(url, exceptions=""):
+        set_proxy(cluster, url, exceptions)
+        result = cluster.run_command("doctor", site=1, leader_timeout="1s")
+        assert "secret" not in result.stdout + result.stderr
+        return result
+
+    run_doctor(PROXY_URL).expect_error(EXIT_UNAVAILABLE, f"{HOST}:{NODE_PORTS['a1']}")
+    for url in (PROXY_ADDRESS, f"http://partner:secret@{PROXY_ADDRESS}"):
+        run_doctor(url).expect_error(EXIT_USAGE, PROXY_ADDRESS, "user and password")
+    for url in (f"socks5://partner:secret@{PROXY_ADDRESS}", f"http://partner:a@secret@{PROXY_ADDRESS}"):
+        run_doctor(url).expect_error(EXIT_USAGE, "HTTPS_PROXY must be")
+    proxy.kill()
+    run_doctor(PROXY_URL).expect_error(EXIT_UNAVAILABLE, f"cannot use the proxy {PROXY_ADDRESS}")
+    for exceptions in ("example.org, 192.0.2.0/24", HOST, "*"):
+        set_proxy(cluster, PROXY_URL, exceptions)
+        cluster.run_command("round", "list", site=1, leader_timeout="5s").expect_success()
+
+
+@pytest.mark.parametrize("program", ["haproxy", "nginx"])
+def test_sites_need_only_port_443_of_the_gateway(remote_cluster, start_server, workload, tmp_path, program):
+    cluster = remote_cluster
+    cluster.run_command("gateway", "set", HOST).expect_error(EXIT_UNAVAILABLE, "gateway config")
+    cluster.run_command("gateway", "config", program, site=1).expect_error(EXIT_REFUSED)
+    gateway = start_gateway(cluster, start_server, program)
+    cluster.run_command("gateway", "set", HOST).expect_success()
+    for site in (1, 2, 3):
+        cluster.run_command("renew", site=site).expect_success()
+    assert tomllib.loads(cluster.get_profile(1).read_text())["coordinators"][0] == f"c1@{HOST}:443"
+    added = cluster.run_command("node", "add", cluster.directory, inventory=tmp_path / "hosts.toml")
+    assert added.expect_success()["nodes"] == []
+
+    start_proxy(cluster, start_server, [443])
+    block_sites(cluster, [443, *NODE_PORTS.values()])
+    cluster.run_command("renew").expect_success()
+    set_proxy(cluster, PROXY_URL)
+    enroll_site(cluster, 4)
+    workload.run_round(cluster)
+
+    set_proxy(cluster, "")
+    cluster.network.heal_partitions()
+    cluster.run_command("gateway", "clear").expect_success()
+    cluster.run_command("renew", site=4).expect_success()
+    gateway.kill()
+    workload.check_output(cluster.fetch_round(1, site=4))
+
+
+def test_stored_certificates_work_behind_a_gateway(stored_cluster, start_server):  # noqa: F811
+    # No proxy runs, so this also shows that loopback addresses bypass it.
+    set_proxy(stored_cluster, PROXY_URL)
+    cluster = prepare_stored_cluster(stored_cluster)
+    expected = cluster.fetch_round(2, ".safetensors").read_bytes()
+    start_gateway(cluster, start_server, "haproxy")
+    cluster.run_command("gateway", "set", "localhost").expect_success()
+    block_sites(
+        cluster,
+        [port for node in cluster.list_nodes("aggregator") for port in cluster.get_listen_ports(node)],
+    )
+    assert cluster.fetch_round(2, ".safetensors", site=2).read_bytes() == expected
