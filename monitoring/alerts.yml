@@ -76,6 +76,13 @@ groups:
         annotations:
           summary: One more failure may stop the cluster or lose a round.
           description: Each warning of `shardfold status` names its remedy.
+      - alert: ShardfoldCertificateExpiring
+        expr: min without (instance) (shardfold_cluster_certificate_expiry_timestamp_seconds) - time() < 90 * 86400
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A certificate has expired, or will within 90 days.
+          description: "`shardfold status` names its owner, who needs `shardfold renew`."
       - alert: ShardfoldCoordinatorDiskSlow
         expr: histogram_quantile(0.9, rate(shardfold_coordinator_log_commit_seconds_bucket[5m])) > 0.1
         for: 10m

@@ -106,3 +106,12 @@ tests:
     promql_expr_test:
       - {expr: *firing, eval_time: 20m}
       - {expr: *firing, eval_time: 40m, exp_samples: [{labels: '{alertname="ShardfoldCoordinatorDiskSlow"}', value: 1}]}
+
+  - name: a certificate enters its last 90 days, and is renewed later
+    interval: 1m
+    input_series:
+      - {series: shardfold_cluster_certificate_expiry_timestamp_seconds, values: 7776600x30 63072000x10}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 15m}
+      - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="ShardfoldCertificateExpiring"}', value: 1}]}
+      - {expr: *firing, eval_time: 35m}

@@ -1,4 +1,4 @@
-"""Sites behind tinyproxy, and clusters behind HAProxy or nginx. Each test has a network namespace of its own."""
+"""Sites behind tinyproxy, and clusters behind HAProxy or nginx."""
 
 import shutil
 import subprocess

@@ -126,6 +126,10 @@ impl Renewer {
     pub async fn check_credentials(&self) -> Result<()> {
         let loaded = self.load_file().await.map(drop);
         let trusted = self.report_certificate().await?;
+        // A retirement applies even if the file cannot be read or written.
+        let lock = self.file_lock.lock().await;
+        self.tls.retire_cas(trusted.first_index)?;
+        drop(lock);
         loaded?;
         let (_lock, stored) = self.load_file().await?;
         let (record, mut file) = (describe_credentials(&stored.credentials)?, stored.clone());

@@ -86,6 +86,14 @@ impl TlsContext {
         Ok(())
     }
 
+    pub(crate) fn retire_cas(&self, retired_ca_count: u32) -> Result<()> {
+        let credentials = self.get_credentials();
+        if retired_ca_count <= credentials.retired_ca_count {
+            return Ok(());
+        }
+        self.replace_credentials(&Credentials { retired_ca_count, ..credentials })
+    }
+
     /// Returns a token that is cancelled when a CA is retired. A server then closes its connections.
     pub fn get_retirement_token(&self) -> CancellationToken {
         self.current.read().retirement.child_token()
