@@ -1,4 +1,4 @@
-//! Carries out the scheduler's grants within the memory: starts the sums' rows, fills the windows, and prefetches.
+//! Carries out the scheduler's grants within the memory: starts the sums' rows, and fills the segments' windows.
 //!
 //! Memory cannot deadlock. Input rows and prefetches leave `headroom` free, which covers the largest step of any sum
 //! row; steps that lack memory go before all new work; and a started sum row waits only for its own steps.
@@ -8,15 +8,13 @@ use std::collections::BTreeMap;
 use super::action::{RowAddress, SpoolFile};
 use super::intake::{Intake, Source};
 use super::memory::Memory;
-use super::passes::Segment;
+use super::prefetch::Prefetcher;
 use super::scheduler::{Grants, SegmentGrant, Snapshot};
-use super::sites::{Request, RequestKind};
-use super::snapshot::compute_stall_timeout;
 use super::sum_row::ROW_BLOCK_COUNT;
 use super::sums::Sums;
-use super::window::{MIN_WINDOW, WINDOW_ROUND_TRIP_COUNT, compute_min_window};
+use super::window::{MIN_WINDOW, compute_min_window};
 use super::{Context, Slices};
-use crate::ids::{SiteId, SliceIndex};
+use crate::ids::SliceIndex;
 use crate::settings::SpoolPolicy;
 
 /// A pass that stalls keeps its memory, so it takes one of at most this many shares.
@@ -24,14 +22,12 @@ const MAX_MEMORY_SHARE_COUNT: usize = 3;
 /// The memory has this many blocks for each row that is being rebased, and for each such row of one pass.
 const BLOCKS_PER_REBASED_ROW: usize = 5;
 const BLOCKS_PER_REBASED_PASS_ROW: usize = 32;
-/// Sites take turns at prefetching in this many steps of their share.
-const PREFETCH_STEP_COUNT: u64 = 16;
-
 /// Memory counts as stranded after this many ticks without credit.
 const STRANDED_TICK_COUNT: u32 = 10;
 
 #[derive(Default)]
 pub(super) struct Admission {
+    pub prefetcher: Prefetcher,
     /// Whether a window may have room.
     pub is_credit_due: bool,
     /// A granted segment has asked for its last row.
@@ -42,8 +38,6 @@ pub(super) struct Admission {
     rebasing_group_count: u32,
     /// These count rows instead of blocks: those that are being rebased, by group and in all.
     rebase_windows: BTreeMap<Option<u32>, Memory>,
-    /// The sites that send into the spool, with their windows.
-    prefetch_windows: BTreeMap<SiteId, usize>,
     /// The consecutive ticks at which no connected site had credit.
     idle_tick_count: u32,
 }
@@ -51,10 +45,6 @@ pub(super) struct Admission {
 impl Admission {
     pub fn is_rebasing(&self, group_index: u32) -> bool {
         self.rebase_windows.get(&Some(group_index)).is_some_and(|window| window.get_used_count() > 0)
-    }
-
-    pub fn count_prefetched_sites(&self) -> usize {
-        self.prefetch_windows.len()
     }
 
     pub fn apply_grants<B: Clone>(
@@ -77,11 +67,12 @@ impl Admission {
         let granted_count: usize = grants.segments.iter().map(|grant| snapshot.segments[grant.index].site_count).sum();
         let unfinished = passes.iter().zip(&snapshot.passes).filter(|(_, status)| status.unstarted_row_count > 0);
         let sharing_count: usize = unfinished.take(MAX_MEMORY_SHARE_COUNT).map(|(pass, _)| pass.sites.len()).sum();
-        self.choose_prefetched_sites(context, slices, intake, &grants, capacity);
+        self.prefetcher.choose_sites(context, slices, intake, &grants, capacity);
         self.max_window = block_count
-            .div_ceil((granted_count + self.prefetch_windows.len()).max(1))
+            .div_ceil((granted_count + self.prefetcher.windows.len()).max(1))
             .min(block_count / sharing_count.max(1))
             .max(1);
+        self.prefetcher.windows.values_mut().for_each(|window| *window = self.max_window.min(*window));
         (self.is_credit_due, self.has_segment_finished) = (true, false);
         for grant in &grants.segments {
             let window = &mut intake.get_segment(context.chain.segments[grant.index].id).window;
@@ -89,45 +80,6 @@ impl Admission {
                 .max(compute_min_window(self.max_window, snapshot.segments[grant.index].round_trip.as_secs_f64()));
         }
         self.segments = grants.segments;
-    }
-
-    /// The sites advance evenly, so that the last ones are not left alone with their uplinks.
-    fn choose_prefetched_sites<B: Clone>(
-        &mut self,
-        context: &mut Context<B>,
-        slices: &Slices<B>,
-        intake: &Intake<B>,
-        grants: &Grants,
-        capacity: f64,
-    ) {
-        self.prefetch_windows.clear();
-        if !context.spool.has_input_space() || grants.prefetch_site_count == 0 {
-            return;
-        }
-        let mut candidates = Vec::new();
-        for &index in &grants.prefetched_segments {
-            let segment = context.chain.segments[index].clone();
-            for site in segment.iterate_sites() {
-                let state = &context.sites.states[&site];
-                let latency_seconds = context.latency_seconds.max(state.round_trip.unwrap_or_default().as_secs_f64());
-                if state.is_connected
-                    && state.get_silence(context.now) <= compute_stall_timeout(latency_seconds)
-                    && context.spool.has_space(SpoolFile::Inputs(site))
-                    && find_unspooled_row(context, slices, intake, &segment, site).is_some()
-                {
-                    let state = &context.sites.states[&site];
-                    candidates.push((state.uploaded_bytes * PREFETCH_STEP_COUNT / context.share_bytes, site));
-                }
-            }
-        }
-        candidates.sort_unstable();
-        candidates.truncate(grants.prefetch_site_count);
-        let block_rate = capacity / candidates.len() as f64 / context.geometry.get_max_block_bytes() as f64;
-        for (_, site) in candidates {
-            let round_trip_seconds = context.sites.states[&site].round_trip.unwrap_or_default().as_secs_f64();
-            let window = MIN_WINDOW + WINDOW_ROUND_TRIP_COUNT * round_trip_seconds * block_rate;
-            self.prefetch_windows.insert(site, window as usize);
-        }
     }
 
     /// Starts the sum rows whose upstream rows and inputs are at hand, earliest pass first.
@@ -165,6 +117,7 @@ impl Admission {
             is_rebased |= intake.find_source(context, segment.id, row)? == Source::Summary;
         }
 
+        // A sum that a drop will probably discard is not worth its write.
         if group_index >= self.rebasing_group_count
             && chain.get_segments(group_index).iter().any(|segment| intake.is_evicted(segment.id, row))
         {
@@ -291,50 +244,4 @@ impl Admission {
             sums.reconcile_tasks(context);
         }
     }
-
-    /// Tops up the credit of one prefetched site, or of all. A quarter of the memory is left to rows.
-    pub fn prefetch_blocks<B: Clone>(
-        &self,
-        context: &mut Context<B>,
-        slices: &Slices<B>,
-        intake: &Intake<B>,
-        site: Option<SiteId>,
-    ) {
-        for (&site, &window) in
-            self.prefetch_windows.range(site.unwrap_or(SiteId(0))..=site.unwrap_or(SiteId(u64::MAX)))
-        {
-            let Some(segment) = context.chain.find_segment(site).cloned() else { continue };
-            while context.sites.states[&site].is_connected
-                && context.sites.states[&site].requests.len() < window.min(self.max_window)
-            {
-                let spare_count = context.memory.capacity - context.memory.get_used_count();
-                if spare_count <= context.get_headroom()
-                    || !context.spool.has_input_space()
-                    || !context.spool.check_input_queue(context.now)
-                {
-                    return;
-                }
-                let Some(row) = find_unspooled_row(context, slices, intake, &segment, site) else { break };
-                let (kind, reservation) =
-                    (RequestKind::Block { is_prefetched: true }, context.memory.reserve_blocks(1));
-                context.sites.send_request(site, Request { row, kind, issued_at: context.now, reservation });
-            }
-        }
-    }
-}
-
-/// Returns the first missing row for which the site has not been asked, and of which the spool has nothing.
-pub(super) fn find_unspooled_row<B: Clone>(
-    context: &mut Context<B>,
-    slices: &Slices<B>,
-    intake: &Intake<B>,
-    segment: &Segment,
-    site: SiteId,
-) -> Option<RowAddress> {
-    let state = &context.sites.states[&site];
-    let row = intake.segments[&segment.id]
-        .iterate_missing_rows(context, slices, segment, state.prefetch_cursor)
-        .find(|&row| !context.spool.contains_row(SpoolFile::Inputs(site), row) && !state.is_block_requested(row));
-    context.sites.states.get_mut(&site).expect("the site is pending").prefetch_cursor = row.unwrap_or(RowAddress::END);
-    row
 }

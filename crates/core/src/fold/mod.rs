@@ -18,6 +18,7 @@ mod intake;
 mod job;
 mod memory;
 mod passes;
+mod prefetch;
 mod progress;
 mod rates;
 mod round;

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use super::admission::find_unspooled_row;
 use super::intake::Intake;
 use super::job::Origin;
+use super::prefetch::find_unspooled_row;
 use super::rates::RateMeter;
 use super::scheduler::Snapshot;
 use super::{Context, Slices, TICK_INTERVAL};

@@ -197,7 +197,7 @@ impl<B: Clone> RoundFold<B> {
     pub fn handle_tick(&mut self, now: Duration, ingress_bytes: u64) {
         self.context.now = self.context.now.max(now);
         let is_disk_bound = !self.context.spool.check_input_queue(self.context.now);
-        let granted = self.scheduler.granted_count + self.admission.count_prefetched_sites() as f64;
+        let granted = self.scheduler.granted_count + self.admission.prefetcher.windows.len() as f64;
         let senders = SenderCounts { granted, credited: self.snapshot.sender_count, is_disk_bound };
         self.scheduler.meter.handle_tick(self.context.now, ingress_bytes, senders, self.context.latency_seconds);
         self.is_schedule_due = true;
@@ -206,7 +206,7 @@ impl<B: Clone> RoundFold<B> {
         self.progress.handle_tick(context, &sums.slices, intake, snapshot, &self.scheduler.meter, ingress_bytes);
         context.sites.close_surplus_connections(context.limits.upload_connection_limit, snapshot.horizon.as_ref());
         sums.flush_writes(context);
-        self.admission.prefetch_blocks(context, &sums.slices, intake, None);
+        self.admission.prefetcher.request_blocks(context, &sums.slices, intake, None);
         self.admission.reclaim_stranded_memory(context, sums, intake, snapshot);
     }
 
@@ -355,7 +355,7 @@ impl<B: Clone> RoundFold<B> {
         let input = Input { arrived_at, site, weight, buffer, checksum, origin, reservation };
         intake.spool_input(context, row, &input, matches!(kind, RequestKind::Block { is_prefetched: true }));
         self.is_admission_due |= intake.deliver_input(context, row, input);
-        self.admission.prefetch_blocks(context, &self.sums.slices, intake, Some(site));
+        self.admission.prefetcher.request_blocks(context, &self.sums.slices, intake, Some(site));
     }
 
     /// `lanes` answers a `PullLanes`, and `checksum` is the site's checksum of the whole block.

@@ -14,8 +14,6 @@ use crate::settings::SpoolPolicy;
 
 /// A pass is urgent once it needs this fraction of the time that all remaining work needs at the sender limit.
 const URGENT_TIME_FRACTION: f64 = 0.7;
-/// The same after a drop. The passes that finish together then have to be rebased at the end, so they should be few.
-const URGENT_TIME_FRACTION_AFTER_DROP: f64 = 1.1;
 /// Among urgent passes, the first should lead the last by this fraction of its rows, because all later sums wait for it.
 const FIRST_PASS_LEAD: f64 = 0.25;
 /// A segment yields to a distant one once it leads by this fraction of the rows.
@@ -218,7 +216,7 @@ impl CreditScheduler {
                     let (segment, runs_ahead) = (&snapshot.segments[index], modes[index] != Mode::Following);
                     if is_admitted || segment.sender_count == 0 {
                         let is_moving = runs_ahead || segment.lead_row_count == 0 || segment.has_rows_in_flight;
-                        let may_resend = is_admitted && !snapshot.is_disk_keeping_up;
+                        let may_resend = is_admitted && !snapshot.can_spool;
                         let sender_count = if may_resend { segment.site_count } else { segment.sender_count };
                         let sender_count = if is_moving && !segment.is_stalled { sender_count } else { 0 };
                         self.granted_count += sender_count as f64;
@@ -240,10 +238,9 @@ impl CreditScheduler {
     }
 
     fn assess_passes(&mut self, snapshot: &Snapshot, now: Duration) -> Vec<Assessment> {
-        let time_fraction =
-            if snapshot.drop_rate > 0.0 { URGENT_TIME_FRACTION_AFTER_DROP } else { URGENT_TIME_FRACTION };
         // The ingress receives as many blocks as there are senders in the time that a pass needs for one row.
-        let urgent_row_count = time_fraction * count_missing_blocks(&snapshot.segments) / self.meter.get_sender_limit();
+        let urgent_row_count =
+            URGENT_TIME_FRACTION * count_missing_blocks(&snapshot.segments) / self.meter.get_sender_limit();
         // The rows that the previous pass cannot supply for now.
         let mut withheld_row_count = snapshot.baseless_row_count;
         let (mut preceding_update_count, mut follows_barrier) = (0.0, false);
@@ -271,8 +268,7 @@ impl CreditScheduler {
             preceding_update_count += count_missing_blocks(segments) / snapshot.row_count as f64;
             let (blocked_time, is_urgent) =
                 (blocked_since.map(|time| now - time), missing_row_count as f64 >= urgent_row_count);
-            let has_no_slack = (missing_row_count + snapshot.row_count) as f64
-                >= urgent_row_count * URGENT_TIME_FRACTION / time_fraction;
+            let has_no_slack = (missing_row_count + snapshot.row_count) as f64 >= urgent_row_count;
             Assessment {
                 blocked_time,
                 is_urgent,
