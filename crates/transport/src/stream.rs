@@ -14,6 +14,7 @@ use crate::record::{
     HEADER_BYTES, MAX_PLAINTEXT_BYTES, MAX_RECORD_BYTES, OVERHEAD_BYTES, RecordCipher, build_closed_error,
     convert_tls_error, parse_record_length,
 };
+use crate::socket::widen_initial_window;
 
 /// How far a socket read may pass the requested bytes. It covers record overhead and the next few messages.
 const READ_AHEAD_BYTES: usize = 1 << 10;
@@ -105,6 +106,9 @@ pub(crate) struct StreamReader {
 
 impl StreamReader {
     pub fn new(socket: OwnedReadHalf, cipher: RecordCipher) -> Self {
+        if let Err(error) = widen_initial_window(socket.as_ref()) {
+            tracing::debug!(%error, "cannot widen the receive window");
+        }
         Self { socket, cipher, surplus: Backlog::default(), partial_record: Backlog::default(), failure: None }
     }
 
