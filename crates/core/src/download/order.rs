@@ -83,15 +83,20 @@ pub fn plan_downloads(groups: &[Vec<SiteRates>], total_egress: f64, default_rate
         .or(convert_rate(default_rate))
         .unwrap_or(DEFAULT_DURATION_FRACTION);
     let median_upload = find_median(sites.filter_map(get_upload)).unwrap_or(median_download);
+    // A pass needs all its offers, and ends with its slowest site.
+    let get_group_upload =
+        |group: &Vec<SiteRates>| group.iter().map(|site| get_upload(site).unwrap_or(median_upload)).fold(0.0, f64::max);
+    let median_group_upload = find_median(groups.iter().map(get_group_upload)).unwrap_or_default();
 
     let mut tickets = Vec::new();
     for group in groups {
         // The first and the last sites start together, because fewer would not fill the aggregators' links.
         let center = (tickets.len() as f64 + group.len() as f64 / 2.0) / site_count;
         let median_start = (center - median_download / 2.0).min(1.0 - median_download).max(0.0);
+        let upload_excess = get_group_upload(group) - median_group_upload;
         tickets.extend(group.iter().map(|site| {
             let download = get_download(site).unwrap_or(median_download);
-            let excess = (download - median_download) + (get_upload(site).unwrap_or(median_upload) - median_upload);
+            let excess = download - median_download + upload_excess;
             Ticket::from_position((median_start - excess) * TOTAL_DURATION, PROGRESS_WEIGHT * download * TOTAL_DURATION)
         }));
     }
