@@ -11,6 +11,8 @@ SLICE_COUNT = 12
 ELEMENT_COUNT = 120_000
 FILE_OVERHEAD_BYTES = 8192
 RESULT_BYTES = 4 * ELEMENT_COUNT + SLICE_COUNT * FILE_OVERHEAD_BYTES
+# Enough for an aggregator's `metadata/`, and not for one more slice.
+METADATA_BYTES = 32768
 
 
 @pytest.fixture
@@ -34,7 +36,8 @@ def run_rounds_until_full(cluster, workload, expected_count):
 
 
 def test_added_nodes_resolve_full_disks(start_cluster, workload):
-    cluster = start_cluster(workload.model_path, workload.sites, slices=SLICE_COUNT, disk_limit=RESULT_BYTES)
+    disk_limit = RESULT_BYTES + METADATA_BYTES
+    cluster = start_cluster(workload.model_path, workload.sites, slices=SLICE_COUNT, disk_limit=disk_limit)
     run_rounds_until_full(cluster, workload, expected_count=2)
     cluster.run_command("round", "open").expect_error(EXIT_REFUSED, "two failure domains", "node add")
     status = cluster.get_status()
@@ -48,9 +51,7 @@ def test_added_nodes_resolve_full_disks(start_cluster, workload):
     assert "a new failure domain" in cluster.get_status()["opening_error"]["message"]
     run_shardfold("node", "add", cluster.directory).expect_success()
     run_rounds_until_full(cluster, workload, expected_count=1)
-    assert (
-        max(measure_stored_bytes(cluster, node) for node in cluster.list_nodes("aggregator")) <= RESULT_BYTES
-    )
+    assert max(measure_stored_bytes(cluster, node) for node in cluster.list_nodes("aggregator")) <= disk_limit
 
 
 def test_one_full_disk_blocks_no_round(start_cluster, workload):

@@ -106,7 +106,10 @@ def test_recovery_keeps_a_new_model_and_optimizer_state(start_cluster, tmp_path)
     cluster.run_command("round", "delete", 1).expect_success()
 
     def run_step(base):
-        round_number = cluster.run_round(paths, base=base, optimizer="nesterov", learning_rate=0.5)
+        round_number = cluster.open_round(base=base, optimizer="nesterov", learning_rate=0.5)
+        for site, path in paths.items():
+            cluster.start_submit(site, path, round_number, base=base)
+        cluster.wait_for_commit(round_number)
         return cluster.fetch_round(round_number, ".safetensors").read_bytes()
 
     run_step(2)

@@ -10,13 +10,24 @@ from tests.support.disks import flip_bit
 
 def test_inspection_reports_changed_files(start_cluster, workload):
     cluster = start_cluster(workload.model_path, workload.sites, aggregators=2, slices=1)
-    round_number = workload.run_round(cluster)
+    round_number = cluster.run_round(workload.paths)
+    records = [
+        cluster.get_data_directory(node) / "metadata/round-1" for node in cluster.list_nodes("aggregator")
+    ]
+
+    def is_stored(record):
+        # The head follows the record, through a temporary file.
+        return record.exists() and record.with_name("head").stat().st_mtime_ns >= record.stat().st_mtime_ns
+
+    wait_until(lambda: all(map(is_stored, records)), "records of the round")
     wait_until(lambda: not list_leftover_files(cluster, [round_number]), "deletion of the work files")
     for node in cluster.list_nodes("aggregator"):
         cluster.signal_node(node, signal.SIGSTOP)
     first, second = list_copies(cluster, round_number)
     assert (first["digest"], first["byte_count"]) == (second["digest"], workload.update_bytes)
-    assert len(list_leftover_files(cluster, [])) == 2
+    results = cluster.directory.glob("nodes/*/data/sums/*")
+    assert sorted(list_leftover_files(cluster, [])) == sorted(map(str, [*results, *records]))
+    assert len(list_leftover_files(cluster, [])) == 4
 
     (path,) = cluster.get_data_directory("aggregator-0").glob("sums/*")
     flip_bit(path, path.stat().st_size // 2)
