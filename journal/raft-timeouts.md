@@ -40,3 +40,12 @@ It checks private addresses. A leader whose public address alone is blocked keep
 
 **The first election** waited 620 ms although a starting voter campaigns at once. It read the voters from openraft's metrics,
 which are empty just after start, and now reads them from storage.
+
+**An outage of 1 s** changed the leader, although the election timeout is 1.5 s. openraft keeps one heartbeat in flight, and at a
+round trip of 70 ms TCP sends a lost one again after 0.27, 0.81 and 1.89 s. Failing the call at openraft's soft TTL of 75 ms would
+cut off such a peer for good. The call is instead repeated on a new connection each time that it is overdue by that much. With
+that retransmission timeout, five outages changed the leader of 0.1.0 and not that of this version (one run each). On plain
+loopback the third retransmission comes at 1.4 s, so the first test passed with both.
+
+**Aggregators that reach only followers.** Handing over the leadership, as for sites, helps only if enough aggregators reach the
+same follower, and can alternate with the sites' handover. A follower relays their requests instead.

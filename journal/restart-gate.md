@@ -44,9 +44,9 @@ stopping a cluster, emptying one directory and starting it again would need the 
 
 ## Limits
 
-- One old or lost disk at a time. Two can lose a write that only they held, and no protocol can tell.
+- One old or lost disk at a time. Two can lose a write that only they held, and the coordinators cannot tell.
 - With three coordinators and one down, a second that restarts stays out. `status` names `--trust-disk`. Five tolerate this.
-- A majority of lost disks has no recovery procedure.
+- A majority of lost disks needs a backup, and all old disks need the aggregators (restored-coordinators.md).
 - The model (`crates/core/tests/gate_model.rs`) has a fixed membership, one entry for each leader and atomic calls. Three voters
   get three elections, a rollback to any earlier state and one more restart; five get two elections and a rollback to the first
   state. Membership changes are covered only by tests of real coordinators.

@@ -1,0 +1,67 @@
+# Restored coordinators and duplicate nodes
+
+## Problem
+
+Version 0.1.0 guarded against one old disk (restart-gate.md). With all three coordinators restored from a copy made three
+rounds earlier, `status` was `healthy`, the later rounds were gone, a revoked site downloaded again, and a round number was
+used twice. The loss of two disks had no remedy at all, although every sum was intact. A copy of a follower, started at another
+address during a partition, formed a second majority.
+
+## Detection
+
+The aggregators are the only other machines that have seen the lost entries.
+
+| Option | Result |
+|---|---|
+| Compare log indexes | The restored log grows past the old index while the aggregator that knows it is down |
+| Compare terms and indexes | A restored cluster goes through the same terms again, often with the same leader |
+| A hash chain over the entries | A leader cannot check an old link once the log is purged |
+| **A random timeline ID at each restart of all coordinators** | One log entry and about 50 bytes of state for each such restart |
+
+How many aggregators must confirm? Only "all but one failure domain" is a proof, because two can commit a round. With 128
+aggregators, two dead machines would then turn every power cut into a manual recovery. A majority is accepted too, after
+2 s. It errs only if that majority was down for the whole lost period and the rest are down at the restore. The first of the
+rest to return then suspends the cluster before it gets an assignment, so nothing is deleted.
+
+Asking at every election would delay each failover and make it depend on the aggregators. A follower instead takes over the
+confirmation with each accepted append.
+
+## What the aggregators store
+
+These are calculated for 1,800 sites and 1,024 slices, not measured.
+
+| Option | For each round and aggregator | Verdict |
+|---|---|---|
+| Nothing: rebuild manifests from the sums | 0 | A final sum also exists for an aborted round and for a speculation. Two means, with and without a site, reveal its update |
+| The log | About 2.5 MB, until the next backup | Exact, but a gap that the leader has purged ends it, and it grows without a backup |
+| The whole state at each change | 10 MB or more, 30 times | Too much |
+| **A head, the configuration, and one record for each kept round** | About 0.3 MB, deleted with the round | It is a desired state, so an aggregator that was down or wiped catches up by itself |
+
+The first plan stored only revocations and manifests. A restore would then have brought back an old `keep_rounds` without the
+later pins, and deleted rounds; opened used invitations again; and refused the aggregators that were added since.
+
+Storing is not on the fold's path, so a full disk still applies the assignment that frees it. The leader instead holds back
+its replies to clients until one aggregator has stored the change, for 500 ms at most.
+That costs a small round 9 ms: `bench --sites 4 --update-size 128KB --aggregators 4 --rounds 200` on loopback had medians of
+41.3, 50.6 and 48.5 ms before, and 60.5, 57.4 and 50.6 ms after, in alternating runs.
+
+A backup is an old copy, so `backup restore` needs no logic of its own. It uses new Raft IDs and a higher term, because a
+surviving disk could otherwise match the restored log by term and index with other entries.
+
+## Duplicates
+
+| Option | Result |
+|---|---|
+| The first or the last process to register wins | Either can be the one that nobody dials. As an aggregator, it then holds copies that nobody can read |
+| A node dials its own address | A cloned machine resolves its host name to itself |
+| **The peer dials the registered address, and compares boot IDs** | One handshake for each start |
+
+A coordinator that was paused while another process ran at its address has missed that one's acknowledgements. Its peers
+remember its boot ID as replaced, and it exits. They forget that when they restart; the aggregators' check still applies then.
+
+## What failed
+
+- The waiting leader first refused aggregators with `Unavailable`. An aggregator's calls share one choice of coordinator, so
+  each refused report moved its poll to a follower, and `recover` called a running aggregator silent.
+- `status` took 30 s during a suspension. It waited for an answer from every coordinator, and the first follower kept sending
+  it back to the leader.
