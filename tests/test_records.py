@@ -56,7 +56,7 @@ def test_records_outlast_retention_and_the_coordinators_disks(start_cluster, wor
     assert export_records(cluster, "actions", after=actions[1]["version"]) == actions[2:]
     assert [action["action"] for action in actions if action["caller"] == "operator"] == [
         *("open_round", "change_round", "revoke_site", "open_round", "change_round", "change_round"),
-        *("add_sites", "issue_certificate", "open_publish"),
+        *("add_sites", "renew_operator", "confirm_renewal", "open_publish"),
     ]
     assert (actions[2]["parameters"], actions[5]["error"]["code"]) == ({"site": 4}, "conflict")
     assert (actions[-1]["action"], actions[-1]["parameters"]) == ("expire_rounds", [first_round])

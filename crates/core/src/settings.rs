@@ -68,3 +68,27 @@ pub enum SpoolPolicy {
     None,
     All,
 }
+
+/// Encodes a change of `keep_rounds`. MessagePack has one nil for `None` and `Some(None)`, and log entries of version
+/// 0.1.0 use it for no change.
+pub(crate) mod retention_change {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    #[derive(Serialize, Deserialize)]
+    enum Limit {
+        All,
+        #[serde(untagged)]
+        Count(u32),
+    }
+
+    pub fn serialize<S: Serializer>(change: &Option<Option<u32>>, serializer: S) -> Result<S::Ok, S::Error> {
+        change.map(|count| count.map_or(Limit::All, Limit::Count)).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Option<u32>>, D::Error> {
+        Ok(Option::deserialize(deserializer)?.map(|limit| match limit {
+            Limit::All => None,
+            Limit::Count(count) => Some(count),
+        }))
+    }
+}

@@ -23,6 +23,7 @@ pub enum Command {
     // Proposed for a request.
     SetSettings {
         site_timeout_ms: Option<u64>,
+        #[serde(with = "crate::settings::retention_change")]
         keep_rounds: Option<Option<u32>>,
     },
     SetSchedule(Option<Schedule>),

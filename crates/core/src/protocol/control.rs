@@ -95,7 +95,11 @@ pub enum Request {
     /// Replies `Done`.
     SetSchedule(Option<Schedule>),
     /// Replies `Done`.
-    SetSettings { site_timeout_ms: Option<u64>, keep_rounds: Option<Option<u32>> },
+    SetSettings {
+        site_timeout_ms: Option<u64>,
+        #[serde(with = "crate::settings::retention_change")]
+        keep_rounds: Option<Option<u32>>,
+    },
     /// Adds the sites that are new and restores the revoked ones. Replies `Done`.
     AddSites(Vec<NewSite>),
     /// Replies `Done`.

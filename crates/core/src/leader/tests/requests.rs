@@ -46,9 +46,11 @@ fn refuse_old_certificate_after_a_revoked_site_is_restored() {
     harness.call(&Identity::FIRST_OPERATOR, Request::AddSites(vec![site]));
     assert_eq!(harness.get_error_code(&get_site_identity(1), Request::ListRounds), Some(ErrorCode::Unauthorized));
     let request = Request::IssueCertificate { identity: get_site_identity(1), request_pem: String::new() };
-    let Step::Sign { identity, .. } = harness.handle_request(&Identity::FIRST_OPERATOR, &request, true) else {
-        panic!()
-    };
+    let Step::Propose(command) = harness.handle_request(&Identity::FIRST_OPERATOR, &request, true) else { panic!() };
+    let result = harness.fixture.apply(command);
+    let step =
+        harness.leader.complete_request(&harness.fixture.state, Some(&Identity::FIRST_OPERATOR), &request, result);
+    let Step::Sign { identity, .. } = step else { panic!() };
     assert_eq!(harness.get_error_code(&identity, Request::ListRounds), None);
 }
 
