@@ -1,0 +1,45 @@
+"""Renewal of a site's certificate, and its proxy."""
+
+import re
+import shutil
+import socket
+import subprocess
+
+import numpy as np
+import pytest
+
+import shardfold
+
+
+@pytest.fixture
+def own_cluster():
+    model = {"weight": np.zeros(8, np.float32)}
+    with shardfold.LocalCluster(model, [1, 2], aggregators=2, coordinators=1) as cluster:
+        yield cluster
+
+
+def test_client_renews_its_profile_after_a_rotation(own_cluster):
+    profile, authority = own_cluster.operator_profile, own_cluster.directory / "authority.toml"
+    shardfold.run_command("ca", "rotate", authority=authority, profile=profile)
+    round = own_cluster.connect_operator().open_round()["round"]
+    assert own_cluster.connect_site(1).wait_for_next_round(after=0)["round"] == round
+    outdated = shardfold.run_command("ca", "status", profile=profile)["outdated"]
+    assert [owner for owner in outdated if owner.startswith("site")] == ["site 2"]
+
+
+@pytest.mark.skipif(shutil.which("tinyproxy") is None, reason="needs tinyproxy on PATH")
+def test_client_reports_that_its_proxy_needs_a_password(own_cluster, tmp_path, monkeypatch):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        port = listener.getsockname()[1]
+    (tmp_path / "proxy.conf").write_text(f"Listen 127.0.0.1\nPort {port}\nBasicAuth partner password\n")
+    for name, value in {"https_proxy": f"127.0.0.1:{port}", "no_proxy": "", "NO_PROXY": ""}.items():
+        monkeypatch.setenv(name, value)
+    # The proxy refuses the request before it would resolve this name.
+    profile = own_cluster.get_site_profile(1)
+    profile.write_text(re.sub(r'"127\.[\d.]+:', '"cluster.invalid:', profile.read_text()))
+    with subprocess.Popen(["tinyproxy", "-d", "-c", tmp_path / "proxy.conf"]) as proxy:
+        try:
+            with pytest.raises(shardfold.InvalidInputError, match="407"):
+                shardfold.Client(profile).wait_for_next_round(after=0)
+        finally:
+            proxy.kill()
