@@ -29,7 +29,7 @@ have separate batches, or an aggregator that keeps restarting would starve the r
 | Run | Commit | Aggregator, first to last tenth | Coordinator | Time per round |
 |---|---|---|---|---|
 | 50,000 rounds, 8 slices, tmpfs, 4 cores | bb00636 | 25 to 25 MB | 35 to 36 MB | 40 to 50 ms, no trend |
-| The same, stopped after 15,000 | b33748b | 32 to 32 MB | 46 to 46 MB | 50 to 59 ms |
+| The same, stopped after 25,000 | b33748b | 32 to 33 MB | 46 to 47 MB | 43 to 59 ms |
 | 5,000 rounds, 32 slices, disk, 32 busy cores | b33748b | 33 to 35 MB | 50 to 58 MB | 92 to 234 ms, following the load |
 
 Migrating 1,500 rounds of 0.1.0 took 10 s and 36 MB. Repairing a wiped aggregator's share of 1,600 rounds took 22 s.
