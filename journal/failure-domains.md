@@ -39,3 +39,8 @@ destinations after a timeout, and the limit should not depend on it.
 
 Moving stored rounds to an added node would let one new node resolve full disks, where two domains are needed now. It requires
 deleting a copy of a kept round, which no message can do, so it was left out.
+
+**What failed.** The first plan let both the fold and the copies of later checkpoints use a disk's spare space. With 12 sites in
+passes of 1 or 2 on disks of 22 and 24 MB, they filled it before the next checkpoint was complete, and the round stalled. The
+copies now get at most half of the spare space, the fold is told so, and nothing is forwarded to a replica that cannot hold every
+checkpoint. Twelve combinations of limit, domains and pass size then ran until `disk_full`, and no data directory passed its limit.

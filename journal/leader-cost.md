@@ -22,20 +22,23 @@ One run at that size, release build, on a machine with a load average near 200:
 **What failed.** The first limit was one rebuild per millisecond for each 8 aggregators. With 8 aggregators it skipped a
 rebuild now and then, and the round waited for the next periodic tick: 21 ms instead of 3 in the simulator.
 
-**Left as it is.** Copy orders are planned anew in each tick in which a sum changed. An incremental plan would remove most
-of the 14 ms, which matters only near 1,024 aggregators.
+## Many slices
 
-## Polls at 10,000 sites
+Three costs grew faster than the slices. The leader planned all copy orders again, and sent whole assignments, after every
+report. An aggregator sorted all its orders again after every copy. And each copy made a TLS handshake, about 15% of a profile.
 
-A poll costs about 40 µs, 43% of it in the kernel, and no function has more than 7%. Only fewer polls help much, so the leader
-holds them for up to 5 s and announces that on the connection. Changes still wake a poll at once.
+Orders are now planned at most every 20 ms for each 2,048 slices, and a finished order causes no assignment. An incremental plan
+would save more, but this bounds the cost per second with one constant. The aggregator queues its orders once and reuses connections.
 
-`control_load`, 10 s of polls by 10,000 sites on loopback, coordinators pinned to 2 cores of a busy machine, alternating runs:
+`bench --sites 4 --update-size 512MB --aggregators 4 --slices M` on loopback, on an idle machine with 32 EPYC cores and one disk.
+Medians and ranges of three alternating runs. The changes were not measured singly, and the fold was rewritten between the two commits.
 
-| Poll time | Leader's CPU-seconds | All sites reconnected after a leader kill |
-|---|---|---|
-| 1 s (0.1.0) | 4.65, 3.78, 4.24 | 10.4, 7.4, 7.6 s |
-| 5 s | 1.91, 1.68, 1.71 | 18.5, 7.6, 11.7 s |
+| Slices | Commit | Round, s | Aggregator CPU, s | Coordinator CPU, s |
+|---|---|---|---|---|
+| 1,024 | 2cfa670 | 1.4 (1.1 to 1.4) | 12 (10 to 13) | 0.9 |
+| 1,024 | d0144f9 | 1.3 (1.2 to 1.3) | 12 (12 to 13) | 0.8 |
+| 10,240 | 2cfa670 | 7.5 (7.4 to 10.9) | 66 (61 to 90) | 5.6 |
+| 10,240 | d0144f9 | 5.1 (5.0 to 5.9) | 43 (43 to 45) | 2.5 |
+| 65,536 | d0144f9 | 34 (31 to 38) | 206 (196 to 232) | 22 |
 
-The phase starts with one immediate poll by each site, which is a third of the second row's polls. The rows also differ by the progress
-leases, whose predecessor took 7% of the first row.
+The cost is now linear, at 3 ms of CPU for each slice. Over half of the profile is in the kernel: each slice is two synced files.

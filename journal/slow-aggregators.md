@@ -47,3 +47,45 @@ The two rounds of 128 machines ran on different clusters, and the scheduler chan
 **Limits.** A slice that overloads its recipient is passed on, up to five times in one round, and restarts each time. Where latency
 limits the rate, as with 1 KB slices on shared cores, an aggregator that has lost slices also measures as slow: two of 16 ended with 14
 slices of an equal share of 64.
+
+## Third design: moves in a round only for a degraded aggregator
+
+**Problem.** Speeds came from the fold's capacity estimate. Slices moved on its noise. Worse, a rate below half of that estimate
+was no sample, so a link that fell to a fifth during a round went unnoticed. The old code is `placement/live_balance.rs` and
+`aggregators/speed.rs` at 035977b.
+
+**Choice.** A rate is bytes over the time for which the aggregator was not idle. Its mean sets the next round's shares. During a
+round, slices move only once an aggregator's share takes 1.25 times the even duration and it has lost 5 s.
+
+Simulator, 128 sites with a 4x spread of uplinks, 8 aggregators, 64 slices, no spool, rounds of about a minute, means of three seeds.
+Round time over the ingress bound, in the first and the second round, and the moves in both. The first column ran on the earlier fold.
+
+| Aggregators | Second design | No moves in a round | **Third design** |
+|---|---|---|---|
+| Equal | 1.03, 1.03; 0 | 1.03, 1.03; 0 | 1.03, 1.03; 0 |
+| Equal, sites are the limit | 1.50, 1.50; 0 | 1.53, 1.51; 0 | 1.53, 1.51; 0 |
+| Equal, dropouts and restarts | 1.44, 1.47; 0 | 1.45, 1.55; 0 | 1.45, 1.55; 0 |
+| Each redrawn within 40% every 10 s | 1.09, 1.17; 18 | 1.10, 1.24; 3 | 1.09, 1.15; 17 |
+| 85% to 115% | 1.10, 1.09; 5 | 1.19, 1.10; 2 | 1.19, 1.10; 2 |
+| 70% to 170% | 1.14, 1.14; 10 | 1.66, 1.10; 9 | 1.10, 1.10; 9 |
+| One at 40% | 1.07, 1.07; 8 | 2.36, 1.07; 5 | 1.07, 1.07; 5 |
+| One falls to 20% after 20 s | 5.68, 1.04; 7 | 3.32, 1.18; 7 | 1.06, 1.04; 8 |
+| One lost after 33 s | 1.16, 1.29; 9 | 1.28, 1.28; 8 | 1.28, 1.28; 8 |
+
+Small differences cost their first round. The last row lost because 8 slices do not divide among 7 survivors, and nothing evens that
+out any more. With 14 slices each it is 1.12, 1.17. The default is therefore one slice for each other aggregator, from 8 to 32, while
+slices stay above 256 KiB. Replicas still go to 8 partners, so the chance that two lost disks share a slice does not grow with that.
+A new owner that is no partner copies the base, which costs as much as one site's upload.
+
+| Variant, on the earlier fold | Result |
+|---|---|
+| Threshold of 1.5 | 1.47 for 70% to 170% |
+| No threshold | Up to 0.06 faster with varying rates, with twice the moves |
+| The gain must last for 3 s | No gain, so it was deleted. It had hidden that a plan used reports from before the last move |
+| No least gain of 10%; no preference for the holder of the base | No difference. Both stay: the first for the result on real machines above, the second because it saves a copy |
+
+On the rewritten fold, a threshold alone made 81 moves among 16 equal aggregators when sites were the limit: the first connections
+gave some a lead, and then each rate followed its share. The required loss of 5 s, and 5 s between moves, ended that.
+
+**Limits.** With fewer than 9 aggregators, or slices at the size limit, a lost aggregator's slices can still divide unevenly. Links that
+really vary by 40% still cause moves. The timeouts for a silent aggregator were not part of these runs.
