@@ -218,6 +218,7 @@ impl<B: Clone> RoundFold<B> {
             self.members.extend(assignment.changed_members.iter().copied());
             self.dropped_count = self.members.values().filter(|member| member.is_dropped).count();
             let context = &mut self.context;
+            context.chain.has_short_segments |= context.spool.is_fast_but_full();
             context.chain.rebuild(&self.members, assignment, &context.limits);
             context.sealed.retain(|key, _| context.chain.is_live(&key.name));
             let offers: BTreeMap<_, _> =

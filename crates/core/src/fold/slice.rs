@@ -11,6 +11,7 @@ use super::Context;
 use super::action::{Action, TaskId, UpstreamSource};
 use super::estimate::RowEstimate;
 use super::job::{BadInput, Origin, Totals};
+use super::memory::Reservation;
 use super::passes::Chain;
 use super::sum_row::{Step, SumRow};
 use crate::chain::{Pass, SumKey, SumKind, SumName};
@@ -38,6 +39,8 @@ pub(super) struct Task<B> {
     /// Emptied once they have passed their check.
     contributions: BTreeMap<SiteId, Contribution>,
     is_sealing: bool,
+    /// That of the slice's last row, which bounds how many tasks wait for their seals.
+    _reservations: Vec<Reservation>,
 }
 
 /// What a task has taken from one site.
@@ -91,7 +94,10 @@ impl<B: Clone> Task<B> {
         false
     }
 
-    pub fn finish_write(&mut self) {
+    pub fn finish_write(&mut self, block_count: u32) {
+        if self.written_count + self.writing_count as u32 == block_count {
+            self._reservations = self.get_row(block_count - 1).get_reservations().to_vec();
+        }
         self.rows.drain(..self.writing_count);
         self.written_count += std::mem::take(&mut self.writing_count) as u32;
     }
@@ -164,6 +170,7 @@ impl<B: Clone> SliceFold<B> {
                 rows: VecDeque::new(),
                 contributions: pass.sites.iter().map(|(site, _)| (*site, Contribution::default())).collect(),
                 is_sealing: false,
+                _reservations: Vec::new(),
             }
         });
         for step in &steps {
@@ -216,6 +223,15 @@ impl<B: Clone> SliceFold<B> {
             }
         }
         Ok(())
+    }
+
+    pub fn finish_seal(&mut self, group_index: u32) {
+        self.sealed_groups.insert(group_index);
+        self.tasks.remove(&group_index);
+        if self.tasks.is_empty() {
+            // An emptied map keeps a node of several kilobytes.
+            self.tasks = BTreeMap::new();
+        }
     }
 
     /// Discards the tasks that `is_discarded` selects, those that the chain no longer needs, and those that may have

@@ -131,6 +131,11 @@ impl<B> Spool<B> {
         has_room
     }
 
+    /// Returns whether inputs have filled their space without the disk falling behind for long.
+    pub fn is_fast_but_full(&self) -> bool {
+        self.input_bytes > 0 && !self.has_input_space() && self.suspension <= MIN_SUSPENSION
+    }
+
     pub fn is_keeping_up(&self, now: Duration) -> bool {
         now >= self.suspended_until
     }

@@ -186,7 +186,7 @@ impl<B: Clone> Sums<B> {
         if !is_written {
             return self.restart_task(context, id, Failure::Disk);
         }
-        task.finish_write();
+        task.finish_write(context.geometry.get_block_count(id.key.slice));
         self.start_write(context, id);
         self.seal_task(context, id.key.slice, id.group_index);
     }
@@ -204,8 +204,7 @@ impl<B: Clone> Sums<B> {
             (true, Some(digest)) => {
                 context.sealed.insert(id.key, digest);
                 let fold = self.slices.get_mut(&id.key.slice).expect("the task's slice is owned");
-                fold.tasks.remove(&id.group_index);
-                fold.sealed_groups.insert(id.group_index);
+                fold.finish_seal(id.group_index);
                 if let Some(next) = context.chain.find_next_group(id.group_index) {
                     self.seal_task(context, id.key.slice, next);
                 }
