@@ -12,13 +12,15 @@ from pathlib import Path
 import pytest
 from safetensors.numpy import load_file
 
+from tests.fixtures import STORED_OPTIMIZER
 from tests.support.cluster import Cluster
-from tests.support.command import EXIT_REFUSED, wait_until
+from tests.support.command import EXIT_ABORTED, EXIT_REFUSED, wait_until
 from tests.support.network import can_isolate_network
+from tests.support.optimizer import ReferenceRound
 from tests.support.reference import assert_same_tensors, compute_model_mean
 
 FIXTURE_DIRECTORY = Path(__file__).with_name("fixtures")
-VERSIONS = ["0.1.0"]
+VERSIONS = ["0.1.0", "0.1.0-live"]
 TEST_DURATION_SECONDS = 3600
 
 
@@ -94,6 +96,25 @@ def test_fetch_stored_rounds_and_commit_a_new_one(stored_cluster, tmp_path, cert
     assert cluster.show_round(1)["is_pinned"]
     assert cluster.run_command("round", "list", site=4).expect_error(EXIT_REFUSED)["error"] == "unauthorized"
 
-    weights = {1: 11, 2: 13, 3: 17}
-    assert cluster.run_round(paths, weights) == 3
-    check_round(3, weights)
+    cluster.run_command(
+        "verify", 1, *(f"--update={site}={path}" for site, path in paths.items())
+    ).expect_success()
+    if "live_round" in manifest:
+        # Site 3 never returns, so too few sites remain.
+        cluster.run_command("settings", "set", site_timeout="5s").expect_success()
+        cluster.run_command("round", "wait", manifest["live_round"]).expect_error(EXIT_ABORTED)
+        cluster.spawn(
+            "enroll", manifest["token"], "--output", cluster.get_profile(9)
+        ).wait_for_exit().expect_success()
+        cluster.fetch_round(2, ".safetensors", site=9)
+    if base := manifest.get("stepped_round"):
+        expected = ReferenceRound(load_file(cluster.fetch_round(2, ".safetensors")))
+        for site in (1, 2):
+            expected = expected.apply_step({site: load_file(paths[site])}, {site: 1}, **STORED_OPTIMIZER)
+        round_number = cluster.open_round([2], min_sites=1, base=base, **STORED_OPTIMIZER)
+        cluster.submit_update(2, paths[2], round_number, base=base).expect_success()
+        assert_same_tensors(load_file(cluster.fetch_round(round_number, ".safetensors")), expected.result)
+
+    weights, round_number = {1: 11, 2: 13, 3: 17}, manifest.get("live_round", 2) + 1
+    assert cluster.run_round(paths, weights) == round_number
+    check_round(round_number, weights)
