@@ -46,7 +46,7 @@ const MAX_COPY_WINDOW_BYTES: u64 = 4 * MIB;
 /// A lower limit cannot spare partly used huge pages.
 const MIN_HUGE_PAGE_MEMORY_LIMIT: u64 = 200_000_000;
 /// A row of the largest pass: 128 sites, the totals and the upstream block.
-pub const MIN_BLOCK_COUNT: u64 = 130;
+const MIN_BLOCK_COUNT: u64 = 130;
 
 static HOST_BYTES: AtomicU64 = AtomicU64::new(0);
 

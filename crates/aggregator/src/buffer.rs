@@ -36,11 +36,6 @@ impl BufferPool {
         Self { capacity, slab_bytes: slab_bytes.max(capacity), free: Arc::default() }
     }
 
-    /// Returns at least the number of buffers in use, each of which holds a clone of the pool.
-    pub fn count_taken_buffers(&self) -> usize {
-        Arc::strong_count(&self.free) - 1
-    }
-
     /// The buffer has the content of its last use.
     pub fn take_buffer(&self, length: usize) -> Buffer {
         assert!(length <= self.capacity, "length={length} exceeds capacity={}", self.capacity);

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use shardfold_core::digest::SliceChecksum;
-use shardfold_core::fold::{Action, FoldJob, RoundFold, SpoolAddress, TICK_INTERVAL, TaskId, UpstreamSource};
+use shardfold_core::fold::{
+    Action, FoldJob, Reservation, RoundFold, SpoolAddress, TICK_INTERVAL, TaskId, UpstreamSource,
+};
 use shardfold_core::geometry::{Geometry, get_length};
 use shardfold_core::ids::RoundId;
 use shardfold_core::protocol::data::UploadCommand;
@@ -95,7 +97,7 @@ fn start_action(
         Action::ReadUpstream { task, block, source } => {
             start_upstream_read(node.clone(), round, index, task, block, source)
         }
-        Action::Write { task, blocks } => start_write(node.clone(), round, task, blocks),
+        Action::Write { task, blocks, reservations } => start_write(node.clone(), round, task, blocks, reservations),
         Action::Seal { task, is_durable } => {
             tokio::spawn(seal_task(node.clone(), round.writers[&task].file.clone(), task, is_durable));
         }
@@ -110,18 +112,27 @@ fn start_action(
                 tokio::spawn(async move { scrub_sum(&node, &stored).await });
             }
         }
-        Action::WriteSpool { address, buffers } => start_spool_write(node.clone(), round, address, buffers),
+        Action::WriteSpool { address, buffers, reservation } => {
+            start_spool_write(node.clone(), round, address, buffers, reservation)
+        }
         Action::ReadSpool { address, lengths } => start_spool_read(node.clone(), round, address, lengths),
         Action::DiscardSpool(file) => drop(round.spool_files.remove(&file)),
     }
 }
 
-fn start_write(node: Arc<Node>, round: &mut LiveRound, task: TaskId, blocks: Vec<Block>) {
+fn start_write(
+    node: Arc<Node>,
+    round: &mut LiveRound,
+    task: TaskId,
+    blocks: Vec<Block>,
+    reservations: Vec<Reservation>,
+) {
     let create_writer =
         || Arc::new(TaskWriter::new(&node, task.key, round.fold.get_geometry().count_sum_bytes(task.key)));
     let writer = round.writers.entry(task).or_insert_with(create_writer).clone();
     tokio::spawn(async move {
         let result = writer.append_blocks(&node, blocks).await;
+        drop(reservations);
         let is_written = result.inspect_err(|error| node.record_disk_failure(error)).is_ok();
         update_fold(&node, task.key.name.round, |fold| fold.handle_written(task, is_written));
     });
@@ -169,7 +180,13 @@ fn start_upstream_read(
     });
 }
 
-fn start_spool_write(node: Arc<Node>, round: &mut LiveRound, address: SpoolAddress, buffers: Vec<Block>) {
+fn start_spool_write(
+    node: Arc<Node>,
+    round: &mut LiveRound,
+    address: SpoolAddress,
+    buffers: Vec<Block>,
+    reservation: Reservation,
+) {
     let create_file = || Arc::new(EncryptedFile::new(&node.directory, round.fold.get_geometry(), address.file));
     let file = round.spool_files.entry(address.file).or_insert_with(create_file).clone();
     let (round, staging_pool) = (round.fold.get_round(), node.uploads.spool_staging_pool.clone());
@@ -178,6 +195,7 @@ fn start_spool_write(node: Arc<Node>, round: &mut LiveRound, address: SpoolAddre
             run_blocking(&node.uploads.spool_permits, move || file.write_entry(address.row, buffers, &staging_pool));
         let is_written =
             write.await.inspect_err(|error| tracing::warn!(?address, %error, "cannot spool a block")).is_ok();
+        drop(reservation);
         update_fold(&node, round, |fold| fold.handle_spool_written(address, is_written));
     });
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use shardfold_config::AggregatorConfig;
 use shardfold_core::error::{Error, ErrorCode};
-use shardfold_core::fold::{Limits, Rates, RoundFold, SpoolFile, TaskId};
+use shardfold_core::fold::{Carryover, Limits, RoundFold, SpoolFile, TaskId};
 use shardfold_core::geometry::VectorSpec;
 use shardfold_core::identity::{Identity, Revocations};
 use shardfold_core::ids::SiteId;
@@ -18,7 +18,7 @@ use shardfold_core::protocol::data::UploadCompression;
 use shardfold_transport::{CODEC_BYTES_PER_SECOND, CpuGovernor, RateLimiter};
 use tokio::sync::{Semaphore, mpsc};
 
-use crate::budget::{Budget, MIN_BLOCK_COUNT};
+use crate::budget::Budget;
 use crate::buffer::{Block, BufferPool};
 use crate::copy::TaskWriter;
 use crate::spool::{EncryptedFile, MAX_ENTRY_BLOCK_COUNT};
@@ -36,7 +36,7 @@ pub struct Uploads {
     governor: CpuGovernor,
     limits: Limits,
     /// From the last round that ended.
-    rates: Mutex<Rates>,
+    carryover: Mutex<Carryover>,
     started_at: Instant,
 }
 
@@ -82,7 +82,7 @@ impl Uploads {
                 max_ingress: config.max_ingress,
                 ..budget.build_limits()
             },
-            rates: Mutex::default(),
+            carryover: Mutex::default(),
             started_at: Instant::now(),
         }
     }
@@ -117,18 +117,16 @@ impl Uploads {
         let assigned = assignment.round.as_ref();
         let assigned_round = assigned.map(|assigned| assigned.shape.round);
         if let Some(ended) = round.take_if(|live| Some(live.fold.get_round()) != assigned_round) {
-            *self.rates.lock() = ended.fold.get_rates();
+            *self.carryover.lock() = ended.fold.get_carryover();
         }
         let Some(assigned) = assigned else { return };
         let start_round = || {
             tracing::info!(round = %assigned.shape.round, slice_count = assigned.slices.len(), "starting a round");
             let (vector, geometry) = assignment.geometry.clone().expect("a round's first assignment has its geometry");
-            let rates = *self.rates.lock();
-            // A hung disk keeps the buffers of an earlier round's writes.
-            let free_count = self.limits.memory_block_count.saturating_sub(self.block_pool.count_taken_buffers());
-            let limits = Limits { memory_block_count: free_count.max(MIN_BLOCK_COUNT as usize), ..self.limits };
+            let carryover = self.carryover.lock().clone();
             let sealed = index.iterate_sums().map(|stored| (stored.sum.key, stored.sum.digest));
-            let fold = RoundFold::new(geometry, assigned.shape.clone(), limits, sealed, rates, self.get_time());
+            let fold =
+                RoundFold::new(geometry, assigned.shape.clone(), self.limits, sealed, carryover, self.get_time());
             LiveRound {
                 vector,
                 fold,

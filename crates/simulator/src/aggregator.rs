@@ -7,7 +7,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use shardfold_core::chain::SumKey;
 use shardfold_core::collect::Retention;
-use shardfold_core::fold::Rates;
+use shardfold_core::fold::Carryover;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{DiskId, Holder, SiteId};
 use shardfold_core::protocol::assignment::{Assignment, AssignmentCursor, CopyOrder, HeldSum};
@@ -41,7 +41,7 @@ pub(crate) struct Aggregator {
 pub(crate) struct Memory {
     pub fold: Option<Fold>,
     /// From the last round that ended.
-    pub rates: Rates,
+    pub carryover: Carryover,
     pub waiting_connections: BTreeMap<SiteId, Connection>,
     pub buffer_pool: Rc<()>,
     pub ingress: Ingress,

@@ -69,14 +69,14 @@ impl Simulation {
         let fold = &mut aggregator.memory.fold;
         let ended =
             fold.take_if(|fold| Some(fold.engine.get_round()) != assignment.map(|assignment| assignment.shape.round));
-        let rates = ended.map_or(aggregator.memory.rates, |ended| ended.engine.get_rates());
-        aggregator.memory.rates = rates;
+        let carryover = ended.map_or(aggregator.memory.carryover.clone(), |ended| ended.engine.get_carryover());
+        aggregator.memory.carryover = carryover.clone();
         let Some(assignment) = assignment else { return };
         let fold = fold.get_or_insert_with(|| {
             let geometry = Arc::new(Geometry::new(&self.vector, assignment.shape.kind));
             let limits = Limits { max_ingress, ..self.config.limits };
             let sealed = aggregator.disk.sums.iter().map(|(&key, sum)| (key, sum.digest));
-            let engine = RoundFold::new(geometry, assignment.shape.clone(), limits, sealed, rates, now);
+            let engine = RoundFold::new(geometry, assignment.shape.clone(), limits, sealed, carryover, now);
             Fold { engine, connections: BTreeMap::new(), outputs: HashMap::new(), spool_files: BTreeMap::new() }
         });
         fold.engine.handle_assignment(assignment);
@@ -173,7 +173,7 @@ impl Simulation {
                 });
             }
             Action::ReadUpstream { task, block, source } => self.start_upstream_read(index, task, block, source),
-            Action::Write { task, blocks } => {
+            Action::Write { task, blocks, reservations } => {
                 let output = fold.outputs.entry(task).or_default().clone();
                 let byte_count = blocks.iter().map(|block| block.get_bytes().len()).sum();
                 self.schedule_write(index, byte_count, move |simulation| {
@@ -181,6 +181,7 @@ impl Simulation {
                     for block in blocks.into_iter().filter(|_| is_written) {
                         output.borrow_mut().extend_from_slice(block.get_bytes());
                     }
+                    drop(reservations);
                     simulation.update_engine(index, round, |engine| engine.handle_written(task, is_written));
                 });
             }
@@ -202,14 +203,14 @@ impl Simulation {
             Action::VerifySum(_) => {
                 self.schedule_disk_operation(index, 0, move |simulation| simulation.scrub_sums(index))
             }
-            Action::WriteSpool { address, buffers } => {
+            Action::WriteSpool { address, buffers, reservation } => {
                 let file = fold.spool_files.entry(address.file).or_default().clone();
                 let byte_count = count_entry_bytes(buffers.iter().map(|buffer| buffer.get_bytes().len()));
                 self.schedule_write(index, byte_count, move |simulation| {
                     let is_written = !simulation.draw_fault(simulation.config.disk_error_probability);
                     let bytes = buffers.iter().map(Buffer::get_bytes).collect::<Vec<_>>().concat();
                     file.borrow_mut().extend(is_written.then_some((address.row, bytes)));
-                    drop(buffers);
+                    drop((buffers, reservation));
                     simulation.update_engine(index, round, |engine| engine.handle_spool_written(address, is_written));
                 });
             }

@@ -15,7 +15,7 @@ use shardfold_core::cluster::{Acceptance, ClusterState, Command, Outcome, Round}
 use shardfold_core::collect::Retention;
 use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, ErrorCode};
-use shardfold_core::fold::{Rates, RoundFold};
+use shardfold_core::fold::{Carryover, RoundFold};
 use shardfold_core::geometry::{Geometry, RoundKind};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{DiskId, Holder, RoundId, SiteId, SliceIndex, Version};
@@ -258,7 +258,7 @@ impl RoundModel {
                 round.shape.clone(),
                 self.config.limits,
                 [],
-                Rates::default(),
+                Carryover::default(),
                 Duration::ZERO,
             );
             engine.handle_assignment(round);

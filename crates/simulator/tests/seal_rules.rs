@@ -12,8 +12,8 @@ use rand::SeedableRng;
 use shardfold_core::chain::{Group, Member, RoundShape, SumKey, SumKind};
 use shardfold_core::digest::SliceChecksum;
 use shardfold_core::fold::{
-    Action, BlockBuffer, ContentHasher, Limits, Rates, RoundFold, RowAddress, SpoolAddress, SpoolFile, TICK_INTERVAL,
-    TaskId, UpstreamSource,
+    Action, BlockBuffer, Carryover, ContentHasher, Limits, RoundFold, RowAddress, SpoolAddress, SpoolFile,
+    TICK_INTERVAL, TaskId, UpstreamSource,
 };
 use shardfold_core::geometry::{Geometry, RoundKind};
 use shardfold_core::ids::{RoundId, SiteId, SliceIndex, Version};
@@ -80,7 +80,7 @@ impl Driver {
             undecided_groups: Vec::new(),
         };
         let limits = Limits { spool_policy, spool_limit_bytes: u64::MAX, ..config.limits };
-        let mut engine = RoundFold::new(geometry, shape, limits, [], Rates::default(), Duration::ZERO);
+        let mut engine = RoundFold::new(geometry, shape, limits, [], Carryover::default(), Duration::ZERO);
         engine.handle_assignment(&assignment);
         [0, 1].into_iter().for_each(|site| engine.handle_connected(SiteId(site)).unwrap());
         Self {
@@ -152,7 +152,7 @@ impl Driver {
                 let (buffer, _) = self.read_block(Corruption::UpstreamRead, block, bytes);
                 self.engine.handle_upstream_read(task, block, Some(buffer));
             }
-            Action::Write { task, blocks } => {
+            Action::Write { task, blocks, .. } => {
                 self.outputs.entry(task).or_default().extend(blocks.iter().flat_map(BlockBuffer::get_bytes));
                 self.engine.handle_written(task, true);
             }
@@ -166,7 +166,7 @@ impl Driver {
             // The attempt counts even if it ends before its first write.
             Action::DiscardTask(task) => _ = self.outputs.entry(task).or_default(),
             Action::DiscardSum(key) => _ = self.sums.remove(&key),
-            Action::WriteSpool { address, buffers } => {
+            Action::WriteSpool { address, buffers, .. } => {
                 self.spool.insert(address, buffers);
                 self.engine.handle_spool_written(address, true);
             }

@@ -1,6 +1,7 @@
 //! What a `RoundFold` asks its caller to do.
 
 use super::job::FoldJob;
+use super::memory::Reservation;
 use super::passes::SegmentId;
 use crate::chain::SumKey;
 use crate::ids::{SiteId, SliceIndex};
@@ -43,7 +44,7 @@ pub enum UpstreamSource {
 }
 
 /// Each action that names a `handle_*` method is answered by exactly one call of it, in any order, after the caller
-/// has dropped the action's buffers.
+/// has dropped the action's buffers and reservations. It holds both until then, even if the round ends.
 #[derive(Debug)]
 pub enum Action<B> {
     /// Sends a command on the site's current connection. After `Close` the site counts as disconnected.
@@ -63,6 +64,7 @@ pub enum Action<B> {
     Write {
         task: TaskId,
         blocks: Vec<B>,
+        reservations: Vec<Reservation>,
     },
     /// Gives the task's output its name, after a sync if `is_durable`. `handle_sealed`.
     Seal {
@@ -79,6 +81,7 @@ pub enum Action<B> {
     WriteSpool {
         address: SpoolAddress,
         buffers: Vec<B>,
+        reservation: Reservation,
     },
     /// Reads buffers of these lengths. `handle_spool_read`.
     ReadSpool {

@@ -1,4 +1,4 @@
-//! The block memory of one round. Whatever holds or expects a buffer also holds a reservation for it.
+//! The block memory. Whatever holds or expects a buffer also holds a reservation for it.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -7,12 +7,12 @@ pub(super) struct Memory {
     pub capacity: usize,
     /// A request has failed since the owner last cleared this.
     pub is_exhausted: bool,
-    used_count: Arc<AtomicUsize>,
+    pub used_count: Arc<AtomicUsize>,
 }
 
 /// Returns its blocks when the last clone is dropped. A clone accompanies a clone of the buffer's handle.
 #[derive(Clone, Debug)]
-pub(super) struct Reservation(#[expect(dead_code, reason = "it is only dropped")] Arc<ReservedBlocks>);
+pub struct Reservation(#[expect(dead_code, reason = "it is only dropped")] Arc<ReservedBlocks>);
 
 #[derive(Debug)]
 struct ReservedBlocks {

@@ -38,10 +38,10 @@ use std::time::Duration;
 pub use action::{Action, RowAddress, SpoolAddress, SpoolFile, TaskId, UpstreamSource};
 pub use content::ContentHasher;
 pub use job::{BlockBuffer, FoldJob, FoldOutcome, SUMMARY_TAG_BYTES};
-pub use rates::Rates;
-pub use round::RoundFold;
+pub use memory::Reservation;
+pub use round::{Carryover, RoundFold};
 
-use self::memory::{Memory, Reservation};
+use self::memory::Memory;
 use self::passes::{Chain, Segment};
 use self::sites::Sites;
 use self::slice::SliceFold;

@@ -24,13 +24,13 @@ pub(super) const DROP_RATE_UPDATE_COUNT: f64 = 100.0;
 
 /// Rates are in bytes per second.
 #[derive(Clone, Copy, Debug)]
-pub struct Rates {
+pub(super) struct Rates {
     /// The highest sustained ingress rate.
-    pub(super) capacity: f64,
+    pub capacity: f64,
     /// What one site sends while the ingress has room. 0 until it is measured.
-    pub(super) sender_rate: f64,
+    pub sender_rate: f64,
     /// The fraction of the sites that recent rounds dropped.
-    pub(super) drop_rate: f64,
+    pub drop_rate: f64,
 }
 
 impl Default for Rates {

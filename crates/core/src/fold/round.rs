@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use super::admission::Admission;
@@ -9,13 +10,13 @@ use super::intake::Intake;
 use super::job::{Input, Origin};
 use super::memory::Memory;
 use super::progress::ProgressMeter;
-use super::rates::{DROP_RATE_UPDATE_COUNT, SenderCounts, smooth_sample};
+use super::rates::{DROP_RATE_UPDATE_COUNT, Rates, SenderCounts, smooth_sample};
 use super::scheduler::{CreditScheduler, Snapshot};
 use super::sites::{Request, RequestKind};
 use super::snapshot::take_snapshot;
 use super::spool::Spool;
 use super::sums::{Sums, reject_input};
-use super::{Action, Context, FoldOutcome, Limits, Rates, RowAddress, SpoolAddress, SpoolFile, TaskId};
+use super::{Action, Context, FoldOutcome, Limits, RowAddress, SpoolAddress, SpoolFile, TaskId};
 use crate::chain::{Members, RoundShape, SumKey, SumName};
 use crate::digest::{Digest, SliceChecksum, SliceProof};
 use crate::error::{Error, ErrorCode, Result};
@@ -25,6 +26,14 @@ use crate::protocol::assignment::RoundAssignment;
 use crate::protocol::report::RoundProgress;
 use crate::rebase::SUMMARY_LANE_BYTES;
 use crate::settings::SpoolPolicy;
+
+/// What one round leaves to the next.
+#[derive(Clone, Debug, Default)]
+pub struct Carryover {
+    rates: Rates,
+    /// The reserved blocks. A hung disk keeps those of its writes beyond the end of their round.
+    used_count: Arc<AtomicUsize>,
+}
 
 /// The caller reports an event with a `handle_*` method, then calls `poll_actions` with the current time and executes
 /// what it returns. It calls `handle_tick` about every `TICK_INTERVAL`. `B` is a shared handle to one block buffer.
@@ -52,22 +61,23 @@ pub struct RoundFold<B> {
 }
 
 impl<B: Clone> RoundFold<B> {
-    /// `sealed` lists the sums in the local store, and `rates` is the previous round's `get_rates`.
+    /// `sealed` lists the sums in the local store, and `carryover` comes from the previous round.
     pub fn new(
         geometry: Arc<Geometry>,
         shape: RoundShape,
         limits: Limits,
         sealed: impl IntoIterator<Item = (SumKey, Digest)>,
-        rates: Rates,
+        carryover: Carryover,
         now: Duration,
     ) -> Self {
+        let Carryover { rates, used_count } = carryover;
         let context = Context {
             geometry,
             limits,
             now,
             chain: Default::default(),
             sites: Default::default(),
-            memory: Memory::new(limits.memory_block_count),
+            memory: Memory { used_count, ..Memory::new(limits.memory_block_count) },
             spool: Spool::new(limits.memory_block_count.div_ceil(4)),
             sealed: sealed.into_iter().filter(|(key, _)| key.name.round == shape.round).collect(),
             ready_tasks: Default::default(),
@@ -124,8 +134,9 @@ impl<B: Clone> RoundFold<B> {
         self.context.sites.count_requested_blocks(self.context.geometry.get_max_block_bytes())
     }
 
-    pub fn get_rates(&self) -> Rates {
-        self.scheduler.get_next_rates(&self.snapshot)
+    pub fn get_carryover(&self) -> Carryover {
+        let rates = self.scheduler.get_next_rates(&self.snapshot);
+        Carryover { rates, used_count: self.context.memory.used_count.clone() }
     }
 
     /// Returns the current ingress rate and the highest sustained one, in bytes per second.

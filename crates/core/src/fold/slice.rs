@@ -88,9 +88,10 @@ impl<B: Clone> Task<B> {
         }
         let blocks: Vec<B> = outputs().cloned().collect();
         self.writing_count = blocks.len();
-        let reservations = self.rows.iter().take(blocks.len()).flat_map(SumRow::get_reservations).cloned().collect();
-        context.disk_reservations.insert((self.id.attempt, None), reservations);
-        context.actions.push(Action::Write { task: self.id, blocks });
+        let reservations: Vec<_> =
+            self.rows.iter().take(blocks.len()).flat_map(SumRow::get_reservations).cloned().collect();
+        context.disk_reservations.insert((self.id.attempt, None), reservations.clone());
+        context.actions.push(Action::Write { task: self.id, blocks, reservations });
         false
     }
 

@@ -54,7 +54,6 @@ struct Write {
     block_count: usize,
     /// The reads that start when the write ends.
     deferred_lengths: Vec<Vec<usize>>,
-    _reservation: Reservation,
 }
 
 pub(super) struct Read {
@@ -177,10 +176,10 @@ impl<B> Spool<B> {
         self.used_bytes += byte_count;
         self.input_bytes += input_count;
         self.writing_block_count += buffers.len();
-        let write = Write { block_count: buffers.len(), deferred_lengths: Vec::new(), _reservation: reservation };
+        let write = Write { block_count: buffers.len(), deferred_lengths: Vec::new() };
         self.writes.insert(address, write);
         self.start_times.push_back(now);
-        self.actions.push(Action::WriteSpool { address, buffers });
+        self.actions.push(Action::WriteSpool { address, buffers, reservation });
     }
 
     pub fn finish_write(&mut self, address: SpoolAddress) {
