@@ -22,8 +22,8 @@ const MAX_MEMORY_SHARE_COUNT: usize = 3;
 /// The memory has this many blocks for each row that is being rebased, and for each such row of one pass.
 const BLOCKS_PER_REBASED_ROW: usize = 5;
 const BLOCKS_PER_REBASED_PASS_ROW: usize = 32;
-/// Memory counts as stranded after this many ticks without credit.
-const STRANDED_TICK_COUNT: u32 = 10;
+/// Memory is reclaimed after this many ticks without credit.
+const IDLE_TICK_COUNT: u32 = 10;
 
 #[derive(Default)]
 pub(super) struct Admission {
@@ -137,7 +137,7 @@ impl Admission {
                 return Some(false);
             }
         }
-        if !context.memory.check_room(if is_rebased { context.get_headroom() } else { ROW_BLOCK_COUNT }) {
+        if !context.memory.check_capacity(if is_rebased { context.get_headroom() } else { ROW_BLOCK_COUNT }) {
             return Some(false);
         }
         let segments = context.chain.get_segments(group_index).to_vec();
@@ -187,8 +187,9 @@ impl Admission {
             if !runs_ahead && !intake.is_row_due(context, slices, index, row) {
                 break;
             }
-            has_resources = context.memory.check_room((rows.len() + 1) * segment.sites.len() + context.get_headroom())
-                && !(runs_ahead && context.spool.is_write_queue_full());
+            has_resources =
+                context.memory.check_capacity((rows.len() + 1) * segment.sites.len() + context.get_headroom())
+                    && !(runs_ahead && context.spool.is_write_queue_full());
             if !has_resources {
                 break;
             }
@@ -214,9 +215,9 @@ impl Admission {
         has_resources
     }
 
-    /// A drop or a moved slice sends the horizon back. The sites beyond it are then disconnected, and their rows would
+    /// A drop or a moved slice makes lower sites the targets. The highest ones are then disconnected, and their rows would
     /// keep the memory that the earlier passes need before those sites can return.
-    pub fn reclaim_stranded_memory<B: Clone>(
+    pub fn reclaim_idle_memory<B: Clone>(
         &mut self,
         context: &mut Context<B>,
         sums: &mut Sums<B>,
@@ -224,19 +225,19 @@ impl Admission {
         snapshot: &Snapshot,
     ) {
         self.idle_tick_count = if context.sites.has_credit() { 1 } else { self.idle_tick_count + 1 };
-        if !self.idle_tick_count.is_multiple_of(STRANDED_TICK_COUNT) {
+        if !self.idle_tick_count.is_multiple_of(IDLE_TICK_COUNT) {
             return;
         }
         for pass in snapshot.passes.iter().filter(|pass| pass.unwritten_row_count > 0).skip(1) {
             for segment in &context.chain.segments[pass.segments.clone()] {
                 intake.evict_rows(segment.id, |_| context.memory.is_exhausted);
-                if !pass.is_in_horizon {
+                if !pass.are_sites_targeted {
                     sums.is_rewind_due |= !std::mem::take(&mut intake.get_segment(segment.id).rows).is_empty();
                     let states = context.sites.states.range_mut(segment.id.first_site..).take(segment.sites.len());
                     states.for_each(|(_, state)| state.requests.clear());
                 }
             }
-            for fold in sums.slices.values_mut().take_while(|_| !pass.is_in_horizon && pass.is_rebasing) {
+            for fold in sums.slices.values_mut().take_while(|_| !pass.are_sites_targeted && pass.is_rebasing) {
                 sums.is_rewind_due |= fold.discard_tasks(context, |task| task.id.group_index == pass.group_index);
             }
         }

@@ -307,7 +307,7 @@ impl<B: Clone> Intake<B> {
         let is_summarized = intake.retention.keeps_summaries
             && is_summary_useful(context, &segment, intake.retention, address)
             && !context.spool.is_write_queue_full()
-            && context.memory.check_room(SUMMARY_BLOCK_COUNT + super::sum_row::ROW_BLOCK_COUNT);
+            && context.memory.check_capacity(SUMMARY_BLOCK_COUNT + super::sum_row::ROW_BLOCK_COUNT);
         let summary = is_summarized.then(|| context.memory.reserve_blocks(SUMMARY_BLOCK_COUNT));
         Step::Add { segment, inputs: row.inputs.into_iter().flatten().collect(), summary }
     }
@@ -336,7 +336,7 @@ impl<B: Clone> Intake<B> {
     /// Summarizes or drops the complete evicted rows, as far as the memory allows. Returns whether it dropped any.
     pub fn flush_evicted_rows(&mut self, context: &mut Context<B>) -> bool {
         let mut has_dropped = false;
-        while !self.evicted_rows.is_empty() && context.memory.check_room(SUMMARY_BLOCK_COUNT) {
+        while !self.evicted_rows.is_empty() && context.memory.check_capacity(SUMMARY_BLOCK_COUNT) {
             let (id, address) = self.evicted_rows.pop_front().expect("the queue is not empty");
             let Some(intake) = self.segments.get_mut(&id) else { continue };
             let is_due = |row: &&mut InputRow<B>| row.is_evicted && row.is_complete();

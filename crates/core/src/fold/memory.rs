@@ -35,13 +35,13 @@ impl Memory {
         self.used_count.load(Ordering::Relaxed)
     }
 
-    pub fn check_room(&mut self, block_count: usize) -> bool {
+    pub fn check_capacity(&mut self, block_count: usize) -> bool {
         let has_room = self.get_used_count() + block_count <= self.capacity;
         self.is_exhausted |= !has_room;
         has_room
     }
 
-    /// `check_room` has admitted `block_count`.
+    /// `check_capacity` has admitted `block_count`.
     pub fn reserve_blocks(&self, block_count: usize) -> Reservation {
         let used_count = self.used_count.fetch_add(block_count, Ordering::Relaxed) + block_count;
         assert!(used_count <= self.capacity, "used_count={used_count} exceeds capacity={}", self.capacity);
@@ -49,6 +49,6 @@ impl Memory {
     }
 
     pub fn try_reserve_blocks(&mut self, block_count: usize) -> Option<Reservation> {
-        self.check_room(block_count).then(|| self.reserve_blocks(block_count))
+        self.check_capacity(block_count).then(|| self.reserve_blocks(block_count))
     }
 }

@@ -57,7 +57,7 @@ impl Segment {
 #[derive(Default)]
 pub(super) struct Chain {
     /// The last accepted pass's sum.
-    pub base: Option<SumName>,
+    pub accepted_checkpoint: Option<SumName>,
     pub passes: Vec<Pass>,
     pub segments: Vec<Segment>,
     /// Only the passes of groups below this index may compute their sums.
@@ -81,7 +81,7 @@ impl Chain {
         self.first_undecided_group = assignment.undecided_groups.first().map(|(index, _)| *index);
         self.passes = build_chain(shape, members, &[]);
         let accepted_count = self.passes.partition_point(|pass| pass.group_index < accepted_group_count);
-        self.base = self.passes.drain(..accepted_count).next_back().map(|pass| pass.name);
+        self.accepted_checkpoint = self.passes.drain(..accepted_count).next_back().map(|pass| pass.name);
         if shape.groups.len() >= MIN_MERGED_GROUP_COUNT {
             self.merge_passes(limits.memory_block_count.min(limits.upload_connection_limit) / MERGED_PASSES_PER_LIMIT);
         }
@@ -137,11 +137,11 @@ impl Chain {
         }
     }
 
-    /// Returns how many leading groups have sums that fit in `disk_bytes`, and the space that these and the base take.
+    /// Returns how many leading groups have sums that fit in `disk_bytes`, and the space that these and the accepted checkpoint take.
     /// The passes up to the first checkpoint always count, because only their acceptance frees any space.
     pub fn fit_sums(&self, sum_bytes: u64, disk_bytes: u64) -> (u32, u64) {
         // A checkpoint counts twice, for the replicas of other aggregators' slices.
-        let (mut total_bytes, mut is_required) = (2 * sum_bytes * u64::from(self.base.is_some()), true);
+        let (mut total_bytes, mut is_required) = (2 * sum_bytes * u64::from(self.accepted_checkpoint.is_some()), true);
         for pass in &self.passes {
             let pass_bytes = sum_bytes * (1 + u64::from(pass.group.is_checkpoint));
             if !is_required && total_bytes + pass_bytes > disk_bytes {
@@ -154,11 +154,11 @@ impl Chain {
     }
 
     pub fn get_live_names(&self) -> HashSet<SumName> {
-        self.group_indexes.keys().copied().chain(self.base).collect()
+        self.group_indexes.keys().copied().chain(self.accepted_checkpoint).collect()
     }
 
     pub fn is_live(&self, name: &SumName) -> bool {
-        self.group_indexes.contains_key(name) || self.base == Some(*name)
+        self.group_indexes.contains_key(name) || self.accepted_checkpoint == Some(*name)
     }
 
     pub fn find_pass_by_name(&self, name: &SumName) -> Option<&Pass> {

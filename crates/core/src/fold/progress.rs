@@ -12,7 +12,7 @@ use crate::ids::{SiteId, SliceIndex};
 use crate::lease::{Demand, LeaseTable};
 use crate::protocol::report::{PassProgress, RoundProgress, TimeBreakdown};
 
-/// A longer gap between ticks means that the aggregator itself was paused or starved, which no site answers for.
+/// A longer gap between ticks means that the aggregator itself was paused or starved, which is charged to no site.
 const MAX_COUNTED_TICK: Duration = TICK_INTERVAL.saturating_mul(4);
 /// Below this fraction of its capacity the ingress is not what the round waits for.
 const BUSY_FRACTION: f64 = 0.7;
@@ -132,7 +132,7 @@ fn list_demands<B: Clone>(
     let mut demands = Vec::new();
     for (pass, index) in snapshot.passes.iter().flat_map(|pass| pass.segments.clone().map(move |index| (pass, index))) {
         let (segment, first_index) = (context.chain.segments[index].clone(), demands.len());
-        let is_needed = pass.is_runnable && pass.is_in_horizon;
+        let is_needed = pass.is_runnable && pass.are_sites_targeted;
         for (&site, state) in
             context.sites.iterate_states(&segment).filter(|(_, state)| state.is_connected || is_needed)
         {

@@ -9,12 +9,12 @@ const HEADROOM: f64 = 1.5;
 const MIN_SHORTFALL: f64 = 0.12;
 const MAX_SHORTFALL: f64 = 0.5;
 const SHORTFALL_NOISE_FACTOR: f64 = 12.0;
-const NOISE_EPOCH_COUNT: f64 = 24.0;
+const NOISE_INTERVAL_COUNT: f64 = 24.0;
 /// A shortfall lowers the sender rate again only once the ingress rate has grown by this factor, or after the delay.
 const GROWTH_FACTOR: f64 = 1.25;
 const SHORTFALL_DELAY: Duration = Duration::from_secs(10);
-const MIN_EPOCH_SECONDS: f64 = 0.2;
-const MAX_EPOCH_SECONDS: f64 = 1.5;
+const MIN_INTERVAL_SECONDS: f64 = 0.2;
+const MAX_INTERVAL_SECONDS: f64 = 1.5;
 /// For each second at the sender limit.
 const CAPACITY_DECAY: f64 = 0.99;
 /// Until a round shows otherwise.
@@ -49,7 +49,7 @@ pub(super) struct SenderCounts {
 }
 
 #[derive(Default)]
-struct Epoch {
+struct Interval {
     started_at: Duration,
     byte_count: u64,
     tick_count: f64,
@@ -60,16 +60,16 @@ struct Epoch {
 #[derive(Default)]
 pub(super) struct RateMeter {
     pub rates: Rates,
-    /// The ingress rate of the last epoch, and the highest sustained one of this round.
+    /// The ingress rate of the last interval, and the highest sustained one of this round.
     pub rate: f64,
     pub peak_rate: f64,
-    /// The mean fall of the rate from one epoch to the next, as a fraction. A rate that senders set is steady.
+    /// The mean fall of the rate from one interval to the next, as a fraction. A rate that senders set is steady.
     noise: f64,
-    /// The last epoch's rate for each granted site.
+    /// The last interval's rate for each granted site.
     granted_rate: f64,
     /// The time and the ingress rate of the last shortfall that lowered the sender rate.
     shortfall: Option<(Duration, f64)>,
-    epoch: Epoch,
+    interval: Interval,
 }
 
 impl RateMeter {
@@ -77,7 +77,7 @@ impl RateMeter {
         Self {
             rates,
             noise: MAX_SHORTFALL / SHORTFALL_NOISE_FACTOR,
-            epoch: Epoch { started_at: now, ..Epoch::default() },
+            interval: Interval { started_at: now, ..Interval::default() },
             ..Self::default()
         }
     }
@@ -90,27 +90,27 @@ impl RateMeter {
 
     /// `byte_count` arrived since the last tick. `latency_seconds` is the time from a request to its block.
     pub fn handle_tick(&mut self, now: Duration, byte_count: u64, senders: SenderCounts, latency_seconds: f64) {
-        let epoch = &mut self.epoch;
-        epoch.byte_count += byte_count;
-        epoch.tick_count += 1.0;
-        epoch.senders.granted += senders.granted.max(senders.credited);
-        epoch.senders.credited += senders.credited;
-        epoch.senders.is_disk_bound |= senders.is_disk_bound;
-        let seconds = (now - epoch.started_at).as_secs_f64();
-        if seconds >= (2.0 * latency_seconds).clamp(MIN_EPOCH_SECONDS, MAX_EPOCH_SECONDS) {
-            let Epoch { byte_count, tick_count, senders, .. } =
-                std::mem::replace(epoch, Epoch { started_at: now, ..Epoch::default() });
+        let interval = &mut self.interval;
+        interval.byte_count += byte_count;
+        interval.tick_count += 1.0;
+        interval.senders.granted += senders.granted.max(senders.credited);
+        interval.senders.credited += senders.credited;
+        interval.senders.is_disk_bound |= senders.is_disk_bound;
+        let seconds = (now - interval.started_at).as_secs_f64();
+        if seconds >= (2.0 * latency_seconds).clamp(MIN_INTERVAL_SECONDS, MAX_INTERVAL_SECONDS) {
+            let Interval { byte_count, tick_count, senders, .. } =
+                std::mem::replace(interval, Interval { started_at: now, ..Interval::default() });
             let senders = SenderCounts {
                 granted: senders.granted / tick_count,
                 credited: senders.credited / tick_count,
                 ..senders
             };
-            self.handle_epoch(now, seconds, byte_count as f64 / seconds, senders);
+            self.handle_interval(now, seconds, byte_count as f64 / seconds, senders);
         }
     }
 
-    /// A full ingress and noise only lower a sample, so both estimates are maxima. The lower of two epochs ignores a burst.
-    fn handle_epoch(&mut self, now: Duration, seconds: f64, rate: f64, senders: SenderCounts) {
+    /// A full ingress and noise only lower a sample, so both estimates are maxima. The lower of two intervals ignores a burst.
+    fn handle_interval(&mut self, now: Duration, seconds: f64, rate: f64, senders: SenderCounts) {
         let is_at_limit =
             HEADROOM * senders.granted >= self.get_sender_limit() && senders.credited >= 1.0 && !senders.is_disk_bound;
         let decay = if is_at_limit { CAPACITY_DECAY.powf(seconds) } else { 1.0 };
@@ -125,7 +125,7 @@ impl RateMeter {
         }
 
         if is_at_limit && previous_rate > 0.0 {
-            self.noise += ((1.0 - rate / previous_rate).max(0.0) - self.noise) / NOISE_EPOCH_COUNT;
+            self.noise += ((1.0 - rate / previous_rate).max(0.0) - self.noise) / NOISE_INTERVAL_COUNT;
         }
         let shortfall = (SHORTFALL_NOISE_FACTOR * self.noise).clamp(MIN_SHORTFALL, MAX_SHORTFALL);
         let recent_rate = rate.max(previous_rate);

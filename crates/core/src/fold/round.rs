@@ -157,7 +157,7 @@ impl<B: Clone> RoundFold<B> {
 
     /// Returns the lowest site whose bytes are still needed.
     pub fn find_first_needed_site(&self) -> Option<SiteId> {
-        self.snapshot.horizon.as_ref().map(|horizon| *horizon.start())
+        self.snapshot.target_sites.as_ref().map(|target_sites| *target_sites.start())
     }
 
     pub fn build_progress(&self) -> RoundProgress {
@@ -215,10 +215,10 @@ impl<B: Clone> RoundFold<B> {
         self.update_schedule();
         let Self { context, sums, intake, snapshot, .. } = self;
         self.progress.handle_tick(context, &sums.slices, intake, snapshot, &self.scheduler.meter, ingress_bytes);
-        context.sites.close_surplus_connections(context.limits.upload_connection_limit, snapshot.horizon.as_ref());
+        context.sites.close_surplus_connections(context.limits.upload_connection_limit, snapshot.target_sites.as_ref());
         sums.flush_writes(context);
         self.admission.prefetcher.request_blocks(context, &sums.slices, intake, None);
-        self.admission.reclaim_stranded_memory(context, sums, intake, snapshot);
+        self.admission.reclaim_idle_memory(context, sums, intake, snapshot);
     }
 
     pub fn handle_assignment(&mut self, assignment: &RoundAssignment) {
@@ -246,8 +246,12 @@ impl<B: Clone> RoundFold<B> {
             self.sums.is_rewind_due = true;
         }
         for (&slice, expected) in assignment.slices.iter().zip(&assignment.base_digests) {
-            if let Some(key) =
-                self.context.chain.base.map(|name| SumKey { name, slice }).filter(|_| self.sums.is_rewind_due)
+            if let Some(key) = self
+                .context
+                .chain
+                .accepted_checkpoint
+                .map(|name| SumKey { name, slice })
+                .filter(|_| self.sums.is_rewind_due)
                 && self.context.sealed.get(&key).is_some_and(|digest| digest != expected)
             {
                 self.context.sealed.remove(&key);

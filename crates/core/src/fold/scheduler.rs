@@ -37,9 +37,9 @@ const LAST_RESORT_DELAY: Duration = Duration::from_millis(1250);
 pub(super) struct Snapshot {
     pub passes: Vec<PassStatus>,
     pub segments: Vec<SegmentStatus>,
-    /// The rows of the owned slices, and of those among them whose base has not arrived.
+    /// The rows of the owned slices, and of those among them whose accepted checkpoint has not arrived.
     pub row_count: usize,
-    pub baseless_row_count: usize,
+    pub missing_checkpoint_row_count: usize,
     /// The input bytes that no row has taken yet.
     pub remaining_bytes: u64,
     /// This round's drops over the updates received in it.
@@ -52,7 +52,7 @@ pub(super) struct Snapshot {
     /// The spool has space for inputs, and its disk keeps up.
     pub can_spool: bool,
     /// The sites that the leader tells to connect, from the first needed one on.
-    pub horizon: Option<RangeInclusive<SiteId>>,
+    pub target_sites: Option<RangeInclusive<SiteId>>,
 }
 
 pub(super) struct PassStatus {
@@ -65,7 +65,7 @@ pub(super) struct PassStatus {
     pub is_barrier: bool,
     pub is_rebasing: bool,
     /// All its sites are among those that should be connected.
-    pub is_in_horizon: bool,
+    pub are_sites_targeted: bool,
 }
 
 pub(super) struct SegmentStatus {
@@ -184,7 +184,8 @@ impl CreditScheduler {
         let masked_sum: f64 = snapshot.segments.iter().map(|segment| segment.masked_fraction).sum();
         let is_rebase_cheap = masked_sum < CHEAP_ROUND_FRACTION * snapshot.segments.len() as f64;
         let mut passes: Vec<_> = snapshot.passes.iter().zip(&assessments).collect();
-        let may_rebase = |(status, pass): &&(&PassStatus, &Assessment)| status.is_in_horizon && !pass.is_provisional;
+        let may_rebase =
+            |(status, pass): &&(&PassStatus, &Assessment)| status.are_sites_targeted && !pass.is_provisional;
         let mut grants =
             Grants { rebasing_pass_count: passes.iter().take_while(may_rebase).count(), ..Grants::default() };
         let mut modes = Vec::new();
@@ -242,7 +243,7 @@ impl CreditScheduler {
         let urgent_row_count =
             URGENT_TIME_FRACTION * count_missing_blocks(&snapshot.segments) / self.meter.get_sender_limit();
         // The rows that the previous pass cannot supply for now.
-        let mut withheld_row_count = snapshot.baseless_row_count;
+        let mut withheld_row_count = snapshot.missing_checkpoint_row_count;
         let (mut preceding_update_count, mut follows_barrier) = (0.0, false);
         let previous_times = std::mem::take(&mut self.blocked_since);
         let assess_pass = |pass: &PassStatus| {
@@ -259,7 +260,7 @@ impl CreditScheduler {
                     || segments.iter().any(is_obstacle));
             let blocked_since = is_blocked.then(|| previous_times.get(&pass.group_index).copied().unwrap_or(now));
             self.blocked_since
-                .extend(blocked_since.filter(|_| pass.is_in_horizon).map(|time| (pass.group_index, time)));
+                .extend(blocked_since.filter(|_| pass.are_sites_targeted).map(|time| (pass.group_index, time)));
             follows_barrier |= pass.is_barrier && pass.unstarted_row_count > 0;
             withheld_row_count =
                 if follows_barrier { snapshot.row_count } else { usize::from(is_blocked) * pass.unstarted_row_count };

@@ -150,10 +150,14 @@ impl Sites {
     }
 
     /// Keeps sites that are not needed from holding the connections of those that are.
-    pub fn close_surplus_connections(&mut self, connection_limit: usize, horizon: Option<&RangeInclusive<SiteId>>) {
+    pub fn close_surplus_connections(
+        &mut self,
+        connection_limit: usize,
+        target_sites: Option<&RangeInclusive<SiteId>>,
+    ) {
         let connected = || self.states.iter().filter(|(_, state)| state.is_connected).map(|(site, _)| *site);
         if self.states.len() > connection_limit && connected().count() > connection_limit {
-            let is_surplus = |site: &SiteId| horizon.is_none_or(|horizon| !horizon.contains(site));
+            let is_surplus = |site: &SiteId| target_sites.is_none_or(|target_sites| !target_sites.contains(site));
             for site in connected().filter(is_surplus).collect::<Vec<_>>() {
                 self.close_connection(site, "the site's bytes are not needed now");
             }

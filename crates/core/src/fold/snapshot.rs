@@ -37,7 +37,7 @@ pub(super) fn take_snapshot<B: Clone>(
         snapshot.row_count += block_count;
         let first_pass = &chain.passes[0];
         if fold.is_needed(chain, first_pass.group_index) && !fold.is_upstream_sealed(context, first_pass) {
-            snapshot.baseless_row_count += block_count;
+            snapshot.missing_checkpoint_row_count += block_count;
         }
         for span in [0..first_span_count, first_span_count..chain.passes.len()] {
             let sealed_count =
@@ -64,7 +64,7 @@ pub(super) fn take_snapshot<B: Clone>(
             is_runnable: pass.group_index < chain.runnable_group_count,
             is_barrier: pass.group.is_barrier,
             is_rebasing: admission.is_rebasing(pass.group_index),
-            is_in_horizon: true,
+            are_sites_targeted: true,
         });
     }
     for segment in &chain.segments {
@@ -89,13 +89,13 @@ pub(super) fn take_snapshot<B: Clone>(
     snapshot.can_spool = context.spool.has_input_space() && snapshot.is_disk_keeping_up;
 
     let mut needed = chain.passes.iter().zip(&snapshot.passes).filter(|(_, status)| status.unwritten_row_count > 0);
-    snapshot.horizon = needed.find_map(|(pass, _)| Some(pass.sites.first()?.0)).map(|first_site| {
+    snapshot.target_sites = needed.find_map(|(pass, _)| Some(pass.sites.first()?.0)).map(|first_site| {
         let last = context.sites.states.range(first_site..).nth(context.limits.upload_connection_limit - 1);
         first_site..=last.map_or(SiteId(u64::MAX), |(site, _)| *site)
     });
-    let last_site = snapshot.horizon.as_ref().map_or(SiteId(u64::MAX), |horizon| *horizon.end());
+    let last_site = snapshot.target_sites.as_ref().map_or(SiteId(u64::MAX), |target_sites| *target_sites.end());
     for (pass, status) in chain.passes.iter().zip(&mut snapshot.passes) {
-        status.is_in_horizon = pass.sites.last().is_none_or(|(site, _)| *site <= last_site);
+        status.are_sites_targeted = pass.sites.last().is_none_or(|(site, _)| *site <= last_site);
     }
     snapshot
 }

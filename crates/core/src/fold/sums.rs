@@ -221,7 +221,7 @@ impl<B: Clone> Sums<B> {
             return;
         }
         context.sealed.insert(key, digest);
-        if context.chain.base == Some(key.name) {
+        if context.chain.accepted_checkpoint == Some(key.name) {
             context.ready_tasks.extend(context.chain.passes.first().map(|pass| (pass.group_index, key.slice)));
         } else if self.slices.contains_key(&key.slice) {
             self.reconcile_tasks(context);
@@ -252,7 +252,7 @@ impl<B: Clone> Sums<B> {
         }
     }
 
-    /// The sealed upstream is computed again or, if it is the base, copied again. A checkpoint is verified first,
+    /// The sealed upstream is computed again or, if it is the accepted checkpoint, copied again. A checkpoint is verified first,
     /// because only the read may have failed and the log may count on this copy.
     fn reject_upstream(&mut self, context: &mut Context<B>, id: TaskId) {
         let name = context.chain.find_pass(id.group_index).and_then(|pass| pass.upstream).expect("it read an upstream");
