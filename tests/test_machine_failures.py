@@ -341,25 +341,25 @@ def test_each_coordinator_in_turn_recovers_from_a_damaged_disk(create_cluster, w
 
 
 @pytest.mark.parametrize("damage", ["empty", "old"])
-def test_forgetful_majority_does_not_undo_a_commit(create_cluster, workload, damage):
-    """Only `witness` remembers round 1. The other two are a majority, and must wait for it."""
+def test_majority_without_the_entry_does_not_undo_a_commit(create_cluster, workload, damage):
+    """Only `intact` stores round 1. The other two are a majority, and must wait for it."""
     cluster = create_cluster()
-    witness, forgetful, lagging = cluster.list_nodes("coordinator")
-    snapshot_directory = save_disk(cluster, forgetful)
+    intact, damaged, lagging = cluster.list_nodes("coordinator")
+    snapshot_directory = save_disk(cluster, damaged)
     cluster.signal_node(lagging, signal.SIGSTOP)
     round_number = workload.run_round(cluster)
-    cluster.kill_nodes(witness, forgetful, lagging)
+    cluster.kill_nodes(intact, damaged, lagging)
     if damage == "empty":
-        cluster.wipe_disk(forgetful)
+        cluster.wipe_disk(damaged)
     else:
-        restore_disk(cluster, forgetful, snapshot_directory)
-    starts = cluster.spawn_nodes([forgetful, lagging])
+        restore_disk(cluster, damaged, snapshot_directory)
+    starts = cluster.spawn_nodes([damaged, lagging])
 
     time.sleep(10)
     status = cluster.get_status()
     assert not status.get("leader"), status
     assert "--trust-disk" in json.dumps(status), status
-    cluster.start_nodes(witness)
+    cluster.start_nodes(intact)
     for start in starts:
         start.wait_for_exit()
     workload.check_output(cluster.fetch_round(round_number))

@@ -1,4 +1,4 @@
-//! Verifies stored sums against their digests: at start-up, on a reader's complaint, and in the background.
+//! Verifies stored sums against their digests: at start-up, at a reader's request, and in the background.
 //!
 //! A sum that fails leaves the index. The next report lacks it, and the leader orders a new copy. Its file is deleted
 //! only if it is proven wrong: one that cannot be read may be the last copy, and the next start tries it again.

@@ -13,7 +13,7 @@ use crate::protocol::report::{LeaseReport, MIN_REPORTED_WAIT_MS, SiteWait};
 /// A working connection delivers a block or a pong within this time.
 const REPLY_TIMEOUT: Duration = Duration::from_millis(2 * PING_INTERVAL_MS);
 /// A site's rate covers about this much of the time for which it was awaited.
-const RATE_WINDOW_SECONDS: f64 = 2.0;
+const RATE_TIME_CONSTANT_SECONDS: f64 = 2.0;
 /// Waits are sampled at ticks, so a shorter one cannot be measured.
 const MIN_RATE_SECONDS: f64 = 0.05;
 /// A rate is slow below this fraction of the one that it is compared with.
@@ -33,7 +33,7 @@ pub struct Demand {
 
 #[derive(Default)]
 struct Lease {
-    heard_at: Option<Duration>,
+    responded_at: Option<Duration>,
     silence: Duration,
     /// The overdue time since the last block, and the part of it that counts against the site.
     wait: Duration,
@@ -68,13 +68,13 @@ pub struct LeaseTable {
     /// In ascending order.
     overdue_sites: Vec<SiteId>,
     expected_count: u32,
-    heard_count: u32,
+    responsive_count: u32,
 }
 
 impl LeaseTable {
     /// Records a pong.
     pub fn record_reply(&mut self, site: SiteId) {
-        self.leases.entry(site).or_default().heard_at = Some(self.now);
+        self.leases.entry(site).or_default().responded_at = Some(self.now);
     }
 
     /// Returns for how long `site` has been overdue without sending a block.
@@ -93,13 +93,14 @@ impl LeaseTable {
             lease.delivered_bytes += byte_count;
         }
         if !wait.is_zero() {
-            let decay = (-wait.as_secs_f64() / RATE_WINDOW_SECONDS).exp();
+            let decay = (-wait.as_secs_f64() / RATE_TIME_CONSTANT_SECONDS).exp();
             lease.recent_bytes *= decay;
             lease.recent_seconds = lease.recent_seconds * decay + wait.as_secs_f64();
         }
         lease.recent_bytes += byte_count as f64;
-        lease.peak_rate = lease.peak_rate.max(lease.recent_bytes / lease.recent_seconds.max(RATE_WINDOW_SECONDS));
-        (lease.heard_at, lease.silence) = (Some(self.now), Duration::ZERO);
+        lease.peak_rate =
+            lease.peak_rate.max(lease.recent_bytes / lease.recent_seconds.max(RATE_TIME_CONSTANT_SECONDS));
+        (lease.responded_at, lease.silence) = (Some(self.now), Duration::ZERO);
     }
 
     /// `elapsed` leaves out the aggregator's own pauses. `ingress_bytes` arrived in it, unfinished blocks included.
@@ -109,29 +110,29 @@ impl LeaseTable {
         let now = self.now;
         let is_recent = |time: Option<Duration>| time.is_some_and(|time| now - time <= REPLY_TIMEOUT);
         self.received_at = if ingress_bytes > 0 { Some(now) } else { self.received_at };
-        (self.expected_count, self.heard_count) = (demands.len() as u32, 0);
-        let (mut idle_count, mut heard_idle_count) = (0, 0);
+        (self.expected_count, self.responsive_count) = (demands.len() as u32, 0);
+        let (mut idle_count, mut responsive_idle_count) = (0, 0);
         for demand in demands {
             let lease = self.leases.entry(demand.site).or_default();
-            self.heard_count += u32::from(is_recent(lease.heard_at));
+            self.responsive_count += u32::from(is_recent(lease.responded_at));
             if demand.is_connected && !demand.is_overdue {
                 lease.silence = Duration::ZERO;
                 idle_count += 1;
-                heard_idle_count += u32::from(is_recent(lease.heard_at));
+                responsive_idle_count += u32::from(is_recent(lease.responded_at));
             }
         }
         // Bytes arrive, yet most connections complete nothing: they queue at this aggregator's ingress.
         let connected_count = demands.iter().filter(|demand| demand.is_connected).count() as u32;
-        let is_congested = is_recent(self.received_at) && 2 * self.heard_count + 1 < connected_count;
+        let is_congested = is_recent(self.received_at) && 2 * self.responsive_count + 1 < connected_count;
 
         let overdue = || demands.iter().filter(|demand| demand.is_overdue);
         self.overdue_sites = overdue().map(|demand| demand.site).collect();
-        let is_charged = 2 * heard_idle_count >= idle_count && self.check_only_slow_sites_overdue();
+        let is_charged = 2 * responsive_idle_count >= idle_count && self.check_only_slow_sites_overdue();
         for demand in overdue() {
             let lease = self.leases.get_mut(&demand.site).expect("each demand has a lease");
             lease.wait += elapsed;
             // A first connection can be late because of the leader. Only the timeout judges that.
-            lease.charged_wait += if is_charged && lease.heard_at.is_some() { elapsed } else { Duration::ZERO };
+            lease.charged_wait += if is_charged && lease.responded_at.is_some() { elapsed } else { Duration::ZERO };
             lease.silence += if is_congested && demand.is_connected { Duration::ZERO } else { elapsed };
         }
     }
@@ -170,7 +171,7 @@ impl LeaseTable {
             (silent_ms.max(lag_ms + stall_ms) >= MIN_REPORTED_WAIT_MS).then_some(wait)
         };
         let waits = self.overdue_sites.iter().filter_map(build_wait).collect();
-        LeaseReport { expected_count: self.expected_count, heard_count: self.heard_count, waits }
+        LeaseReport { expected_count: self.expected_count, heard_count: self.responsive_count, waits }
     }
 }
 

@@ -36,7 +36,7 @@ pub(crate) struct Submission {
 struct Target {
     connection: Option<Connection>,
     dialed_at: u64,
-    heard_at: u64,
+    responded_at: u64,
 }
 
 #[derive(Default)]
@@ -89,7 +89,7 @@ impl Simulation {
 
     fn poll_site(&mut self, index: usize, submission: Rc<Submission>, known_serial: u64) {
         let Site { targets, bytes_sent, .. } = &self.sites[index];
-        let silent = targets.iter().filter(|(_, target)| self.events.now - target.heard_at >= TARGET_TIMEOUT);
+        let silent = targets.iter().filter(|(_, target)| self.events.now - target.responded_at >= TARGET_TIMEOUT);
         let unreachable: Vec<_> = silent.map(|(&aggregator, _)| get_aggregator_name(aggregator)).collect();
         let reachable_count = (targets.len() - unreachable.len()) as u32;
         let report = SiteReport { bytes_sent: *bytes_sent, unreachable, reachable_count, min_upload_ms: 0 };
@@ -111,7 +111,7 @@ impl Simulation {
         let (targets, now) = (&mut self.sites[index].targets, self.events.now);
         let removed: Vec<_> = targets.extract_if(.., |aggregator, _| !listed.contains(aggregator)).collect();
         for aggregator in listed {
-            targets.entry(aggregator).or_insert(Target { connection: None, dialed_at: now, heard_at: now });
+            targets.entry(aggregator).or_insert(Target { connection: None, dialed_at: now, responded_at: now });
         }
         for connection in removed.into_iter().filter_map(|(_, target)| target.connection) {
             self.send_to_aggregator(connection, Message::Disconnect);
@@ -141,7 +141,7 @@ impl Simulation {
         let Site { submission: Some(submission), targets, .. } = &mut self.sites[site] else { return };
         let (now, mut connections) = (self.events.now, Vec::new());
         for (&aggregator, target) in targets {
-            if target.connection.is_none() || now - target.heard_at.max(target.dialed_at) >= TARGET_TIMEOUT {
+            if target.connection.is_none() || now - target.responded_at.max(target.dialed_at) >= TARGET_TIMEOUT {
                 let connection = Connection { id: self.events.create_id(), round: submission.round, site, aggregator };
                 (target.connection, target.dialed_at) = (Some(connection), now);
                 connections.push(connection);
@@ -167,7 +167,7 @@ impl Simulation {
             return;
         };
         if self.aggregators[connection.aggregator].is_running {
-            target.heard_at = self.events.now;
+            target.responded_at = self.events.now;
         }
         match command {
             None | Some(UploadCommand::Close(_)) => target.connection = None,

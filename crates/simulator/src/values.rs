@@ -1,7 +1,7 @@
 //! Synthetic values that need no storage: any range of any site's update is generated on demand, from cache.
 //!
-//! A value combines up to three terms. Each term is a sequence of windows into a table of random values, and a window's
-//! offset in the table is a hash of the term's seed and the window's index.
+//! A value combines up to three terms. Each term is a sequence of chunks into a table of random values, and a chunk's
+//! offset in the table is a hash of the term's seed and the chunk's index.
 
 use std::sync::LazyLock;
 
@@ -12,8 +12,8 @@ use rand_pcg::Pcg64Mcg;
 use serde::{Deserialize, Serialize};
 use shardfold_core::ids::SiteId;
 
-const WINDOW_LANE_COUNT: usize = 4096;
-/// The number of window offsets. A table stays in a core's L2 cache.
+const CHUNK_LANE_COUNT: usize = 4096;
+/// The number of chunk offsets. A table stays in a core's L2 cache.
 const OFFSET_COUNT: usize = 65_536;
 /// The largest binary exponent of `WideNoise`, and the negative of the smallest.
 const MAX_EXPONENT: i32 = 10;
@@ -42,7 +42,7 @@ static WIDE_TABLE: LazyLock<Vec<f32>> = LazyLock::new(|| {
 
 fn build_table(draw_value: fn(&mut Pcg64Mcg) -> f32) -> Vec<f32> {
     let mut random = Pcg64Mcg::seed_from_u64(0);
-    (0..OFFSET_COUNT + WINDOW_LANE_COUNT).map(|_| draw_value(&mut random)).collect()
+    (0..OFFSET_COUNT + CHUNK_LANE_COUNT).map(|_| draw_value(&mut random)).collect()
 }
 
 /// Combines two seeds with the SplitMix64 finalizer.
@@ -77,18 +77,18 @@ pub struct ValueGenerator {
 impl ValueGenerator {
     pub fn fill_values(&self, mut first_lane: u64, mut values: &mut [f32]) {
         while !values.is_empty() {
-            let lane_count = values.len().min(WINDOW_LANE_COUNT - first_lane as usize % WINDOW_LANE_COUNT);
-            let (window, rest) = values.split_at_mut(lane_count);
-            self.fill_window(first_lane, window);
+            let lane_count = values.len().min(CHUNK_LANE_COUNT - first_lane as usize % CHUNK_LANE_COUNT);
+            let (chunk, rest) = values.split_at_mut(lane_count);
+            self.fill_chunk(first_lane, chunk);
             (first_lane, values) = (first_lane + lane_count as u64, rest);
         }
     }
 
-    fn fill_window(&self, first_lane: u64, values: &mut [f32]) {
-        let (window_index, lane_count) = (first_lane / WINDOW_LANE_COUNT as u64, values.len());
+    fn fill_chunk(&self, first_lane: u64, values: &mut [f32]) {
+        let (chunk_index, lane_count) = (first_lane / CHUNK_LANE_COUNT as u64, values.len());
         let get_term = |table: &'static [f32], seed| {
-            let offset = mix_seeds(seed, window_index) as usize % OFFSET_COUNT;
-            &table[offset + first_lane as usize % WINDOW_LANE_COUNT..][..lane_count]
+            let offset = mix_seeds(seed, chunk_index) as usize % OFFSET_COUNT;
+            &table[offset + first_lane as usize % CHUNK_LANE_COUNT..][..lane_count]
         };
         let site_seed = mix_seeds(self.data_seed, self.site.0);
         let (deviation, correlation, second_seed) = match self.distribution {

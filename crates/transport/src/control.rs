@@ -22,7 +22,7 @@ use crate::{ExpectedPeer, FrameReader, FrameWriter, TlsContext};
 /// The largest response. The layout of a model with a million tensors fits.
 pub const MAX_CONTROL_MESSAGE_BYTES: usize = 256 << 20;
 /// The longest silence in a first attempt. It doubles with each timeout at one address during one call.
-const BASE_SILENCE_TIMEOUT: Duration = Duration::from_millis(LONG_POLL_MS + 1000);
+const INITIAL_SILENCE_TIMEOUT: Duration = Duration::from_millis(LONG_POLL_MS + 1000);
 const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
 /// An attempt may also take twice as long as the slowest recent response or timeout at its address, up to this.
 /// Otherwise the clients of a busy leader would time out and reconnect, and their handshakes would keep it busy.
@@ -155,7 +155,7 @@ impl ControlClient {
                 (index, address.clone(), MAX_ADAPTIVE_TIMEOUT.min(2 * *peak_response_time), state.idle_channels.pop())
             };
             let failure = failures.entry(index).or_default();
-            let timeout = BASE_SILENCE_TIMEOUT * (1 << failure.timeout_count.min(MAX_TIMEOUT_DOUBLINGS));
+            let timeout = INITIAL_SILENCE_TIMEOUT * (1 << failure.timeout_count.min(MAX_TIMEOUT_DOUBLINGS));
             let timeout = timeout.max(adaptive_timeout);
             let mut leader_index = None;
             failure.refusal = None;
@@ -236,7 +236,7 @@ impl ControlClient {
 
     /// Sends `request` once to the coordinator at `address`, and returns its response unchanged.
     pub async fn call_address(&self, address: &str, request: &Request) -> io::Result<Response> {
-        Ok(self.attempt_call(address, None, &|| Cow::Borrowed(request), BASE_SILENCE_TIMEOUT).await?.0)
+        Ok(self.attempt_call(address, None, &|| Cow::Borrowed(request), INITIAL_SILENCE_TIMEOUT).await?.0)
     }
 
     /// Like `call_address`, and sends nothing unless the peer proves that it is `node`.

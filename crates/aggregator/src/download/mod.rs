@@ -37,7 +37,7 @@ pub struct Downloads {
     cache: SliceCache,
     block_pool: BufferPool,
     read_permits: Arc<Semaphore>,
-    /// Scrubs take turns: they leave the disk to the fold, and many complaints about one copy cost one read.
+    /// Scrubs run serially: they leave the disk to the fold, and many requests for one copy cost one read.
     scrub_permits: Semaphore,
 }
 

@@ -1,7 +1,7 @@
 //! Decides which reader's connection sends the next block.
 //!
 //! A connection asks only while its socket has room, so a slow or hung reader holds back nobody. The lowest priority
-//! value is served first, within the egress pace and within one pool of memory. A socket is charged for what the
+//! value is served first, within the pacing rate and within one pool of memory. A socket is charged for what the
 //! kernel says it holds, so the kernel alone sizes each window.
 
 use std::collections::{BTreeMap, HashMap};
@@ -10,15 +10,15 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardfold_core::download::order::Priority;
-use shardfold_core::download::pacer::{Pacer, Window};
+use shardfold_core::download::pacer::{Pacer, RateSample};
 use shardfold_core::identity::Identity;
 use shardfold_transport::RateLimiter;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-const MIN_WINDOW_DURATION: Duration = Duration::from_millis(250);
-const MAX_WINDOW_DURATION: Duration = Duration::from_secs(2);
+const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
 /// A connection that gets its turn needs about this many round trips to show in the rate.
 const WINDOW_ROUND_TRIP_COUNT: u32 = 4;
 
@@ -43,8 +43,8 @@ struct State {
     used_bytes: u64,
     granted_bytes: u64,
     pacer: Pacer,
-    pace: Option<RateLimiter>,
-    /// The longest among the connections that sent in this window.
+    pacing_limiter: Option<RateLimiter>,
+    /// The longest among the connections that sent in this interval.
     round_trip: Duration,
 }
 
@@ -87,7 +87,7 @@ impl SendQueue {
         let queue = Arc::new(Self { connection_limit, memory_limit, egress, state, dispatch_signal });
         tokio::spawn(queue.clone().dispatch_grants());
         if queue.get_max_egress().is_none() {
-            tokio::spawn(queue.clone().adjust_pace());
+            tokio::spawn(queue.clone().adjust_pacing_rate());
         }
         queue
     }
@@ -142,11 +142,11 @@ impl SendQueue {
         state.record_grant(byte_count);
         // A connection that is closing releases the grant with its slot.
         let _ = sender.send(());
-        Some((byte_count, state.pace.as_ref().unwrap_or(&self.egress).clone()))
+        Some((byte_count, state.pacing_limiter.as_ref().unwrap_or(&self.egress).clone()))
     }
 
-    async fn adjust_pace(self: Arc<Self>) {
-        let (mut started_at, mut duration) = (Instant::now(), MIN_WINDOW_DURATION);
+    async fn adjust_pacing_rate(self: Arc<Self>) {
+        let (mut started_at, mut duration) = (Instant::now(), MIN_SAMPLE_INTERVAL);
         let (mut granted_bytes, mut used_bytes, mut waiting_fraction) = (0, 0, 0.0);
         loop {
             sleep(duration).await;
@@ -155,19 +155,19 @@ impl SendQueue {
             let queued_bytes = state.used_bytes.saturating_sub(used_bytes);
             let byte_count = (state.granted_bytes - granted_bytes).saturating_sub(queued_bytes);
             let rate = byte_count as f64 / started_at.elapsed().as_secs_f64();
-            let window = Window { rate, reader_count: state.connection_counts.len(), waiting_fraction };
-            state.pacer.handle_window(window);
-            let pace = state.pacer.get_pace().map(|rate| rate as u64);
-            if pace != state.pace.as_ref().and_then(RateLimiter::get_rate) {
-                state.pace = pace.map(|_| RateLimiter::new(pace));
+            let sample = RateSample { rate, reader_count: state.connection_counts.len(), waiting_fraction };
+            state.pacer.handle_sample(sample);
+            let pacing_rate = state.pacer.get_pacing_rate().map(|rate| rate as u64);
+            if pacing_rate != state.pacing_limiter.as_ref().and_then(RateLimiter::get_rate) {
+                state.pacing_limiter = pacing_rate.map(|_| RateLimiter::new(pacing_rate));
             }
             if byte_count > 0 {
-                tracing::debug!(?window, ?pace, state.used_bytes, "measured the downloads");
+                tracing::debug!(?sample, ?pacing_rate, state.used_bytes, "measured the downloads");
             }
             (started_at, granted_bytes, used_bytes) = (Instant::now(), state.granted_bytes, state.used_bytes);
             waiting_fraction = state.waiters.len() as f64 / state.connections.len().max(1) as f64;
             duration = (std::mem::take(&mut state.round_trip) * WINDOW_ROUND_TRIP_COUNT)
-                .clamp(MIN_WINDOW_DURATION, MAX_WINDOW_DURATION);
+                .clamp(MIN_SAMPLE_INTERVAL, MAX_SAMPLE_INTERVAL);
         }
     }
 
@@ -195,7 +195,7 @@ impl Slot<'_> {
             let (mut slot, mut state) = (self.state.lock(), self.queue.state.lock());
             slot.block_bytes = byte_count;
             state.round_trip = state.round_trip.max(self.round_trip);
-            let is_paced = state.pace.is_some() || self.queue.get_max_egress().is_some();
+            let is_paced = state.pacing_limiter.is_some() || self.queue.get_max_egress().is_some();
             if !is_paced && state.waiters.is_empty() && state.used_bytes < self.queue.memory_limit {
                 return state.record_grant(byte_count);
             }

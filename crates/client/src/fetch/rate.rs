@@ -7,7 +7,7 @@ use tokio::time::Instant;
 /// A shorter interval would mostly measure socket buffers.
 const PEAK_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The recently received bytes, each weighted by `exp(-age / horizon)`. In a steady state that is `rate * horizon`.
+/// The recently received bytes, each weighted by `exp(-age / time_constant)`. In a steady state that is `rate * time_constant`.
 pub(super) struct RecentBytes {
     byte_count: f64,
     updated_at: Instant,
@@ -19,9 +19,9 @@ impl RecentBytes {
     }
 
     /// Returns the new weighted sum.
-    pub fn add_bytes(&mut self, byte_count: u64, horizon: Duration) -> f64 {
+    pub fn add_bytes(&mut self, byte_count: u64, time_constant: Duration) -> f64 {
         let elapsed = std::mem::replace(&mut self.updated_at, Instant::now()).elapsed();
-        self.byte_count = self.byte_count * (-elapsed.div_duration_f64(horizon)).exp() + byte_count as f64;
+        self.byte_count = self.byte_count * (-elapsed.div_duration_f64(time_constant)).exp() + byte_count as f64;
         self.byte_count
     }
 }

@@ -142,8 +142,8 @@ impl Transfer {
                     scheduler.release_overdue_requests();
                     review_at = Instant::now() + REVIEW_INTERVAL;
                 }
-                let horizon = scheduler.round_trip + 2 * TICK_INTERVAL;
-                let rate = recent_bytes.add_bytes(added_bytes, horizon) / horizon.as_secs_f64();
+                let time_constant = scheduler.round_trip + 2 * TICK_INTERVAL;
+                let rate = recent_bytes.add_bytes(added_bytes, time_constant) / time_constant.as_secs_f64();
                 while let Some((id, holder)) = scheduler.add_stream(rate, self.limiter.get_rate()) {
                     streams.spawn(run_stream(self.clone(), id, holder));
                 }

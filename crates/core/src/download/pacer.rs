@@ -1,23 +1,23 @@
 //! Finds an aggregator's egress capacity, and paces downloads just below it.
 //!
-//! Priorities decide only where bytes queue. Without a pace they queue in the network, where TCP shares the link
+//! Priorities decide only where bytes queue. Without pacing they queue in the network, where TCP shares the link
 //! equally. A limit that is too high costs only the order. One that is too low costs throughput, so it is probed
 //! regularly, and lifted when readers arrive that it was not measured with. See journal/download-order.md.
 
-const PACE_GAIN: f64 = 0.98;
+const PACING_GAIN: f64 = 0.98;
 const PROBE_GAIN: f64 = 1.25;
 /// Two rates, or two reader counts, within this factor of each other count as equal.
 const TOLERANCE: f64 = 1.08;
-/// Noise mostly lowers a rate, so a limit falls to at least these fractions after a probe, and after a window below it.
+/// Noise mostly lowers a rate, so a limit falls to at least these fractions after a probe, and after a sample below it.
 const PROBE_DECAY: f64 = 0.995;
 const SHORTFALL_DECAY: f64 = 0.97;
-/// The windows between probes double between these bounds while probes confirm the limit.
+/// The intervals between probes double between these bounds while probes confirm the limit.
 const MIN_HOLD_COUNT: u32 = 2;
 const MAX_HOLD_COUNT: u32 = 16;
 
 /// The measurements of a few round trips.
 #[derive(Clone, Copy, Debug)]
-pub struct Window {
+pub struct RateSample {
     /// Bytes per second.
     pub rate: f64,
     /// The connected identities.
@@ -41,14 +41,14 @@ struct Limit {
     /// The fewest readers since the rate was measured.
     reader_count: usize,
     hold_count: u32,
-    /// The window at 0 is a probe.
+    /// The interval at 0 is a probe.
     remaining_count: u32,
 }
 
 impl Pacer {
-    /// Returns the bytes per second for the next window. `None` is no limit.
-    pub fn get_pace(&self) -> Option<f64> {
-        self.limit.map(|limit| limit.rate * if limit.remaining_count == 0 { PROBE_GAIN } else { PACE_GAIN })
+    /// Returns the bytes per second for the next interval. `None` is no limit.
+    pub fn get_pacing_rate(&self) -> Option<f64> {
+        self.limit.map(|limit| limit.rate * if limit.remaining_count == 0 { PROBE_GAIN } else { PACING_GAIN })
     }
 
     /// Returns the best estimate of the link's bytes per second, or 0.
@@ -56,8 +56,8 @@ impl Pacer {
         self.confirmed_rate.unwrap_or(self.peak_rate)
     }
 
-    pub fn handle_window(&mut self, window: Window) {
-        let Window { rate, reader_count, waiting_fraction } = window;
+    pub fn handle_sample(&mut self, sample: RateSample) {
+        let RateSample { rate, reader_count, waiting_fraction } = sample;
         let previous_rate = std::mem::replace(&mut self.previous_rate, rate);
         let (low_rate, high_rate) = (rate.min(previous_rate), rate.max(previous_rate));
         self.peak_rate = self.peak_rate.max(low_rate);
@@ -98,43 +98,43 @@ impl Pacer {
 mod tests {
     use super::*;
 
-    /// Runs `window_count` windows with readers that can take 1 byte per second each, and returns each window's rate.
-    fn run_windows(pacer: &mut Pacer, capacity: f64, reader_count: usize, window_count: usize) -> Vec<f64> {
-        let run_window = |_| {
-            let offered_rate = pacer.get_pace().unwrap_or(f64::MAX).min(reader_count as f64);
+    /// Runs `interval_count` intervals with readers that can take 1 byte per second each, and returns each interval's rate.
+    fn run_intervals(pacer: &mut Pacer, capacity: f64, reader_count: usize, interval_count: usize) -> Vec<f64> {
+        let run_interval = |_| {
+            let offered_rate = pacer.get_pacing_rate().unwrap_or(f64::MAX).min(reader_count as f64);
             let waiting_fraction = 1.0 - offered_rate / reader_count.max(1) as f64;
-            pacer.handle_window(Window { rate: offered_rate.min(capacity), reader_count, waiting_fraction });
+            pacer.handle_sample(RateSample { rate: offered_rate.min(capacity), reader_count, waiting_fraction });
             offered_rate.min(capacity)
         };
-        (0..window_count).map(run_window).collect()
+        (0..interval_count).map(run_interval).collect()
     }
 
     #[test]
     fn pace_just_below_a_saturated_link_and_remember_it() {
         let mut pacer = Pacer::default();
-        let rates = run_windows(&mut pacer, 100.0, 600, 100);
+        let rates = run_intervals(&mut pacer, 100.0, 600, 100);
         assert!(rates.iter().all(|&rate| rate >= 98.0) && rates.iter().filter(|&&rate| rate < 100.0).count() > 85);
-        run_windows(&mut pacer, 100.0, 5, 20);
-        run_windows(&mut pacer, 100.0, 0, 20);
-        assert_eq!((pacer.get_pace(), pacer.get_capacity()), (Some(98.0), 100.0));
+        run_intervals(&mut pacer, 100.0, 5, 20);
+        run_intervals(&mut pacer, 100.0, 0, 20);
+        assert_eq!((pacer.get_pacing_rate(), pacer.get_capacity()), (Some(98.0), 100.0));
     }
 
     #[test]
     fn lift_the_limit_of_a_few_slow_readers_when_more_arrive() {
-        for window_count in 10..14 {
+        for interval_count in 10..14 {
             let mut pacer = Pacer::default();
-            run_windows(&mut pacer, 100.0, 3, window_count);
-            assert_eq!(run_windows(&mut pacer, 100.0, 600, 2)[1], 100.0);
+            run_intervals(&mut pacer, 100.0, 3, interval_count);
+            assert_eq!(run_intervals(&mut pacer, 100.0, 600, 2)[1], 100.0);
         }
     }
 
     #[test]
     fn keep_the_limit_through_a_short_stall() {
-        for window_count in 40..60 {
+        for interval_count in 40..60 {
             let mut pacer = Pacer::default();
-            run_windows(&mut pacer, 100.0, 600, window_count);
-            run_windows(&mut pacer, 80.0, 600, 2);
-            assert!(run_windows(&mut pacer, 100.0, 600, 1)[0] > 94.0);
+            run_intervals(&mut pacer, 100.0, 600, interval_count);
+            run_intervals(&mut pacer, 80.0, 600, 2);
+            assert!(run_intervals(&mut pacer, 100.0, 600, 1)[0] > 94.0);
         }
     }
 
@@ -142,7 +142,7 @@ mod tests {
     fn follow_a_capacity_that_changes() {
         let mut pacer = Pacer::default();
         for capacity in [100.0, 250.0, 40.0] {
-            run_windows(&mut pacer, capacity, 600, 400);
+            run_intervals(&mut pacer, capacity, 600, 400);
             assert_eq!(pacer.get_capacity(), capacity);
         }
     }

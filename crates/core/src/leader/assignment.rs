@@ -51,7 +51,7 @@ impl Leader {
         let base_digests = round
             .acceptance
             .iter()
-            .flat_map(|base| aggregator.slices.iter().map(|slice| base.slices[slice.0 as usize].digest));
+            .flat_map(|accepted| aggregator.slices.iter().map(|slice| accepted.slices[slice.0 as usize].digest));
         RoundAssignment {
             shape: round.shape.clone(),
             changed_members: changes.collect(),

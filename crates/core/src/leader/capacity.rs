@@ -15,9 +15,9 @@ use crate::protocol::report::SUM_FILE_OVERHEAD_BYTES;
 /// The disk space that one slice takes in one round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct SliceCosts {
-    /// The most on its owner: the result, the base and the passes up to the next checkpoint.
+    /// The most on its owner: the result, the accepted checkpoint and the passes up to the next checkpoint.
     pub owner_bytes: u64,
-    /// The most on its replica: the result, the base and the next checkpoint.
+    /// The most on its replica: the result, the accepted checkpoint and the next checkpoint.
     pub replica_bytes: u64,
     /// What its replica needs in addition to hold every other checkpoint as well.
     pub lookahead_bytes: u64,

@@ -1,4 +1,4 @@
-//! Copy orders: replicas of checkpoints, the base for a slice's new owner, and repair of kept rounds.
+//! Copy orders: replicas of checkpoints, the inputs for a slice's new owner, and repair of kept rounds.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -182,8 +182,8 @@ impl Planner<'_> {
         self.replicate_sum(key, digest, preferred, usize::MAX);
     }
 
-    fn plan_base(&mut self, base: &Acceptance) {
-        for (key, digest) in iterate_digests(base) {
+    fn plan_input_copies(&mut self, input: &Acceptance) {
+        for (key, digest) in iterate_digests(input) {
             let owner = self.get_owner(key.slice).filter(|&owner| self.aggregators[owner].can_store());
             let copies = self.aggregators.iterate_valid_copies(key, digest);
             match owner.filter(|&owner| copies.clone().all(|copy| copy.holder != owner)) {
@@ -265,7 +265,7 @@ impl Leader {
             unreachable_sources: BTreeSet::new(),
         };
         if let (Some(live), Some(round)) = (&self.live, state.get_live_round()) {
-            live.iterate_inputs(round).for_each(|input| planner.plan_base(input));
+            live.iterate_inputs(round).for_each(|input| planner.plan_input_copies(input));
             let outputs = round.list_due_step_outputs().into_iter();
             outputs
                 .flat_map(|name| aggregators.iterate_reported_keys(name))

@@ -150,9 +150,9 @@ impl Leader {
         if !round.list_due_step_outputs().is_empty() {
             findings.push("The aggregators are computing and copying the result and the optimizer state.".into());
         }
-        let mut base = self.live.iter().flat_map(|live| live.iterate_inputs(round)).flat_map(iterate_digests);
+        let mut inputs = self.live.iter().flat_map(|live| live.iterate_inputs(round)).flat_map(iterate_digests);
         if let Some((key, _)) =
-            base.find(|&(key, digest)| self.aggregators.iterate_valid_copies(key, digest).next().is_none())
+            inputs.find(|&(key, digest)| self.aggregators.iterate_valid_copies(key, digest).next().is_none())
         {
             findings.push(format!(
                 "No holder of slice {} of the accepted partial sum or the base round is up. Start one, or abort the round.",

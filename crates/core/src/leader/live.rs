@@ -54,7 +54,7 @@ pub(super) struct LiveState {
     /// `Some` until the first burst of offers ends.
     offer_burst_ends_at: Option<u64>,
     deadline_reviewed_at: u64,
-    base_missing_since: Option<u64>,
+    input_missing_since: Option<u64>,
     pub step_inputs: Option<Acceptance>,
 }
 
@@ -85,7 +85,7 @@ impl LiveState {
             last_offer_at: now,
             offer_burst_ends_at: (!is_inherited).then_some(now + MAX_OFFER_BURST_MS),
             deadline_reviewed_at: now,
-            base_missing_since: None,
+            input_missing_since: None,
             step_inputs: load_step_inputs(state, round),
         }
     }
@@ -211,14 +211,14 @@ impl LiveState {
     }
 
     /// Returns the reason to abort, once no aggregator has a slice of the accepted sum.
-    pub fn find_lost_base(&mut self, round: &Round, aggregators: &Aggregators, now: u64) -> Option<String> {
+    pub fn find_lost_input(&mut self, round: &Round, aggregators: &Aggregators, now: u64) -> Option<String> {
         let are_all_up = aggregators.iterate_entries().all(|(_, aggregator)| aggregator.is_up());
         let inputs = self.iterate_inputs(round).filter(|_| are_all_up);
         let is_lost = |&(key, digest): &_| aggregators.iterate_valid_copies(key, digest).next().is_none();
         let lost_key = inputs.flat_map(iterate_digests).find(is_lost).map(|(key, _)| key);
-        self.base_missing_since = lost_key.map(|_| self.base_missing_since.unwrap_or(now));
+        self.input_missing_since = lost_key.map(|_| self.input_missing_since.unwrap_or(now));
         let SumKey { name, slice } =
-            lost_key.filter(|_| self.base_missing_since.is_some_and(|at| now - at >= LOSS_CONFIRMATION_MS))?;
+            lost_key.filter(|_| self.input_missing_since.is_some_and(|at| now - at >= LOSS_CONFIRMATION_MS))?;
         let sum = if name.round == self.round {
             "the accepted partial sum".into()
         } else {

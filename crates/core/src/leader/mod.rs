@@ -331,7 +331,7 @@ impl Leader {
         let (id, now) = (round.shape.round, self.clock.get_now());
         let live = self.live.as_mut().expect("a live round has a live state");
         let extension = live.review_deadline(round, &self.aggregators, now);
-        let abort_reason = live.find_lost_base(round, &self.aggregators, now);
+        let abort_reason = live.find_lost_input(round, &self.aggregators, now);
         let limits = leases::Limits {
             site_timeout_ms: state.settings.site_timeout_ms,
             deadline_at_ms: live.deadline_at_ms,

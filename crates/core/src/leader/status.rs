@@ -195,9 +195,10 @@ impl Leader {
         {
             return Health::Unknown;
         }
-        let mut base = state.get_live_round().into_iter().flat_map(|round| &round.acceptance).flat_map(iterate_digests);
+        let mut accepted_sums =
+            state.get_live_round().into_iter().flat_map(|round| &round.acceptance).flat_map(iterate_digests);
         let is_healthy = status.under_replicated_slice_count == Some(0)
-            && base.all(|(key, digest)| self.aggregators.is_replicated(key, digest))
+            && accepted_sums.all(|(key, digest)| self.aggregators.is_replicated(key, digest))
             && status.opening_error.is_none()
             && !self.is_round_waiting_for_space();
         if is_healthy { Health::Healthy } else { Health::Degraded }

@@ -16,7 +16,7 @@ const RECONNECTION_PERIOD_MS: u64 = 20_000;
 const RECONNECTION_MS_PER_SITE: u64 = 4;
 /// A gap is forgotten by a millisecond in this many.
 const REPORT_GAP_DECAY_DIVISOR: u64 = 20;
-const RATE_WINDOW_MS: u64 = 2000;
+const RATE_INTERVAL_MS: u64 = 2000;
 
 impl Aggregators {
     pub(super) fn clear_reports(&mut self, index: AggregatorIndex) {
@@ -54,7 +54,7 @@ impl Aggregators {
         entry.resources = Some(report.resources.clone());
         let sample @ (_, received_bytes) = (now, report.resources.received_bytes);
         let (sampled_at, sampled_bytes) = *entry.received_sample.get_or_insert(sample);
-        if now - sampled_at >= RATE_WINDOW_MS {
+        if now - sampled_at >= RATE_INTERVAL_MS {
             entry.site_ingress_rate =
                 1000.0 * received_bytes.saturating_sub(sampled_bytes) as f64 / (now - sampled_at) as f64;
             entry.received_sample = Some(sample);
@@ -64,8 +64,8 @@ impl Aggregators {
             let previous_bytes =
                 entry.progress.replace(progress.clone()).map_or(0, |previous| previous.remaining_bytes);
             let folded_bytes = previous_bytes.saturating_sub(progress.remaining_bytes) as f64;
-            entry.fold_rate = (entry.fold_rate * RATE_WINDOW_MS as f64 + 1000.0 * folded_bytes)
-                / (RATE_WINDOW_MS + elapsed_ms) as f64;
+            entry.fold_rate = (entry.fold_rate * RATE_INTERVAL_MS as f64 + 1000.0 * folded_bytes)
+                / (RATE_INTERVAL_MS + elapsed_ms) as f64;
             entry.rate_meter.record_progress(progress);
         }
         self.is_inventory_changed |= entry.applied_version != report.applied_version;

@@ -4,7 +4,7 @@ use super::Aggregators;
 use crate::protocol::report::{RoundProgress, TimeBreakdown};
 
 /// The recent rate covers about half of the busy time, which forgets the round's start, and at most this long.
-const MAX_WINDOW_MS: u64 = 30_000;
+const MAX_TIME_CONSTANT_MS: u64 = 30_000;
 /// The rates of a shorter time show only which aggregators were first to connect.
 const MIN_BUSY_MS: u64 = 5000;
 /// Speeds that differ by less than this fraction count as equal.
@@ -32,8 +32,8 @@ impl RateMeter {
         if busy_ms > self.busy_ms {
             let elapsed_ms = (busy_ms - self.busy_ms) as f64;
             let rate = 1000.0 * received_bytes.saturating_sub(self.received_bytes) as f64 / elapsed_ms;
-            let window_ms = busy_ms.div_ceil(2).min(MAX_WINDOW_MS) as f64;
-            self.recent_rate += (rate - self.recent_rate) * (elapsed_ms / window_ms).min(1.0);
+            let time_constant_ms = busy_ms.div_ceil(2).min(MAX_TIME_CONSTANT_MS) as f64;
+            self.recent_rate += (rate - self.recent_rate) * (elapsed_ms / time_constant_ms).min(1.0);
         }
         // A lower time is that of a restarted aggregator.
         if busy_ms != self.busy_ms {

@@ -2,47 +2,50 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Limits, SiteRecord, compute_charge_ms, is_hearing_others};
+use super::{Limits, SiteRecord, are_others_responsive, compute_charge_ms};
 use crate::ids::SiteId;
 use crate::leader::aggregators::{Aggregator, AggregatorIndex, Aggregators};
 
-/// Complaints about an aggregator must last this long while it is up, which outlasts a reconnection.
+/// Failures to reach an aggregator must last this long while it is up, which outlasts a reconnection.
 const COLUMN_TIMEOUT_MS: u64 = 3000;
 /// How often in one round an unreachable aggregator may be tried again, in exchange for one that is unreachable now.
 const MAX_EXCHANGE_COUNT: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct Columns {
-    /// The aggregators that will be excluded if the complaints about them last.
+    /// The aggregators that will be excluded if they stay unreachable.
     expiring: BTreeSet<AggregatorIndex>,
     exchange_count: u32,
 }
 
-/// For how long each complaint about one aggregator has lasted.
+/// For how long each site and each peer has failed to reach one aggregator.
 #[derive(Default)]
-struct Complaints {
+struct PathFailures {
     site_ages_ms: Vec<u64>,
     peer_ages_ms: Vec<u64>,
 }
 
-/// Returns for how long `count` of the complaints have lasted.
+/// Returns for how long `count` of the failures have lasted.
 fn find_common_age_ms(ages_ms: &mut [u64], count: usize) -> Option<u64> {
     let index = ages_ms.len().checked_sub(count)?;
     Some(*ages_ms.select_nth_unstable(index).1)
 }
 
-fn collect_complaints(
+fn collect_path_failures(
     records: &BTreeMap<SiteId, SiteRecord>,
     aggregators: &Aggregators,
     limits: &Limits,
     now: u64,
-) -> BTreeMap<AggregatorIndex, Complaints> {
-    let mut complaints: BTreeMap<AggregatorIndex, Complaints> = BTreeMap::new();
+) -> BTreeMap<AggregatorIndex, PathFailures> {
+    let mut path_failures: BTreeMap<AggregatorIndex, PathFailures> = BTreeMap::new();
     // A site that reaches none of several aggregators says nothing about any one of them.
-    let is_witness = |record: &SiteRecord| record.reachable_count > 0 || record.complaints.len() == 1;
-    for (&site, record) in records.iter().filter(|(_, record)| record.is_present(limits, now) && is_witness(record)) {
-        for (&index, since) in record.complaints.iter().filter(|(index, _)| aggregators[**index].is_target_of(site)) {
-            complaints.entry(index).or_default().site_ages_ms.push(now - since);
+    let is_informative = |record: &SiteRecord| record.reachable_count > 0 || record.unreachable_since.len() == 1;
+    for (&site, record) in records.iter().filter(|(_, record)| record.is_present(limits, now) && is_informative(record))
+    {
+        for (&index, since) in
+            record.unreachable_since.iter().filter(|(index, _)| aggregators[**index].is_target_of(site))
+        {
+            path_failures.entry(index).or_default().site_ages_ms.push(now - since);
         }
     }
     let working = aggregators.iterate_entries().filter(|(_, aggregator)| aggregator.is_up());
@@ -50,11 +53,11 @@ fn collect_complaints(
         working.flat_map(|(_, peer)| &peer.resources).flat_map(|resources| &resources.unreachable_peers)
     {
         if let Some(index) = aggregators.find_index(name) {
-            complaints.entry(index).or_default().peer_ages_ms.push(*age_ms);
+            path_failures.entry(index).or_default().peer_ages_ms.push(*age_ms);
         }
     }
-    complaints.retain(|&index, _| aggregators[index].can_own());
-    complaints
+    path_failures.retain(|&index, _| aggregators[index].can_own());
+    path_failures
 }
 
 impl Columns {
@@ -63,19 +66,19 @@ impl Columns {
     }
 
     /// Excludes the aggregators that two sites or two other aggregators cannot reach, or one if no other does.
-    pub fn exclude_expired(
+    pub fn exclude_expired_aggregators(
         &mut self,
         records: &BTreeMap<SiteId, SiteRecord>,
         aggregators: &mut Aggregators,
         limits: &Limits,
         now: u64,
     ) {
-        let complaints = collect_complaints(records, aggregators, limits, now);
+        let path_failures = collect_path_failures(records, aggregators, limits, now);
         let working_count = aggregators.count_matching(Aggregator::can_own);
-        let are_others_reached = is_hearing_others(working_count - complaints.len(), working_count);
+        let are_others_reached = are_others_responsive(working_count - path_failures.len(), working_count);
         let peer_count = if aggregators.count_matching(Aggregator::can_store) > 2 { 2 } else { 1 };
         self.expiring.clear();
-        for (index, Complaints { mut site_ages_ms, mut peer_ages_ms }) in complaints {
+        for (index, PathFailures { mut site_ages_ms, mut peer_ages_ms }) in path_failures {
             let aggregator = &aggregators[index];
             let leases = aggregator.progress.as_ref().map(|progress| &progress.leases);
             let is_reached = leases.is_none_or(|leases| leases.heard_count > 0 || leases.expected_count == 0);

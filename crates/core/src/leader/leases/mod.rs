@@ -1,7 +1,7 @@
 //! The progress leases, from which suspects, drops and unreachable aggregators follow.
 //!
 //! Each pair of a site and an aggregator has a lease that progress renews. There is one rule: **a delay counts only
-//! while its observer hears from the others**. A delay that most share has a common cause, and is charged at a fraction.
+//! while its observer receives from the others**. A delay that most share has a common cause, and is charged at a fraction.
 //! An expired row drops the site, and an expired column moves the aggregator's slices.
 
 mod columns;
@@ -36,14 +36,14 @@ pub fn compute_site_poll_ms(state: &ClusterState) -> u64 {
     poll_ms.min(state.settings.site_timeout_ms / MIN_POLLS_PER_TIMEOUT).clamp(LONG_POLL_MS, MAX_POLL_MS)
 }
 
-/// Returns whether an observer hears from at least half of the peers other than the one that it waits for.
-fn is_hearing_others(heard_count: usize, expected_count: usize) -> bool {
-    2 * heard_count + 1 >= expected_count
+/// Returns whether an observer receives from at least half of the peers other than the one that it waits for.
+fn are_others_responsive(responsive_count: usize, expected_count: usize) -> bool {
+    2 * responsive_count + 1 >= expected_count
 }
 
 /// Returns the part of `elapsed_ms` that counts against a lease.
-fn compute_charge_ms(elapsed_ms: u64, is_hearing_others: bool) -> u64 {
-    if is_hearing_others { elapsed_ms } else { elapsed_ms / COMMON_DELAY_FACTOR }
+fn compute_charge_ms(elapsed_ms: u64, are_others_responsive: bool) -> u64 {
+    if are_others_responsive { elapsed_ms } else { elapsed_ms / COMMON_DELAY_FACTOR }
 }
 
 pub(super) struct Limits {
@@ -75,7 +75,7 @@ struct SiteRecord {
     peak_reachable_count: u32,
     min_upload_ms: Option<u64>,
     /// Since when it has reported each aggregator as unreachable.
-    complaints: BTreeMap<AggregatorIndex, u64>,
+    unreachable_since: BTreeMap<AggregatorIndex, u64>,
     /// The charged time without a heartbeat.
     absent_ms: u64,
     /// The charged time without progress. `None` while no aggregator waits for the site.
@@ -93,12 +93,12 @@ pub(super) struct SiteMonitor {
     records: BTreeMap<SiteId, SiteRecord>,
     columns: Columns,
     /// As of the last review.
-    is_hearing_others: bool,
+    are_others_responsive: bool,
     /// For how long each site has held up the round.
     lag_ms: BTreeMap<SiteId, u64>,
     /// The sites that hold up a pass now.
     pub awaited_sites: Vec<SiteId>,
-    /// Most aggregators do not hear from most of their sites.
+    /// Most aggregators receive nothing from most of their sites.
     pub is_delay_common: bool,
 }
 
@@ -108,7 +108,7 @@ impl SiteMonitor {
             reviewed_at: now,
             records: round.iterate_uploading_sites().map(|site| (site, SiteRecord::default())).collect(),
             columns: Columns::default(),
-            is_hearing_others: false,
+            are_others_responsive: false,
             lag_ms: BTreeMap::new(),
             awaited_sites: Vec::new(),
             is_delay_common: false,
@@ -141,7 +141,8 @@ impl SiteMonitor {
         // A restart with a lower limit does not undo what was sent before it.
         record.min_upload_ms = Some(record.min_upload_ms.unwrap_or(u64::MAX).min(report.min_upload_ms));
         let indexes = report.unreachable.iter().filter_map(|name| aggregators.find_index(name));
-        record.complaints = indexes.map(|index| (index, *record.complaints.get(&index).unwrap_or(&now))).collect();
+        record.unreachable_since =
+            indexes.map(|index| (index, *record.unreachable_since.get(&index).unwrap_or(&now))).collect();
         (record.heartbeat_at, record.absent_ms) = (Some(now), 0);
     }
 
@@ -153,15 +154,17 @@ impl SiteMonitor {
         stragglers
     }
 
-    /// The leader is an observer too: missed heartbeats count in full only while it hears from the other sites.
+    /// The leader is an observer too: missed heartbeats count in full only while it receives from the other sites.
     fn charge_absences(&mut self, limits: &Limits, now: u64, elapsed_ms: u64) {
         let present_count = self.records.values().filter(|record| record.is_present(limits, now)).count();
-        let is_hearing = is_hearing_others(present_count, self.records.len());
+        let are_others_responsive = are_others_responsive(present_count, self.records.len());
         // A common delay shows only once the others' heartbeats are overdue, and has been charged in full until then.
-        let has_common_delay_begun = std::mem::replace(&mut self.is_hearing_others, is_hearing) && !is_hearing;
+        let has_common_delay_begun =
+            std::mem::replace(&mut self.are_others_responsive, are_others_responsive) && !are_others_responsive;
         let refund_ms = if has_common_delay_begun { limits.poll_ms + LONG_POLL_MS } else { 0 };
         for record in self.records.values_mut() {
-            record.absent_ms = record.absent_ms.saturating_sub(refund_ms) + compute_charge_ms(elapsed_ms, is_hearing);
+            record.absent_ms =
+                record.absent_ms.saturating_sub(refund_ms) + compute_charge_ms(elapsed_ms, are_others_responsive);
         }
     }
 
@@ -182,7 +185,7 @@ impl SiteMonitor {
             self.renew_leases();
         }
         self.charge_absences(limits, now, elapsed_ms);
-        self.columns.exclude_expired(&self.records, aggregators, limits, now);
+        self.columns.exclude_expired_aggregators(&self.records, aggregators, limits, now);
 
         let reports = || aggregators.iterate_entries().filter_map(|(_, aggregator)| aggregator.get_active_progress());
         let mut drops = BTreeMap::new();
@@ -191,7 +194,7 @@ impl SiteMonitor {
                 drops.entry(*site).or_insert_with(|| (ErrorCode::DroppedBadData, cause.clone()));
             }
         }
-        let delayed_count = reports().filter(|progress| !progress.leases.is_hearing_others()).count();
+        let delayed_count = reports().filter(|progress| !progress.leases.are_others_responsive()).count();
         self.is_delay_common = 2 * delayed_count > reports().count();
 
         let review = rows::Review { round, aggregators, limits, clock, elapsed_ms };

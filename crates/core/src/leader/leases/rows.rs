@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::columns::Columns;
-use super::{Limits, SiteRecord, compute_charge_ms, is_hearing_others};
+use super::{Limits, SiteRecord, are_others_responsive, compute_charge_ms};
 use crate::cluster::Round;
 use crate::error::ErrorCode;
 use crate::ids::SiteId;
@@ -17,7 +17,7 @@ const MIN_ABSENT_TIMEOUT_MS: u64 = 5000;
 /// site that has yet to find this leader.
 const MIN_PRESENT_TIMEOUT_MS: u64 = 10_000;
 /// A site that has lost only the leader sends its next block within this time.
-const MIN_GONE_SILENCE_MS: u64 = 2000;
+const MIN_ABSENT_SILENCE_MS: u64 = 2000;
 /// A site is a suspect after `site_timeout` divided by this.
 const SUSPECT_DIVISOR: u64 = 4;
 /// Before the deadline, a site is too slow only if it needs this many times the time that it has.
@@ -28,8 +28,8 @@ const MIN_LAG_MS: u64 = 2000;
 const MAX_REPORT_AGE_MS: u64 = 1000;
 
 impl LeaseReport {
-    pub(super) fn is_hearing_others(&self) -> bool {
-        is_hearing_others(self.heard_count as usize, self.expected_count as usize)
+    pub(super) fn are_others_responsive(&self) -> bool {
+        are_others_responsive(self.heard_count as usize, self.expected_count as usize)
     }
 }
 
@@ -72,14 +72,14 @@ impl Review<'_> {
                 let Some(record) = records.get(&wait.site) else { continue };
                 let mut silent_ms = wait.silent_ms.min(now - aggregator.responsive_since);
                 let elapsed_ms = if record.silent_ms.is_some() { self.elapsed_ms } else { MIN_REPORTED_WAIT_MS };
-                let charge_ms = if !record.complaints.contains_key(&index) {
+                let charge_ms = if !record.unreachable_since.contains_key(&index) {
                     // A site with a slow uplink or CPU can be busy with the other aggregators.
                     silent_ms = silent_ms.min(now - record.progressed_at);
-                    compute_charge_ms(elapsed_ms, leases.is_hearing_others())
+                    compute_charge_ms(elapsed_ms, leases.are_others_responsive())
                 } else if record.is_present(self.limits, now) && (is_cut_off || columns.is_expiring(index)) {
                     0
                 } else {
-                    compute_charge_ms(elapsed_ms, leases.is_hearing_others() && leases.heard_count > 0)
+                    compute_charge_ms(elapsed_ms, leases.are_others_responsive() && leases.heard_count > 0)
                 };
 
                 let row = rows.entry(wait.site).or_default();
@@ -146,16 +146,21 @@ impl Review<'_> {
         let timeout_ms = self.limits.site_timeout_ms;
         let min_absent_ms = if record.heartbeat_at.is_some() { MIN_ABSENT_TIMEOUT_MS } else { MIN_PRESENT_TIMEOUT_MS };
         // The lease of a site that was lost before its turn has run since its last heartbeat.
-        let is_gone =
-            record.absent_ms >= timeout_ms.max(min_absent_ms) && row.observed_silent_ms >= MIN_GONE_SILENCE_MS;
-        if is_gone || row.silent_ms >= self.get_timeout_ms() {
-            return Some(match row.waiter.filter(|index| !is_gone && record.complaints.contains_key(index)) {
-                Some(index) => {
-                    let spec = &self.aggregators[index].spec;
-                    (ErrorCode::DroppedUnreachable, format!("it cannot reach {} at {}", spec.name, spec.public_address))
-                }
-                None => (ErrorCode::DroppedSilent, format!("it sent nothing for site_timeout ({timeout_ms} ms)")),
-            });
+        let is_absence_expired =
+            record.absent_ms >= timeout_ms.max(min_absent_ms) && row.observed_silent_ms >= MIN_ABSENT_SILENCE_MS;
+        if is_absence_expired || row.silent_ms >= self.get_timeout_ms() {
+            return Some(
+                match row.waiter.filter(|index| !is_absence_expired && record.unreachable_since.contains_key(index)) {
+                    Some(index) => {
+                        let spec = &self.aggregators[index].spec;
+                        (
+                            ErrorCode::DroppedUnreachable,
+                            format!("it cannot reach {} at {}", spec.name, spec.public_address),
+                        )
+                    }
+                    None => (ErrorCode::DroppedSilent, format!("it sent nothing for site_timeout ({timeout_ms} ms)")),
+                },
+            );
         }
         let count_owners = || self.aggregators.iterate_entries().filter(|(_, entry)| !entry.slices.is_empty()).count();
         let is_late = row.late_count > 0 && 2 * row.late_count > count_owners();

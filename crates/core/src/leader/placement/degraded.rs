@@ -1,4 +1,4 @@
-//! Evens out the rest of a round in which an aggregator is degraded. A moved slice restarts from the base, so
+//! Evens out the rest of a round in which an aggregator is degraded. A moved slice restarts from the checkpoint, so
 //! smaller differences between aggregators wait for the end of the round.
 
 use super::Moves;

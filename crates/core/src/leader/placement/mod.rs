@@ -163,18 +163,18 @@ fn plan_evacuation(
     lost_slices: &[SliceIndex],
 ) -> Moves {
     let final_name = live.and_then(|(live, _)| live.get_final_name());
-    let base_name = live.and_then(|(_, round)| Some(round.acceptance.as_ref()?.name));
+    let checkpoint_name = live.and_then(|(_, round)| Some(round.acceptance.as_ref()?.name));
     let choose_owner = |&slice: &SliceIndex| {
         let get_cost = |position: usize| {
             let share = &shares.entries[position];
             let aggregator = Some(&aggregators[share.index]).filter(|aggregator| aggregator.can_own())?;
             let is_held = |name: Option<_>| name.is_some_and(|name| aggregator.sums.contains(&SumKey { name, slice }));
-            // The holder of the result has nothing left to do, and the holder of the base wins a tie.
+            // The holder of the result has nothing left to do, and the holder of the checkpoint wins a tie.
             match () {
                 () if is_held(final_name) => Some(0.0),
                 // A slice takes no space between rounds.
                 () if shares.count_replica_slots(position, 1).is_none() => live.is_none().then_some(f64::INFINITY),
-                () => Some(share.get_duration(1) - if is_held(base_name) { 0.5 } else { 0.0 }),
+                () => Some(share.get_duration(1) - if is_held(checkpoint_name) { 0.5 } else { 0.0 }),
             }
         };
         let position = find_minimum(shares.entries.len(), get_cost)?;

@@ -101,7 +101,7 @@ fn send_only_changes_since_the_cursor() {
 }
 
 #[test]
-fn wait_for_unreachable_base_and_abort_only_when_it_is_known_lost() {
+fn wait_for_unreachable_checkpoint_and_abort_only_when_it_is_known_lost() {
     let mut harness = Harness::new(4, 3, 1);
     harness.start_round(Some(1));
     harness.finish_pass(1);

@@ -46,7 +46,7 @@ fn start_harness() -> Harness {
     harness
 }
 
-fn build_complaint(indexes: &[usize]) -> SiteReport {
+fn build_unreachable_report(indexes: &[usize]) -> SiteReport {
     let unreachable = indexes.iter().map(|&index| get_name(index)).collect();
     SiteReport { unreachable, reachable_count: 4 - indexes.len() as u32, ..SiteReport::default() }
 }
@@ -162,11 +162,11 @@ fn drop_site_with_bad_data() {
     assert_eq!(harness.list_drops(), [(3, ErrorCode::DroppedBadData)]);
 }
 
-fn run_with_complaints(sites: &[u64], indexes: &[usize]) -> Harness {
+fn run_with_path_failures(sites: &[u64], indexes: &[usize]) -> Harness {
     let mut harness = start_harness();
     harness.run_scripted(40, |harness, elapsed_ms| {
         for site in 1..=3 {
-            harness.poll_site(site, build_complaint(if sites.contains(&site) { indexes } else { &[] }));
+            harness.poll_site(site, build_unreachable_report(if sites.contains(&site) { indexes } else { &[] }));
         }
         indexes.iter().for_each(|&index| harness.set_wait(index, sites, elapsed_ms, 0, 0));
     });
@@ -175,7 +175,7 @@ fn run_with_complaints(sites: &[u64], indexes: &[usize]) -> Harness {
 
 #[test]
 fn drop_the_one_site_that_cannot_reach_an_aggregator() {
-    let harness = run_with_complaints(&[2], &[1]);
+    let harness = run_with_path_failures(&[2], &[1]);
     assert_eq!(harness.list_drops(), [(2, ErrorCode::DroppedUnreachable)]);
     assert!(harness.fixture.get_round().refusals[&SiteId(2)].message.contains("public-1:1"));
     assert_eq!(harness.count_slices(), [1, 1, 1, 1]);
@@ -183,17 +183,17 @@ fn drop_the_one_site_that_cannot_reach_an_aggregator() {
 
 #[test]
 fn move_slices_of_aggregator_that_two_sites_cannot_reach() {
-    let harness = run_with_complaints(&[1, 2], &[1]);
+    let harness = run_with_path_failures(&[1, 2], &[1]);
     assert_eq!((harness.list_drops(), harness.count_slices()[1]), (vec![], 0));
 }
 
 #[test]
-fn keep_slices_of_aggregator_that_one_of_two_complaining_sites_soon_reaches() {
+fn keep_slices_of_aggregator_that_one_of_two_cut_off_sites_soon_reaches() {
     let mut harness = start_harness();
     harness.run_scripted(6, |harness, elapsed_ms| {
         for site in 1..=3 {
-            let is_complaining = site == 1 || (site == 2 && elapsed_ms == 1000);
-            harness.poll_site(site, build_complaint(if is_complaining { &[1] } else { &[] }));
+            let is_cut_off = site == 1 || (site == 2 && elapsed_ms == 1000);
+            harness.poll_site(site, build_unreachable_report(if is_cut_off { &[1] } else { &[] }));
         }
     });
     assert!(!harness.has_moved_slices());
@@ -201,7 +201,7 @@ fn keep_slices_of_aggregator_that_one_of_two_complaining_sites_soon_reaches() {
 
 #[test]
 fn drop_nobody_when_most_sites_reach_no_aggregator() {
-    let harness = run_with_complaints(&[1, 2], &[0, 1, 2, 3]);
+    let harness = run_with_path_failures(&[1, 2], &[0, 1, 2, 3]);
     assert_eq!((harness.list_drops(), harness.count_slices()), (vec![], vec![1, 1, 1, 1]));
 }
 
@@ -238,7 +238,7 @@ fn keep_site_view_across_a_change_of_leader() {
 }
 
 /// Each of 40 sites misses 2 of 8 aggregators, other ones every 5 s if `is_changing`, and sends nothing for 50 s.
-fn run_with_many_complaints(is_changing: bool) -> Harness {
+fn run_with_many_path_failures(is_changing: bool) -> Harness {
     let mut harness = Harness::new(40, 8, 8);
     harness.start_round(None);
     harness.run_scripted(50, |harness, elapsed_ms| {
@@ -249,7 +249,7 @@ fn run_with_many_complaints(is_changing: bool) -> Harness {
             harness.poll_site(site, SiteReport { unreachable, reachable_count: 6, ..SiteReport::default() });
         }
         for index in 0..8 {
-            // While complaints change, the aggregators keep waiting for every site.
+            // While the failed paths change, the aggregators keep waiting for every site.
             let sites: Vec<u64> =
                 (1..=40).filter(|&site| is_changing || get_first_index(site) == index / 2 * 2).collect();
             harness.set_wait(index, &sites, elapsed_ms, 0, 0);
@@ -259,14 +259,14 @@ fn run_with_many_complaints(is_changing: bool) -> Harness {
 }
 
 #[test]
-fn drop_and_move_nothing_while_complaints_resolve_by_themselves() {
-    let harness = run_with_many_complaints(true);
+fn drop_and_move_nothing_while_path_failures_resolve_by_themselves() {
+    let harness = run_with_many_path_failures(true);
     assert_eq!((harness.list_drops(), harness.has_moved_slices()), (vec![], false));
 }
 
 #[test]
-fn act_on_many_complaints_that_persist() {
-    assert!(run_with_many_complaints(false).has_moved_slices());
+fn act_on_many_path_failures_that_persist() {
+    assert!(run_with_many_path_failures(false).has_moved_slices());
 }
 
 #[test]
@@ -290,7 +290,7 @@ fn drop_silent_sites_later_when_they_are_the_majority() {
 fn keep_a_site_that_sends_to_other_aggregators() {
     let mut harness = start_harness();
     harness.run_scripted(170, |harness, elapsed_ms| {
-        harness.poll_site(2, SiteReport { bytes_sent: elapsed_ms / 20_000, ..build_complaint(&[]) });
+        harness.poll_site(2, SiteReport { bytes_sent: elapsed_ms / 20_000, ..build_unreachable_report(&[]) });
         harness.set_wait(0, &[2], elapsed_ms, 0, 0);
     });
     assert_eq!(harness.list_drops(), []);
