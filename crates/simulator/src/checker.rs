@@ -128,7 +128,7 @@ impl Simulation {
             (Command::Resume(resumption), _) => {
                 self.statistics.clock_step_count += u64::from(resumption.clock_offset_ms != clock_offset_ms);
             }
-            (Command::RemoveNode { node }, Ok(_)) => self.discard_aggregator(parse_aggregator_index(node)),
+            (Command::RemoveNode { node, .. }, Ok(_)) => self.discard_aggregator(parse_aggregator_index(node)),
             (Command::EvictRounds { .. }, Ok(_)) => self.statistics.cold_round_count += 1,
             (Command::Abort { reason, .. }, Ok(_)) => {
                 assert!(self.config.may_lose_all_copies, "a round aborted although faults spared a copy: {reason}");

@@ -7,8 +7,8 @@ use crate::identity::Identity;
 use crate::ids::{UnixMillis, Version};
 use crate::protocol::records::ActionRecord;
 
-/// Parameters that are secret, or as large as a model's list of tensors or a recovered state.
-const OMITTED_KEYS: [&str; 4] = ["secret_hash", "layout", "segments", "source"];
+/// Parameters that are secret, internal, or as large as a model's list of tensors or a recovered state.
+const OMITTED_KEYS: [&str; 5] = ["secret_hash", "checked_at", "layout", "segments", "source"];
 
 fn remove_omitted_keys(value: &mut Value) {
     match value {

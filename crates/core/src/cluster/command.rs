@@ -8,7 +8,7 @@ use crate::chain::{Offer, SumName};
 use crate::digest::Digest;
 use crate::error::Error;
 use crate::identity::Identity;
-use crate::ids::{DiskId, Holder, Incarnation, NodeName, RoundId, SiteId, SliceIndex};
+use crate::ids::{DiskId, Holder, Incarnation, NodeName, RoundId, SiteId, SliceIndex, Version};
 use crate::model::Model;
 use crate::protocol::access::{AccessChange, CertificateRecord};
 use crate::protocol::control::{NewSite, RoundChange, RoundOptions, Schedule};
@@ -47,6 +47,9 @@ pub enum Command {
     },
     RemoveNode {
         node: NodeName,
+        /// The version at which other nodes had a copy of each of its sums. Any later change of the nodes refuses it.
+        #[serde(default)]
+        checked_at: Option<Version>,
     },
     Register {
         node: NodeName,

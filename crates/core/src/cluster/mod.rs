@@ -187,7 +187,7 @@ impl ClusterState {
             Command::Enroll { site, secret_hash, request_hash } => self.enroll_site(site, secret_hash, request_hash)?,
             Command::AddNode(spec) => self.add_node(spec)?,
             Command::DrainNode { node } => self.drain_node(&node)?,
-            Command::RemoveNode { node } => self.remove_node(&node)?,
+            Command::RemoveNode { node, checked_at } => self.remove_node(&node, checked_at)?,
             Command::RaiseFeatureVersion(raised) => self.feature_version = self.feature_version.max(raised),
             Command::MoveSlices(moves) => self.move_slices(moves),
             Command::ChangeRound { round, change } => self.change_round(round, change)?,

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::{ClusterState, SliceMove, check_argument};
 use crate::error::{Error, ErrorCode, Result};
 use crate::failure_domain::has_independent_pair;
-use crate::ids::{DiskId, Holder, Incarnation, NodeName};
+use crate::ids::{DiskId, Holder, Incarnation, NodeName, Version};
 use crate::settings::{NodeRole, NodeSpec};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -114,9 +114,14 @@ impl ClusterState {
         Ok(())
     }
 
-    pub(super) fn remove_node(&mut self, name: &str) -> Result<()> {
+    pub(super) fn remove_node(&mut self, name: &str, checked_at: Option<Version>) -> Result<()> {
         if self.revocations.removed_nodes.contains(name) {
             return Ok(());
+        }
+        // Two concurrent removals each count on the other node's copies. The caller retries, which repeats the check.
+        if checked_at.is_some_and(|version| version < self.nodes_changed_at) {
+            let message = format!("the nodes changed after the removal of {name} was checked; try again");
+            return Err(Error::new(ErrorCode::Overloaded, message));
         }
         self.check_remaining_nodes(self.get_node(name)?)?;
         self.nodes.remove(name);

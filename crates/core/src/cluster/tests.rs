@@ -232,7 +232,7 @@ fn reject_acceptance_with_restarted_or_removed_holder() {
     fixture.register(2, 7);
     fixture.assert_rejected(acceptance);
     let acceptance = fixture.build_acceptance(3);
-    fixture.commit(Command::RemoveNode { node: get_name(0) });
+    fixture.commit(Command::RemoveNode { node: get_name(0), checked_at: None });
     fixture.assert_rejected(acceptance);
 }
 
@@ -410,5 +410,8 @@ fn ignore_move_from_an_old_epoch_and_keep_two_aggregators() {
     fixture.commit(build_move(1, 2));
     assert_eq!(fixture.state.shards, [Shard { owner: get_name(1), epoch: 2 }]);
     fixture.commit(Command::DrainNode { node: get_name(0) });
-    assert_eq!(fixture.get_error_code(Command::RemoveNode { node: get_name(1) }), ErrorCode::Conflict);
+    assert_eq!(
+        fixture.get_error_code(Command::RemoveNode { node: get_name(1), checked_at: None }),
+        ErrorCode::Conflict
+    );
 }

@@ -296,11 +296,12 @@ impl Leader {
             }
             Request::RemoveNode { node, force } => {
                 state.check_failure_domains(Some(node))?;
-                match self.aggregators.find_index(node).filter(|_| !force).map(|index| self.check_removal(state, index))
-                {
+                let checked_index = self.aggregators.find_index(node).filter(|_| !force);
+                let checked_at = checked_index.map(|_| state.version);
+                match checked_index.map(|index| self.check_removal(state, index)) {
                     Some(Err(_)) if may_wait && self.aggregators.is_any_unknown() => Step::Wait(Topic::Reports),
                     Some(Err(error)) => return Err(error),
-                    _ => propose(Command::RemoveNode { node: node.clone() }),
+                    _ => propose(Command::RemoveNode { node: node.clone(), checked_at }),
                 }
             }
             Request::ListNodes => respond(Response::Nodes(self.list_nodes(state))),

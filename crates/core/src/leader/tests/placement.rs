@@ -162,6 +162,19 @@ fn drain_aggregator_and_refuse_to_remove_the_last_copy() {
 }
 
 #[test]
+fn refuse_the_second_concurrent_removal_of_a_slices_holders() {
+    let mut harness = Harness::new(2, 8, 1);
+    harness.run_round();
+    let holders = (0..8).filter(|&index| !harness.scripts[index].sums.is_empty());
+    let requests: Vec<_> = holders.map(|index| Request::RemoveNode { node: get_name(index), force: false }).collect();
+    let steps = [0, 1].map(|index| harness.handle_request(&Identity::FIRST_OPERATOR, &requests[index], false));
+    let [Step::Propose(first), Step::Propose(second)] = steps else { panic!("{steps:?}") };
+    harness.fixture.commit(first);
+    assert!(harness.fixture.apply(second).unwrap_err().code.is_retryable());
+    assert_eq!(harness.get_error_code(&Identity::FIRST_OPERATOR, requests[1].clone()), Some(ErrorCode::Conflict));
+}
+
+#[test]
 fn wait_longer_for_an_aggregator_while_all_report_late() {
     let mut harness = Harness::new(2, 4, 12);
     harness.start_round(None);
