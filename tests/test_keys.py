@@ -113,7 +113,7 @@ def test_concurrent_mutual_revocations_leave_one_operator(cluster):
 
 def test_rotation_needs_no_restart_and_no_enrollment(start_cluster, workload):
     cluster = start_cluster(workload.model_path, [*workload.sites, 9], aggregators=2)
-    receipts = [save_receipt(cluster, workload.run_round(cluster))]
+    old_receipt = save_receipt(cluster, workload.run_round(cluster))
     token = cluster.run_command("site", "invite", 5).expect_success()["invitations"][0]["token"]
     old_site = copy_file(cluster, cluster.get_profile(1))
     old_authority = copy_file(cluster, cluster.directory / "authority.toml")
@@ -126,6 +126,7 @@ def test_rotation_needs_no_restart_and_no_enrollment(start_cluster, workload):
     wait_for_outdated(cluster, ["site 9"])
     cluster.run_command("ca", "retire").expect_error(EXIT_REFUSED, "site 9")
     workload.check_output(cluster.fetch_round(1, site=9))
+    cluster.run_command("receipt", "verify", old_receipt, site=9).expect_success()
     retire_cas(cluster)
     workload.check_commit(cluster, round_number, submits)
     assert [cluster.get_pid(node) for node in cluster.list_nodes()] == pids
@@ -137,7 +138,12 @@ def test_rotation_needs_no_restart_and_no_enrollment(start_cluster, workload):
     result.expect_error(EXIT_REFUSED, "retired CA")
     cluster.run_command("enroll", token, output=cluster.get_profile(5)).expect_success()
     workload.check_output(cluster.fetch_round(round_number, site=5))
-    for receipt in [*receipts, save_receipt(cluster, round_number)]:
+    cluster.run_command("receipt", "verify", old_receipt, site=5).expect_error(1, "retired CA 0")
+    cluster.run_command("receipt", "verify", old_receipt).expect_error(1, "retired CA 0")
+    old_ca_path = cluster.get_output_path(".pem")
+    old_ca_path.write_text(read_credentials(old_site)["ca_certificate"])
+    cluster.run_command("receipt", "verify", old_receipt, ca_certificate=old_ca_path).expect_success()
+    for receipt in [save_receipt(cluster, 1), save_receipt(cluster, round_number)]:
         for profile in (old_site, cluster.get_profile(5)):
             cluster.run_command("receipt", "verify", receipt, profile=profile).expect_success()
     cluster.run_command("site", "add", 9).expect_success()

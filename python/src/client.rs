@@ -218,7 +218,10 @@ impl Client {
     fn verify_receipt(&self, py: Python<'_>, receipt: &str, source: Option<Location<'_>>) -> PyResult<String> {
         let (receipt, client) = (parse_arguments(receipt)?, self.clone_client());
         let (update, _lease) = source.as_ref().map(Location::build_update).unzip();
-        let future = async move { verify_receipt(receipt, &client.get_credentials().ca_certificate, update).await };
+        let credentials = client.get_credentials().clone();
+        let future = async move {
+            verify_receipt(receipt, &credentials.ca_certificate, credentials.retired_ca_count, update).await
+        };
         Ok(json!(self.wait_for_future(py, future, &Progress::default(), None)?).to_string())
     }
 

@@ -35,8 +35,13 @@ impl Client {
 }
 
 /// Checks the signature and, if `update` is given, that it is the included update. It uses no network.
-pub async fn verify_receipt(receipt: SignedReceipt, ca_certificate: &str, update: Option<Update>) -> Result<Inclusion> {
-    let inclusion = verify_signature(&receipt, ca_certificate)?;
+pub async fn verify_receipt(
+    receipt: SignedReceipt,
+    ca_certificate: &str,
+    retired_ca_count: u32,
+    update: Option<Update>,
+) -> Result<Inclusion> {
+    let inclusion = verify_signature(&receipt, ca_certificate, retired_ca_count)?;
     let Some(update) = update else { return Ok(inclusion) };
     let Inclusion { round, site, weight, update_digest, ref vector, .. } = inclusion;
     let model = receipt.model.filter(|model| model.layout.compute_id() == vector.layout_id).ok_or_else(|| {

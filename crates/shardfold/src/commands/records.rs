@@ -123,13 +123,17 @@ pub async fn run_receipt_command(command: ReceiptCommand, context: &Context) -> 
             context.output.finish_command(&receipt.statement, text, None)
         }
         ReceiptCommand::Verify { receipt: path, update, ca_certificate } => {
-            let ca_certificate = match ca_certificate {
-                Some(path) => read_text(&path)?,
-                None => Profile::load(context.get_profile_path()?)?.credentials.ca_certificate,
+            let (ca_certificate, retired_ca_count) = match ca_certificate {
+                Some(path) => (read_text(&path)?, 0),
+                None => {
+                    let credentials = Profile::load(context.get_profile_path()?)?.credentials;
+                    (credentials.ca_certificate, credentials.retired_ca_count)
+                }
             };
             let receipt = read_receipt(&path)?;
             let subject = if update.is_some() { "this update" } else { "an update" };
-            let inclusion = verify_receipt(receipt, &ca_certificate, update.map(Update::Path)).await?;
+            let inclusion =
+                verify_receipt(receipt, &ca_certificate, retired_ca_count, update.map(Update::Path)).await?;
             let Inclusion { round, site, weight, .. } = inclusion;
             let mut value = json!(inclusion);
             value["verified"] = true.into();

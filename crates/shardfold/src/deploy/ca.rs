@@ -43,7 +43,12 @@ pub async fn run_ca_command(command: CaCommand, context: &Context) -> Result<()>
             if CaChain::parse(&client.get_credentials().ca_certificate)?.count_cas() <= trusted.last_index {
                 return Err(Error::new(ErrorCode::Conflict, "this profile would be locked out; run `renew` first"));
             }
-            client.change_access(AccessChange::RetireCa { retired_count: trusted.last_index, force }).await?
+            client.change_access(AccessChange::RetireCa { retired_count: trusted.last_index, force }).await?;
+            // `receipt verify` is offline, and learns of the retirement only from the profile.
+            let path = context.get_profile_path()?;
+            let mut file = shardfold_config::IdentityFile::load(path)?;
+            file.credentials.retired_ca_count = trusted.last_index;
+            file.update_file(path)?;
         }
     }
     // A rotation has replaced the profile.
