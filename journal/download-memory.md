@@ -31,4 +31,4 @@ alternating comparison ran out of time twice at a load average above 200.
 ## What remains
 
 Past 166 streams on one aggregator, a slow site can again wait in the queue. Readers that stop reading keep their share
-until the write timeout of 30 s.
+until the write timeout of 30 s. [download-windows.md](download-windows.md) replaces this design, whose code is in commit 2cfa670.
