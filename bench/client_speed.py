@@ -1,4 +1,4 @@
-"""Times one site's `submit`, `fetch` and `verify` on files of several kinds. docs/files.md has the figures.
+"""Times one site's `submit`, `fetch` and `verify` on files of several kinds.
 
 The commands run on `--client-cores` and a local cluster on `--cluster-cores`. The cluster's data goes to
 memory by default, so that the disk under `--directory` serves only the site. `verify` checks every result,

@@ -37,6 +37,6 @@ The bit-flip test found one surprise: a flip in redb's version byte is reported 
 ## The control service
 
 One lock guards the leader's decisions. It is asynchronous, so that thousands of waiting requests do not occupy the threads that
-send heartbeats. Linearizable reads share one ReadIndex round for all that arrived before it began. docs/monitoring.md has the
+send heartbeats. Linearizable reads share one ReadIndex round for all that arrived before it began. journal/figures-0.1.0.md has the
 figures. TLS handshakes dominate a burst of connections: 10,000 cost the leader 10.2 and 12.8 CPU-seconds with P-384 keys, and
 6.4 to 7.8 with P-256.
