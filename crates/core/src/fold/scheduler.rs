@@ -30,7 +30,9 @@ const MIN_EXPECTED_DROP_COUNT: f64 = 0.5;
 const MIN_KEPT_SECONDS: f64 = 10.0;
 /// Passes wait this long for a blockage to end before they work around it.
 const BLOCKED_DELAY: Duration = Duration::from_millis(200);
-/// They wait this long before they send rows of which most will be resent.
+/// Masked lanes take about this fraction of a block's latency.
+const MASKED_LATENCY_FRACTION: f64 = 0.25;
+/// Passes wait this long before they send rows of which most will be resent.
 const LAST_RESORT_DELAY: Duration = Duration::from_millis(1250);
 
 #[derive(Default)]
@@ -45,6 +47,8 @@ pub(super) struct Snapshot {
     /// This round's drops over the updates received in it.
     pub drop_rate: f64,
     pub member_count: usize,
+    /// The time from a request to its block.
+    pub latency_seconds: f64,
     /// The sites that hold credit and are not stalled. One that sends only masked lanes counts in proportion.
     pub sender_count: f64,
     pub first_undecided_group: Option<u32>,
@@ -131,6 +135,8 @@ pub(super) struct Grants {
 struct Assessment {
     /// For how long its sum has been unable to advance.
     blocked_time: Option<Duration>,
+    /// That time is long enough to justify a rebase.
+    is_rebase_justified: bool,
     /// It would otherwise finish after all other work.
     is_urgent: bool,
     /// A resend after its last row would end after all other work.
@@ -229,7 +235,8 @@ impl CreditScheduler {
         }
         yield_to_distant_segment(snapshot, &mut grants.segments);
         // Summaries make better use of a slow disk, unless their masks are large.
-        let is_prefetch_useful = (self.is_long_round || assessments.iter().any(|pass| pass.has_waited(BLOCKED_DELAY)))
+        let is_prefetch_useful = (self.is_long_round
+            || assessments.iter().any(|pass| pass.blocked_time >= Some(BLOCKED_DELAY)))
             && (snapshot.is_disk_keeping_up || !is_rebase_cheap);
         if is_prefetch_useful || self.spool_policy == SpoolPolicy::All {
             grants.prefetched_segments = (0..is_idle.len()).filter(|&index| is_idle[index]).collect();
@@ -245,6 +252,7 @@ impl CreditScheduler {
         // The rows that the previous pass cannot supply for now.
         let mut withheld_row_count = snapshot.missing_checkpoint_row_count;
         let (mut preceding_update_count, mut follows_barrier) = (0.0, false);
+        let rebase_delay = compute_rebase_delay(snapshot);
         let previous_times = std::mem::take(&mut self.blocked_since);
         let assess_pass = |pass: &PassStatus| {
             let segments = &snapshot.segments[pass.segments.clone()];
@@ -272,6 +280,7 @@ impl CreditScheduler {
             let has_no_slack = (missing_row_count + snapshot.row_count) as f64 >= urgent_row_count;
             Assessment {
                 blocked_time,
+                is_rebase_justified: blocked_time >= Some(rebase_delay),
                 is_urgent,
                 has_no_slack,
                 is_provisional,
@@ -312,15 +321,18 @@ impl CreditScheduler {
             keeps_inputs: is_spool_worthwhile || self.spool_policy == SpoolPolicy::All,
             keeps_summaries: ((expects_drops && pass.is_at_risk) || expects_offers) && segment.masked_fraction < 1.0,
             prefers_summaries: runs_ahead || is_summary_better(segment),
-            is_evicting: runs_ahead || (segment.can_summarize && pass.has_waited(BLOCKED_DELAY)),
+            is_evicting: runs_ahead || (segment.can_summarize && pass.is_rebase_justified),
         }
     }
 }
 
-impl Assessment {
-    fn has_waited(&self, delay: Duration) -> bool {
-        self.blocked_time.is_some_and(|time| time >= delay)
-    }
+/// A rebase takes a round trip for each segment in turn. In a round with few rows, nothing hides that time, and a late
+/// connection must not cause it.
+fn compute_rebase_delay(snapshot: &Snapshot) -> Duration {
+    let queue_time = Duration::from_secs_f64(MASKED_LATENCY_FRACTION * snapshot.latency_seconds);
+    let latency: Duration = snapshot.segments.iter().map(|segment| segment.round_trip.max(queue_time)).sum();
+    let exposed_fraction = (snapshot.segments.len() as f64 / snapshot.row_count as f64).min(1.0);
+    if snapshot.drop_rate > 0.0 { BLOCKED_DELAY } else { BLOCKED_DELAY.max(latency.mul_f64(exposed_fraction)) }
 }
 
 fn choose_mode(
@@ -333,11 +345,15 @@ fn choose_mode(
     let can_run_ahead = segment.can_summarize
         && (segment.is_decided || status.is_runnable)
         && (is_summary_better(segment) || !snapshot.can_spool);
-    let is_following_useless = pass.is_provisional || pass.has_waited(BLOCKED_DELAY);
+    let is_following_useless = pass.is_provisional || pass.is_rebase_justified;
     match pass.blocked_time {
         _ if can_run_ahead && (has_long_lead(segment) || (is_rebase_cheap && is_following_useless)) => Mode::Ahead,
         None => Mode::Following,
-        Some(time) if can_run_ahead && !pass.follows_barrier && time >= LAST_RESORT_DELAY => Mode::LastResort,
+        Some(time)
+            if can_run_ahead && pass.is_rebase_justified && !pass.follows_barrier && time >= LAST_RESORT_DELAY =>
+        {
+            Mode::LastResort
+        }
         Some(_) => Mode::Waiting,
     }
 }

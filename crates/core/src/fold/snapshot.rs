@@ -86,6 +86,7 @@ pub(super) fn take_snapshot<B: Clone>(
     snapshot.remaining_bytes = (block_count as f64 / snapshot.row_count as f64 * context.share_bytes as f64) as u64;
     snapshot.first_undecided_group = chain.first_undecided_group;
     snapshot.is_disk_keeping_up = context.spool.is_keeping_up(context.now);
+    snapshot.latency_seconds = context.latency_seconds;
     snapshot.can_spool = context.spool.has_input_space() && snapshot.is_disk_keeping_up;
 
     let mut needed = chain.passes.iter().zip(&snapshot.passes).filter(|(_, status)| status.unwritten_row_count > 0);

@@ -242,3 +242,50 @@ impl<B> Spool<B> {
         self.discard_file(file);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fold::memory::Memory;
+    use crate::geometry::{RoundKind, VectorSpec};
+    use crate::ids::SiteId;
+    use crate::layout::{LaneType, Segment};
+
+    /// Queues a block of 16 bytes.
+    fn write_block(spool: &mut Spool<()>, site: u64) -> SpoolAddress {
+        let (layout_id, segments) = (Default::default(), vec![Segment { lane_type: LaneType::F32, lane_count: 4 }]);
+        let vector = VectorSpec { layout_id, segments, slice_count: 1, block_lane_count: 4, is_output_f32: false };
+        let address = SpoolAddress { file: SpoolFile::Inputs(SiteId(site)), row: RowAddress::default() };
+        let (geometry, reservation) = (Geometry::new(&vector, RoundKind::Average), Memory::new(1).reserve_blocks(1));
+        spool.write_entry(&geometry, address, vec![()], reservation, Duration::ZERO);
+        address
+    }
+
+    #[test]
+    fn refuse_inputs_before_the_write_queue_is_full() {
+        let mut spool = Spool { byte_limit: u64::MAX, input_byte_limit: u64::MAX, ..Spool::new(4) };
+        let addresses = [0, 1, 2].map(|site| write_block(&mut spool, site));
+        assert!(!spool.check_input_queue(Duration::ZERO) && !spool.is_write_queue_full());
+        spool.finish_write(addresses[0]);
+        assert!(spool.check_input_queue(Duration::ZERO));
+    }
+
+    #[test]
+    fn suspend_inputs_for_longer_while_the_disk_stays_behind() {
+        let mut spool = Spool { byte_limit: u64::MAX, input_byte_limit: u64::MAX, ..Spool::new(100) };
+        write_block(&mut spool, 0);
+        for (start, expected_end) in [(1, 2), (2, 4), (4, 8), (60, 61)] {
+            assert!(!spool.check_input_queue(Duration::from_secs(start)));
+            assert_eq!(spool.suspended_until, Duration::from_secs(expected_end));
+        }
+    }
+
+    #[test]
+    fn keep_the_lowest_sites_that_fit() {
+        let mut spool = Spool { byte_limit: 56, input_byte_limit: u64::MAX, ..Spool::new(100) };
+        let addresses = [0, 1, 2, 3].map(|site| write_block(&mut spool, site));
+        assert_eq!(spool.get_input_bytes(), 48);
+        assert!(spool.shrink_files(40));
+        assert_eq!(addresses.map(|address| spool.contains_row(address.file, address.row)), [true, true, false, false]);
+    }
+}
