@@ -1,37 +1,42 @@
 //! The fixed seeds. `shardfold-simulator --trace SEED` replays one.
 
+use std::ops::Range;
+
 use rayon::prelude::*;
 use shardfold_simulator::{Statistics, run_seed};
 
-const SEED_COUNT: u64 = 1000;
+const SEED_COUNT: u64 = 2000;
+/// These first seeds have no extended faults.
+const BASIC_SEED_COUNT: u64 = 500;
 
 #[test]
 fn keep_promises_and_recover_under_random_faults() {
     let run_or_panic = |seed| run_seed(seed).unwrap_or_else(|violation| panic!("{violation}"));
-    let total: Statistics = (0..SEED_COUNT).into_par_iter().map(run_or_panic).sum();
+    let run_seeds = |seeds: Range<u64>| seeds.into_par_iter().map(run_or_panic).sum::<Statistics>();
+    let (basic, other) = (run_seeds(0..BASIC_SEED_COUNT), run_seeds(BASIC_SEED_COUNT..SEED_COUNT));
     let path_counts = [
-        total.leader_change_count,
-        total.commit_count,
-        total.abort_count,
-        total.checkpoint_count,
-        total.late_offer_count,
-        total.drop_count,
-        total.removal_count,
-        total.clone_count,
-        total.recovery_count,
-        total.clock_step_count,
-        total.missed_deadline_count,
-        total.slow_drop_count,
-        total.overload_count,
-        total.speed_move_count,
-        total.grace_offer_count,
-        total.cold_round_count,
-        total.slice_move_count,
-        total.rebased_row_count,
-        total.spool_read_count,
-        total.discarded_sum_count,
+        basic.leader_change_count,
+        basic.commit_count,
+        basic.abort_count,
+        basic.checkpoint_count,
+        basic.late_offer_count,
+        basic.drop_count,
+        basic.slice_move_count,
+        basic.rebased_row_count,
+        basic.spool_read_count,
+        basic.discarded_sum_count,
+        other.removal_count,
+        other.clone_count,
+        other.recovery_count,
+        other.clock_step_count,
+        other.missed_deadline_count,
+        other.slow_drop_count,
+        other.overload_count,
+        other.speed_move_count,
+        other.grace_offer_count,
+        other.cold_round_count,
     ];
-    assert!(path_counts.iter().all(|&count| count >= 20), "the seeds miss a path: {total:?}");
+    assert!(path_counts.iter().all(|&count| count >= 20), "the seeds miss a path: {basic:?}, {other:?}");
 }
 
 #[test]
