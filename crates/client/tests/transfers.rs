@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use mock::{Fault, MockCluster};
 use shardfold_client::files::TensorSet;
-use shardfold_client::{Client, FetchOptions, Receipt, SubmitOptions, Update, build_flat_layout};
+use shardfold_client::{Client, FetchOptions, RangeSource, Receipt, SubmitOptions, Update, build_flat_layout};
 use shardfold_core::error::{ErrorCode, Result};
 use shardfold_core::ids::RoundId;
 use shardfold_core::protocol::control::RoundSelector;
@@ -67,6 +67,27 @@ async fn wait_until(is_done: impl Fn() -> bool) {
 async fn send_each_byte_once_without_faults() {
     let fixture = Fixture::new([Fault::None; 4]);
     assert_eq!(fixture.start_submit(SubmitOptions::default()).await.unwrap().unwrap().bytes_sent, UPDATE_BYTES);
+}
+
+struct DelayedSource(Arc<dyn RangeSource>);
+
+impl RangeSource for DelayedSource {
+    fn read_range(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        std::thread::sleep(Duration::from_millis(50));
+        self.0.read_range(offset, buffer)
+    }
+
+    fn try_read_range(&self, _offset: u64, _buffer: &mut [u8]) -> Result<bool> {
+        Ok(false)
+    }
+}
+
+#[tokio::test]
+async fn send_each_byte_once_despite_delayed_reads() {
+    let fixture = Fixture::new([Fault::None; 4]);
+    let source = DelayedSource(TensorSet::open(&fixture.update_path).unwrap().into_source());
+    let receipt = fixture.client.submit(RoundId(1), Update::Source(Arc::new(source)), &SubmitOptions::default()).await;
+    assert_eq!(receipt.unwrap().bytes_sent, UPDATE_BYTES);
 }
 
 #[tokio::test]

@@ -100,9 +100,10 @@ fn balance_very_unequal_aggregators_within_the_first_round() {
 fn balance_slightly_unequal_aggregators_between_rounds() {
     let rates = spread_rates(0.85, 1.15);
     let mut simulation = start_cluster(build_config(0, rates.clone(), INGRESS_RATE / 3));
-    measure_round_seconds(&mut simulation);
-    let ratio = measure_round_seconds(&mut simulation) / compute_lower_bound_seconds(&rates);
-    assert!(ratio <= 1.13, "ratio {ratio}");
+    for max_ratio in [1.21, 1.13] {
+        let ratio = measure_round_seconds(&mut simulation) / compute_lower_bound_seconds(&rates);
+        assert!(ratio <= max_ratio, "ratio {ratio}");
+    }
 }
 
 #[test]

@@ -176,7 +176,9 @@ fn limit_resends_at_production_ratios_on_a_noisy_ingress() {
         SitePlan { uplink: Some(7_812_500), round_trip: Duration::from_millis(10), fault, ..build_plan(index) }
     };
     scenario.sites = (0..1800).map(build_site).collect();
-    (scenario.site_timeout, scenario.node_faults) = (Duration::from_secs(6), vec![(0.5, NodeFault::KillAggregator)]);
+    scenario.site_timeout = Duration::from_secs(6);
+    // The fraction of the healthy sites' bytes that the ingress carries in 60 s.
+    scenario.node_faults = vec![(60.0 * 32.0 * 72.5e6 / (1782.0 * 150e6), NodeFault::KillAggregator)];
     (scenario.vector.segments[0].lane_count, scenario.vector.slice_count) = (37_500_000, 256);
     let hardware = &mut scenario.hardware;
     (hardware.ingress_rates, hardware.ingress_jitter) = (vec![72_500_000; 32], 0.25);

@@ -47,7 +47,7 @@ fn keep_slices_after_a_stall_of_the_leader() {
 }
 
 #[test]
-fn move_slice_and_its_base_to_a_spare() {
+fn move_slice_and_its_checkpoint_to_a_spare() {
     let mut harness = Harness::new(4, 4, 2);
     assert_eq!(harness.count_slices(), [1, 0, 1, 0]);
     harness.start_round(Some(1));

@@ -271,14 +271,14 @@ fn act_on_many_path_failures_that_persist() {
 
 #[test]
 fn drop_silent_sites_later_when_they_are_the_majority() {
-    for (silent_count, timeout_ms) in [(20, 30_000), (30, 120_000), (40, 120_000)] {
+    for (silent_count, timeout_ms) in [(20, 30_000), (21, 120_000), (30, 120_000), (39, 120_000), (40, 120_000)] {
         for has_heartbeats in [false, true] {
-            let mut harness = Harness::new(41, 4, 4);
+            let mut harness = Harness::new(40, 4, 4);
             harness.start_round(None);
             let sites: Vec<u64> = (1..=silent_count).collect();
             harness.run_scripted(timeout_ms / 1000 + 2, |harness, elapsed_ms| {
                 assert!(elapsed_ms > timeout_ms * 9 / 10 || harness.list_drops().is_empty(), "{elapsed_ms} ms");
-                harness.send_heartbeats(if has_heartbeats { 1 } else { silent_count + 1 }..=41);
+                harness.send_heartbeats(if has_heartbeats { 1 } else { silent_count + 1 }..=40);
                 harness.set_wait(0, &sites, elapsed_ms, 0, 0);
             });
             assert_eq!(harness.list_drops().len(), sites.len());
@@ -292,6 +292,20 @@ fn keep_a_site_that_sends_to_other_aggregators() {
     harness.run_scripted(170, |harness, elapsed_ms| {
         harness.poll_site(2, SiteReport { bytes_sent: elapsed_ms / 20_000, ..build_unreachable_report(&[]) });
         harness.set_wait(0, &[2], elapsed_ms, 0, 0);
+    });
+    assert_eq!(harness.list_drops(), []);
+}
+
+#[test]
+fn keep_a_majority_that_sends_to_other_aggregators_once_a_minute() {
+    let mut harness = Harness::new(40, 4, 4);
+    harness.start_round(None);
+    let sites: Vec<u64> = (1..=21).collect();
+    harness.run_scripted(170, |harness, elapsed_ms| {
+        for &site in &sites {
+            harness.poll_site(site, SiteReport { bytes_sent: elapsed_ms / 60_000, ..build_unreachable_report(&[]) });
+        }
+        harness.set_wait(0, &sites, elapsed_ms, 0, 0);
     });
     assert_eq!(harness.list_drops(), []);
 }
