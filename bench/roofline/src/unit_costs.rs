@@ -11,14 +11,13 @@ use shardfold_core::arithmetic::{add_update, validate_update, write_mean};
 use shardfold_core::digest::{Digest, SliceChecksum};
 use shardfold_core::geometry::{Geometry, RoundKind, VectorSpec};
 use shardfold_core::layout::{LaneType, Segment};
-use shardfold_transport::GcmKey;
+use shardfold_transport::{GcmKey, TAG_BYTES};
 
 use crate::read_thread_cpu_time;
 
 const LANE_COUNT: u64 = 32 << 10;
 const BLOCK_BYTES: usize = LANE_COUNT as usize * 4;
 const RECORD_BYTES: usize = 16 << 10;
-const TAG_BYTES: usize = 16;
 const PAGE_BYTES: usize = 4096;
 const WRITE_BYTES: usize = 1 << 20;
 const FILE_BYTES: u64 = 512 << 20;
@@ -75,12 +74,13 @@ pub fn measure_unit_costs(directory: &Path) -> anyhow::Result<Value> {
     // The key protects nothing, so its nonce may repeat.
     let key = GcmKey::new(&[1; 16]);
     let (plaintext, sealed) = (&mut input[..RECORD_BYTES], &mut output[..RECORD_BYTES + TAG_BYTES]);
-    let mut encrypt =
-        |plaintext: &[u8]| key.encrypt_into([0; 12], &[], [plaintext, &[]], sealed).expect("the lengths match");
-    rates["encrypt"] = measure_rate(RECORD_BYTES, || encrypt(plaintext)).into();
+    let encrypt_record = |plaintext: &[u8], sealed: &mut [u8]| {
+        key.encrypt_into([0; 12], &[], [plaintext, &[]], sealed).expect("the lengths match")
+    };
+    rates["encrypt"] = measure_rate(RECORD_BYTES, || encrypt_record(plaintext, sealed)).into();
     // Decryption may overwrite its input, so each call needs an encryption.
     let encrypt_and_decrypt = || {
-        key.encrypt_into([0; 12], &[], [plaintext, &[]], sealed).expect("the lengths match");
+        encrypt_record(plaintext, sealed);
         key.decrypt_into([0; 12], &[], sealed, plaintext).expect("the tag matches")
     };
     rates["encrypt and decrypt"] = measure_rate(RECORD_BYTES, encrypt_and_decrypt).into();

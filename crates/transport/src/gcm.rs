@@ -5,9 +5,9 @@
 use aws_lc_rs::aead as aws_lc;
 use ring::aead as ring_aead;
 use rustls::Error;
+use rustls::crypto::cipher::NONCE_LEN;
 
 pub const TAG_BYTES: usize = 16;
-const NONCE_BYTES: usize = 12;
 const AES_128_KEY_BYTES: usize = 16;
 
 #[derive(Clone, Copy, Debug)]
@@ -60,7 +60,7 @@ impl GcmKey {
     /// Fills `output` with the ciphertext of `plaintext` and `suffix`, and then the tag.
     pub fn encrypt_into(
         &self,
-        nonce: [u8; NONCE_BYTES],
+        nonce: [u8; NONCE_LEN],
         aad: &[u8],
         [plaintext, suffix]: [&[u8]; 2],
         output: &mut [u8],
@@ -87,7 +87,7 @@ impl GcmKey {
     /// `sealed` is the ciphertext and the tag. Returns its prefix that now holds the plaintext.
     pub fn decrypt_in_place<'a>(
         &self,
-        nonce: [u8; NONCE_BYTES],
+        nonce: [u8; NONCE_LEN],
         aad: &[u8],
         sealed: &'a mut [u8],
     ) -> Result<&'a mut [u8], Error> {
@@ -105,7 +105,7 @@ impl GcmKey {
     /// `output` is `TAG_BYTES` shorter than `sealed`, which may be overwritten.
     pub fn decrypt_into(
         &self,
-        nonce: [u8; NONCE_BYTES],
+        nonce: [u8; NONCE_LEN],
         aad: &[u8],
         sealed: &mut [u8],
         output: &mut [u8],

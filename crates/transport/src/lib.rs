@@ -24,7 +24,7 @@ mod upgrade_notice;
 pub use compression::{CODEC_BYTES_PER_SECOND, CpuGovernor, is_link_slower_than_codec};
 pub use control::{ControlClient, MAX_CONTROL_MESSAGE_BYTES};
 pub use frame::{FrameDecoder, FrameReader, FrameWriter};
-pub use gcm::GcmKey;
+pub use gcm::{GcmKey, TAG_BYTES};
 pub use rate_limiter::RateLimiter;
 pub use socket::{read_round_trip, read_send_memory, read_tcp_info, read_tcp_settings, wait_until_writable};
 pub use tls::{Connection, ExpectedPeer, TlsContext, bind_listener};
