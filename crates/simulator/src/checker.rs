@@ -18,12 +18,16 @@ use crate::config::{get_site_id, get_site_index, parse_aggregator_index};
 use crate::events::{MILLISECOND, Process, SECOND};
 use crate::reference::{Update, compute_result};
 
+/// No `site_timeout` of a seed is shorter.
+const MIN_DROP_PAUSE: u64 = 2 * SECOND;
+
 #[derive(Default)]
 struct RoundHistory {
     updates: BTreeMap<SiteId, Rc<Update>>,
     /// The sites that had a fault of their own, and so may be dropped.
     droppable_sites: BTreeSet<SiteId>,
     overload_duration: u64,
+    opened_at: u64,
     /// In virtual time, which no clock step changes.
     cutoff_at_ms: u64,
     offer_times_ms: BTreeMap<SiteId, u64>,
@@ -44,6 +48,8 @@ pub(crate) struct History {
     /// When the process of each incarnation started.
     pub start_times: BTreeMap<Incarnation, u64>,
     pub overloaded_until: u64,
+    /// The end of the last election, or of the last pause of a leader.
+    pub outage_end: u64,
     /// The usual rate of each link that is slow now.
     pub usual_rates: BTreeMap<Process, u64>,
 }
@@ -146,6 +152,7 @@ impl Simulation {
             let round = round.clone();
             self.start_submissions(&round);
             let history = self.history.rounds.entry(round.shape.round).or_default();
+            history.opened_at = self.events.now;
             history.cutoff_at_ms = round.cutoff_at_ms.saturating_add_signed(-clock_offset_ms);
         }
         result
@@ -156,8 +163,9 @@ impl Simulation {
         let round = self.control.state.get_round(id).expect("the round was live before the entry");
         let history = self.history.rounds.get_mut(&id).expect("the round was opened");
         let virtual_ms = now_ms.saturating_add_signed(-self.control.state.get_clock_offset_ms());
+        let had_outage = round.outage_ms > 0 && self.history.outage_end >= history.opened_at;
         for site in round.members.keys().filter(|site| !previous.members.contains_key(site)) {
-            let offered_at_ms = if round.outage_ms > 0 { history.ready_times_ms[site] } else { virtual_ms };
+            let offered_at_ms = if had_outage { history.ready_times_ms[site] } else { virtual_ms };
             assert!(
                 previous.state == RoundState::Open && offered_at_ms < history.cutoff_at_ms,
                 "P4: an offer passed the cutoff"
@@ -175,13 +183,13 @@ impl Simulation {
             let is_too_slow = is_slow && {
                 let geometry = Geometry::new(&self.vector, round.shape.kind);
                 let index = get_site_index(*site);
-                let byte_count = geometry.get_input_range(0..geometry.lane_count).end.max(self.sites[index].bytes_sent);
+                let byte_count = geometry.get_input_range(0..geometry.lane_count).end;
                 let own_time = byte_count * SECOND / self.config.uplink_rates[index] + history.overload_duration;
                 own_time / MILLISECOND
                     > round.deadline_at_ms.saturating_sub(history.offer_times_ms[site] + now_ms - virtual_ms)
             };
             // Unless most other sites share it, an overload is that site's own pause.
-            let is_paused_alone = member.is_dropped && history.overload_duration > 0 && {
+            let is_paused_alone = member.is_dropped && history.overload_duration >= MIN_DROP_PAUSE && {
                 let others = || previous.iterate_uploading_sites().filter(|other| other != site);
                 2 * others().filter(|other| !history.droppable_sites.contains(other)).count() <= others().count()
             };

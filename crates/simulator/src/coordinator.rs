@@ -104,6 +104,7 @@ impl Simulation {
     }
 
     pub(crate) fn elect_leader(&mut self) {
+        self.history.outage_end = self.events.now;
         let snapshot = postcard::to_stdvec(&self.control.state).expect("the state serializes");
         let restored: ClusterState = postcard::from_bytes(&snapshot).expect("the snapshot deserializes");
         assert!(restored == self.control.state, "a snapshot does not restore the state");

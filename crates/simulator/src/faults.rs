@@ -206,6 +206,9 @@ impl Simulation {
                 }
             }
             Fault::Pause { process, duration } => {
+                if matches!(process, Process::Leader(_)) {
+                    self.history.outage_end = self.history.outage_end.max(self.events.now + duration);
+                }
                 self.permit_process_failure(process);
                 self.events.pause_process(process, duration);
             }
