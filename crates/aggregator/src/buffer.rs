@@ -2,15 +2,10 @@
 
 use std::sync::Arc;
 
-use memmap2::{Advice, MmapMut};
 use parking_lot::Mutex;
 use shardfold_core::fold::BlockBuffer;
-
-/// The alignment of direct I/O's addresses, offsets and lengths.
-pub const PAGE_BYTES: usize = 4096;
-
-/// Huge pages save TLB misses, and give the disk a few long segments instead of one for each page.
-pub const HUGE_PAGE_BYTES: usize = 2 << 20;
+use shardfold_transport::pages::allocate_pages;
+pub use shardfold_transport::pages::{HUGE_PAGE_BYTES, PAGE_BYTES};
 
 /// Hands out the most recently returned buffer first, which is the most likely to be in cache.
 #[derive(Clone)]
@@ -41,11 +36,8 @@ impl BufferPool {
         assert!(length <= self.capacity, "length={length} exceeds capacity={}", self.capacity);
         let mut free = self.free.lock();
         if free.is_empty() {
-            let slab = Box::leak(Box::new(MmapMut::map_anon(self.slab_bytes).expect("the address space has room")));
-            if self.slab_bytes == HUGE_PAGE_BYTES {
-                // A kernel without huge pages refuses the advice.
-                let _ = slab.advise(Advice::HugePage);
-            }
+            let huge_byte_count = if self.slab_bytes == HUGE_PAGE_BYTES { HUGE_PAGE_BYTES } else { 0 };
+            let slab = Box::leak(Box::new(allocate_pages(self.slab_bytes, huge_byte_count)));
             free.extend(slab.chunks_exact_mut(self.capacity));
         }
         Buffer { pages: free.pop().expect("a slab holds at least one buffer"), length, pool: self.clone() }

@@ -1,11 +1,8 @@
 //! Memory for direct I/O.
 
-use memmap2::{Advice, MmapMut};
-
-/// The alignment of file offsets, lengths and memory that every common device accepts.
-pub(crate) const PAGE_BYTES: usize = 4096;
-/// The kernel pins a huge page at once, and passes it to the device as one segment.
-const HUGE_PAGE_BYTES: usize = 2 << 20;
+use memmap2::MmapMut;
+pub(crate) use shardfold_transport::pages::PAGE_BYTES;
+use shardfold_transport::pages::{HUGE_PAGE_BYTES, allocate_pages};
 
 /// A page-aligned buffer that grows on demand.
 #[derive(Default)]
@@ -15,13 +12,8 @@ impl PageBuffer {
     /// Returns the first `length` bytes. Their content is kept unless `length` exceeds every earlier one.
     pub fn get_bytes_mut(&mut self, length: usize) -> &mut [u8] {
         self.0.take_if(|pages| pages.len() < length);
-        &mut self.0.get_or_insert_with(|| allocate_pages(length))[..length]
+        // Only a huge page that is mostly used is worth its memory.
+        let huge_byte_count = (length + HUGE_PAGE_BYTES / 4) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
+        &mut self.0.get_or_insert_with(|| allocate_pages(length.next_power_of_two(), huge_byte_count))[..length]
     }
-}
-
-fn allocate_pages(length: usize) -> MmapMut {
-    let pages = MmapMut::map_anon(length.next_power_of_two()).expect("the address space has room");
-    // Only a huge page that is mostly used is worth its memory. A kernel without huge pages refuses the advice.
-    let _ = pages.advise_range(Advice::HugePage, 0, (length + HUGE_PAGE_BYTES / 4) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES);
-    pages
 }

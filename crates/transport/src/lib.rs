@@ -8,6 +8,7 @@ mod frame;
 mod gcm;
 pub mod monitor;
 pub mod object_store;
+pub mod pages;
 pub mod pki;
 mod proxy;
 mod rate_limiter;
