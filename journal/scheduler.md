@@ -5,7 +5,57 @@
 Every site that sends at the time of a dropout may have to resend, so few should send at once. Too few leave the ingress
 idle. Neither the ingress capacity nor the uplinks are configured.
 
-## Method
+## Mechanism apart from policy
+
+In 2cfa670, nine files implemented `Engine` over one set of fields. Now `SliceFold` orders, verifies and seals without a clock, reservations
+are RAII values, and `CreditScheduler` turns a snapshot into grants. [Rebasing](rebasing.md) made three parts of that commit's `core/fold` unnecessary:
+the sender search (`concurrency.rs`), the speculative chain (`reconcile.rs`), and `disk_meter.rs` with its leading blocks.
+
+### Ablations
+
+The simulator ran the real leader and fold on the reference workloads with faults and weights; production ran at 4 times its speed with 4 MiB blocks. Each
+figure is round time over the lower bound for **one seed**, taken while the policy was still changing, so differences under 3% decide nothing.
+"256 sites" are the workloads of docs/scheduling.md with noise, median of 3 seeds.
+
+| Rule | Workload | With | Without |
+|---|---|---|---|
+| A segment with a long lead stays ahead | Fast | 1.50 | 1.61 |
+| Blocked segments keep their turn where masks are small | Fast | 1.50 | 1.58 |
+| Passes up to a checkpoint are joined | Fast | 1.50 | 1.56 |
+| A rebase waits while a drop is expected upstream | Fast | 1.50 | 1.55 |
+| Rows that follow are summarized too | Fast | 1.50, 1.17 sent | 1.54, 1.24 sent |
+| Segments of 16 instead of 21 or 32 | Fast | 1.50, 1.17 sent | 1.47, 1.19 sent; 1.54, 1.26 sent |
+| Segments of 8 on a fast but full disk | Many slow | 1.95 | 2.05 |
+| Inputs are spooled where a resend has no time | Slow | 1.33 | 1.90 |
+| Idle sites are prefetched | Slow | 1.33 | 1.60 |
+| Spooled inputs replace summaries with masks over 10% | Slow | 1.33 | 1.56 |
+| Early urgent passes lead the later ones | Slow | 1.33 | 1.38 |
+| A new aggregator expects 1% dropouts | 256 sites, 1% dropouts | 1.04 | 1.29 |
+| Passes are urgent at 0.7 instead of 1.0 of the remaining time | 256 sites, spread uplinks | 1.03 | 1.08 |
+| Large masks run ahead after 1.25 s instead of never | 256 sites, 8% dropouts, no spool | 2.19 | 3.05 |
+| The same instead of after 0.25 s | 256 sites, stalls, no spool | 1.05 | 1.07 |
+
+Two rules for distant sites have no clear ablation. With packet delay on one busy machine, `regions` took 1.18 with both, 1.15 without near segments
+yielding, and 1.17 without the larger first window as well. Yielding is meant for TCP's unfairness at a real bottleneck, which that test lacks: on separate machines
+the 40 ms sites had finished after 36 s of 66 s.
+
+### What failed
+
+- **A sender rate taken from the granted senders.** A slow disk or a blocked chain looked like slow sites, all 1,800 were admitted, and
+  their rebases all fell at the end: 2.25 on the replica. The rate is now a maximum, and a shortfall counts only sites with credit.
+- **Letting the limit drift down until the rate falls.** Spread uplinks took 1.09 instead of 1.02.
+- **A fixed shortfall of 12%.** With 25% noise on the ingress the limit doubled repeatedly: 1.91. A threshold that grows with the rate's noise gave 1.53, in
+  a run that also had twice the slices.
+- **A later urgency threshold after a drop** gained 1 to 2% for production, and lost 9% with many slow sites.
+- **No speculative chain** has a price: 256 sites with noise, 8% dropouts and no spool wait for each drop, and their summaries save little.
+- **Adding whole rows** instead of each block as it arrives makes the buffers cold. A CPU-bound loopback round on a busy machine took 19 to 50% more
+  aggregator CPU time than 2cfa670, with the other changes of that time included.
+
+## The first design
+
+The rest of this file describes the scheduler of 2cfa670.
+
+### Method
 
 `shardfold plan` runs the production engine on modelled links, and the whole suite of `bench/scheduling.py` takes 6 s
 there. Every step below was tried on the model, and the result then measured with real processes. Figures are round time
@@ -19,7 +69,7 @@ over the lower bound, median of 5 seeds, without a spool / with the default.
 Step 2 also corrected the model, which had been copying discarded speculative sums, and raised the suspect threshold from a
 tenth to a quarter of the timeout. Its parts were not timed separately.
 
-## What failed
+### What failed
 
 - **Counting completed blocks as throughput.** Sites in lockstep finish blocks together, so a 25 MB/s link showed 41 MB/s.
   The inflated capacity made every epoch look idle, and the limit grew without bound. Bytes now count as they are read.
@@ -48,12 +98,12 @@ tenth to a quarter of the timeout. Its parts were not timed separately.
 - **Tasks for every pass of a round.** With 10,000 sites and 128 slices on an aggregator, each report walked 40,000 tasks. Tasks
   now exist only within two connection limits of the first needed site. That alone did not make 10,000 x 1,024 finish on one machine.
 
-## The three policies, measured
+### The three policies, measured
 
 With a fast disk the default is within 2% of the better fixed policy on all workloads, and ahead of both on none. With a disk at 60%
 of the ingress it is better than both with late offers (1.53 / 1.32 / 2.79), and 12% behind no spool with dropouts.
 
-## Policies on slow disks
+### Policies on slow disks
 
 Model, ingress 25 MB/s, 2 seeds; stream only / default / spool everything. docs/scheduling.md has the measured comparison.
 
@@ -64,12 +114,12 @@ Model, ingress 25 MB/s, 2 seeds; stream only / default / spool everything. docs/
 | 35 MB/s | 1.02 / 1.02 / 1.02 | 1.51 / 1.24 / 1.70 | 1.53 / 1.26 / 1.45 |
 | 60 MB/s | 1.02 / 1.02 / 1.02 | 1.51 / 1.13 / 1.13 | 1.53 / 1.15 / 1.16 |
 
-## Unreliable sites
+### Unreliable sites
 
 Refusing a site after repeated drops would punish one that has recovered. It gets a barrier group instead: later passes
 request nothing until its bytes are in, and the spool takes it first. That costs time when there is no spool, but no resend.
 
-## The sender limit as a search
+### The sender limit as a search
 
 On separate machines the replica of production with fast sites sent 2.11 bytes for each accepted one, and missed its 20 minutes.
 A one-machine copy (16 aggregators, 1,800 sites, a rate limiter patched into the disk calls) reproduced it, and a trace showed
@@ -89,7 +139,7 @@ once on a shortfall would remove that, but it is the rule that caused the 2.11.
 
 A two-aggregator replica with slow sites gave 232 to 399 s on both sides of these commits, on shared cores. It decided nothing.
 
-## A slow disk's queue
+### A slow disk's queue
 
 Two refinements were measured on a disk limited to 60 MiB/s each way, against 100 MB/s of ingress. Times are in seconds, by seed.
 
@@ -106,7 +156,7 @@ loses 1% in the model with a noisy ingress (replica 199.8 to 201.5 s, 6 seeds). 
 **Open:** with dropouts on that disk the default takes 1.61 and no spool 1.44 (6 seeds), where the model has 1.38 and 1.39. Before the search
 it was 1.57 against 1.64 (3 seeds). A guess, not tested: sums and the coordinators' log wait behind spool writes on the shared device.
 
-## Many hung sites
+### Many hung sites
 
 The leader takes a quarter of the sites being silent with heartbeats for an overload ([overload.md](overload.md)), and suspended
 all drops until the deadline. Sites that read their updates from one hung file server look the same. An overload delays
@@ -114,7 +164,7 @@ handshakes and single blocks, but a site with an open connection and credit send
 A site that does not is no longer evidence of an overload. In the leader's test, 20 such sites of 40 are dropped between 120 and
 170 s at the default timeout, instead of after the deadline. Sites without a connection still wait for the deadline.
 
-## Equally slow sites
+### Equally slow sites
 
 If all sites are equally slow above 10 MB/s for each aggregator, none counts as lagging, and the round passes its deadline. Two
 remedies were rejected on paper, because a false verdict drops every site and aborts the round:
@@ -122,7 +172,7 @@ remedies were rejected on paper, because a false verdict drops every site and ab
 - The search shows whether throughput follows the sender count, but only with more than 64 sites, and epochs on shared cores vary by 25%.
 - An earlier round's capacity would blame the sites for an aggregator link that has since become slower.
 
-## `plan`
+### `plan`
 
 Unequal aggregators get slices in proportion to their rates (d01daf4). With rates spread 2.5x the prediction is 52.9 s against 52.8 s measured.
 
@@ -135,7 +185,7 @@ Seven rounds that the model had not been compared with were within 10%, but two 
 
 `plan` also reported 0.95 bytes sent per accepted byte after a loss, because it left out what the lost aggregator had accepted.
 
-## Benchmarks on shared cores
+### Benchmarks on shared cores
 
 Ten concurrent rounds on 8 cores gave 1.07 to 1.09 for uniform sites, because the emulated links lose every pause above 30 ms.
 The default policy took its starved disk for slow, and had 1.38 with 8% dropouts against 1.21 for spooling everything. Five
