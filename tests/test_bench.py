@@ -78,6 +78,11 @@ def test_bench_reports_the_contract_keys(tmp_path, dtype):
     [
         ({"uplink": "1MB/s", "uplink_spread": 20}, 2.0),
         ({"uplink": "2MB/s", "ready_spread": "1s"}, 2.0),
+        pytest.param(
+            {"uplink": "2MB/s", "ready_spread": "1s", "round_trip": "20ms"},
+            2.0,
+            marks=pytest.mark.skipif(not can_isolate_network(), reason="needs network namespaces"),
+        ),
         ({"max_ingress": "2MB/s", "slow_aggregator": 0.5}, 16 / 7),
     ],
 )

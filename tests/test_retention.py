@@ -50,10 +50,18 @@ def test_only_kept_and_pinned_rounds_remain(start_cluster, tmp_path, element_cou
 
     def wait_for_two_copies(round_count):
         copy_bytes = workload.update_bytes + SLICE_COUNT * FILE_OVERHEAD_BYTES
+        # A page for each round's record, and one for the head and the configuration.
+        max_metadata_bytes = len(cluster.list_nodes("aggregator")) * (round_count + 1) * 4096
+
+        def is_expected(sizes):
+            total_bytes, metadata_bytes = sizes
+            sum_bytes = (total_bytes - metadata_bytes) / (2 * round_count)
+            return workload.update_bytes <= sum_bytes <= copy_bytes and metadata_bytes <= max_metadata_bytes
+
         wait_until(
-            lambda: get_disk_bytes(cluster, "aggregator") - get_metadata_bytes(cluster),
+            lambda: (get_disk_bytes(cluster, "aggregator"), get_metadata_bytes(cluster)),
             f"two copies of {round_count} rounds",
-            lambda byte_count: workload.update_bytes <= byte_count / (2 * round_count) <= copy_bytes,
+            is_expected,
         )
 
     cluster.run_command("round", "pin", workload.run_round(cluster)).expect_success()

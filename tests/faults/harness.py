@@ -21,7 +21,7 @@ from tests.faults.history import (
     Settings,
     StoredCopies,
 )
-from tests.faults.machine_faults import FAILURE_KINDS, FaultInjector, FaultPlan
+from tests.faults.machine_faults import BASIC_KINDS, FAILURE_KINDS, FaultInjector, FaultPlan
 from tests.faults.recorder import Recorder
 from tests.faults.sites import PUNCTUAL_WEIGHTS, RoundEvents, SitePlan, choose_site_plans, run_site
 from tests.faults.stored_sums import list_copies, list_leftover_files
@@ -56,13 +56,16 @@ class Options:
     element_count: int = 1_000_003
     upload_seconds: float = 1.5
     site_timeout_seconds: int = 10
-    kinds: tuple[str, ...] = FAILURE_KINDS
+    kinds: tuple[str, ...] | None = None
     slice_counts: tuple[int | None, ...] = (None, 3, 7, 16)
     memory_limit_bytes: int = MEMORY_LIMIT_BYTES
     ingress_rates: tuple[str, ...] = ()
     failpoints: str | None = None
     is_basic: bool = False
     host_count: int | None = None
+
+    def list_kinds(self) -> list[str]:
+        return list(self.kinds or (BASIC_KINDS if self.is_basic else FAILURE_KINDS))
 
 
 def record_history(directory: Path, options: Options) -> Path:
@@ -86,7 +89,7 @@ class _Harness:
         self.history = history
         self.options = options
         self.recorder = Recorder(cluster, history, options.element_count)
-        self.injector = FaultInjector(cluster, history, list(options.kinds), SITES)
+        self.injector = FaultInjector(cluster, history, options.list_kinds(), SITES)
         self.committed_rounds: list[int] = []
         self.stopping = threading.Event()
         self.has_incident = False
@@ -116,6 +119,7 @@ class _Harness:
         for reader in readers:
             reader.join()
         if not self.has_incident and not self.injector.has_planted_bug():
+            self.run_task(self.wait_for_cleanup)
             self.run_task(self.read_rounds_without_each_machine)
         self.injector.record_panics()
         for node, peak_bytes in monitor.peak_bytes.items():
@@ -251,7 +255,9 @@ class _Harness:
         def list_current_leftovers() -> list[str]:
             rounds = self.cluster.run_command("round", "list").expect_success()["rounds"]
             kept_rounds = {shown["round"] for shown in rounds if not shown["is_deleted"]}
-            return list_leftover_files(self.cluster, kept_rounds & set(self.committed_rounds))
+            return list_leftover_files(
+                self.cluster, kept_rounds & set(self.committed_rounds), has_readers=not self.stopping.is_set()
+            )
 
         wait_until(list_current_leftovers, "deletion of leftover files", lambda paths: not paths)
 

@@ -19,7 +19,7 @@ from tests.support.network import DIRECTIONS
 from tests.support.recovery import restore_coordinators, save_coordinators
 
 # Relative frequencies. Every kind but "cluster-restart" affects one machine.
-KIND_WEIGHTS = {
+_FAILURE_WEIGHTS = {
     "kill": 3,
     "pause": 3,
     "repeated-pause": 2,
@@ -35,21 +35,25 @@ KIND_WEIGHTS = {
     "failpoint": 6,
     "kill-after-commit": 2,
     "cluster-restart": 1,
-    "slow-link": 2,
-    "hung-disk": 2,
-    "clock-step": 2,
 }
+FAILURE_KINDS = tuple(_FAILURE_WEIGHTS)
+BASIC_KINDS = (
+    "kill",
+    "pause",
+    "partition",
+    "wipe",
+    "restore",
+    "flip",
+    "flip-and-restart",
+    "failpoint",
+    "kill-after-commit",
+    "cluster-restart",
+)
 # The machine keeps running and answering.
 DEGRADATION_KINDS = ("slow-link", "hung-disk", "clock-step")
-FAILURE_KINDS = tuple(kind for kind in KIND_WEIGHTS if kind not in DEGRADATION_KINDS)
-BASIC_KINDS = tuple(
-    kind
-    for kind in FAILURE_KINDS
-    if kind not in ("repeated-pause", "site-partition", "peer-partition", "reset", "replace")
-)
 # A second process with a node's identity, a change of the voters, and old disks for all coordinators.
 MEMBERSHIP_KINDS = ("duplicate", "replace-coordinator", "rollback")
-ALL_KIND_WEIGHTS = KIND_WEIGHTS | dict.fromkeys(MEMBERSHIP_KINDS, 2)
+ALL_KIND_WEIGHTS = _FAILURE_WEIGHTS | dict.fromkeys(DEGRADATION_KINDS + MEMBERSHIP_KINDS, 2)
 _DISK_EFFECTS = {
     **dict.fromkeys(["wipe", "restore", "replace", "replace-coordinator"], "lost"),
     **dict.fromkeys(["flip", "flip-and-restart"], "corrupt"),

@@ -11,6 +11,7 @@ from tests.faults.history import SiteFault
 from tests.faults.recorder import Recorder
 from tests.support.command import Process, wait_until
 from tests.support.disks import flip_bit
+from tests.support.workload import WIRE_FRACTION
 
 # The cutoff waits for the offer of a site with one of these behaviours.
 PUNCTUAL_WEIGHTS = {"healthy": 50, "until-accepted": 8, "restart": 8, "pause": 6, "conflict": 4, "corrupt": 1}
@@ -61,7 +62,7 @@ def run_site(recorder: Recorder, round_number: int, plan: SitePlan, events: Roun
 
     def submit_update(update_seed: int = plan.update_seed) -> AbstractContextManager[Process]:
         until = "accepted" if behaviour == "until-accepted" else "committed"
-        max_rate = f"{int(4 * recorder.element_count / plan.upload_seconds)}B/s"
+        max_rate = f"{int(WIRE_FRACTION * 4 * recorder.element_count / plan.upload_seconds)}B/s"
         return recorder.submit_update(
             round_number, plan.site, update_seed, plan.weight, until, max_rate=max_rate
         )

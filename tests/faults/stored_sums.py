@@ -47,15 +47,20 @@ def _is_needed_metadata(name: str, kept_rounds: Container[int]) -> bool:
     return name in ("disk", "metadata/head", "metadata/configuration")
 
 
-def list_leftover_files(cluster: Cluster, kept_rounds: Container[int]) -> list[str]:
-    """Returns what takes disk space between rounds, apart from one copy of each slice of `kept_rounds`."""
+def list_leftover_files(
+    cluster: Cluster, kept_rounds: Container[int], has_readers: bool = False
+) -> list[str]:
+    """Returns what takes disk space between rounds, apart from one copy of each slice of `kept_rounds`.
+
+    With `has_readers`, the compressed forms of those slices may exist too.
+    """
     leftover_files = []
     for node in cluster.list_nodes("aggregator"):
         directory = cluster.get_data_directory(node)
         stored_slices = set()
         for path in list_files(directory):
             encoded = _ENCODED_PATH.fullmatch(str(path.relative_to(directory)))
-            if encoded and int(encoded["round"]) in kept_rounds:
+            if has_readers and encoded and int(encoded["round"]) in kept_rounds:
                 continue
             result = _RESULT_PATH.fullmatch(str(path.relative_to(directory)))
             if result and int(result["round"]) in kept_rounds and result.groups() not in stored_slices:

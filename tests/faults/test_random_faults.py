@@ -5,16 +5,13 @@ import pytest
 from tests.faults.checker import check_history
 from tests.faults.harness import Options, record_history
 from tests.faults.history import MachineFault, read_history
-from tests.faults.machine_faults import BASIC_KINDS, DEGRADATION_KINDS, HOST_KINDS, MEMBERSHIP_KINDS
+from tests.faults.machine_faults import DEGRADATION_KINDS, HOST_KINDS, MEMBERSHIP_KINDS
 
 # Each slice has over 4 MiB, so it is forwarded to its replica during the fold.
 FORWARDED = {"round_count": 4, "element_count": 3_200_003, "slice_counts": (2, 3)}
 CASES = {
     **{f"seed {seed}": Options(seed, round_count=6) for seed in range(1, 7)},
-    **{
-        f"basic seed {seed}": Options(seed, round_count=6, kinds=BASIC_KINDS, is_basic=True)
-        for seed in range(1, 7)
-    },
+    **{f"basic seed {seed}": Options(seed, round_count=6, is_basic=True) for seed in range(1, 7)},
     **{kind: Options(11, round_count=4, kinds=(kind,)) for kind in DEGRADATION_KINDS},
     "forwarded sums": Options(7, memory_limit_bytes=128_000_000, **FORWARDED),
     "resumed copies": Options(8, failpoints="tls-record-limit=return(256)", **FORWARDED),

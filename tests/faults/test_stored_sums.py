@@ -10,7 +10,7 @@ from tests.support.disks import flip_bit
 
 def test_inspection_reports_changed_files(start_cluster, workload):
     cluster = start_cluster(workload.model_path, workload.sites, aggregators=2, slices=1)
-    round_number = cluster.run_round(workload.paths)
+    round_number = workload.run_round(cluster)
     records = [
         cluster.get_data_directory(node) / "metadata/round-1" for node in cluster.list_nodes("aggregator")
     ]
