@@ -38,8 +38,11 @@ struct Lease {
     /// The overdue time since the last block, and the part of it that counts against the site.
     wait: Duration,
     charged_wait: Duration,
-    /// Both decay with the overdue time.
+    /// What all sites sent during `wait`.
+    wait_ingress_bytes: u64,
+    /// These three decay with the overdue time.
     recent_bytes: f64,
+    recent_ingress_bytes: f64,
     recent_seconds: f64,
     peak_rate: f64,
     lag: Duration,
@@ -50,6 +53,11 @@ struct Lease {
 impl Lease {
     fn get_rate(&self) -> f64 {
         self.recent_bytes / (self.recent_seconds + self.wait.as_secs_f64()).max(MIN_RATE_SECONDS)
+    }
+
+    /// Returns the rate of all sites together, over the time that `get_rate` covers.
+    fn get_total_rate(&self) -> f64 {
+        self.get_rate() * (self.recent_ingress_bytes / self.recent_bytes).max(1.0)
     }
 
     /// Returns whether its blocks come much more slowly than its own earlier ones.
@@ -67,6 +75,11 @@ pub struct LeaseTable {
     leases: BTreeMap<SiteId, Lease>,
     /// In ascending order.
     overdue_sites: Vec<SiteId>,
+    /// Every site in `overdue_sites` is slow.
+    are_all_slow: bool,
+    /// What the overdue sites sent while that held, and for how long. Both decay with that time.
+    slow_bytes: f64,
+    slow_seconds: f64,
     expected_count: u32,
     responsive_count: u32,
 }
@@ -83,6 +96,9 @@ impl LeaseTable {
     }
 
     pub fn record_block(&mut self, site: SiteId, byte_count: u64) {
+        if self.are_all_slow && self.overdue_sites.binary_search(&site).is_ok() {
+            self.slow_bytes += byte_count as f64;
+        }
         let lease = self.leases.entry(site).or_default();
         let (wait, charged_wait) = (std::mem::take(&mut lease.wait), std::mem::take(&mut lease.charged_wait));
         let expected_seconds = if lease.recent_bytes > 0.0 { byte_count as f64 / lease.get_rate() } else { 0.0 };
@@ -95,6 +111,8 @@ impl LeaseTable {
         if !wait.is_zero() {
             let decay = (-wait.as_secs_f64() / RATE_TIME_CONSTANT_SECONDS).exp();
             lease.recent_bytes *= decay;
+            lease.recent_ingress_bytes =
+                lease.recent_ingress_bytes * decay + std::mem::take(&mut lease.wait_ingress_bytes) as f64;
             lease.recent_seconds = lease.recent_seconds * decay + wait.as_secs_f64();
         }
         lease.recent_bytes += byte_count as f64;
@@ -104,8 +122,8 @@ impl LeaseTable {
     }
 
     /// `elapsed` leaves out the aggregator's own pauses. `ingress_bytes` arrived in it, unfinished blocks included.
-    /// `demands` is in ascending order.
-    pub fn advance_time(&mut self, elapsed: Duration, ingress_bytes: u64, demands: &[Demand]) {
+    /// `demands` is in ascending order. At most `connection_limit` sites are told to connect.
+    pub fn advance_time(&mut self, elapsed: Duration, ingress_bytes: u64, demands: &[Demand], connection_limit: usize) {
         self.now += elapsed;
         let now = self.now;
         let is_recent = |time: Option<Duration>| time.is_some_and(|time| now - time <= REPLY_TIMEOUT);
@@ -127,36 +145,59 @@ impl LeaseTable {
 
         let overdue = || demands.iter().filter(|demand| demand.is_overdue);
         self.overdue_sites = overdue().map(|demand| demand.site).collect();
-        let is_charged = 2 * responsive_idle_count >= idle_count && self.check_only_slow_sites_overdue();
+        self.are_all_slow =
+            2 * responsive_idle_count >= idle_count && self.check_only_slow_sites_overdue(connection_limit);
+        if self.are_all_slow {
+            let decay = (-elapsed.as_secs_f64() / RATE_TIME_CONSTANT_SECONDS).exp();
+            self.slow_bytes *= decay;
+            self.slow_seconds = self.slow_seconds * decay + elapsed.as_secs_f64();
+        }
+        let is_charged = self.are_all_slow && self.has_spare_ingress();
         for demand in overdue() {
             let lease = self.leases.get_mut(&demand.site).expect("each demand has a lease");
             lease.wait += elapsed;
+            lease.wait_ingress_bytes += ingress_bytes;
             // A first connection can be late because of the leader. Only the timeout judges that.
             lease.charged_wait += if is_charged && lease.responded_at.is_some() { elapsed } else { Duration::ZERO };
             lease.silence += if is_congested && demand.is_connected { Duration::ZERO } else { elapsed };
         }
     }
 
-    /// Returns whether every overdue site is slow beside the median site. The ingress then has room to spare.
-    fn check_only_slow_sites_overdue(&mut self) -> bool {
-        let measured = self.leases.values().filter(|lease| lease.recent_bytes > 0.0);
-        let mut rates: Vec<f64> = measured.map(Lease::get_rate).collect();
-        if rates.is_empty() || self.overdue_sites.is_empty() {
+    /// Returns `SLOW_FRACTION` of the median rate, or 0 if no site has one.
+    fn compute_slow_rate(&self, get_rate: fn(&Lease) -> f64) -> f64 {
+        let mut rates: Vec<f64> = self.leases.values().filter(|lease| lease.recent_bytes > 0.0).map(get_rate).collect();
+        let middle = rates.len() / 2;
+        if rates.is_empty() { 0.0 } else { SLOW_FRACTION * *rates.select_nth_unstable_by(middle, f64::total_cmp).1 }
+    }
+
+    /// Many sites that share a full ingress are each slower than a few that had it to themselves, and so are those at
+    /// the end of its queue. Returns whether the overdue sites are also slow together.
+    fn has_spare_ingress(&self) -> bool {
+        let overdue_rate: f64 = self.overdue_sites.iter().map(|site| self.leases[site].get_rate()).sum();
+        let delivered_rate = self.slow_bytes / self.slow_seconds.max(MIN_RATE_SECONDS);
+        overdue_rate.max(delivered_rate) < self.compute_slow_rate(Lease::get_total_rate)
+    }
+
+    /// Returns whether every overdue site is slow beside the median site.
+    fn check_only_slow_sites_overdue(&mut self, connection_limit: usize) -> bool {
+        if self.overdue_sites.is_empty() {
             return false;
         }
-        let middle = rates.len() / 2;
-        let slow_rate = SLOW_FRACTION * *rates.select_nth_unstable_by(middle, f64::total_cmp).1;
+        let slow_rate = self.compute_slow_rate(Lease::get_rate);
         let overdue = || self.overdue_sites.iter().map(|site| &self.leases[site]);
         if !overdue().all(|lease| lease.get_rate() < slow_rate) {
             return false;
         }
         // Sites that slow down together have a common cause, and the rates from before it are no measure for them.
         let slowed_count = overdue().filter(|lease| lease.has_slowed()).count();
-        let has_common_cause = slowed_count >= 2 && 2 * slowed_count > self.overdue_sites.len();
+        // The same holds for sites without earlier rates, if they take most of the connections.
+        let is_majority = |count: usize, total_count: usize| count >= 2 && 2 * count > total_count;
+        let overdue_count = self.overdue_sites.len();
+        let has_common_cause = is_majority(slowed_count, overdue_count) || is_majority(overdue_count, connection_limit);
         for (site, lease) in self.leases.iter_mut().filter(|_| has_common_cause) {
             lease.peak_rate = 0.0;
             if self.overdue_sites.binary_search(site).is_err() {
-                (lease.recent_bytes, lease.recent_seconds) = (0.0, 0.0);
+                (lease.recent_bytes, lease.recent_ingress_bytes, lease.recent_seconds) = (0.0, 0.0, 0.0);
             }
         }
         !has_common_cause
@@ -180,6 +221,7 @@ mod tests {
     use super::*;
 
     const TICK: Duration = Duration::from_millis(50);
+    const CONNECTION_LIMIT: usize = 16;
 
     /// Site `i` sends `block_bytes[i]` in each tick. It is silent for `Some(0)`, and only answers pings for `None`.
     fn run_for(table: &mut LeaseTable, seconds: u32, block_bytes: &[Option<u64>]) {
@@ -187,7 +229,7 @@ mod tests {
         let demands: Vec<_> =
             sites().map(|(site, bytes)| Demand { site, is_connected: true, is_overdue: bytes.is_some() }).collect();
         for _ in 0..seconds * 20 {
-            table.advance_time(TICK, block_bytes.iter().flatten().sum(), &demands);
+            table.advance_time(TICK, block_bytes.iter().flatten().sum(), &demands, CONNECTION_LIMIT);
             for (site, bytes) in sites() {
                 match bytes {
                     None => table.record_reply(site),
@@ -225,6 +267,26 @@ mod tests {
     }
 
     #[test]
+    fn charge_nobody_when_more_sites_share_the_ingress() {
+        let mut table = LeaseTable::default();
+        for sender in 0..5 {
+            run_for(&mut table, 1, &(0..9).map(|index| (index == sender).then_some(100)).collect::<Vec<_>>());
+        }
+        run_for(&mut table, 60, &(0..9).map(|index| (index >= 5).then_some(25)).collect::<Vec<_>>());
+        assert_eq!(list_charges(&table), []);
+    }
+
+    #[test]
+    fn charge_nobody_when_new_slow_sites_take_most_connections() {
+        for (slow_count, expected_count) in [(8, 8), (9, 0)] {
+            let mut table = LeaseTable::default();
+            run_for(&mut table, 1, &[Some(100); 16]);
+            run_for(&mut table, 60, &[vec![None; 16], vec![Some(10); slow_count]].concat());
+            assert_eq!(list_charges(&table).len(), expected_count);
+        }
+    }
+
+    #[test]
     fn keep_a_pause_out_of_the_lag() {
         let mut table = LeaseTable::default();
         run_for(&mut table, 5, &[Some(100); 3]);
@@ -238,7 +300,7 @@ mod tests {
     fn count_no_silence_while_all_connections_queue_at_the_ingress() {
         let mut table = LeaseTable::default();
         let demands = [0, 1, 2].map(|site| Demand { site: SiteId(site), is_connected: true, is_overdue: true });
-        (0..1000).for_each(|_| table.advance_time(TICK, 1, &demands));
+        (0..1000).for_each(|_| table.advance_time(TICK, 1, &demands, CONNECTION_LIMIT));
         assert_eq!(table.build_report().waits, []);
     }
 }

@@ -60,7 +60,7 @@ impl ProgressMeter {
     ) {
         let elapsed = (context.now - std::mem::replace(&mut self.ticked_at, context.now)).min(MAX_COUNTED_TICK);
         let demands = list_demands(context, slices, intake, snapshot);
-        self.leases.advance_time(elapsed, ingress_bytes, &demands);
+        self.leases.advance_time(elapsed, ingress_bytes, &demands, context.limits.upload_connection_limit);
 
         let limit = context.limits.max_ingress;
         let assumed_capacity = limit.map_or(MIN_ASSUMED_CAPACITY, |limit| MIN_ASSUMED_CAPACITY.min(limit as f64));
@@ -138,7 +138,9 @@ fn list_demands<B: Clone>(
         {
             // Credit and its block spend this long on the path. The time beyond it is the site's own.
             let path_time = state.round_trip.unwrap_or_default().mul_f64(1.25) + Duration::from_millis(1);
-            let is_overdue = state.requests.front().is_some_and(|request| context.now - request.issued_at > path_time);
+            // A site below `target_sites` is told to disconnect, so it does not owe the credit that it still holds.
+            let is_overdue = snapshot.target_sites.as_ref().is_some_and(|sites| site >= *sites.start())
+                && state.requests.front().is_some_and(|request| context.now - request.issued_at > path_time);
             demands.push(Demand { site, is_connected: state.is_connected, is_overdue });
         }
         for demand in demands[first_index..].iter_mut().filter(|demand| !demand.is_connected) {
