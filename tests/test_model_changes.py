@@ -158,3 +158,14 @@ def test_optimizer_rollback_and_recovery_keep_the_changed_model(start_cluster, s
     verify_round(cluster, stepped, paths)
     restored = cluster.run_command("model", "rollback", published).expect_success()["round"]
     check_round(cluster, restored, load_file(model_path))
+
+
+def test_slices_beyond_the_memory_limits_are_refused(start_cluster, save_updates):
+    paths = save_updates(1, embedding=20_000)
+    cluster = start_cluster(paths[1], SITES, aggregators=2, memory_limit=64_000_000)
+    arguments = ("--like", paths[1], "--aggregators", 2, "--memory-limit", "64MB", "--slices", 1000)
+    result = cluster.run_command("local", "start", cluster.get_output_path(), *arguments)
+    result.expect_error(EXIT_USAGE, "slices=1000", "memory_limit")
+    result = cluster.run_command("model", "publish", paths[1], "--slices", 1000)
+    result.expect_error(EXIT_REFUSED, "slices=1000", "memory_limit")
+    check_round(cluster, publish_model(cluster, paths[1], "--slices", 100), load_file(paths[1]))

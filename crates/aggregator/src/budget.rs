@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use anyhow::ensure;
 use shardfold_config::{AggregatorConfig, SpoolPolicy};
 use shardfold_core::fold::Limits;
+use shardfold_core::slice_memory::{SLICE_MEMORY_BYTES, compute_slice_limit};
 
 use crate::buffer::HUGE_PAGE_BYTES;
 use crate::spool::MAX_ENTRY_BLOCK_COUNT;
@@ -46,7 +47,10 @@ const MAX_COPY_WINDOW_BYTES: u64 = 4 * MIB;
 /// A lower limit cannot spare partly used huge pages.
 const MIN_HUGE_PAGE_MEMORY_LIMIT: u64 = 200_000_000;
 /// A row of the largest pass: 128 sites, the totals and the upstream block.
-const MIN_BLOCK_COUNT: u64 = 130;
+pub const MIN_BLOCK_COUNT: u64 = 130;
+
+/// The memory limit divided by this is for metadata, which grows with the rounds that a larger machine takes on.
+const METADATA_DIVISOR: u64 = 50;
 
 static HOST_BYTES: AtomicU64 = AtomicU64::new(0);
 
@@ -99,6 +103,13 @@ pub fn choose_thread_count(config: &AggregatorConfig) -> usize {
     config.thread_count.unwrap_or(core_count.min((config.memory_limit / 32_000_000) as usize)).max(1)
 }
 
+/// Returns how many blocks a round gives up for `slice_count` owned and replicated slices. Pooled buffers are never
+/// freed, so a block yields only its socket memory.
+pub fn count_displaced_blocks(memory_limit: u64, block_bytes: usize, slice_count: usize) -> usize {
+    let slice_bytes = slice_count.min(compute_slice_limit(memory_limit)) as u64 * SLICE_MEMORY_BYTES;
+    (slice_bytes.saturating_sub(memory_limit / METADATA_DIVISOR) as usize).div_ceil(block_bytes * 5 / 4)
+}
+
 impl Budget {
     /// Returns the fold's limits, with an unlimited adaptive spool and no ingress limit.
     pub fn build_limits(&self) -> Limits {
@@ -131,7 +142,7 @@ impl Budget {
 
         let fixed_bytes = BASE_BYTES
             + HOST_BYTES.load(Ordering::Relaxed)
-            + memory_limit / 50 // Metadata grows with the rounds that a larger machine takes on.
+            + memory_limit / METADATA_DIVISOR
             + thread_count as u64 * (THREAD_BYTES + 2 * block_bytes as u64) // Decoding takes scratch space and an output.
             + upload_connection_count * CONNECTION_BYTES
             + (handshake_count + stripe_count) * HANDSHAKE_BYTES
@@ -204,6 +215,19 @@ mod tests {
                 "{budget:?}"
             );
         }
+    }
+
+    #[test]
+    fn charge_slices_to_the_blocks() {
+        let (memory_limit, block_bytes) = (256_000_000, 16 << 10);
+        let block_count = Budget::new(memory_limit, 8, block_bytes).unwrap().block_count;
+        let [few_count, most_count] =
+            [128, usize::MAX].map(|count| count_displaced_blocks(memory_limit, block_bytes, count));
+        assert_eq!(few_count, 0);
+        assert!(
+            (block_count / 2..block_count - MIN_BLOCK_COUNT as usize).contains(&most_count),
+            "{most_count} of {block_count}"
+        );
     }
 
     #[test]

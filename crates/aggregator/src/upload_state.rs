@@ -18,11 +18,14 @@ use shardfold_core::protocol::data::UploadCompression;
 use shardfold_transport::{CODEC_BYTES_PER_SECOND, CpuGovernor, RateLimiter};
 use tokio::sync::{Semaphore, mpsc};
 
-use crate::budget::Budget;
+use crate::budget::{Budget, MIN_BLOCK_COUNT, count_displaced_blocks};
 use crate::buffer::{Block, BufferPool};
 use crate::copy::TaskWriter;
 use crate::spool::{EncryptedFile, MAX_ENTRY_BLOCK_COUNT};
 use crate::store::SumIndex;
+
+/// Each owned slice has a replica here on average, and the loss of half of the aggregators doubles both.
+const HELD_SLICES_PER_OWNED_SLICE: usize = 4;
 
 pub struct Uploads {
     pub block_pool: BufferPool,
@@ -35,6 +38,7 @@ pub struct Uploads {
     ingress: RateLimiter,
     governor: CpuGovernor,
     limits: Limits,
+    memory_limit: u64,
     /// From the last round that ended.
     carryover: Mutex<Carryover>,
     started_at: Instant,
@@ -83,6 +87,7 @@ impl Uploads {
                 ..budget.build_limits()
             },
             carryover: Mutex::default(),
+            memory_limit: config.memory_limit,
             started_at: Instant::now(),
         }
     }
@@ -125,8 +130,11 @@ impl Uploads {
             let (vector, geometry) = assignment.geometry.clone().expect("a round's first assignment has its geometry");
             let carryover = self.carryover.lock().clone();
             let sealed = index.iterate_sums().map(|stored| (stored.sum.key, stored.sum.digest));
-            let fold =
-                RoundFold::new(geometry, assigned.shape.clone(), self.limits, sealed, carryover, self.get_time());
+            let held_count = (HELD_SLICES_PER_OWNED_SLICE * assigned.slices.len()).min(geometry.slice_count as usize);
+            let displaced_count = count_displaced_blocks(self.memory_limit, geometry.get_max_block_bytes(), held_count);
+            let block_count = self.limits.memory_block_count.saturating_sub(displaced_count);
+            let limits = Limits { memory_block_count: block_count.max(MIN_BLOCK_COUNT as usize), ..self.limits };
+            let fold = RoundFold::new(geometry, assigned.shape.clone(), limits, sealed, carryover, self.get_time());
             LiveRound {
                 vector,
                 fold,

@@ -14,7 +14,7 @@ const MAX_BLOCK_BYTES: u64 = 256 << 10;
 /// A slice has at least this many blocks where `MIN_BLOCK_BYTES` allows, so that passes can follow each other closely.
 const TARGET_BLOCKS_PER_SLICE: u64 = 16;
 /// About what an aggregator needs besides blocks, however low its memory limit is.
-const FIXED_MEMORY_BYTES: u64 = 56_000_000;
+pub(crate) const FIXED_MEMORY_BYTES: u64 = 56_000_000;
 /// The rest of the memory limit holds at least this many blocks where `MIN_BLOCK_BYTES` allows.
 const TARGET_BLOCKS_PER_MEMORY_LIMIT: u64 = 768;
 /// It also holds this many for each site. About a fifth of them are buffers, so all sites can send at once.

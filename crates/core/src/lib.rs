@@ -22,4 +22,5 @@ pub mod model;
 pub mod protocol;
 pub mod rebase;
 pub mod settings;
+pub mod slice_memory;
 pub mod step;

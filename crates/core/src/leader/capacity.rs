@@ -1,4 +1,4 @@
-//! Whether the aggregators' disks can hold a new round, and how many more.
+//! Whether the aggregators' disks and memory can hold a new round, and how many more.
 
 use std::collections::BTreeMap;
 
@@ -11,6 +11,7 @@ use crate::error::{Error, ErrorCode, Result};
 use crate::failure_domain::get_failure_domain;
 use crate::protocol::control::RoundOptions;
 use crate::protocol::report::SUM_FILE_OVERHEAD_BYTES;
+use crate::slice_memory::{check_slice_limits, compute_slice_limit};
 
 /// The disk space that one slice takes in one round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,6 +54,12 @@ impl SliceCosts {
 }
 
 impl Aggregator {
+    /// Returns how many slices it may own and replicate together. It is unlimited until a report has a memory limit.
+    pub(super) fn get_slice_limit(&self) -> usize {
+        let memory_limit_bytes = self.resources.as_ref().map(|resources| resources.memory_limit_bytes);
+        memory_limit_bytes.filter(|&bytes| bytes > 0).map_or(usize::MAX, compute_slice_limit)
+    }
+
     /// Returns the disk space for a round, after the repairs that it is ordered to receive. It is unlimited until a
     /// report says otherwise.
     pub(super) fn get_available_bytes(&self) -> u64 {
@@ -77,21 +84,22 @@ impl Leader {
         })
     }
 
-    /// Fails unless some placement of the slices and their replicas fits on the disks.
+    /// Fails unless some placement of the slices and their replicas fits in memory and on the disks.
     pub(super) fn check_capacity(&self, state: &ClusterState, shape: &RoundShape) -> Result<()> {
         state.check_failure_domains(None)?;
         let (costs, slice_count) = (SliceCosts::new(state, shape), state.shards.len());
         // Without two working failure domains, the round opens and waits for aggregators to return.
         let can_replicate = self.aggregators.can_replicate();
         let is_included = |entry: &Aggregator| if can_replicate { entry.can_store() } else { !entry.is_draining };
+        let iterate_included = || self.aggregators.iterate_entries().filter(|(_, entry)| is_included(entry));
+        check_slice_limits(slice_count, iterate_included().map(|(_, entry)| (&entry.spec, entry.get_slice_limit())))?;
         let shares = Shares::new(&self.aggregators, costs, is_included);
         if shares.balance_durations(slice_count).and_then(Shares::fit_replicas).is_some() {
             return Ok(());
         }
         let [owner_bytes, replica_bytes] =
             [costs.owner_bytes, costs.replica_bytes].map(|bytes| bytes * slice_count as u64);
-        let included = self.aggregators.iterate_entries().filter(|(_, entry)| is_included(entry));
-        let sizes = included.map(|(_, entry)| entry.get_available_bytes());
+        let sizes = iterate_included().map(|(_, entry)| entry.get_available_bytes());
         let slot_count = sizes.map(|bytes| bytes / costs.replica_bytes).fold(0, u64::saturating_add);
         let (shortage, domains) = match slot_count >= slice_count as u64 {
             true => ("one copy only", "a new failure domain"),

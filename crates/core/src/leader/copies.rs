@@ -134,8 +134,11 @@ impl Planner<'_> {
             let is_candidate = |index: AggregatorIndex| {
                 let order_count = self.orders.get(&index).map_or(0, Vec::len);
                 let ordered_bytes = (order_count as u64 + 1) * (source.byte_count + SUM_FILE_OVERHEAD_BYTES);
+                let aggregator = &aggregators[index];
+                let has_space = aggregators.count_spare_bytes(aggregator) >= ordered_bytes
+                    && aggregator.slices.len() + aggregator.replica_count < aggregator.get_slice_limit();
                 order_count < order_limit
-                    && (Some(index) == preferred || aggregators.count_spare_bytes(&aggregators[index]) >= ordered_bytes)
+                    && (Some(index) == preferred || has_space)
                     && self.can_receive(index, key, digest)
                     && !transfer.destinations.contains(&index)
             };

@@ -145,7 +145,9 @@ impl Leader {
             findings.push("The round is waiting for a working aggregator in a second failure domain.".into());
         }
         if self.is_round_waiting_for_space() {
-            findings.push("The round is waiting for disk space: no aggregator can take a slice or its copy.".into());
+            findings.push(
+                "The round is waiting for disk space or memory: no aggregator can take a slice or its copy.".into(),
+            );
         }
         if !round.list_due_step_outputs().is_empty() {
             findings.push("The aggregators are computing and copying the result and the optimizer state.".into());

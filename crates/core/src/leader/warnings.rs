@@ -48,8 +48,10 @@ impl Leader {
                 .map(|names| format!("sites or other aggregators cannot reach {names}; check the network")),
         );
         if self.is_round_waiting_for_space() {
-            warnings
-                .push("the live round is waiting for disk space; free some, or add aggregators with `node add`".into());
+            warnings.push(
+                "the live round is waiting for disk space or memory; free disk space, or start or add aggregators"
+                    .into(),
+            );
         }
         warnings.extend(describe_expiring_certificates(state, self.clock.get_wall_time()));
         warnings.extend(self.describe_unreadable_rounds(state));

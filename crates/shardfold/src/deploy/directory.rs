@@ -13,6 +13,7 @@ use shardfold_core::identity::Identity;
 use shardfold_core::ids::{NodeName, SiteId};
 use shardfold_core::layout::Layout;
 use shardfold_core::settings::{Genesis, NodeRole, NodeSpec};
+use shardfold_core::slice_memory::{check_slice_limits, compute_slice_limit};
 use shardfold_transport::pki::CertificateAuthority;
 
 use super::options::{AggregatorOptions, ClusterOptions};
@@ -198,6 +199,11 @@ impl ClusterDirectory {
 pub fn plan_genesis(options: &ClusterOptions, layout: Layout, sites: &[SiteId], plans: &[NodePlan]) -> Result<Genesis> {
     plans.iter().try_for_each(|plan| plan.resources.validate_values())?;
     let aggregators = plans.iter().filter(|plan| plan.spec.role == NodeRole::Aggregator);
-    let memory_limit = aggregators.map(|plan| plan.resources.get_memory_limit()).min().unwrap_or_default();
-    options.build_genesis(layout, sites, plans.iter().map(|plan| plan.spec.clone()).collect(), memory_limit)
+    let memory_limit = aggregators.clone().map(|plan| plan.resources.get_memory_limit()).min().unwrap_or_default();
+    let genesis =
+        options.build_genesis(layout, sites, plans.iter().map(|plan| plan.spec.clone()).collect(), memory_limit)?;
+    let slice_limits = aggregators.map(|plan| (&plan.spec, compute_slice_limit(plan.resources.get_memory_limit())));
+    check_slice_limits(genesis.vector.slice_count as usize, slice_limits)
+        .map_err(|error| super::build_argument_error(error.message))?;
+    Ok(genesis)
 }

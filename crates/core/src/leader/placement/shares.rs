@@ -1,4 +1,4 @@
-//! How many slices each aggregator owns and replicates: in proportion to its speed, as far as the disks allow.
+//! How many slices each aggregator owns and replicates: in proportion to its speed, as far as disks and memory allow.
 
 use std::collections::BTreeMap;
 
@@ -14,6 +14,7 @@ pub(in crate::leader) struct Share {
     pub speed: f64,
     can_own: bool,
     available_bytes: u64,
+    slice_limit: usize,
 }
 
 impl Share {
@@ -51,6 +52,7 @@ impl Shares {
                 speed: aggregator.speed,
                 can_own: !aggregator.is_unreachable,
                 available_bytes: aggregator.get_available_bytes(),
+                slice_limit: aggregator.get_slice_limit(),
             });
         }
         Self { entries, domain_count: domain_indexes.len(), costs }
@@ -60,13 +62,14 @@ impl Shares {
         self.entries.iter().map(|share| share.owned_count).sum()
     }
 
-    /// Returns how many replicas fit on a disk beside its slices and `added_count` more, if those fit.
+    /// Returns how many replicas fit on an aggregator beside its slices and `added_count` more, if those fit.
     pub fn count_replica_slots(&self, position: usize, added_count: usize) -> Option<usize> {
         let share = &self.entries[position];
         let owned_count = share.owned_count + added_count;
         let spare_bytes = share.available_bytes.checked_sub(owned_count as u64 * self.costs.owner_bytes)?;
+        let spare_count = share.slice_limit.checked_sub(owned_count)?.min(u32::MAX as usize);
         (share.can_own || added_count == 0)
-            .then(|| (spare_bytes / self.costs.replica_bytes).min(u32::MAX.into()) as usize)
+            .then(|| (spare_bytes / self.costs.replica_bytes).min(spare_count as u64) as usize)
     }
 
     fn sum_by_domain(&self, get_count: impl Fn(usize) -> usize) -> Vec<usize> {
@@ -114,7 +117,8 @@ impl Shares {
     /// Returns shares of `slice_count` slices with even durations, if the owners' disks hold them.
     pub fn balance_durations(mut self, slice_count: usize) -> Option<Self> {
         for share in &mut self.entries {
-            share.owned_count = (share.owned_count as u64).min(share.available_bytes / self.costs.owner_bytes) as usize;
+            share.owned_count = (share.owned_count.min(share.slice_limit) as u64)
+                .min(share.available_bytes / self.costs.owner_bytes) as usize;
         }
         for _ in slice_count..self.count_slices() {
             let donor = self.find_donor(|_| true)?;

@@ -109,3 +109,28 @@ fn count_rounds_until_the_smaller_domain_is_full() {
         assert_eq!(harness.get_status().rounds_until_disk_full, expected);
     }
 }
+
+#[test]
+fn keep_slices_within_the_memory_limits_when_aggregators_are_lost() {
+    const MEMORY_LIMIT_BYTES: u64 = 64_000_000;
+    let slice_limit = crate::slice_memory::compute_slice_limit(MEMORY_LIMIT_BYTES);
+    let mut harness = Harness::new(2, 4, 2 * slice_limit as u32);
+    harness.scripts.iter_mut().for_each(|script| script.resources.memory_limit_bytes = MEMORY_LIMIT_BYTES);
+    harness.run_for(REPORT_INTERVAL_MS);
+    harness.start_round(None);
+    harness.scripts[0].is_silent = true;
+    harness.run_for(5000);
+    harness.finish_pass(0);
+    assert!(harness.fixture.get_round().is_live());
+    assert!(harness.scripts.iter().all(|script| script.sums.len() <= slice_limit));
+    assert!(harness.get_status().warnings.iter().any(|warning| warning.contains("memory")));
+
+    harness.scripts[0].is_silent = false;
+    harness.run_for(5000);
+    harness.finish_pass(0);
+    assert!(harness.fixture.get_round().get_manifest().is_some());
+    harness.scripts[0].is_silent = true;
+    harness.run_for(5000);
+    let request = Request::OpenRound { request_id: harness.sequence, options: build_options(None) };
+    assert_eq!(harness.get_error_code(&Identity::FIRST_OPERATOR, request), Some(ErrorCode::Conflict));
+}
