@@ -21,6 +21,9 @@ A request for a whole slice costs a round trip between slices, and ties the slic
 up to 32 blocks of 64 KiB, and about four round trips of them are in flight. Each block is a BLAKE3 subtree, so blocks from any
 holder, in any order, still give the manifest's digest. That replaced the rules for leaving a slow holder: it simply gets fewer requests.
 
+A request that is overdue goes to another holder too. At first that also happened when all holders were overdue, as they are for
+a reader that is overtaken, and a download from two aggregators took 25% more bytes. Now the other holder must be idle.
+
 The cost is that a write to the output no longer ends on a page boundary. For 1 GB to a disk on a loaded machine, the client's CPU
 time rose from 0.85 to 1.05 s, and the wall time fell from 0.71 to 0.62 s. 900 sites x 4 MB without rate limits took 3.8 s against 3.2 s, once each.
 

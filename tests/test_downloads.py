@@ -108,6 +108,15 @@ def test_early_site_overtakes_a_late_one_unless_it_hangs(start_published_cluster
     late.wait_for_exit().expect_success()
 
 
+def test_overtaken_site_receives_no_block_twice(start_published_cluster):
+    cluster = start_published_cluster(range(1, 101), max_egress="2MB/s")
+    options = {"site": 100, "progress_interval": "50ms"}
+    late = cluster.start_command("fetch", cluster.get_output_path(), "--no-compression", **options)
+    wait_until(lambda: get_received_bytes(late) > RESULT_BYTES / 2, "half of the late site's bytes")
+    cluster.fetch_round(2, site=1)
+    assert late.wait_for_exit().expect_success()["wire_bytes"] < 1.05 * RESULT_BYTES
+
+
 def test_site_that_downloads_again_does_not_starve_a_late_one(start_published_cluster):
     cluster = start_published_cluster(range(1, 101), max_egress="3MB/s")
     cluster.fetch_round(2, site=1)

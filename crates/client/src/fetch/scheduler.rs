@@ -129,19 +129,22 @@ impl Scheduler {
         self.get_stream(id).due_at = is_expected.then(|| Instant::now() + OVERDUE_DELAY + 4 * self.round_trip);
     }
 
-    /// Offers the requests of overdue streams to other holders, once the others have nothing else to send.
+    /// Makes a request of an overdue stream pending again if another holder of its slice has nothing left to send.
     pub fn release_overdue_requests(&mut self) {
         let overdue: Vec<_> = self.streams.values().filter(|stream| stream.is_overdue()).map(|s| s.holder).collect();
         let is_idle = |index| {
-            overdue.contains(&index)
-                || self.holders.entries[index].is_failing()
-                || self.slices.count_available(index) == 0
+            !overdue.contains(&index)
+                && !self.holders.entries[index].is_failing()
+                && self.slices.count_available(index) == 0
         };
-        if !overdue.is_empty() && (0..self.holders.entries.len()).all(is_idle) {
-            let streams = self.streams.values_mut().filter(|stream| stream.is_overdue());
-            let pieces = streams.flat_map(|stream| stream.requested.iter_mut().rev().filter_map(Option::take));
-            pieces.for_each(|piece| self.slices.return_piece(piece));
-        }
+        let idle_flags: Vec<_> = (0..self.holders.entries.len()).map(is_idle).collect();
+        let has_idle_holder =
+            |piece: &mut Piece| self.holders.list_usable(piece.slice).into_iter().any(|index| idle_flags[index]);
+        let streams = self.streams.values_mut().filter(|stream| stream.is_overdue());
+        let requests = streams.flat_map(|stream| stream.requested.iter_mut().rev());
+        requests
+            .filter_map(|request| request.take_if(has_idle_holder))
+            .for_each(|piece| self.slices.return_piece(piece));
     }
 
     pub fn record_refusal(&mut self, slice: SliceIndex, holder: HolderIndex, cause: String) {
