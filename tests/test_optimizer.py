@@ -69,7 +69,10 @@ def federation(start_cluster, tmp_path):
     return Federation(start_cluster, tmp_path)
 
 
-@pytest.mark.parametrize("options", [{"slices": 2}, {"output_dtype": "f32"}, {"keep_rounds": 1}])
+@pytest.mark.parametrize(
+    "options",
+    [{"slices": 2}, {"output_dtype": "f32"}, {"keep_rounds": 1}, {"output_dtype": "f32", "keep_rounds": 1}],
+)
 def test_steps_equal_the_reference(start_cluster, tmp_path, options):
     federation, base = Federation(start_cluster, tmp_path, **options), 1
     for optimizer in [SGD, ADAM, NESTEROV]:
