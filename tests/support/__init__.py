@@ -1,1 +1,1 @@
-"""Helpers shared by the black-box tests and the fault harness."""
+"""Utilities shared by the black-box tests and the fault harness."""

@@ -53,7 +53,7 @@ pub struct Replica {
     /// Why this coordinator does not vote, and the remedy.
     warning: Mutex<Option<String>>,
     is_disk_hung: AtomicBool,
-    /// The address of the last leader that this coordinator has heard of. Its own files may not list that one.
+    /// The address of the last leader that this coordinator knows. Its own files may not list that one.
     leader_address: Mutex<Option<String>>,
     reachability: Mutex<reachability::Reachability>,
 }
@@ -81,7 +81,7 @@ impl Replica {
         self.running.get().map(|(raft, _)| raft)
     }
 
-    /// Returns the leader, if it is another coordinator and was heard from recently.
+    /// Returns the leader, if it is another coordinator that sent a message recently.
     pub fn find_remote_leader(&self) -> Option<Member> {
         let receiver = self.get_raft()?.metrics();
         let metrics = receiver.borrow_watched();

@@ -59,7 +59,7 @@ pub async fn recover_state(
         source = Some((latest, configuration));
     }
     let later_configuration = source.as_ref().map(|(_, configuration)| configuration);
-    let silent_names = format_names(&witnesses.list_silent(&machine.read_state(), later_configuration));
+    let silent_names = format_names(&witnesses.list_silent_aggregators(&machine.read_state(), later_configuration));
     if !silent_names.is_empty() && !options.skip_silent {
         let message = format!(
             "these aggregators have not reported, and may have seen later rounds: {silent_names}; start them, or pass \

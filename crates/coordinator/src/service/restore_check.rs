@@ -99,7 +99,7 @@ impl RestoreCheck {
     fn is_confirmed(&self) -> bool {
         let (state, witnesses) = (self.replica.storage.machine.read_state(), self.witnesses.borrow());
         let has_quorum = self.started_at.elapsed() > GRACE_PERIOD && witnesses.has_quorum(&state);
-        state.get_suspension().is_none() && (has_quorum || witnesses.list_silent(&state, None).is_empty())
+        state.get_suspension().is_none() && (has_quorum || witnesses.list_silent_aggregators(&state, None).is_empty())
     }
 
     /// Returns why no request is answered, and the remedy.
@@ -109,7 +109,7 @@ impl RestoreCheck {
             let message = format!(
                 "the coordinators have restarted, and answer once the aggregators confirm that their disks are not old \
                  copies; start {}, or run `shardfold recover --skip-silent` if those are lost",
-                format_names(&self.witnesses.borrow().list_silent(&state, None))
+                format_names(&self.witnesses.borrow().list_silent_aggregators(&state, None))
             );
             Error::new(ErrorCode::Unavailable, message)
         })

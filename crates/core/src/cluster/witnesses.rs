@@ -39,7 +39,11 @@ impl Witnesses {
     }
 
     /// Returns the aggregators that have ever run and have not reported, by `state` and a `later` configuration.
-    pub fn list_silent<'a>(&self, state: &'a ClusterState, later: Option<&'a Configuration>) -> Vec<&'a NodeSpec> {
+    pub fn list_silent_aggregators<'a>(
+        &self,
+        state: &'a ClusterState,
+        later: Option<&'a Configuration>,
+    ) -> Vec<&'a NodeSpec> {
         let added = later.iter().flat_map(|later| iterate_registered(&later.nodes));
         let specs: BTreeMap<_, _> =
             iterate_registered(&state.nodes).chain(added).map(|spec| (&spec.name, spec)).collect();
@@ -58,7 +62,7 @@ impl Witnesses {
         let has_disk =
             |spec: &&NodeSpec| self.0.get(&spec.name).is_some_and(|head| head.is_some() || !is_head_expected);
         let registered = iterate_registered(&state.nodes);
-        !has_independent_pair(self.list_silent(state, None))
+        !has_independent_pair(self.list_silent_aggregators(state, None))
             || registered.clone().filter(has_disk).count() > registered.count() / 2
     }
 

@@ -48,7 +48,7 @@ impl LocalNode {
 /// ready, because a killed process counts as running until the kernel has closed its files.
 ///
 /// Without `needs_leader` other nodes may be down. A coordinator is then ready once it serves, and an aggregator,
-/// which serves only after it has heard from a leader, is also ready if no leader appears.
+/// which serves only after a message from a leader, is also ready if no leader appears.
 pub async fn start_until_ready(
     operator: &Profile,
     nodes: &[LocalNode],
