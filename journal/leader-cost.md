@@ -42,3 +42,18 @@ Medians and ranges of three alternating runs. The changes were not measured sing
 | 65,536 | d0144f9 | 34 (31 to 38) | 206 (196 to 232) | 22 |
 
 The cost is now linear, at 3 ms of CPU for each slice. Over half of the profile is in the kernel: each slice is two synced files.
+
+## Memory for each slice
+
+65,536 slices on 4 aggregators peaked at 231 of 256 MB, and no term of the budget grew with slices. One run each of
+`bench --sites 12 --pass-size 2 --update-size 16MB --aggregators 2 --rounds 6 --download concurrent`, on loopback and tmpfs:
+
+| Slices on each aggregator | 16 | 1,024 | 2,048 | 4,096 |
+|---|---|---|---|---|
+| Peak anonymous memory, MB | 46 | 63 | 93 | 116 |
+
+The last step is 11 kB a slice. The earlier ones are 17 and 29 kB, and probably also fill pools that the budget covers.
+
+**Choice.** A slice counts 12 kB, and slices get at most a quarter of the memory above 56 MB. A fixed reservation would cost every
+cluster credit, so only a round with many slices gives up blocks. A third was tried first: at 256 MB it needs 3,005 of 2,344 blocks.
+A round keeps at least 130 blocks, so with large blocks a part of the charge rests on the slack in the budget's other terms.

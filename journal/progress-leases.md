@@ -57,3 +57,16 @@ looks slow. Telling these apart needs a probe that withholds credit from some si
 | 883 | A first connection that was late counted as a stall | Only the timeout judges it |
 | 572 | The first 2 s of an overload, before the others' heartbeats are overdue, were charged in full | They are refunded |
 | 706 | A clock step moved the opening time by which a recovery identifies a round | The round records its shift |
+
+## False drops behind a full ingress
+
+Three of the simulator's seeds 0 to 9,999 dropped a healthy site.
+
+| Seed | Cause | Rule |
+|---|---|---|
+| 5725 | A site was overdue for 5 s at an aggregator that had lost its slices | A site that is no longer needed is not overdue |
+| 5537 | The links slowed down while the aggregator was idle, so no sender had an earlier rate | Slow sites that take most connections have a common cause |
+| 9844 | The same sites were always last in the queue of a full ingress | The slow sites together must use under half of the ingress |
+
+For 9844, the sum of the slow sites' own rates was not enough, because it falls as the queue drains. Neither was a grace period as
+long as that sum had been high. Counting the bytes that they deliver while only they are awaited was.
