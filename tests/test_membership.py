@@ -1,5 +1,6 @@
-"""Coordinators that are added, removed, duplicated or cut off for a moment."""
+"""Nodes that are added, removed, duplicated or cut off for a moment."""
 
+import signal
 import time
 
 import pytest
@@ -123,3 +124,22 @@ def test_aggregators_that_reach_only_followers_commit(start_cluster, workload, b
     cluster.wait_until_healthy()
     cluster.kill_nodes(leader)
     workload.run_round(cluster)
+
+
+def test_concurrent_removals_keep_the_last_copy(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, aggregators=4, slices=1)
+    round_number = workload.run_round(cluster)
+    holders = [path.parents[2].name for path in cluster.directory.glob("nodes/*/data/sums/*final*")]
+    others = sorted(set(cluster.list_nodes("aggregator")) - set(holders))
+    # Without the others, no repair can follow the first removal.
+    cluster.kill_nodes(*others)
+    # Both requests wait for a follower, and are then checked together.
+    followers = list_followers(cluster)
+    for node in followers:
+        cluster.signal_node(node, signal.SIGSTOP)
+    removals = [cluster.start_command("node", "remove", node) for node in holders]
+    time.sleep(0.3)
+    for node in followers:
+        cluster.signal_node(node, signal.SIGCONT)
+    assert sorted(removal.wait_for_exit().exit_code for removal in removals) == [0, EXIT_REFUSED]
+    workload.check_output(cluster.fetch_round(round_number))
