@@ -228,6 +228,13 @@ impl Admission {
         if !self.idle_tick_count.is_multiple_of(IDLE_TICK_COUNT) {
             return;
         }
+        // A finished pass's sites may hold credit for a slice that has moved, and never connect again.
+        for pass in snapshot.passes.iter().filter(|pass| pass.unwritten_row_count == 0) {
+            for site in context.chain.segments[pass.segments.clone()].iter().flat_map(|segment| segment.iterate_sites())
+            {
+                context.sites.states.get_mut(&site).expect("a segment's site is pending").requests.clear();
+            }
+        }
         for pass in snapshot.passes.iter().filter(|pass| pass.unwritten_row_count > 0).skip(1) {
             for segment in &context.chain.segments[pass.segments.clone()] {
                 intake.evict_rows(segment.id, |_| context.memory.is_exhausted);

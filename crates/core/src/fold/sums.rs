@@ -71,6 +71,10 @@ impl<B: Clone> Sums<B> {
             let groups = chain.passes.first().map(|pass| pass.group_index).into_iter().chain(followers);
             context.ready_tasks.extend(groups.map(|group_index| (group_index, slice)));
         }
+        // A written task's upstream may have arrived as a copy.
+        let tasks: Vec<TaskId> =
+            self.slices.values().flat_map(|fold| fold.tasks.values().map(|task| task.id)).collect();
+        tasks.into_iter().for_each(|id| self.seal_task(context, id.key.slice, id.group_index));
         self.is_rewind_due = true;
     }
 
