@@ -39,6 +39,25 @@ Two rules for distant sites have no clear ablation. With packet delay on one bus
 yielding, and 1.17 without the larger first window as well. Yielding is meant for TCP's unfairness at a real bottleneck, which that test lacks: on separate machines
 the 40 ms sites had finished after 36 s of 66 s.
 
+### Against 2cfa670
+
+Real rounds on the machines of docs/scheduling.md, median of 3 seeds, as 2cfa670 / 244c2c8 with noise. The old `bench` delays the client by a sleep and the new one delays packets, so the last two rows do not compare the schedulers.
+
+| Workload | `adaptive` | `none` |
+|---|---|---|
+| Uniform | 1.03 / 1.04 | 1.03 / 1.04 |
+| Uplinks spread 20x | 1.05 / 1.05 | 1.07 / 1.06 |
+| Ready over 30 s, lowest ID last | 1.09 / 1.07 | 1.52 / 1.51 |
+| 20% stall or restart for 1 s | 1.04 / 1.05 | 1.11 / 1.06 |
+| 1% drop out, 1% never appear | 1.25 / 1.24 | 1.52 / 1.58 |
+| 8% drop out | 1.19 / 1.40 | 1.84 / 2.14 |
+| One aggregator at 40% | 1.05 / 1.10 | 1.09 / 1.11 |
+| Round trips of 10 to 300 ms | 1.04 / 1.05 | 1.04 / 1.06 |
+| All round trips 300 ms | 1.03 / 1.34 | 1.04 / 1.29 |
+
+**Open:** `adaptive` with 8% dropouts and noise takes 1.15 in the model. A guess, not tested: a starved tmpfs overflows the write queue, and each overflow leaves a second's blocks
+unspooled. With round trips of 300 ms the model has 1.06.
+
 ### What failed
 
 - **A sender rate taken from the granted senders.** A slow disk or a blocked chain looked like slow sites, all 1,800 were admitted, and
