@@ -72,6 +72,10 @@ pub async fn serve_upload(
             live.fold.handle_disconnected(site);
         }
     });
+    if let Some(error) = result.as_ref().err().filter(|error| error.kind() == io::ErrorKind::InvalidData) {
+        // The site dials again and gets the same credit, so a repeated error looks like silence to the leader.
+        tracing::warn!(%site, %error, "closing an upload connection after an invalid reply");
+    }
     result
 }
 
