@@ -16,6 +16,9 @@ pub(super) struct Columns {
     /// The aggregators that will be excluded if they stay unreachable.
     expiring: BTreeSet<AggregatorIndex>,
     exchange_count: u32,
+    /// The most sites that each aggregator has heard from at once, and when. A rise is progress through a queue of
+    /// handshakes, which renews the leases of the sites that still wait in it.
+    admissions: BTreeMap<AggregatorIndex, (u32, u64)>,
 }
 
 /// For how long each site and each peer has failed to reach one aggregator.
@@ -73,6 +76,13 @@ impl Columns {
         limits: &Limits,
         now: u64,
     ) {
+        for (index, aggregator) in aggregators.iterate_entries() {
+            let site_count = aggregator.progress.as_ref().map_or(0, |progress| progress.leases.heard_count);
+            let admission = self.admissions.entry(index).or_default();
+            if site_count > admission.0 {
+                *admission = (site_count, now);
+            }
+        }
         let path_failures = collect_path_failures(records, aggregators, limits, now);
         let working_count = aggregators.count_matching(Aggregator::can_own);
         let are_others_reached = are_others_responsive(working_count - path_failures.len(), working_count);
@@ -82,7 +92,8 @@ impl Columns {
             let aggregator = &aggregators[index];
             let leases = aggregator.progress.as_ref().map(|progress| &progress.leases);
             let is_reached = leases.is_none_or(|leases| leases.heard_count > 0 || leases.expected_count == 0);
-            let site_age_ms = find_common_age_ms(&mut site_ages_ms, if is_reached { 2 } else { 1 });
+            let site_age_ms = find_common_age_ms(&mut site_ages_ms, if is_reached { 2 } else { 1 })
+                .map(|age_ms| age_ms.min(now - self.admissions[&index].1));
             let Some(age_ms) = site_age_ms.max(find_common_age_ms(&mut peer_ages_ms, peer_count)) else { continue };
             let age_ms = age_ms.min(now - aggregator.responsive_since);
             if compute_charge_ms(age_ms, are_others_reached) < COLUMN_TIMEOUT_MS {

@@ -200,6 +200,20 @@ fn keep_slices_of_aggregator_that_one_of_two_cut_off_sites_soon_reaches() {
 }
 
 #[test]
+fn keep_slices_of_aggregator_while_it_admits_more_sites() {
+    let mut harness = start_harness();
+    for is_admitting in [true, false] {
+        harness.run_scripted(8, |harness, _| {
+            harness.scripts[1].progress.leases.heard_count += u32::from(is_admitting);
+            for site in 1..=3 {
+                harness.poll_site(site, build_unreachable_report(if site < 3 { &[1] } else { &[] }));
+            }
+        });
+        assert_eq!((harness.list_drops(), harness.has_moved_slices()), (vec![], !is_admitting));
+    }
+}
+
+#[test]
 fn drop_nobody_when_most_sites_reach_no_aggregator() {
     let harness = run_with_path_failures(&[1, 2], &[0, 1, 2, 3]);
     assert_eq!((harness.list_drops(), harness.count_slices()), (vec![], vec![1, 1, 1, 1]));
