@@ -84,6 +84,37 @@ host (0.9 against 1.5). A row now waits for each thread in turn, and the window 
 The next design to try shares nothing: each thread owns slices and has its own connection to each site. Several aggregators on one
 machine are that design today.
 
+## Default settings with real sites
+
+`bench/aggregator_cpu.py` runs 64 `submit` processes against two unpinned aggregators. The figures are from an idle 32-core EPYC
+without AVX-512, where the sinks gave 4.56 (kernel), 2.93 (tuned) and 1.59 (untuned) GB per CPU-second. No change came of it.
+
+**The profile**, on the busy Zen 5: the kernel 38%, AES-GCM 23%, additions 7.5%, `memmove` 3.9%, XXH3 2.7%, and no function of the
+fold's bookkeeping above 0.5%. The guess that `core`'s overflow checks stop the float32 addition from vectorizing was wrong: it runs at
+41 GB/s in cache. The F16 addition (11 GB/s) and the means (32, 13 and 9) ran at about half of the rates above; the load was not
+separated from the checks as the cause. AES-GCM costs over twice its rate in cache, so three other ways to write a cold block were tried.
+
+| Variant, 8 threads | GB/CPU-s | GB/s |
+|---|---|---|
+| As it is | 0.70, 0.69, 0.70 | 5.99, 6.04, 6.15 |
+| Decrypt in place, then copy | 0.71, 0.71, 0.70 | 5.69, 6.20, 5.64 |
+| `prefetchw` on a record's destination | 0.70, 0.67, 0.71 | 5.92, 5.72, 5.62 |
+| Zero a record's destination first | 0.71, 0.65, 0.71 | 6.16, 5.65, 5.62 |
+| rustls's buffered record layer at both ends, with the same socket reads | 0.56, 0.56, 0.54 | 5.08, 5.36, 5.27 |
+
+**The record layer stays.** It had to gain 15%, and gains 25% in bytes per CPU-second. With one thread it gains 37% (1.53, 1.36, 1.40
+against 1.02, 1.00, 1.08).
+
+**Threads are the largest cost.** One thread takes 1.40 GB per CPU-second, two 1.16, four 0.86 and eight 0.70. But each doubling also
+raises throughput, by 55%, 23% and 14%, so a lower fixed default would slow fast links. A count that follows the load was not built:
+Tokio's is fixed at start-up. Even one thread reaches only 0.88x the untuned sink, so that alone cannot meet the target of 1.5x.
+
+**Open.**
+
+- On 4 cores at 3.27 GB/s, the governor leaves about 60% of the blocks raw although only 3.0 cores are busy on average.
+- A round of 8 x 1 MB takes 52 ms against 43 ms at commit 2cfa670.
+- On the overloaded Zen 5, rounds of 64 x 16 MB sent 9 to 11% of their bytes twice. On the idle machine, at 256 MB, it was at most 1%.
+
 ## The yardsticks
 
 - **The Zen 5's comparison**, at commit f655aad and a load average above 100, in GB/s: gloo 14.1, shardfold 8.19, Flower 0.80,
