@@ -112,7 +112,8 @@ Tokio's is fixed at start-up. Even one thread reaches only 0.88x the untuned sin
 **Open.**
 
 - On 4 cores at 3.27 GB/s, the governor leaves about 60% of the blocks raw although only 3.0 cores are busy on average.
-- A round of 8 x 1 MB takes 52 ms against 43 ms at commit 2cfa670.
+- A round of 8 x 1 MB takes 52 ms against 43 ms at commit 2cfa670. Eight such rounds, with the start-up, make 1,702 syncs against
+  1,370, and 125 `renameat` calls against 21. The aggregators' copy of the metadata is the suspect; it was not confirmed.
 - On the overloaded Zen 5, rounds of 64 x 16 MB sent 9 to 11% of their bytes twice. On the idle machine, at 256 MB, it was at most 1%.
 
 ## The yardsticks
