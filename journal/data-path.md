@@ -91,8 +91,8 @@ without AVX-512, where the sinks gave 4.56 (kernel), 2.93 (tuned) and 1.59 (untu
 
 **The profile**, on the busy Zen 5: the kernel 38%, AES-GCM 23%, additions 7.5%, `memmove` 3.9%, XXH3 2.7%, and no function of the
 fold's bookkeeping above 0.5%. The guess that `core`'s overflow checks stop the float32 addition from vectorizing was wrong: it runs at
-41 GB/s in cache. The F16 addition (11 GB/s) and the means (32, 13 and 9) ran at about half of the rates above; the load was not
-separated from the checks as the cause. AES-GCM costs over twice its rate in cache, so three other ways to write a cold block were tried.
+41 GB/s in cache. The F16 addition (11 GB/s) and the means (32, 13 and 9) ran at about half of the rates above, probably from the
+load: their disassembly has packed instructions and no `jo`. AES-GCM costs over twice its rate in cache, so three other ways to write a cold block were tried.
 
 | Variant, 8 threads | GB/CPU-s | GB/s |
 |---|---|---|
