@@ -1,6 +1,6 @@
 //! A deterministic simulator of a cluster.
 //!
-//! It runs the production `ClusterState`, `Leader`, fold `Engine` and `Retention` on small real vectors. Raft, sockets,
+//! It runs the production `ClusterState`, `Leader`, `RoundFold` and `Retention` on small real vectors. Raft, sockets,
 //! disks and the client are models. A run depends only on its `Config`, and a violated promise panics.
 //! `run_seed` draws a cluster and its faults, and `predict` runs a given workload on given hardware.
 
@@ -159,14 +159,9 @@ impl Simulation {
         self.is_faulty = false;
         self.run_for(faults::MAX_FAULT_DURATION);
         self.restore_drained_aggregators();
-        // With one connection and a checkpoint for every second site, a whole round can take longer than the timeout.
-        while self.get_state().get_live_round().is_some() {
-            let checkpoint_count = self.statistics.checkpoint_count;
-            self.run_until("the last faulted round ends or accepts a checkpoint", 300 * SECOND, |simulation| {
-                simulation.get_state().get_live_round().is_none()
-                    || simulation.statistics.checkpoint_count > checkpoint_count
-            });
-        }
+        self.run_until("the last faulted round ends", 300 * SECOND, |simulation| {
+            simulation.get_state().get_live_round().is_none()
+        });
         self.config.round_options.deadline_ms = Config::default().round_options.deadline_ms;
         let round = self.run_round(300 * SECOND);
         self.check_all_sites_accepted(round);
