@@ -65,3 +65,5 @@ remember its boot ID as replaced, and it exits. They forget that when they resta
   each refused report moved its poll to a follower, and `recover` called a running aggregator silent.
 - `status` took 30 s during a suspension. It waited for an answer from every coordinator, and the first follower kept sending
   it back to the leader.
+- An aggregator retried a read of the metadata until it succeeded, and polled only afterwards. A leader that restarted between
+  the head and the read refused the read until it had the poll, so both waited forever. A read now fails after 100 ms.

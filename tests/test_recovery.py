@@ -1,5 +1,6 @@
 """All coordinators return with old disks, and the aggregators show what those lack."""
 
+import signal
 import time
 
 import pytest
@@ -165,6 +166,26 @@ def test_restarted_coordinators_go_on_without_one_aggregator(cluster, workload):
     cluster.kill_nodes("aggregator-0", *cluster.list_nodes("coordinator"))
     cluster.start_nodes(*cluster.list_nodes("coordinator"))
     assert workload.run_round(cluster) == 2
+
+
+@pytest.mark.parametrize("coordinators", ["restarted", "restored"])
+def test_aggregators_report_after_an_interrupted_metadata_read(cluster, workload, coordinators):
+    workload.run_round(cluster)
+    snapshots = save_coordinators(cluster) if coordinators == "restored" else None
+    workload.run_round(cluster)
+    # Each aggregator receives the new head in its socket buffer, and reads the configuration after the kill.
+    for node in cluster.list_nodes("aggregator"):
+        cluster.signal_node(node, signal.SIGSTOP)
+    cluster.run_command("settings", "set", keep_rounds=100).expect_success()
+    cluster.kill_nodes(*cluster.list_nodes("coordinator"))
+    for node in cluster.list_nodes("aggregator"):
+        cluster.signal_node(node, signal.SIGCONT)
+    if snapshots:
+        restore_coordinators(cluster, snapshots)
+        cluster.run_command("recover").expect_success()
+    else:
+        cluster.start_nodes(*cluster.list_nodes("coordinator"))
+    assert workload.run_round(cluster) == 3
 
 
 @pytest.mark.parametrize("original", ["running", "stopped"])

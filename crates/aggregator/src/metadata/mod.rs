@@ -25,6 +25,8 @@ use crate::node::Node;
 use crate::server::{WRITE_TIMEOUT, send_reply};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A restarted leader refuses reads until this aggregator has polled, so a read must fail within its grace period.
+const READ_RETRY_DURATION: Duration = Duration::from_millis(100);
 /// A head is stored after the records of this many of its newest rounds. Older ones follow at `BACKFILL_INTERVAL`.
 const RECENT_ROUND_COUNT: usize = 4;
 const BACKFILL_INTERVAL: Duration = Duration::from_millis(50);
@@ -61,7 +63,9 @@ pub async fn mirror_metadata(node: Arc<Node>, timelines: watch::Sender<TimelineI
         }
         if let Err(error) = mirror.store_head(*head).await {
             tracing::warn!("cannot store the metadata: {error:#}");
-            sleep(RETRY_DELAY).await;
+            if !error.downcast_ref::<Error>().is_some_and(|error| error.code.is_retryable()) {
+                sleep(RETRY_DELAY).await;
+            }
         }
     }
 }
@@ -131,8 +135,8 @@ impl Mirror {
         let mut file = self.run_blocking(MetadataFiles::create_file).await?;
         let (mut offset, mut checksum, mut is_complete) = (0, None, false);
         while !is_complete {
-            let chunk = match call_leader(&self.node.control, &Request::ReadMetadata { part, position, offset }).await?
-            {
+            let request = Request::ReadMetadata { part, position, offset };
+            let chunk = match self.node.control.call(&request, READ_RETRY_DURATION).await? {
                 Response::MetadataChunk(chunk) => chunk,
                 response => return Err(build_response_error(&response).into()),
             };
