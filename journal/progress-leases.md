@@ -46,7 +46,7 @@ over a dead site, which then never reached its timeout. Only a connection or a b
 | All sites with a `--max-rate` that misses the deadline | Commits late | Dropped at the deadline |
 
 **Not solved.** If most sites are equally slow in the network, nothing that is observed passively tells them from slow aggregator
-links, and the round runs past its deadline. Conversely, a minority of sites whose turn comes only after all links have slowed down
+links, and the round runs past its deadline. Conversely, a single site whose turn comes only after all links have slowed down
 looks slow. Telling these apart needs a probe that withholds credit from some sites.
 
 ## What the wider seeds found
@@ -60,13 +60,19 @@ looks slow. Telling these apart needs a probe that withholds credit from some si
 
 ## False drops behind a full ingress
 
-Three of the simulator's seeds 0 to 9,999 dropped a healthy site.
+Six of the simulator's seeds 0 to 19,999 dropped a healthy site.
 
 | Seed | Cause | Rule |
 |---|---|---|
 | 5725 | A site was overdue for 5 s at an aggregator that had lost its slices | A site that is no longer needed is not overdue |
 | 5537 | The links slowed down while the aggregator was idle, so no sender had an earlier rate | Slow sites that take most connections have a common cause |
 | 9844 | The same sites were always last in the queue of a full ingress | The slow sites together must use under half of the ingress |
+| 14703 | All links slowed down on aggregators with one connection | One site can take most connections |
+| 18928 | Six sites started after all links had slowed down, and were compared with six that had finished | Sites that start together after the last fast block are not charged |
+| 10938 | A block queued for 20 s behind copies, while the other sites' pongs passed | Silence counts a quarter while bytes arrive but no block does |
 
 For 9844, the sum of the slow sites' own rates was not enough, because it falls as the queue drains. Neither was a grace period as
 long as that sum had been high. Counting the bytes that they deliver while only they are awaited was.
+
+The rule for 18928 prefers a late round to a false drop. It does not cover a single site, because one slow site that offers last could
+then delay a round without bound. For 10938, treating a single connection as congested did not help: 20 sites were connected.

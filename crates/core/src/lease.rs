@@ -21,6 +21,8 @@ const SLOW_FRACTION: f64 = 0.5;
 /// A wait is a stall if it is longer than `MIN_STALL`, and than this many times the block's time at the site's rate.
 const STALL_FACTOR: f64 = 4.0;
 const MIN_STALL: Duration = Duration::from_secs(1);
+/// Silence that copies of sums may cause is divided by this. It still counts, so a long copy cannot block a drop.
+const CONGESTION_DIVISOR: u32 = 4;
 
 /// A site that is connected, or whose connection is needed.
 #[derive(Clone, Copy, Debug)]
@@ -34,6 +36,9 @@ pub struct Demand {
 #[derive(Default)]
 struct Lease {
     responded_at: Option<Duration>,
+    first_overdue_at: Option<Duration>,
+    /// When its last block arrived.
+    delivered_at: Option<Duration>,
     silence: Duration,
     /// The overdue time since the last block, and the part of it that counts against the site.
     wait: Duration,
@@ -71,6 +76,8 @@ impl Lease {
 pub struct LeaseTable {
     now: Duration,
     received_at: Option<Duration>,
+    /// When the last block of any site arrived.
+    delivered_at: Option<Duration>,
     /// A site that has finished stays, as a rate to compare the others with.
     leases: BTreeMap<SiteId, Lease>,
     /// In ascending order.
@@ -118,6 +125,7 @@ impl LeaseTable {
         lease.recent_bytes += byte_count as f64;
         lease.peak_rate =
             lease.peak_rate.max(lease.recent_bytes / lease.recent_seconds.max(RATE_TIME_CONSTANT_SECONDS));
+        (lease.delivered_at, self.delivered_at) = (Some(self.now), Some(self.now));
         (lease.responded_at, lease.silence) = (Some(self.now), Duration::ZERO);
     }
 
@@ -133,6 +141,7 @@ impl LeaseTable {
         for demand in demands {
             let lease = self.leases.entry(demand.site).or_default();
             self.responsive_count += u32::from(is_recent(lease.responded_at));
+            lease.first_overdue_at = lease.first_overdue_at.or(demand.is_overdue.then_some(now));
             if demand.is_connected && !demand.is_overdue {
                 lease.silence = Duration::ZERO;
                 idle_count += 1;
@@ -142,6 +151,13 @@ impl LeaseTable {
         // Bytes arrive, yet most connections complete nothing: they queue at this aggregator's ingress.
         let connected_count = demands.iter().filter(|demand| demand.is_connected).count() as u32;
         let is_congested = is_recent(self.received_at) && 2 * self.responsive_count + 1 < connected_count;
+        // Bytes arrive, yet no site completes a block: copies of sums may fill the ingress, which pongs still pass.
+        let may_be_congested = is_recent(self.received_at) && !is_recent(self.delivered_at);
+        let connected_silence = match () {
+            () if is_congested => Duration::ZERO,
+            () if may_be_congested => elapsed / CONGESTION_DIVISOR,
+            () => elapsed,
+        };
 
         let overdue = || demands.iter().filter(|demand| demand.is_overdue);
         self.overdue_sites = overdue().map(|demand| demand.site).collect();
@@ -159,7 +175,7 @@ impl LeaseTable {
             lease.wait_ingress_bytes += ingress_bytes;
             // A first connection can be late because of the leader. Only the timeout judges that.
             lease.charged_wait += if is_charged && lease.responded_at.is_some() { elapsed } else { Duration::ZERO };
-            lease.silence += if is_congested && demand.is_connected { Duration::ZERO } else { elapsed };
+            lease.silence += if demand.is_connected { connected_silence } else { elapsed };
         }
     }
 
@@ -193,14 +209,18 @@ impl LeaseTable {
         // The same holds for sites without earlier rates, if they take most of the connections.
         let is_majority = |count: usize, total_count: usize| count >= 2 && 2 * count > total_count;
         let overdue_count = self.overdue_sites.len();
-        let has_common_cause = is_majority(slowed_count, overdue_count) || is_majority(overdue_count, connection_limit);
+        let has_common_cause = is_majority(slowed_count, overdue_count) || 2 * overdue_count > connection_limit;
+        // The ingress may have slowed down since the last block of a fast site, which explains sites that started later.
+        let fast_leases = self.leases.values().filter(|lease| lease.get_rate() >= slow_rate);
+        let fast_block_at = fast_leases.filter_map(|lease| lease.delivered_at).max();
+        let later_count = overdue().filter(|lease| lease.first_overdue_at > fast_block_at).count();
         for (site, lease) in self.leases.iter_mut().filter(|_| has_common_cause) {
             lease.peak_rate = 0.0;
             if self.overdue_sites.binary_search(site).is_err() {
                 (lease.recent_bytes, lease.recent_ingress_bytes, lease.recent_seconds) = (0.0, 0.0, 0.0);
             }
         }
-        !has_common_cause
+        !has_common_cause && !is_majority(later_count, overdue_count)
     }
 
     pub fn build_report(&self) -> LeaseReport {
@@ -277,8 +297,18 @@ mod tests {
     }
 
     #[test]
-    fn charge_nobody_when_new_slow_sites_take_most_connections() {
+    fn charge_nobody_when_slow_sites_take_most_connections() {
         for (slow_count, expected_count) in [(8, 8), (9, 0)] {
+            let mut table = LeaseTable::default();
+            run_for(&mut table, 1, &[vec![Some(100); 16], vec![Some(10); slow_count]].concat());
+            run_for(&mut table, 60, &[vec![None; 16], vec![Some(10); slow_count]].concat());
+            assert_eq!(list_charges(&table).len(), expected_count);
+        }
+    }
+
+    #[test]
+    fn charge_nobody_when_several_slow_sites_start_after_the_last_fast_block() {
+        for (slow_count, expected_count) in [(1, 1), (2, 0), (8, 0)] {
             let mut table = LeaseTable::default();
             run_for(&mut table, 1, &[Some(100); 16]);
             run_for(&mut table, 60, &[vec![None; 16], vec![Some(10); slow_count]].concat());
@@ -302,5 +332,18 @@ mod tests {
         let demands = [0, 1, 2].map(|site| Demand { site: SiteId(site), is_connected: true, is_overdue: true });
         (0..1000).for_each(|_| table.advance_time(TICK, 1, &demands, CONNECTION_LIMIT));
         assert_eq!(table.build_report().waits, []);
+    }
+
+    #[test]
+    fn count_a_quarter_of_the_silence_while_only_copies_arrive() {
+        let demands = [0, 1, 2].map(|site| Demand { site: SiteId(site), is_connected: true, is_overdue: site == 0 });
+        for (copy_bytes, expected_seconds) in [(0, 20), (100, 5)] {
+            let mut table = LeaseTable::default();
+            for _ in 0..400 {
+                [1, 2].into_iter().for_each(|site| table.record_reply(SiteId(site)));
+                table.advance_time(TICK, copy_bytes, &demands, CONNECTION_LIMIT);
+            }
+            assert_eq!(table.get_silence(SiteId(0)), Duration::from_secs(expected_seconds));
+        }
     }
 }
