@@ -32,6 +32,18 @@ def test_aggregator_links_that_slow_down_drop_no_site(start_cluster, workload, s
     workload.check_commit(cluster, round_number, submits)
 
 
+def test_connection_in_retransmission_backoff_is_replaced(start_cluster, workload):
+    """The aggregator's pings still arrive, so only the site's TCP state shows the stall."""
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, site_timeout="10s")
+    round_number = cluster.open_round()
+    submits = workload.start_submits(cluster, round_number, max_rate=workload.get_rate(4))
+    submits[1].wait_for_bytes_sent(0.2 * workload.update_bytes)
+    cluster.network.drop_payloads(
+        cluster.get_listen_ports(cluster.list_nodes("aggregator")[0]), submits[1].child.pid
+    )
+    workload.check_commit(cluster, round_number, submits)
+
+
 def test_site_may_pause_after_a_deadline_that_the_aggregators_missed(start_cluster, workload):
     cluster = start_cluster(workload.model_path, workload.sites, isolated=True, site_timeout="10s")
     limit_ingress(cluster, cluster.list_nodes("aggregator"), 30)

@@ -5,6 +5,7 @@ it in the connection's mark, so that a rule can name the process that dialled an
 """
 
 import functools
+import re
 import shutil
 import subprocess
 import threading
@@ -22,6 +23,9 @@ table inet faults {
   chain marks {}
   chain drops {}
   chain links {}
+  chain input {
+    type filter hook input priority 0;
+  }
   chain output {
     type filter hook output priority 0;
     ct direction original ct mark 0 jump marks
@@ -80,6 +84,18 @@ class Network:
         dialled = f"ct mark {self._get_group_id(name)}"
         self._drop_packets(f"{dialled} tcp {end} {port}" for port in ports for end in ("sport", "dport"))
 
+    def drop_payloads(self, ports: Iterable[int], pid: int) -> None:
+        """Drops large packets on the current connections of `pid` to `ports`. Acknowledgments pass."""
+        condition = " or ".join(f"dport = :{port}" for port in ports)
+        command = [*self._enter_command, "ss", "-tnpH", "state", "established", condition]
+        output = subprocess.run(command, capture_output=True, text=True, check=True).stdout
+        connections = re.findall(rf":(\d+) +\S+:(\d+) .*pid={pid},", output)
+        assert connections, f"pid={pid} has no connection with {condition}"
+        for source, destination in connections:
+            # A drop in the output hook is a local error to the sender, and starts no retransmission timer.
+            match = f"tcp sport {source} tcp dport {destination} meta length > 200"
+            self._run_nft(f"add rule inet faults input {match} drop")
+
     def limit_ingress(self, ports: Iterable[int], megabits_per_second: float | None) -> None:
         """Sets the rate of one link that carries all packets to `ports`. None removes the limit."""
         self._limit_rate(f"tcp dport {{ {', '.join(map(str, sorted(ports)))} }}", megabits_per_second)
@@ -100,7 +116,7 @@ class Network:
         subprocess.run([*self._enter_command, *route.split()], check=True)
 
     def heal_partitions(self) -> None:
-        self._run_nft("flush chain inet faults drops")
+        self._run_nft("flush chain inet faults drops; flush chain inet faults input")
 
     def close(self) -> None:
         self._holder.kill()

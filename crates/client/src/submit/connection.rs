@@ -15,7 +15,9 @@ use shardfold_core::ids::SliceIndex;
 use shardfold_core::protocol::data::{DataRequest, PING_INTERVAL_MS, UploadCommand, UploadCompression, UploadReply};
 use shardfold_core::protocol::view::Endpoint;
 use shardfold_core::rebase::LaneMask;
-use shardfold_transport::{CODEC_BYTES_PER_SECOND, FrameReader, FrameWriter, is_link_slower_than_codec};
+use shardfold_transport::{
+    CODEC_BYTES_PER_SECOND, FrameReader, FrameWriter, ThrottleDetector, is_link_slower_than_codec,
+};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 
@@ -95,10 +97,10 @@ type ConnectionResult<T> = Result<T, Disconnect>;
 
 /// Keeps a connection to `endpoint` until the task is aborted. Returns only an error that ends the submit.
 pub(super) async fn serve_target(session: Arc<Session>, endpoint: Endpoint, liveness: Arc<Liveness>) -> Error {
-    let mut backoff = MIN_BACKOFF;
+    let (mut backoff, mut detector) = (MIN_BACKOFF, ThrottleDetector::default());
     loop {
         let started_at = Instant::now();
-        let Err(disconnect) = serve_connection(&session, &endpoint, &liveness).await;
+        let Err(disconnect) = serve_connection(&session, &endpoint, &liveness, &mut detector).await;
         backoff =
             if started_at.elapsed() > 2 * MAX_BACKOFF { MIN_BACKOFF } else { backoff.mul_f64(1.5).min(MAX_BACKOFF) };
         match disconnect {
@@ -127,7 +129,12 @@ async fn open_upload(session: &Session, endpoint: &Endpoint) -> ConnectionResult
         .map_err(Disconnect::Refused)
 }
 
-async fn serve_connection(session: &Session, endpoint: &Endpoint, liveness: &Liveness) -> ConnectionResult<Infallible> {
+async fn serve_connection(
+    session: &Session,
+    endpoint: &Endpoint,
+    liveness: &Liveness,
+    detector: &mut ThrottleDetector,
+) -> ConnectionResult<Infallible> {
     liveness.is_queued.store(true, Ordering::Relaxed);
     let permit = session.handshake_permits.acquire().await;
     liveness.is_queued.store(false, Ordering::Relaxed);
@@ -141,7 +148,8 @@ async fn serve_connection(session: &Session, endpoint: &Endpoint, liveness: &Liv
     liveness.record_answer(Duration::ZERO);
     // Commands are read while blocks are sent, so that pings prove liveness even behind a long queue of credit.
     let (sender, receiver) = mpsc::unbounded_channel();
-    let reading = read_commands(&mut reader, sender, liveness);
+    let block_bytes = session.update.geometry.get_max_block_bytes() as u64;
+    let reading = read_commands(&mut reader, sender, liveness, detector, block_bytes);
     tokio::pin!(reading);
     tokio::select! {
         result = &mut reading => result,
@@ -162,12 +170,17 @@ async fn read_commands(
     reader: &mut FrameReader,
     sender: mpsc::UnboundedSender<UploadCommand>,
     liveness: &Liveness,
+    detector: &mut ThrottleDetector,
+    min_bytes_per_second: u64,
 ) -> ConnectionResult<Infallible> {
     loop {
         let command = read_message(reader).await?;
         liveness.record_answer(Duration::ZERO);
         if let UploadCommand::Close(error) = command {
             return Err(Disconnect::Refused(error));
+        }
+        if command == UploadCommand::Ping && detector.check_socket(reader.get_socket(), min_bytes_per_second) {
+            return Err(io::Error::other("TCP still throttles the connection after packet loss").into());
         }
         sender.send(command).map_err(|_| io::Error::from(io::ErrorKind::BrokenPipe))?;
     }
