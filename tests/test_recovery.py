@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from tests.support.command import EXIT_REFUSED, EXIT_UNAVAILABLE, wait_until
+from tests.support.command import EXIT_ABORTED, EXIT_REFUSED, EXIT_UNAVAILABLE, wait_until
 from tests.support.disks import save_disk
 from tests.support.duplicates import start_duplicate
 from tests.support.models import save_models
@@ -93,6 +93,30 @@ def test_round_that_was_live_in_the_copy_is_recovered_as_committed(cluster, work
     cluster.run_command("recover").expect_success()
     assert cluster.wait_for_commit(round_number)["accepted"] == workload.sites
     workload.check_output(cluster.fetch_round(round_number))
+
+
+def test_deleted_round_stays_expired_after_a_second_recovery(cluster, workload):
+    workload.run_round(cluster)
+    snapshot_sets = [save_coordinators(cluster) for _ in range(2)]
+    for _ in range(2):
+        workload.run_round(cluster)
+    cluster.run_command("round", "delete", 2).expect_success()
+    for snapshots in reversed(snapshot_sets):
+        restore_coordinators(cluster, snapshots)
+        cluster.run_command("recover").expect_success()
+        result = cluster.run_command("fetch", cluster.get_output_path(), round=2)
+        result.expect_error(EXIT_REFUSED, "older than the kept history")
+        cluster.wait_until_healthy()
+
+
+def test_publish_that_a_recovery_aborts_exits_as_aborted(cluster, workload):
+    workload.run_round(cluster)
+    snapshots = save_coordinators(cluster)
+    publish = cluster.start_command("model", "publish", workload.model_path, max_rate="10KB/s")
+    wait_until(lambda: 2 in list_round_states(cluster), "the publish round")
+    restore_coordinators(cluster, snapshots)
+    cluster.run_command("recover").expect_success()
+    publish.wait_for_exit().expect_error(EXIT_ABORTED, "lost their state")
 
 
 def test_recovery_keeps_a_new_model_and_optimizer_state(start_cluster, tmp_path):

@@ -91,12 +91,13 @@ impl ClusterState {
     }
 
     pub(super) fn apply_recovery(&mut self, Recovery { timeline, source }: Recovery) {
-        let committed = source.as_ref().map(|(head, _)| head.rounds.committed.clone()).unwrap_or_default();
-        self.end_live_rounds(&committed);
+        let possibly_committed =
+            source.as_ref().map(|(head, _)| &head.rounds.committed | &head.rounds.unrecorded).unwrap_or_default();
+        self.end_live_rounds(&possibly_committed);
         if let Some((head, configuration)) = source {
             let has_forked = !configuration.timelines.is_known(self.timelines.current);
             self.timelines.fork_count = self.timelines.fork_count.max(head.fork_count) + u64::from(has_forked);
-            self.add_aborted_rounds(&head);
+            self.add_aborted_rounds(&head, &possibly_committed);
             self.merge_round_sets(&head.rounds, has_forked);
             self.merge_timelines(&head, &configuration.timelines);
             self.merge_configuration(configuration, has_forked);
@@ -109,16 +110,16 @@ impl ClusterState {
     }
 
     /// A round that committed in the lost entries and has no record any more stays without one.
-    fn end_live_rounds(&mut self, committed: &RoundSet) {
-        self.rounds.retain(|id, round| !round.is_live() || !committed.contains(id.0));
+    fn end_live_rounds(&mut self, possibly_committed: &RoundSet) {
+        self.rounds.retain(|id, round| !round.is_live() || !possibly_committed.contains(id.0));
         for round in self.rounds.values_mut().filter(|round| round.is_live()) {
             abort_round(Arc::make_mut(round), self.applied_at_ms);
         }
     }
 
-    fn add_aborted_rounds(&mut self, head: &MetadataHead) {
+    fn add_aborted_rounds(&mut self, head: &MetadataHead, possibly_committed: &RoundSet) {
         let first_id = self.timelines.ends[&self.timelines.current].last_ended_round.0 + 1;
-        let recorded = self.collect_recorded_rounds() | &head.rounds.committed;
+        let recorded = self.collect_recorded_rounds() | possibly_committed;
         for id in (first_id..=head.last_round.0).filter(|&id| !recorded.contains(id)).map(RoundId) {
             let mut round = Round { invited: Vec::new(), ..self.build_publish_round() };
             (round.shape.round, round.shape.kind) = (id, RoundKind::Average);

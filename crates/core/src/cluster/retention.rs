@@ -102,12 +102,16 @@ impl ClusterState {
     }
 
     pub(super) fn collect_round_sets(&self) -> RoundSets {
-        let ColdRounds { committed, kept, pinned, hidden, .. } = {
+        let ColdRounds { recorded, committed, kept, pinned, hidden } = {
             let mut all = self.cold.clone();
             self.rounds.values().for_each(|round| all.insert_round(round));
             all
         };
-        RoundSets { committed, kept, pinned, hidden }
+        let mut opened = RoundSet::new();
+        opened.insert_range(1..=self.last_round.0);
+        let mut unrecorded = opened - recorded;
+        unrecorded.optimize();
+        RoundSets { committed, kept, pinned, hidden, unrecorded }
     }
 
     /// Returns the rounds that have a record, hot or cold.

@@ -7,6 +7,7 @@ use crate::identity::Identity;
 use crate::ids::SiteId;
 use crate::protocol::control::Request;
 use crate::protocol::data::PUBLISHER_SITE;
+use crate::protocol::view::RoundState;
 use crate::settings::NodeRole;
 
 pub(super) fn is_known(state: &ClusterState, identity: &Identity) -> bool {
@@ -65,6 +66,10 @@ pub(super) fn get_participant(round: &Round, identity: &Identity) -> Result<Site
     match (identity, round.shape.kind) {
         (Identity::Site { site, .. }, RoundKind::Average) => Ok(*site),
         (Identity::Operator { .. }, RoundKind::Publish) => Ok(PUBLISHER_SITE),
+        // A recovery records a lost round without its sites and its kind, so it may have been a publish.
+        (Identity::Operator { .. }, _) if round.state == RoundState::Aborted && round.invited.is_empty() => {
+            Err(round.build_abort_error())
+        }
         (_, RoundKind::Publish) => Err(Error::new(
             ErrorCode::NotInvited,
             format!("round {id} publishes an operator's model and invites no site"),

@@ -36,6 +36,9 @@ pub struct RoundSets {
     pub kept: RoundSet,
     pub pinned: RoundSet,
     pub hidden: RoundSet,
+    /// Rounds that have ended and have no record. Each of them may have committed.
+    #[serde(default)]
+    pub unrecorded: RoundSet,
 }
 
 /// Aggregators store the parts without decoding them.
