@@ -20,7 +20,7 @@ from tests.support.optimizer import ReferenceRound
 from tests.support.reference import assert_same_tensors, compute_model_mean
 
 FIXTURE_DIRECTORY = Path(__file__).with_name("fixtures")
-VERSIONS = ["0.1.0", "0.1.0-live"]
+VERSIONS = ["0.1.0", "0.1.0-live", "0.2.0-live"]
 TEST_DURATION_SECONDS = 3600
 
 

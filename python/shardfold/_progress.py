@@ -34,7 +34,8 @@ def report_progress(progress: ProgressOption, description: str) -> Iterator[Poll
 
             def update_bar(phase: Phase, transferred_bytes: int, total_bytes: int) -> None:
                 bar.total = max(total_bytes, transferred_bytes) or None
-                bar.n = transferred_bytes
+                # A fetch skips what its output already holds, and a resumed submit what is accepted.
+                bar.n = max(transferred_bytes, total_bytes if phase == "finished" else 0)
                 bar.set_postfix_str(phase)
 
             yield update_bar

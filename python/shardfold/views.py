@@ -143,6 +143,7 @@ class Inclusion(TypedDict):
 class SignedReceipt(TypedDict):
     statement: Inclusion
     signature: str
+    ca_certificate: str
     model: dict[str, Any]
 
 
