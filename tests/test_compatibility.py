@@ -115,6 +115,6 @@ def test_fetch_stored_rounds_and_commit_a_new_one(stored_cluster, tmp_path, cert
         cluster.submit_update(2, paths[2], round_number, base=base).expect_success()
         assert_same_tensors(load_file(cluster.fetch_round(round_number, ".safetensors")), expected.result)
 
-    weights, round_number = {1: 11, 2: 13, 3: 17}, manifest.get("live_round", 2) + 1
+    weights, round_number = {1: 11, 2: 13, 3: 17}, manifest.get("live_round", 2) + (2 if base else 1)
     assert cluster.run_round(paths, weights) == round_number
     check_round(round_number, weights)
