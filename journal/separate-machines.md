@@ -1,6 +1,6 @@
 # What broke on separate machines
 
-The figures and their method are in docs/scale.md. Deployment and 245 rounds with power loss, partitions and pauses passed
+The figures and their method are in figures-0.1.0.md. Deployment and 245 rounds with power loss, partitions and pauses passed
 at the first attempt on 8 server machines. The failures came with size and unequal machines.
 
 ## Queued copies excluded half of the aggregators
@@ -65,3 +65,23 @@ the aggregator. That change has a unit test, and has not run on separate machine
 - Larger blocks did not help the tunnel: 144 sites on two 1-core aggregators took 16.0 s with 64 KiB blocks and 15.7 s with 128 KiB.
 - The first bandwidth test gave 12.6 GB/s, with nothing received on ten machines, probably because senders connected before those
   listened. The bound uses the repeated test, 14.2 GB/s, which is the stricter one.
+
+## The reference workloads with real round trips
+
+One round each, seed 0, on a fresh cluster. docs/performance.md has the method. At `b269a4a` half of the aggregators had 2 cores.
+
+| Fold | Workload | Over its bound | Sent | Written | `plan` |
+|---|---|---|---|---|---|
+| Chained passes (`b269a4a`) | `many-slow` | 1.93 | 1.00 | 0.72 | 2.01 |
+| Chained passes | `production-fast` replica, faults | 2.75 | 1.57 | 0.38 | 2.25 |
+| Rebasing (`6fcad2b`) | `many-slow` | 1.59 | 1.03 | 0.30 | 1.04 |
+| Rebasing | `production-fast` replica, faults | 2.46 | 1.25 | 0.18 | 1.53 |
+
+- **The opening handshakes excluded three healthy aggregators.** With all 1,500 sites connecting at once, 4 to 53 of them took over 3 s to
+  reach one aggregator, and the leader moved its slices for the rest of the round. The simulator's handshakes cost no CPU time, so it never did that.
+- **Slices moved on start-up noise** in the replica, at least 60 of them in 15 s, and many moved again 5 s later.
+- **One healthy site was dropped as silent**, with a site timeout of 7.5 s. The cause was not found.
+- **Seven site machines are too few.** Each sent about 128 MB/s with either fold, where 212 were needed, and its tunnel process used 60 to 80%
+  of a core. That this is the limit is inferred: plain TCP was not measured, and should have been first. Use three machines for each round trip.
+
+None of these rounds was repeated after the later changes to exclusion, leases and receive buffers.

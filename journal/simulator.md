@@ -36,3 +36,18 @@ bytes, the live round, keeping the base, and the empty pass. The others are seco
 delayed across two log entries. The model check caught the live round, the current prefix, the drop of an accepted site,
 the current holder, `changed_at` and keeping the base. Scripted tests caught 13, all but two rules of collection; sparing
 the files of rounds above `last_round` had no test at all until then. Random simulation alone is not enough for these rules.
+
+## One simulator for faults and for `plan`
+
+`plan` had its own leader and its own interpreter of the fold's actions, on blocks without content. Rebasing depends on the values, and a
+production round has 824 million blocks.
+
+| Option | Outcome |
+|---|---|
+| Every aggregator, at full size | Not tried: one aggregator took 6 s even without content |
+| One aggregator, whose reports are mirrored for the others | Not tried: slice moves and copies break the symmetry |
+| **Two aggregators with their part of each update and uplink, and blocks of 16 real values** | 25 to 60 s for a reference workload. The old model's 12 scheduler tests passed with their limits |
+
+A lost aggregator is a third one, with only the slices that the two would inherit. Byte constants in the fold or the leader do not scale, so
+they count in blocks. The bottleneck was read from the fold's time breakdown, which blamed the ingress for the connection limit; it is now
+the cause whose removal gains most, at the price of one simulation for each. separate-machines.md has the errors.
