@@ -85,3 +85,11 @@ One round each, seed 0, on a fresh cluster. docs/performance.md has the method. 
   of a core. That this is the limit is inferred: plain TCP was not measured, and should have been first. Use three machines for each round trip.
 
 None of these rounds was repeated after the later changes to exclusion, leases and receive buffers.
+
+## The rebased fold
+
+At `6fcad2b`, with 7 site machines, `many-slow` took 1.59 times its bound and the `production-fast` replica with faults 2.46, with one healthy site
+dropped. In the first, the leader excluded three aggregators that were only working through their handshakes. A rising count of sites now renews
+that lease, and `52664aa` took 1.34 on a faster link. `production-slow` took 2.3 with 21 site machines, so too few of them is probably not the
+whole cause; where its time goes is not known. Of two `many-slow` rounds with faults, one was unfinished at 550 s. The other had committed by then,
+but the machines were released before it reported its time.

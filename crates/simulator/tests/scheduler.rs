@@ -166,7 +166,7 @@ fn resume_spooling_after_a_disk_pause() {
     assert!(sent_ratio < 1.35, "sent_ratio={sent_ratio}");
 }
 
-/// The replica of docs/scale.md with fast sites, in which 216 s stand for 18 minutes.
+/// A replica of production with fast sites, in which 216 s stand for 18 minutes.
 #[test]
 fn limit_resends_at_production_ratios_on_a_noisy_ingress() {
     let mut scenario = build_scenario(SpoolPolicy::Adaptive, 12_500_000, |_, _| {});
