@@ -35,8 +35,9 @@ pub async fn run_steps(node: Arc<Node>) {
         let order = orders.borrow_and_update().clone();
         let work = async {
             let Some(order) = &order else { return std::future::pending().await };
+            let Some(buffers) = create_buffers(&node, order) else { return std::future::pending().await };
             loop {
-                let step_slice = |index| step_slice_if_ready(&node, order, index);
+                let step_slice = |index| step_slice_if_ready(&node, order, &buffers, index);
                 futures::stream::iter(0..order.slices.len())
                     .for_each_concurrent(node.budget.step_count, step_slice)
                     .await;
@@ -51,7 +52,14 @@ pub async fn run_steps(node: Arc<Node>) {
     }
 }
 
-async fn step_slice_if_ready(node: &Arc<Node>, order: &Arc<StepOrder>, index: usize) {
+/// Returns `None` if the order's round has ended.
+fn create_buffers(node: &Node, order: &StepOrder) -> Option<StepBuffers> {
+    let (vector, geometry) = get_round(&mut node.state.lock(), order.outputs[0].round)
+        .map(|live| (live.vector.clone(), live.fold.get_geometry().clone()))?;
+    Some(StepBuffers::new(&vector, geometry, &order.step))
+}
+
+async fn step_slice_if_ready(node: &Arc<Node>, order: &Arc<StepOrder>, buffers: &StepBuffers, index: usize) {
     let (slice, inputs) = (order.slices[index].0, &order.slices[index].1);
     let (stored_inputs, missing_outputs): (Option<Vec<StoredSum>>, Vec<SumKey>) = {
         let state = node.state.lock();
@@ -62,7 +70,7 @@ async fn step_slice_if_ready(node: &Arc<Node>, order: &Arc<StepOrder>, index: us
         (inputs.iter().map(find_input).collect(), outputs.filter(|key| state.index.get_sum(key).is_none()).collect())
     };
     let Some(inputs) = stored_inputs.filter(|_| !missing_outputs.is_empty()) else { return };
-    match step_slice(node, order, slice, &inputs, &missing_outputs).await {
+    match step_slice(node, order, buffers.clone(), slice, &inputs, &missing_outputs).await {
         Ok(Ok(())) => {}
         Ok(Err(Failure::Input(index))) => scrub_sum(node, &inputs[index]).await,
         Ok(Err(Failure::NotFinite(InvalidLane(lane)))) => {
@@ -86,13 +94,11 @@ enum Failure {
 async fn step_slice(
     node: &Arc<Node>,
     order: &Arc<StepOrder>,
+    buffers: StepBuffers,
     slice: SliceIndex,
     inputs: &[StoredSum],
     outputs: &[SumKey],
 ) -> io::Result<Result<(), Failure>> {
-    let vector = get_round(&mut node.state.lock(), order.outputs[0].round).map(|live| live.vector.clone());
-    let Some(vector) = vector else { return Ok(Ok(())) };
-    let buffers = StepBuffers::new(&vector, &order.step);
     let geometry = buffers.get_geometry();
     let (lanes, block_bytes) = (geometry.get_slice_lanes(slice), geometry.get_max_block_bytes());
     let create_writer =

@@ -2,19 +2,21 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use super::{Algorithm, Constant, Optimizer, Step, UpdateKind};
 use crate::arithmetic::{InvalidLane, write_mean};
 use crate::chain::SumKind;
-use crate::geometry::{Geometry, RoundKind, VectorSpec, get_length};
+use crate::geometry::{Geometry, VectorSpec, get_length};
 use crate::half_float::{widen_bf16, widen_f16};
 use crate::layout::LaneType;
 
 /// Holds one range of lanes of each sum. For each range, the caller calls `start_range`, fills every input through
 /// `get_input_mut`, calls `apply_step`, and takes every output from `get_output`.
+#[derive(Clone)]
 pub struct StepBuffers {
-    geometry: Geometry,
-    base_geometry: Geometry,
+    geometry: Arc<Geometry>,
+    base_geometry: Arc<Geometry>,
     lanes: Range<u64>,
     /// `Partial` has the totals. Any other has the base round's sum before the step, and the new one after it.
     buffers: BTreeMap<SumKind, Vec<f32>>,
@@ -24,15 +26,14 @@ impl StepBuffers {
     /// The totals, the result, the master weights and two moments.
     pub const MAX_BYTES_PER_LANE: usize = 5 * size_of::<f32>();
 
-    pub fn new(vector: &VectorSpec, step: &Step) -> Self {
-        let kind = if step.optimizer.is_some() { RoundKind::Average } else { step.base_kind };
+    /// `geometry` is that of the step's round. Clones share the geometries.
+    pub fn new(vector: &VectorSpec, geometry: Arc<Geometry>, step: &Step) -> Self {
         let kinds = step.output_kinds.iter().copied().chain([SumKind::Partial, SumKind::MasterWeights]);
-        Self {
-            geometry: Geometry::new(vector, kind),
-            base_geometry: Geometry::new(vector, step.base_kind),
-            lanes: 0..0,
-            buffers: kinds.map(|kind| (kind, Vec::new())).collect(),
-        }
+        let base_geometry = match step.base_kind == geometry.kind {
+            true => geometry.clone(),
+            false => Arc::new(Geometry::new(vector, step.base_kind)),
+        };
+        Self { geometry, base_geometry, lanes: 0..0, buffers: kinds.map(|kind| (kind, Vec::new())).collect() }
     }
 
     pub fn get_geometry(&self) -> &Geometry {
