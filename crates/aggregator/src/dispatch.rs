@@ -14,7 +14,6 @@ use shardfold_core::protocol::data::UploadCommand;
 use tokio::time::MissedTickBehavior;
 
 use crate::buffer::Block;
-use crate::copy::TaskWriter;
 use crate::node::{Node, State, run_blocking};
 use crate::planted_bugs;
 use crate::scrub::scrub_sum;
@@ -127,13 +126,15 @@ fn start_write(
     blocks: Vec<Block>,
     reservations: Vec<Reservation>,
 ) {
-    let create_writer =
-        || Arc::new(TaskWriter::new(&node, task.key, round.fold.get_geometry().count_sum_bytes(task.key)));
+    let create_writer = || {
+        let byte_count = round.fold.get_geometry().count_sum_bytes(task.key);
+        let is_checkpoint = round.fold.is_checkpoint(&task.key.name);
+        Arc::new(node.copies.forwarding.create_task_writer(&node, task.key, byte_count, is_checkpoint))
+    };
     let writer = round.writers.entry(task).or_insert_with(create_writer).clone();
     tokio::spawn(async move {
-        let result = writer.append_blocks(&node, blocks).await;
+        let is_written = writer.append_blocks(&node, blocks).await.is_ok();
         drop(reservations);
-        let is_written = result.inspect_err(|error| node.record_disk_failure(error)).is_ok();
         update_fold(&node, task.key.name.round, |fold| fold.handle_written(task, is_written));
     });
 }

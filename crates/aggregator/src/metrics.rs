@@ -2,7 +2,6 @@
 
 use std::fmt;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -43,7 +42,7 @@ impl Collector for NodeCollector {
             (
                 "staged_bytes",
                 "Bytes of copies that arrived while their source was still folding",
-                self.0.copies.staged_bytes.load(Ordering::Relaxed) as f64,
+                self.0.copies.get_staged_bytes() as f64,
             ),
             ("cpu_seconds", "CPU time of the process", resources.cpu_seconds),
         ];

@@ -39,7 +39,7 @@ pub struct Node {
     block_bytes: usize,
     pub directory: Arc<DataDirectory>,
     pub budget: Budget,
-    pub disk_chunk_pool: BufferPool,
+    disk_chunk_pool: BufferPool,
     pub uploads: Uploads,
     pub downloads: Downloads,
     pub copies: Copies,
@@ -84,11 +84,12 @@ impl Node {
         let budget = Budget::new(config.memory_limit, choose_thread_count(&config), block_bytes)?;
         tracing::info!(?budget, block_bytes, disk = %directory.disk, "starting");
         let (egress, directory) = (RateLimiter::new(config.max_egress), Arc::new(directory));
+        let disk_chunk_pool = BufferPool::new(DISK_CHUNK_BYTES, budget.slab_bytes);
         Ok(Self {
-            disk_chunk_pool: BufferPool::new(DISK_CHUNK_BYTES, budget.slab_bytes),
             uploads: Uploads::new(&config, &budget, block_bytes),
             downloads: Downloads::start(&budget, egress.clone(), directory.clone()),
-            copies: Copies::new(&budget, egress),
+            copies: Copies::new(&budget, &tls, egress, disk_chunk_pool.clone()),
+            disk_chunk_pool,
             disk_permits: Arc::new(Semaphore::new(budget.disk_operation_count)),
             report_signal: Notify::new(),
             step_order: watch::Sender::new(None),

@@ -6,26 +6,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shardfold_core::chain::{SumKey, SumKind};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
 use shardfold_core::protocol::data::DataRequest;
-use shardfold_transport::{FrameReader, FrameWriter};
+use shardfold_transport::FrameReader;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use crate::node::Node;
-use crate::store::StoredSum;
+pub use crate::reply::{MAX_MESSAGE_BYTES, WRITE_TIMEOUT, build_overload_error, send_reply};
 use crate::stripes::Stripes;
 use crate::sum_source::SumSource;
-use crate::{cold, copy, metadata, scrub, upload};
+use crate::{metadata, upload};
 
-pub const MAX_MESSAGE_BYTES: usize = 2048;
 /// How long a peer may take to send its first byte or its next request.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long a peer may leave its socket full.
-pub const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Accepted sockets that have not sent their first request. Each holds a few kilobytes, except in its handshake.
 const MAX_WAITING_SOCKETS: usize = 2048;
 /// A distant site uses many connections in each direction, and so does each of its ranks.
@@ -74,46 +70,8 @@ async fn read_request(reader: &mut FrameReader) -> io::Result<DataRequest> {
     timeout(REQUEST_TIMEOUT, reader.read_message(MAX_MESSAGE_BYTES)).await?
 }
 
-pub async fn send_reply(writer: &mut FrameWriter, reply: Result<u64>) -> io::Result<()> {
-    timeout(WRITE_TIMEOUT, writer.send_message(&reply)).await?
-}
-
-pub fn build_overload_error(resource: &str) -> Error {
-    Error::new(ErrorCode::Overloaded, format!("the aggregator is at its limit of {resource}"))
-}
-
-pub fn check_revocation(node: &Node, identity: &Identity) -> Result<()> {
-    node.state.lock().revocations.check_identity(identity)
-}
-
-impl SumSource for Arc<Node> {
-    fn get_sum(&self, identity: &Identity, key: SumKey) -> Result<StoredSum> {
-        let is_allowed = match identity {
-            Identity::Aggregator(_) => true,
-            Identity::Site { .. } if key.name.kind != SumKind::Final => false,
-            _ => self.state.lock().retention.is_kept_result(&key.name),
-        };
-        is_allowed.then(|| cold::find_durable_sum(self, key)).flatten().ok_or_else(|| {
-            let (name, SumKey { slice, name: sum_name }) = (&self.config.name, key);
-            Error::new(
-                ErrorCode::NotFound,
-                format!("{name} has no committed slice {slice} of round {}", sum_name.round),
-            )
-        })
-    }
-
-    async fn wait_for_sum(&self, identity: &Identity, key: SumKey) -> Result<StoredSum> {
-        self.retry_on_assignment(|| self.get_sum(identity, key)).await
-    }
-
-    fn check_revocation(&self, identity: &Identity) -> Result<()> {
-        check_revocation(self, identity)
-    }
-
-    async fn scrub_sum(&self, stored: &StoredSum) {
-        // Boxed, so that the rare scrub's state is not in every connection's task.
-        Box::pin(scrub::scrub_sum(self, stored)).await
-    }
+pub fn check_revocation(node: &Arc<Node>, identity: &Identity) -> Result<()> {
+    node.check_revocation(identity)
 }
 
 impl Server {
@@ -141,7 +99,7 @@ impl Server {
             return Box::pin(upload::serve_upload(&self.node, identity, round, reader, writer, waiting_permit)).await;
         }
         if let DataRequest::Stage { key } = request {
-            return Box::pin(copy::serve_stage(&self.node, identity, key, reader, writer)).await;
+            return Box::pin(self.node.copies.staging.serve_stage(&self.node, identity, key, reader, writer)).await;
         }
         if let DataRequest::GetBootId = request {
             let boot_id = self.node.state.lock().boot_id;
@@ -154,7 +112,7 @@ impl Server {
         let node = &self.node;
         match request {
             DataRequest::Copy(request) => {
-                Box::pin(node.copies.serve_copy(node, &identity, request, reader, writer)).await
+                Box::pin(node.copies.source.serve_copy(node, &identity, request, reader, writer)).await
             }
             DataRequest::Download(request) => {
                 Box::pin(node.downloads.serve_reader(node, &identity, request, reader, writer)).await
@@ -175,7 +133,7 @@ impl Server {
     }
 
     fn admit_identity(&self, identity: &Identity) -> Result<Option<OwnedSemaphorePermit>> {
-        check_revocation(&self.node, identity)?;
+        self.node.check_revocation(identity)?;
         if !matches!(identity, Identity::Site { .. }) {
             return Ok(None);
         }

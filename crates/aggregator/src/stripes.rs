@@ -9,7 +9,7 @@ use shardfold_core::identity::Identity;
 use shardfold_transport::{FrameReader, FrameWriter};
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 
-use crate::server::send_reply;
+use crate::reply::send_reply;
 
 pub struct Stripes {
     permits: Semaphore,

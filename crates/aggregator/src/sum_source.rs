@@ -1,9 +1,12 @@
 //! All that serving a stored sum needs from the rest of the aggregator.
 
-use shardfold_core::chain::SumKey;
+use std::io;
+
+use shardfold_core::chain::{SumKey, SumName};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
 
+use crate::buffer::Buffer;
 use crate::store::{StoredSum, SumReader};
 
 pub trait SumSource {
@@ -12,6 +15,15 @@ pub trait SumSource {
 
     /// Like `get_sum`, but allows for an assignment that is still on its way.
     async fn wait_for_sum(&self, identity: &Identity, key: SumKey) -> Result<StoredSum>;
+
+    /// Allows for an assignment that is still on its way.
+    async fn is_kept_result(&self, name: &SumName) -> bool;
+
+    /// Runs a blocking read with a staging buffer.
+    async fn run_disk_read<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&mut Buffer) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T>;
 
     fn check_revocation(&self, identity: &Identity) -> Result<()>;
 

@@ -13,23 +13,26 @@ use shardfold_core::fold::ContentHasher;
 use shardfold_core::identity::Identity;
 use shardfold_core::protocol::archive::{ArchivePart, ArchiveReply, MAX_PART_MESSAGE_BYTES, SliceExcerpt};
 use shardfold_core::protocol::assignment::HeldSum;
-use shardfold_core::protocol::data::{DataRequest, PING_INTERVAL_MS};
+use shardfold_core::protocol::data::PING_INTERVAL_MS;
 use shardfold_transport::object_store::{Bytes, StoreClient, limit_stall};
 use shardfold_transport::{FrameReader, FrameWriter};
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::timeout;
 
-use super::window::ContentReceiver;
-use super::{STALL_TIMEOUT, call_source, request_content};
+use super::egress::Egress;
+use super::peers::Peers;
+use super::window::{ContentReceiver, STALL_TIMEOUT};
 use crate::budget::{ARCHIVE_CHUNK_BYTES, ARCHIVE_SEND_BYTES, Budget};
-use crate::node::Node;
-use crate::server::{WRITE_TIMEOUT, check_revocation};
+use crate::reply::WRITE_TIMEOUT;
 use crate::store::SumReader;
+use crate::sum_sink::SumSink;
 use crate::sum_source::SumSource;
 
 pub struct Archives {
     permits: Semaphore,
     client: OnceCell<StoreClient>,
+    peers: Arc<Peers>,
+    egress: Egress,
 }
 
 /// Awaits `future`, and shows the operator meanwhile that this aggregator is alive.
@@ -48,14 +51,14 @@ async fn send_reply(writer: &mut FrameWriter, reply: ArchiveReply) -> io::Result
 }
 
 impl Archives {
-    pub fn new(budget: &Budget) -> Self {
-        Self { permits: Semaphore::new(budget.archive_count), client: OnceCell::new() }
+    pub(super) fn new(budget: &Budget, peers: Arc<Peers>, egress: Egress) -> Self {
+        Self { permits: Semaphore::new(budget.archive_count), client: OnceCell::new(), peers, egress }
     }
 
     /// Answers `DataRequest::Archive`.
     pub async fn serve_part(
         &self,
-        node: &Arc<Node>,
+        store: &(impl SumSource + SumSink),
         identity: &Identity,
         mut reader: FrameReader,
         mut writer: FrameWriter,
@@ -69,36 +72,37 @@ impl Archives {
         let part = timeout(WRITE_TIMEOUT, reader.read_message(MAX_PART_MESSAGE_BYTES)).await??;
         let create_client = || tokio::task::spawn_blocking(|| StoreClient::new(Some(ARCHIVE_SEND_BYTES)));
         let client = self.client.get_or_try_init(create_client).await?;
-        let reply = match ping_during(&mut writer, upload_part(node, identity, client, &part, reader)).await? {
+        let reply = match ping_during(&mut writer, self.upload_part(store, identity, client, &part, reader)).await? {
             Ok(entity_tag) => ArchiveReply::Stored { entity_tag },
             Err(error) => ArchiveReply::Failed(error),
         };
         send_reply(&mut writer, reply).await
     }
-}
 
-/// Returns the part's entity tag only if every slice matched its digest. Without it the part cannot join the object.
-async fn upload_part(
-    node: &Arc<Node>,
-    identity: &Identity,
-    client: &StoreClient,
-    part: &ArchivePart,
-    reader: FrameReader,
-) -> Result<String> {
-    let (sender, chunks) = mpsc::channel(0);
-    let mut request = pin!(client.put_stream(&part.url, part.count_bytes(), chunks));
-    let mut writing = pin!(PartWriter { node, identity, sender }.write_part(part, reader));
-    let response = tokio::select! {
-        written = &mut writing => {
-            written?;
-            limit_stall(request).await??
-        }
-        response = &mut request => {
-            let response = response?;
-            writing.await.map(|()| response)?
-        }
-    };
-    Ok(response.get_header("etag")?.into())
+    /// Returns the part's entity tag only if every slice matched its digest. Without it the part cannot join the object.
+    async fn upload_part(
+        &self,
+        store: &(impl SumSource + SumSink),
+        identity: &Identity,
+        client: &StoreClient,
+        part: &ArchivePart,
+        reader: FrameReader,
+    ) -> Result<String> {
+        let (sender, chunks) = mpsc::channel(0);
+        let mut request = pin!(client.put_stream(&part.url, part.count_bytes(), chunks));
+        let mut writing = pin!(PartWriter { archives: self, store, identity, sender }.write_part(part, reader));
+        let response = tokio::select! {
+            written = &mut writing => {
+                written?;
+                limit_stall(request).await??
+            }
+            response = &mut request => {
+                let response = response?;
+                writing.await.map(|()| response)?
+            }
+        };
+        Ok(response.get_header("etag")?.into())
+    }
 }
 
 enum SliceReader {
@@ -108,11 +112,16 @@ enum SliceReader {
 
 impl SliceReader {
     /// Returns the next bytes, which start at `offset`. `remaining_bytes` is above 0.
-    async fn read_chunk(&mut self, node: &Node, offset: u64, remaining_bytes: u64) -> io::Result<Bytes> {
+    async fn read_chunk(
+        &mut self,
+        store: &(impl SumSource + SumSink),
+        offset: u64,
+        remaining_bytes: u64,
+    ) -> io::Result<Bytes> {
         match self {
             Self::Local(file) => {
                 let file = file.clone();
-                let read = node.run_disk_operation(move |staging| {
+                let read = store.run_disk_read(move |staging| {
                     staging.set_length(ARCHIVE_CHUNK_BYTES.min(remaining_bytes as usize));
                     file.read_at(staging, offset).map(|()| Bytes::copy_from_slice(staging.get_bytes()))
                 });
@@ -124,20 +133,21 @@ impl SliceReader {
                 while filled_count < bytes.len() {
                     filled_count += timeout(STALL_TIMEOUT, receiver.receive_some(&mut bytes[filled_count..])).await??;
                 }
-                node.uploads.record_ingress(filled_count).await;
+                store.record_ingress(filled_count).await;
                 Ok(bytes.into())
             }
         }
     }
 }
 
-struct PartWriter<'a> {
-    node: &'a Arc<Node>,
+struct PartWriter<'a, S> {
+    archives: &'a Archives,
+    store: &'a S,
     identity: &'a Identity,
     sender: mpsc::Sender<io::Result<Bytes>>,
 }
 
-impl PartWriter<'_> {
+impl<S: SumSource + SumSink> PartWriter<'_, S> {
     async fn write_part(mut self, part: &ArchivePart, mut reader: FrameReader) -> Result<()> {
         let writing = async {
             for offset in (0..part.header_bytes).step_by(ARCHIVE_CHUNK_BYTES) {
@@ -158,19 +168,18 @@ impl PartWriter<'_> {
     }
 
     async fn write_excerpt(&mut self, SliceExcerpt { order, ranges }: &SliceExcerpt) -> anyhow::Result<()> {
-        let (node, HeldSum { key, digest, byte_count }) = (self.node, order.sum);
+        let (store, peers, HeldSum { key, digest, byte_count }) = (self.store, &self.archives.peers, order.sum);
         // Another aggregator would give this one any sum, and a partial one can reveal a site's update.
-        let check_result = || node.state.lock().retention.is_kept_result(&key.name).then_some(()).ok_or(());
-        anyhow::ensure!(node.retry_on_assignment(check_result).await.is_ok(), "round {} is not kept", key.name.round);
-        let stored = node.get_sum(self.identity, key).ok();
+        anyhow::ensure!(store.is_kept_result(&key.name).await, "round {} is not kept", key.name.round);
+        let stored = store.get_sum(self.identity, key).ok();
         let mut reader = match &stored {
-            Some(stored) => SliceReader::Local(node.open_sum(stored, true).await?.into()),
+            Some(stored) => SliceReader::Local(store.open_sum(stored, true).await?.into()),
             None if order.sources.is_empty() => anyhow::bail!("slice {} has no holder", key.slice),
-            None => SliceReader::Remote(request_content(node, order, 0).await?.into()),
+            None => SliceReader::Remote(peers.request_content(order, 0).await?.into()),
         };
         let (mut hasher, mut offset) = (ContentHasher::new(SumKind::Final, 0), 0);
         while offset < byte_count {
-            let chunk = reader.read_chunk(node, offset, byte_count - offset).await?;
+            let chunk = reader.read_chunk(store, offset, byte_count - offset).await?;
             hasher.update(&chunk);
             let end = offset + chunk.len() as u64;
             for range in
@@ -182,8 +191,8 @@ impl PartWriter<'_> {
         }
         if hasher.finalize() != digest {
             match &stored {
-                Some(stored) => node.scrub_sum(stored).await,
-                None => drop(call_source(node, order, &DataRequest::Scrub { key }).await),
+                Some(stored) => store.scrub_sum(stored).await,
+                None => drop(peers.request_scrub(order).await),
             }
             anyhow::bail!("a copy of slice {} does not match its digest", key.slice);
         }
@@ -191,9 +200,8 @@ impl PartWriter<'_> {
     }
 
     async fn write_bytes(&mut self, bytes: Bytes) -> anyhow::Result<()> {
-        check_revocation(self.node, self.identity)?;
-        self.node.copies.egress.acquire(bytes.len() as u64).await;
-        self.node.copies.record_sent_bytes(bytes.len() as u64);
+        self.store.check_revocation(self.identity)?;
+        self.archives.egress.acquire_bytes(bytes.len()).await;
         Ok(limit_stall(self.sender.send(Ok(bytes))).await??)
     }
 }

@@ -11,17 +11,19 @@ use std::time::Duration;
 use shardfold_core::chain::SumKey;
 use shardfold_core::error::Result;
 use shardfold_core::fold::BlockBuffer;
+use shardfold_core::protocol::assignment::Replica;
 use shardfold_core::protocol::data::DataRequest;
-use shardfold_transport::ExpectedPeer;
-use tokio::sync::{Mutex, OwnedSemaphorePermit};
+use shardfold_transport::{ExpectedPeer, TlsContext};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 
-use super::PERMIT_TIMEOUT;
-use super::window::ContentSender;
+use super::egress::Egress;
+use super::window::{ContentSender, PERMIT_TIMEOUT};
+use crate::budget::Budget;
 use crate::buffer::Block;
-use crate::node::Node;
-use crate::server::MAX_MESSAGE_BYTES;
+use crate::reply::MAX_MESSAGE_BYTES;
 use crate::store::SumWriter;
+use crate::sum_sink::SumSink;
 
 /// A smaller sum is copied within milliseconds of its seal.
 const MIN_FORWARDED_BYTES: u64 = 4 << 20;
@@ -32,6 +34,15 @@ const MAX_WAIT_BUDGET: Duration = Duration::from_secs(1);
 /// A replica may take this many times as long as the local disk, since its disk also serves its own fold.
 const DISK_TIME_FACTOR: u32 = 8;
 
+pub struct Forwarding {
+    tls: TlsContext,
+    egress: Egress,
+    window_bytes: u64,
+    is_enabled: bool,
+    permits: Arc<Semaphore>,
+    replicas: parking_lot::Mutex<Vec<Replica>>,
+}
+
 /// The output of one task: its file, and the stream to its replica.
 pub struct TaskWriter {
     pub file: Arc<SumWriter>,
@@ -40,11 +51,17 @@ pub struct TaskWriter {
 }
 
 struct Forwarder {
+    stream: ReplicaStream,
+    wait_budget: WaitBudget,
+}
+
+struct ReplicaStream {
+    forwarding: Arc<Forwarding>,
+    replica: Replica,
     key: SumKey,
     unsent_bytes: u64,
     /// `None` until the first write.
     connection: Option<ReplicaConnection>,
-    wait_budget: WaitBudget,
 }
 
 struct ReplicaConnection {
@@ -75,22 +92,57 @@ impl WaitBudget {
     }
 }
 
-impl TaskWriter {
-    pub fn new(node: &Node, key: SumKey, byte_count: u64) -> Self {
-        let is_forwarded = byte_count >= MIN_FORWARDED_BYTES && node.budget.forward_count > 0;
-        let wait_budget = WaitBudget::new(Instant::now());
-        let forwarder = Forwarder { key, unsent_bytes: byte_count, connection: None, wait_budget };
+impl Forwarding {
+    pub(super) fn new(budget: &Budget, tls: TlsContext, egress: Egress) -> Self {
         Self {
-            file: Arc::new(SumWriter::new(&node.directory, key, byte_count, node.get_block_bytes())),
-            forwarder: Mutex::new(is_forwarded.then_some(forwarder)),
+            tls,
+            egress,
+            window_bytes: budget.copy_window_bytes,
+            is_enabled: budget.forward_count > 0,
+            permits: Arc::new(Semaphore::new(budget.forward_count)),
+            replicas: parking_lot::Mutex::default(),
         }
     }
 
+    pub(super) fn set_replicas(&self, replicas: Vec<Replica>) {
+        *self.replicas.lock() = replicas;
+    }
+
+    pub fn create_task_writer(
+        self: &Arc<Self>,
+        sink: &impl SumSink,
+        key: SumKey,
+        byte_count: u64,
+        is_checkpoint: bool,
+    ) -> TaskWriter {
+        let is_forwarded = is_checkpoint && byte_count >= MIN_FORWARDED_BYTES && self.is_enabled;
+        let create_forwarder = || {
+            let replica = self.replicas.lock().iter().find(|replica| replica.slice == key.slice)?.clone();
+            let stream =
+                ReplicaStream { forwarding: self.clone(), replica, key, unsent_bytes: byte_count, connection: None };
+            Some(Forwarder { stream, wait_budget: WaitBudget::new(Instant::now()) })
+        };
+        let forwarder = Mutex::new(is_forwarded.then(create_forwarder).flatten());
+        TaskWriter { file: sink.create_sum_writer(key, byte_count), forwarder }
+    }
+
+    async fn connect_to_replica(&self, replica: &Replica, key: SumKey) -> io::Result<ReplicaConnection> {
+        let permit = timeout(PERMIT_TIMEOUT, self.permits.clone().acquire_owned()).await?;
+        let connection = self.tls.connect(&replica.address, ExpectedPeer::Aggregator(replica.node.clone())).await?;
+        let (mut reader, mut writer) = connection.split();
+        writer.send_message(&DataRequest::Stage { key }).await?;
+        let window_bytes = reader.read_message::<Result<u64>>(MAX_MESSAGE_BYTES).await?.map_err(io::Error::other)?;
+        let sender = ContentSender::new(reader, writer, window_bytes.min(self.window_bytes));
+        Ok(ReplicaConnection { sender, _permit: permit.map_err(io::Error::other)? })
+    }
+}
+
+impl TaskWriter {
     /// Fails only if the local write does. Calls must not overlap.
-    pub async fn append_blocks(&self, node: &Node, blocks: Vec<Block>) -> io::Result<()> {
+    pub async fn append_blocks(&self, sink: &impl SumSink, blocks: Vec<Block>) -> io::Result<()> {
         let (file, written_blocks) = (self.file.clone(), blocks.clone());
         let write =
-            node.run_disk_operation(move |staging| file.append(written_blocks.iter().map(Block::get_bytes), staging));
+            sink.run_disk_write(move |staging| file.append(written_blocks.iter().map(Block::get_bytes), staging));
         let mut slot = self.forwarder.lock().await;
         let Some(mut forwarder) = slot.take() else {
             drop(blocks);
@@ -98,10 +150,10 @@ impl TaskWriter {
         };
         let started_at = Instant::now();
         let (written, forwarded, deadline) = {
-            let Forwarder { key, unsent_bytes, connection, wait_budget } = &mut forwarder;
+            let Forwarder { stream, wait_budget } = &mut forwarder;
             let mut write = pin!(write);
             // Boxed, because the handshake's state is large.
-            let mut forward = Box::pin(forward_blocks(node, *key, unsent_bytes, connection, blocks));
+            let mut forward = Box::pin(stream.send_blocks(blocks));
             let compute_deadline = || wait_budget.compute_deadline(started_at, Instant::now());
             tokio::select! {
                 biased;
@@ -114,55 +166,34 @@ impl TaskWriter {
             }
         };
         forwarder.wait_budget.record_completion(deadline, Instant::now());
+        let ReplicaStream { key, unsent_bytes, .. } = forwarder.stream;
         if let Err(error) = &forwarded {
-            tracing::debug!(key = ?forwarder.key, forwarder.unsent_bytes, %error, "cannot forward a sum");
+            tracing::debug!(?key, unsent_bytes, %error, "cannot forward a sum");
         }
-        if forwarded.is_ok() && forwarder.connection.is_some() && forwarder.unsent_bytes > 0 {
+        if forwarded.is_ok() && unsent_bytes > 0 {
             *slot = Some(forwarder);
-        } else if let Some(connection) = forwarder.connection {
+        } else if let Some(connection) = forwarder.stream.connection {
             tokio::spawn(connection.wait_for_close());
         }
         written
     }
 }
 
-/// Leaves `connection` empty if the sum has no replica.
-async fn forward_blocks(
-    node: &Node,
-    key: SumKey,
-    unsent_bytes: &mut u64,
-    connection: &mut Option<ReplicaConnection>,
-    blocks: Vec<Block>,
-) -> io::Result<()> {
-    if connection.is_none() {
-        *connection = connect_to_replica(node, key).await?;
+impl ReplicaStream {
+    async fn send_blocks(&mut self, blocks: Vec<Block>) -> io::Result<()> {
+        let connection = match &mut self.connection {
+            Some(connection) => connection,
+            slot => slot.insert(self.forwarding.connect_to_replica(&self.replica, self.key).await?),
+        };
+        for block in blocks {
+            fail::fail_point!("aggregator-forward", |_| Err(io::Error::other("failpoint aggregator-forward")));
+            let length = block.get_bytes().len();
+            self.forwarding.egress.acquire_bytes(length).await;
+            connection.sender.send_content(block.get_bytes()).await?;
+            self.unsent_bytes -= length as u64;
+        }
+        Ok(())
     }
-    let Some(connection) = connection else { return Ok(()) };
-    for block in blocks {
-        fail::fail_point!("aggregator-forward", |_| Err(io::Error::other("failpoint aggregator-forward")));
-        let length = block.get_bytes().len() as u64;
-        node.copies.egress.acquire(length).await;
-        connection.sender.send_content(block.get_bytes()).await?;
-        node.copies.record_sent_bytes(length);
-        *unsent_bytes -= length;
-    }
-    Ok(())
-}
-
-async fn connect_to_replica(node: &Node, key: SumKey) -> io::Result<Option<ReplicaConnection>> {
-    let replica = {
-        let state = node.state.lock();
-        let is_checkpoint = state.round.as_ref().is_some_and(|round| round.fold.is_checkpoint(&key.name));
-        node.copies.replicas.lock().iter().find(|replica| is_checkpoint && replica.slice == key.slice).cloned()
-    };
-    let Some(replica) = replica else { return Ok(None) };
-    let permit = timeout(PERMIT_TIMEOUT, node.copies.forward_permits.clone().acquire_owned()).await?;
-    let connection = node.tls.connect(&replica.address, ExpectedPeer::Aggregator(replica.node)).await?;
-    let (mut reader, mut writer) = connection.split();
-    writer.send_message(&DataRequest::Stage { key }).await?;
-    let window_bytes = reader.read_message::<Result<u64>>(MAX_MESSAGE_BYTES).await?.map_err(io::Error::other)?;
-    let sender = ContentSender::new(reader, writer, window_bytes.min(node.copies.window_bytes));
-    Ok(Some(ReplicaConnection { sender, _permit: permit.map_err(io::Error::other)? }))
 }
 
 impl ReplicaConnection {

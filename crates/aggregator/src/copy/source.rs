@@ -10,22 +10,38 @@ use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
 use shardfold_core::protocol::data::{CopyRequest, DataRequest};
 use shardfold_transport::{FrameReader, FrameWriter};
-use tokio::sync::SemaphorePermit;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use super::window::ContentSender;
-use super::{Copies, STALL_TIMEOUT};
-use crate::budget::COPY_CHUNK_BYTES;
-use crate::buffer::{Buffer, PAGE_BYTES};
-use crate::server::{MAX_MESSAGE_BYTES, WRITE_TIMEOUT, build_overload_error, send_reply};
+use super::egress::Egress;
+use super::window::{ContentSender, STALL_TIMEOUT};
+use crate::budget::{Budget, COPY_CHUNK_BYTES};
+use crate::buffer::{Buffer, BufferPool, PAGE_BYTES};
+use crate::reply::{MAX_MESSAGE_BYTES, WRITE_TIMEOUT, build_overload_error, send_reply};
 use crate::store::{StoredSum, SumReader};
 use crate::sum_source::SumSource;
 
 /// How long a request waits for a permit before the reply `Overloaded` shows that the aggregator is alive.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 
-impl Copies {
+pub struct CopySource {
+    egress: Egress,
+    window_bytes: u64,
+    chunk_pool: BufferPool,
+    permits: Semaphore,
+}
+
+impl CopySource {
+    pub(super) fn new(budget: &Budget, egress: Egress) -> Self {
+        Self {
+            egress,
+            window_bytes: budget.copy_window_bytes,
+            chunk_pool: BufferPool::new(COPY_CHUNK_BYTES, 0),
+            permits: Semaphore::new(budget.copy_count),
+        }
+    }
+
     /// Answers `DataRequest::Copy`, and each further one on the connection.
     pub async fn serve_copy(
         &self,
@@ -71,14 +87,13 @@ impl Copies {
                     source.scrub_sum(&stored).await;
                 }
                 let chunk = read?;
-                self.egress.acquire(chunk.get_bytes().len() as u64).await;
+                self.egress.acquire_bytes(chunk.get_bytes().len()).await;
                 let sent;
                 (next, sent) = tokio::join!(
                     OptionFuture::from(reads.next().map(read_chunk)),
                     timeout(WRITE_TIMEOUT, sender.send_content(chunk.get_bytes()))
                 );
                 sent??;
-                self.record_sent_bytes(chunk.get_bytes().len() as u64);
             }
             Ok(())
         };
@@ -105,7 +120,7 @@ impl Copies {
             let message = format!("offset={offset} is beyond the slice's {} bytes", stored.sum.byte_count);
             return Err(Error::new(ErrorCode::InvalidArgument, message));
         }
-        let Ok(Ok(permit)) = timeout(QUEUE_TIMEOUT, self.source_permits.acquire()).await else {
+        let Ok(Ok(permit)) = timeout(QUEUE_TIMEOUT, self.permits.acquire()).await else {
             return Err(build_overload_error("copies"));
         };
         let file = source.open_sum(&stored, offset.is_multiple_of(PAGE_BYTES as u64)).await?;
@@ -114,7 +129,7 @@ impl Copies {
 
     async fn read_chunk(&self, file: &Arc<SumReader>, offset: u64, byte_count: u64) -> io::Result<Buffer> {
         let length = (byte_count - offset).min(COPY_CHUNK_BYTES as u64) as usize;
-        let (file, mut chunk) = (file.clone(), self.source_chunk_pool.take_buffer(length));
+        let (file, mut chunk) = (file.clone(), self.chunk_pool.take_buffer(length));
         spawn_blocking(move || file.read_at(&mut chunk, offset).map(|()| chunk)).await?
     }
 }

@@ -5,14 +5,18 @@
 //! and a stock kernel caps them at 416 KiB.
 
 use std::io;
+use std::time::Duration;
 
 use shardfold_transport::{FrameReader, FrameWriter};
 use tokio::time::timeout;
 
-use super::STALL_TIMEOUT;
 use crate::budget::MIN_COPY_WINDOW_BYTES;
-use crate::server::MAX_MESSAGE_BYTES;
+use crate::reply::MAX_MESSAGE_BYTES;
 
+/// How long a peer may send nothing.
+pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a forwarded sum waits, at either end, for the stream of an earlier one to finish.
+pub(super) const PERMIT_TIMEOUT: Duration = Duration::from_millis(100);
 /// The largest write, and the least that an acknowledgement covers. Every window has room for both.
 const STEP_BYTES: u64 = MIN_COPY_WINDOW_BYTES / 4;
 /// Follows the last acknowledgement when another request may follow.

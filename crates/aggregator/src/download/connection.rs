@@ -29,7 +29,7 @@ use super::Downloads;
 use super::encoding::Encoding;
 use super::queue::Slot;
 use crate::buffer::{Buffer, PAGE_BYTES};
-use crate::server::{MAX_MESSAGE_BYTES, WRITE_TIMEOUT, build_overload_error};
+use crate::reply::{MAX_MESSAGE_BYTES, WRITE_TIMEOUT, build_overload_error};
 use crate::store::{StoredSum, SumReader};
 use crate::sum_source::SumSource;
 

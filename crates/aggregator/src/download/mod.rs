@@ -22,7 +22,7 @@ use self::encoding::{CHUNK_BYTES, Encoder, JOB_BYTES};
 use self::queue::SendQueue;
 use crate::budget::Budget;
 use crate::buffer::BufferPool;
-use crate::server::{build_overload_error, send_reply};
+use crate::reply::{build_overload_error, send_reply};
 use crate::store::DataDirectory;
 use crate::sum_source::SumSource;
 

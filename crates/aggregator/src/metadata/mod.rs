@@ -22,7 +22,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::control::{build_response_error, call_leader};
 use crate::node::Node;
-use crate::server::{WRITE_TIMEOUT, send_reply};
+use crate::reply::{WRITE_TIMEOUT, send_reply};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A restarted leader refuses reads until this aggregator has polled, so a read must fail within its grace period.

@@ -1,0 +1,141 @@
+//! Carries out the leader's copy orders: replication, repair, and the base of a slice that has moved here.
+
+use std::collections::{HashMap, VecDeque};
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use shardfold_core::protocol::assignment::{CopyOrder, HeldSum};
+use tokio::sync::watch;
+use tokio::task::{AbortHandle, JoinSet};
+use tokio_util::sync::CancellationToken;
+
+use super::peers::Peers;
+use super::receive::{ReceiveBuffers, ReceiveError};
+use super::staging::Staging;
+use super::window::STALL_TIMEOUT;
+use crate::store::SumWriter;
+use crate::sum_sink::SumSink;
+
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(Clone)]
+pub(super) struct OrderExecutor<S> {
+    pub sink: S,
+    pub peers: Arc<Peers>,
+    pub staging: Arc<Staging>,
+    pub buffers: ReceiveBuffers,
+    pub staged_bytes: Arc<AtomicU64>,
+}
+
+impl<S: SumSink> OrderExecutor<S> {
+    /// Keeps the `copy_count` most urgent missing sums in progress, and cancels those that are no longer ordered.
+    pub async fn run_orders(self, mut assignments: watch::Receiver<Vec<CopyOrder>>, copy_count: usize) {
+        let mut tasks = JoinSet::new();
+        let mut running: HashMap<HeldSum, (AbortHandle, CopyOrder)> = HashMap::new();
+        let mut failure_counts: HashMap<HeldSum, usize> = HashMap::new();
+        let (mut queue, mut is_queue_outdated) = (VecDeque::new(), true);
+        loop {
+            if is_queue_outdated || (queue.is_empty() && running.is_empty()) {
+                let mut orders = assignments.borrow_and_update().clone();
+                self.staging.discard_unneeded_sums(&self.sink);
+                orders.retain(|order| !order.sources.is_empty() && self.sink.is_sum_missing(&order.sum));
+                let sources: HashMap<_, _> = orders.iter().map(|order| (order.sum, &order.sources)).collect();
+                failure_counts.retain(|sum, _| sources.contains_key(sum));
+                running.retain(|sum, (task, started)| {
+                    // A source that the leader no longer lists is down, so waiting for its timeout would only lose time.
+                    let is_ordered = sources.get(sum).is_some_and(|sources| sources.contains(&started.sources[0]));
+                    if !is_ordered {
+                        task.abort();
+                    }
+                    is_ordered
+                });
+                orders.retain(|order| !running.contains_key(&order.sum));
+                // An order that keeps failing does not hold up the others, and a staged sum usually needs only its seal.
+                orders.sort_by_cached_key(|order| {
+                    (failure_counts.get(&order.sum).copied(), !self.staging.has_sum(&order.sum.key))
+                });
+                queue = orders.into();
+            }
+            while running.len() < copy_count
+                && let Some(mut order) = queue.pop_front()
+            {
+                if self.sink.is_sum_missing(&order.sum) {
+                    let source_index = failure_counts.get(&order.sum).map_or(0, |count| count % order.sources.len());
+                    order.sources.swap(0, source_index);
+                    running.insert(order.sum, (tasks.spawn(self.clone().attempt_copy(order.clone())), order));
+                }
+            }
+            if running.is_empty() {
+                self.peers.close_idle_connections();
+            }
+            is_queue_outdated = tokio::select! {
+                _ = assignments.changed() => true,
+                Some(finished) = tasks.join_next_with_id() => finished.map_or(true, |(id, (sum, is_copied))| {
+                    // A task that finished just before its abort may already have a successor.
+                    running.retain(|_, (task, _)| task.id() != id);
+                    if !is_copied {
+                        *failure_counts.entry(sum).or_default() += 1;
+                    }
+                    !is_copied
+                }),
+            };
+        }
+    }
+
+    /// Copies from the order's first source, and returns whether that worked.
+    async fn attempt_copy(self, order: CopyOrder) -> (HeldSum, bool) {
+        let result = self.copy_sum(&order).await;
+        if let Err(error) = &result {
+            tracing::info!(key = ?order.sum.key, source = order.sources[0].0, %error, "cannot copy a sum");
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+        (order.sum, result.is_ok())
+    }
+
+    /// Continues the sum's staged prefix, if there is one. An attempt that fails discards it.
+    async fn copy_sum(&self, order: &CopyOrder) -> io::Result<()> {
+        let HeldSum { key, byte_count, .. } = order.sum;
+        let file =
+            self.staging.take_prefix(order).await.unwrap_or_else(|| self.sink.create_sum_writer(key, byte_count));
+        let staged_bytes = file.get_missing_range().start;
+        if staged_bytes < byte_count {
+            self.fetch_content(order, &file).await?;
+            // A staged prefix may be from a discarded attempt, which says nothing about the source's file.
+            if staged_bytes == 0 && file.describe_sum() != order.sum {
+                self.peers.request_scrub(order).await?;
+            }
+        }
+        if file.describe_sum() != order.sum {
+            return Err(io::Error::other("the received bytes do not match the digest"));
+        }
+        self.staged_bytes.fetch_add(staged_bytes, Ordering::Relaxed);
+        // A task of its own, because a cancelled copy must not leave a renamed file outside the index.
+        tokio::spawn(seal_copy(self.sink.clone(), file)).await?
+    }
+
+    /// Completes `file`. A connection that is closed after some progress, as at its TLS key's record limit, is dialed again.
+    async fn fetch_content(&self, order: &CopyOrder, file: &Arc<SumWriter>) -> io::Result<()> {
+        let cancellation = CancellationToken::new();
+        loop {
+            let offset = file.get_missing_range().start;
+            let mut receiver = self.peers.request_content(order, offset).await?;
+            match self.buffers.receive_content(&self.sink, &mut receiver, file, STALL_TIMEOUT, &cancellation).await {
+                Ok(()) => {
+                    self.peers.release_connection(order, receiver).await;
+                    return Ok(());
+                }
+                Err(ReceiveError::Connection(error))
+                    if error.kind() != io::ErrorKind::TimedOut && file.get_missing_range().start > offset => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+}
+
+async fn seal_copy(sink: impl SumSink, file: Arc<SumWriter>) -> io::Result<()> {
+    fail::fail_point!("aggregator-before-copy-seal");
+    sink.register_copy(sink.run_disk_write(move |staging| file.seal(true, staging)).await?);
+    Ok(())
+}
