@@ -83,7 +83,7 @@ pub struct Budget {
     pub copy_window_bytes: u64,
     /// The further connections of distant sites' uploads.
     pub stripe_count: usize,
-    /// Concurrent disk operations on sums, and on the spool.
+    /// Concurrent disk operations on sums, on the spool, and on the reference of uploads.
     pub disk_operation_count: usize,
     /// Slices whose optimizer step runs at once.
     pub step_count: usize,
@@ -143,7 +143,7 @@ impl Budget {
         let fixed_bytes = BASE_BYTES
             + HOST_BYTES.load(Ordering::Relaxed)
             + memory_limit / METADATA_DIVISOR
-            + thread_count as u64 * (THREAD_BYTES + 2 * block_bytes as u64) // Decoding takes scratch space and an output.
+            + thread_count as u64 * (THREAD_BYTES + 3 * block_bytes as u64) // A decoder's scratch, reference and output.
             + upload_connection_count * CONNECTION_BYTES
             + (handshake_count + stripe_count) * HANDSHAKE_BYTES
             + reader_connection_count * READER_CONNECTION_BYTES
@@ -153,7 +153,7 @@ impl Budget {
             + 2 * (copy_count + forward_count) * copy_window_bytes
             + step_count * STEP_BYTES
             + archive_count * ((4 * ARCHIVE_CHUNK_BYTES + ARCHIVE_SEND_BYTES) as u64 + copy_window_bytes)
-            + disk_operation_count * (DISK_CHUNK_BYTES + MAX_ENTRY_BLOCK_COUNT * block_bytes) as u64;
+            + disk_operation_count * (DISK_CHUNK_BYTES + (MAX_ENTRY_BLOCK_COUNT + 1) * block_bytes) as u64;
         // A requested block has a buffer, and may also sit in the socket with a quarter of packet overhead.
         let bytes_per_block = (block_bytes + block_bytes * 5 / 4) as u64;
         let block_count = memory_limit.saturating_sub(fixed_bytes) / bytes_per_block;

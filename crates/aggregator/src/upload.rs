@@ -1,5 +1,7 @@
 //! One site's upload connection: sends the fold's credit and hands it the blocks that come back.
 
+pub mod reference;
+
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
@@ -7,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use shardfold_codec::{Codec, decode_block};
+use shardfold_codec::Codec;
 use shardfold_core::digest::SliceChecksum;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::fold::{RoundFold, RowAddress};
@@ -20,6 +22,7 @@ use shardfold_transport::{FrameReader, FrameWriter};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::{MissedTickBehavior, timeout};
 
+use self::reference::UploadDecoder;
 use crate::buffer::Block;
 use crate::dispatch::{get_round, update_state};
 use crate::node::{Node, State};
@@ -34,6 +37,7 @@ struct Upload<'a> {
     site: SiteId,
     connection_id: u64,
     unanswered_pings: Mutex<VecDeque<Instant>>,
+    decoder: UploadDecoder<'a>,
 }
 
 pub async fn serve_upload(
@@ -53,7 +57,8 @@ pub async fn serve_upload(
         return send_reply(&mut writer, Err(error)).await;
     }
     let connection_id = NEXT_CONNECTION_ID.fetch_add(1, Ordering::Relaxed);
-    let upload = Upload { node, round, site, connection_id, unanswered_pings: Mutex::default() };
+    let decoder = UploadDecoder::new(&node.uploads.reference, site);
+    let upload = Upload { node, round, site, connection_id, decoder, unanswered_pings: Mutex::default() };
     let admission =
         node.retry_on_assignment(|| update_state(node, |state| upload.register_connection(state, &identity, kind)));
     let commands = match admission.await {
@@ -139,6 +144,9 @@ impl Upload<'_> {
                 if command == UploadCommand::Ping {
                     self.unanswered_pings.lock().push_back(Instant::now());
                 }
+                if let Some(preceding) = self.decoder.build_reference_command(&command).filter(|_| can_compress) {
+                    writer.queue_message(&preceding)?;
+                }
                 writer.queue_message(&command)?;
             }
             timeout(WRITE_TIMEOUT, writer.flush()).await??;
@@ -156,8 +164,13 @@ impl Upload<'_> {
                 UploadReply::Block { slice, block } => {
                     self.receive_block(reader, RowAddress { slice, block }, None).await?;
                 }
-                UploadReply::EncodedBlock { slice, block, codec, length } => {
-                    self.receive_block(reader, RowAddress { slice, block }, Some((codec, length as usize))).await?;
+                UploadReply::EncodedBlock { slice, block, codec, length, reference } => {
+                    self.receive_block(
+                        reader,
+                        RowAddress { slice, block },
+                        Some(((codec, reference), length as usize)),
+                    )
+                    .await?;
                 }
                 UploadReply::Lanes { slice, block, checksum } => {
                     let row = RowAddress { slice, block };
@@ -184,7 +197,7 @@ impl Upload<'_> {
         &self,
         reader: &mut FrameReader,
         row: RowAddress,
-        encoding: Option<(Codec, usize)>,
+        encoding: Option<((Codec, Option<u64>), usize)>,
     ) -> io::Result<()> {
         let (uploads, block_bytes) = (&self.node.uploads, self.get_expected_length(row, false).await?);
         let wire_bytes = encoding.map_or(block_bytes, |(_, length)| length);
@@ -195,9 +208,9 @@ impl Upload<'_> {
         }
         let mut buffer = uploads.block_pool.take_buffer(wire_bytes);
         self.read_payload(reader, buffer.get_bytes_mut()).await?;
-        if let Some((codec, _)) = encoding {
-            let encoded = std::mem::replace(&mut buffer, uploads.block_pool.take_buffer(block_bytes));
-            decode_block(codec, encoded.get_bytes(), None, buffer.get_bytes_mut())?;
+        if let Some((coding, _)) = encoding {
+            buffer =
+                self.decoder.decode_block(row, coding, buffer.get_bytes(), block_bytes, &uploads.block_pool).await?;
             uploads.record_saved_bytes(block_bytes - wire_bytes);
         }
         let checksum = SliceChecksum::from_block(row.block, buffer.get_bytes());

@@ -23,6 +23,7 @@ use crate::buffer::{Block, BufferPool};
 use crate::copy::TaskWriter;
 use crate::spool::{EncryptedFile, MAX_ENTRY_BLOCK_COUNT};
 use crate::store::SumIndex;
+use crate::upload::reference::UploadReference;
 
 /// Each owned slice has a replica here on average, and the loss of half of the aggregators doubles both.
 const HELD_SLICES_PER_OWNED_SLICE: usize = 4;
@@ -31,6 +32,7 @@ pub struct Uploads {
     pub block_pool: BufferPool,
     pub spool_staging_pool: BufferPool,
     pub spool_permits: Arc<Semaphore>,
+    pub reference: UploadReference,
     /// The sites' payload since the process started.
     pub received_bytes: AtomicU64,
     /// All payload received since the last tick.
@@ -76,6 +78,7 @@ impl Uploads {
             block_pool: BufferPool::new(block_bytes, budget.slab_bytes),
             spool_staging_pool: BufferPool::new(MAX_ENTRY_BLOCK_COUNT * block_bytes, 0),
             spool_permits: Arc::new(Semaphore::new(budget.disk_operation_count)),
+            reference: UploadReference::new(budget.disk_operation_count),
             received_bytes: AtomicU64::new(0),
             ingress_bytes: AtomicU64::new(0),
             ingress: RateLimiter::new(config.max_ingress),
@@ -124,7 +127,7 @@ impl Uploads {
         if let Some(ended) = round.take_if(|live| Some(live.fold.get_round()) != assigned_round) {
             *self.carryover.lock() = ended.fold.get_carryover();
         }
-        let Some(assigned) = assigned else { return };
+        let Some(assigned) = assigned else { return self.reference.apply_assignment(assignment, None, index) };
         let start_round = || {
             tracing::info!(round = %assigned.shape.round, slice_count = assigned.slices.len(), "starting a round");
             let (vector, geometry) = assignment.geometry.clone().expect("a round's first assignment has its geometry");
@@ -144,7 +147,9 @@ impl Uploads {
                 disk_filled_at: None,
             }
         };
-        round.get_or_insert_with(start_round).fold.handle_assignment(assigned);
+        let fold = &mut round.get_or_insert_with(start_round).fold;
+        fold.handle_assignment(assigned);
+        self.reference.apply_assignment(assignment, Some(fold.get_geometry()), index);
     }
 }
 

@@ -4,6 +4,7 @@
 
 mod access;
 mod archive;
+mod cache_file;
 mod calls;
 mod client;
 mod fetch;
@@ -14,6 +15,7 @@ mod parallel;
 mod progress;
 mod ranks;
 mod records;
+mod reference;
 mod source;
 mod stripes;
 mod submit;

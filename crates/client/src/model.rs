@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::geometry::VectorSpec;
 use shardfold_core::ids::RoundId;
@@ -73,11 +74,20 @@ impl Client {
 
     /// Opens `update` and matches it to the model. The model's layout is downloaded only if the layout IDs differ.
     pub(crate) async fn open_update(&self, update: Update) -> Result<Arc<dyn RangeSource>> {
+        self.open_update_of_layout(update, async { Ok(self.get_vector().await?.layout_id) }).await
+    }
+
+    /// Like `open_update`, for a caller that may already know the model's `layout_id`.
+    pub(crate) async fn open_update_of_layout(
+        &self,
+        update: Update,
+        layout_id: impl Future<Output = Result<Digest>>,
+    ) -> Result<Arc<dyn RangeSource>> {
         if let Update::Source(source) = update {
             return Ok(source);
         }
         let tensors = open_tensors(update).await?;
-        if tensors.describe_tensors().compute_id() == self.get_vector().await?.layout_id {
+        if tensors.describe_tensors().compute_id() == layout_id.await? {
             return Ok(tensors.into_source());
         }
         bind_update(tensors, &self.get_model().await?).await

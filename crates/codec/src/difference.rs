@@ -11,6 +11,10 @@ use crate::{DecodeError, Format, take_prefixed_bytes};
 const CHANGED: u32 = 32;
 /// How many values go through each of the vectorized and the serial loop at a time.
 const BATCH_VALUE_COUNT: usize = 512;
+const SAMPLE_COUNT: usize = 64;
+/// Typical sizes after entropy coding.
+const SYMBOL_BITS: u32 = 3;
+const SIGN_AND_EXPONENT_BITS: u32 = 4;
 
 /// Returns the value's bits at the top of a word.
 #[inline(always)]
@@ -29,6 +33,33 @@ fn convert_order<const WIDTH: usize>(word: u32) -> u32 {
 #[inline(always)]
 fn get_exponent(word: u32, format: Format) -> u32 {
     (word << 1) >> if format == Format::F16 { 27 } else { 24 }
+}
+
+#[inline(always)]
+fn compute_zigzag<const WIDTH: usize>(value: u32, base: u32) -> u32 {
+    let difference =
+        convert_order::<WIDTH>(value).wrapping_sub(convert_order::<WIDTH>(base)) as i32 >> (32 - 8 * WIDTH);
+    ((difference << 1) ^ (difference >> 31)) as u32
+}
+
+/// Estimates from a sample whether the differences are shorter than byte planes. Those of deltas are not.
+pub(crate) fn is_shorter_than_planes(values: &[u8], format: Format, reference: &[u8]) -> bool {
+    fn count_saved_bits<const WIDTH: usize>(values: &[u8], reference: &[u8], mantissa_bits: u32) -> i32 {
+        let pairs = values.as_chunks::<WIDTH>().0.iter().zip(reference.as_chunks::<WIDTH>().0);
+        let compare_sizes = |(&value, &base)| {
+            let (value, base) = (load_value(value), load_value(base));
+            let zero_bits = (value >> (32 - 8 * WIDTH)).trailing_zeros().min(mantissa_bits);
+            let difference_bits =
+                compute_zigzag::<WIDTH>(value, base).checked_ilog2().map_or(1, |count| count + SYMBOL_BITS);
+            (SIGN_AND_EXPONENT_BITS + mantissa_bits - zero_bits + 1) as i32 - difference_bits as i32
+        };
+        pairs.step_by((values.len() / WIDTH / SAMPLE_COUNT) | 1).map(compare_sizes).sum()
+    }
+    0 < match format {
+        Format::F32 => count_saved_bits::<4>(values, reference, 23),
+        Format::BF16 => count_saved_bits::<2>(values, reference, 7),
+        Format::F16 => count_saved_bits::<2>(values, reference, 10),
+    }
 }
 
 pub(crate) fn encode_values(values: &[u8], format: Format, reference: &[u8], scratch: &mut [u8], output: &mut Vec<u8>) {
@@ -59,9 +90,7 @@ fn encode_with_width<const WIDTH: usize>(
         let outputs = symbols.iter_mut().zip(low_bits.iter_mut().zip(&mut bit_counts));
         for ((&value, &base), (symbol, (bits, bit_count))) in values.iter().zip(reference).zip(outputs) {
             let base = load_value(base);
-            let difference = convert_order::<WIDTH>(load_value(value)).wrapping_sub(convert_order::<WIDTH>(base));
-            let difference = difference as i32 >> (32 - 8 * WIDTH);
-            let zigzag = ((difference << 1) ^ (difference >> 31)) as u32;
+            let zigzag = compute_zigzag::<WIDTH>(load_value(value), base);
             *bit_count = (zigzag | 1).ilog2();
             *bits = zigzag & !(1 << *bit_count);
             *symbol =

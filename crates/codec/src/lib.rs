@@ -63,8 +63,8 @@ fn count_value_bytes(block_bytes: usize) -> usize {
     block_bytes / 4 * 4
 }
 
-/// Encodes `block`, against `reference` if that has the same length. Returns the codec and the bytes to send, which are
-/// `block` itself unless the encoding in `buffer` is shorter.
+/// Encodes `block`, against `reference` if that has the same length and similar values. Returns the codec and the
+/// bytes to send, which are `block` itself unless the encoding in `buffer` is shorter.
 pub fn encode_block<'a>(
     block: &'a [u8],
     format: Format,
@@ -75,7 +75,9 @@ pub fn encode_block<'a>(
     buffer.clear();
     buffer.reserve_exact(block.len() + block.len() / 32 + 256);
     buffer.extend_from_slice(remainder);
-    let codec = run_with_scratch(values.len(), |scratch| match reference.filter(|bytes| bytes.len() == block.len()) {
+    let is_useful =
+        |bytes: &&[u8]| bytes.len() == block.len() && difference::is_shorter_than_planes(values, format, bytes);
+    let codec = run_with_scratch(values.len(), |scratch| match reference.filter(is_useful) {
         Some(reference) => {
             difference::encode_values(values, format, reference, scratch, buffer);
             Codec::Difference(format)

@@ -48,6 +48,8 @@ fn compress_weights_alone_and_against_their_base() {
     assert!(check_round_trip(&trained, Format::F32, None) < 0.85);
     assert!(check_round_trip(&trained, Format::F32, Some(&convert_to_bytes(&base))) < 0.6);
     assert!(check_round_trip(&trained, Format::F32, Some(&trained)) < 0.01);
+    let deltas = convert_to_bytes(&generate_weights(&mut generator, &[0.0; 1 << 14], 1e-4));
+    assert_eq!(encode_block(&deltas, Format::F32, Some(&trained), &mut Vec::new()).0, Codec::Planes(Format::F32));
 }
 
 #[test]

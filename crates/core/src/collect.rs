@@ -87,6 +87,7 @@ mod tests {
                 round: None,
                 geometry: None,
                 step: None,
+                upload_reference: None,
                 copies: vec![],
                 replicas: vec![],
                 surplus_replica_bytes: 0,

@@ -171,7 +171,7 @@ impl Simulation {
         }
         match command {
             None | Some(UploadCommand::Close(_)) => target.connection = None,
-            Some(UploadCommand::SetCompression(_)) => {}
+            Some(UploadCommand::SetCompression(_) | UploadCommand::SetReference(_)) => {}
             Some(UploadCommand::Ping) => self.send_to_aggregator(connection, Message::Pong),
             Some(UploadCommand::Prove { slice }) => {
                 self.send_to_aggregator(connection, Message::Proof(slice, submission.update.tree.build_proof(slice.0)));

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
+use tokio::time::error::Elapsed;
 
 use crate::read_tcp_info;
 
@@ -13,6 +14,11 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// Above this utilization of the runtime's threads, tasks queue for them.
 const MAX_UTILIZATION: f64 = 0.85;
 const FRACTION_STEP: f64 = 0.1;
+/// A slower read of a reference must not make a site look stalled.
+const READ_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_WAIT_FRACTION: f64 = 0.03;
+/// A connection can use its waits of this long at once, as it must before the kernel's readahead has started.
+const WAIT_BURST_DURATION: Duration = Duration::from_secs(1);
 
 /// Judges by the kernel's delivery rate of what was last sent on `socket`.
 pub fn is_link_slower_than_codec(socket: &TcpStream) -> bool {
@@ -65,9 +71,44 @@ impl Sample {
     }
 }
 
+/// Limits one connection's waits for the disk reads of a reference, so that a slow disk costs bytes instead of time.
+#[derive(Default)]
+pub struct DiskWaitBudget {
+    /// When the waits so far will be `MAX_WAIT_FRACTION` of the elapsed time.
+    repaid_at: Mutex<Option<Instant>>,
+}
+
+impl DiskWaitBudget {
+    pub fn permits_wait(&self) -> bool {
+        self.repaid_at.lock().is_none_or(|time| time <= Instant::now() + WAIT_BURST_DURATION)
+    }
+
+    pub async fn wait_for_read<T>(&self, reading: impl Future<Output = T>) -> Result<T, Elapsed> {
+        let started_at = Instant::now();
+        let output = tokio::time::timeout(READ_TIMEOUT, reading).await;
+        self.record_wait(started_at, started_at.elapsed());
+        output
+    }
+
+    fn record_wait(&self, started_at: Instant, duration: Duration) {
+        let mut repaid_at = self.repaid_at.lock();
+        *repaid_at =
+            Some(repaid_at.map_or(started_at, |time| time.max(started_at)) + duration.div_f64(MAX_WAIT_FRACTION));
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn refuse_waits_until_a_long_one_is_repaid() {
+        for (age_seconds, wait_ms, is_permitted) in [(0, 10, true), (0, 3000, false), (10, 300, true)] {
+            let budget = DiskWaitBudget::default();
+            budget.record_wait(Instant::now() - Duration::from_secs(age_seconds), Duration::from_millis(wait_ms));
+            assert_eq!(budget.permits_wait(), is_permitted, "wait_ms={wait_ms}");
+        }
+    }
 
     #[test]
     fn back_off_while_threads_are_busy_and_recover_afterwards() {

@@ -23,7 +23,7 @@ mod tls;
 mod tls_config;
 mod upgrade_notice;
 
-pub use compression::{CODEC_BYTES_PER_SECOND, CpuGovernor, is_link_slower_than_codec};
+pub use compression::{CODEC_BYTES_PER_SECOND, CpuGovernor, DiskWaitBudget, is_link_slower_than_codec};
 pub use control::{ControlClient, MAX_CONTROL_MESSAGE_BYTES};
 pub use frame::{FrameDecoder, FrameReader, FrameWriter};
 pub use gcm::{GcmKey, TAG_BYTES};

@@ -148,6 +148,7 @@ impl Client {
             outcome
         })
         .await?;
+        self.record_fetch(result, output).await;
         options.progress.set_phase(Phase::Finished);
         Ok(())
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI32, Ordering};
 use std::time::Duration;
 
-use shardfold_codec::{Codec, Format, encode_block};
+use shardfold_codec::{Codec, Format};
 use shardfold_core::digest::SliceChecksum;
 use shardfold_core::error::{Error, ErrorCode};
 use shardfold_core::geometry::get_length;
@@ -25,6 +25,7 @@ use super::prepare::count_update_bytes;
 use super::session::Session;
 use crate::client::{MAX_DATA_MESSAGE_BYTES, choose_chunk_bytes, sleep_with_jitter};
 use crate::parallel::run_blocking;
+use crate::reference::UploadEncoder;
 
 /// A connection holds this much plaintext while it sends, and none while it is idle.
 const CHUNK_BYTES: u64 = 128 << 10;
@@ -193,7 +194,7 @@ async fn handle_commands(
 ) -> ConnectionResult<Infallible> {
     let geometry = &session.update.geometry;
     writer.set_write_bytes(WRITE_BYTES);
-    let mut compression = UploadCompression::default();
+    let (mut compression, mut encoder) = (UploadCompression::default(), UploadEncoder::default());
     while let Some(command) = commands.recv().await {
         match command {
             UploadCommand::Pull { slice, first_block, block_count }
@@ -203,7 +204,7 @@ async fn handle_commands(
                 let end = first_block + block_count;
                 for block in first_block..end {
                     if is_compression_due(session, writer, compression) {
-                        send_encoded_block(session, writer, slice, block).await?;
+                        send_encoded_block(session, writer, &mut encoder, slice, block).await?;
                     } else {
                         send_block(session, writer, slice, block, block + 1 == end).await?;
                     }
@@ -219,6 +220,7 @@ async fn handle_commands(
                 writer.send_message(&UploadReply::Proof { slice, proof }).await?;
             }
             UploadCommand::SetCompression(chosen) => compression = chosen,
+            UploadCommand::SetReference(round) => encoder.set_reference(session.get_reference().await, round),
             UploadCommand::Ping => writer.send_message(&UploadReply::Pong).await?,
             command => {
                 let message = format!("the command {command:?} is outside the model");
@@ -285,6 +287,7 @@ fn is_compression_due(session: &Session, writer: &FrameWriter, compression: Uplo
 async fn send_encoded_block(
     session: &Session,
     writer: &mut FrameWriter,
+    encoder: &mut UploadEncoder,
     slice: SliceIndex,
     block: u32,
 ) -> ConnectionResult<()> {
@@ -294,12 +297,18 @@ async fn send_encoded_block(
     let longest_run = geometry.iterate_runs(lanes).max_by_key(|run| run.lane_count);
     let format = longest_run.map_or(Format::F32, |run| run.lane_type.get_codec_format());
     let (mut payload, mut encoded) = (read_chunk(session, range.start, get_length(&range)).await?, Vec::new());
-    let (codec, _) = encode_block(&payload, format, None, &mut encoded);
+    let (codec, reference) = encoder.encode_block(&payload, range.start, format, &mut encoded).await;
     if codec == Codec::Raw {
         writer.queue_message(&UploadReply::Block { slice, block })?;
     } else {
         SPARE_CHUNK.set(std::mem::replace(&mut payload, encoded));
-        writer.queue_message(&UploadReply::EncodedBlock { slice, block, codec, length: payload.len() as u32 })?;
+        writer.queue_message(&UploadReply::EncodedBlock {
+            slice,
+            block,
+            codec,
+            length: payload.len() as u32,
+            reference,
+        })?;
     }
     send_payload(session, writer, &payload, get_length(&range)).await
 }

@@ -4,11 +4,10 @@
 //! through a memory mapping can leave unchanged. An entry therefore only resumes an earlier offer, whose bytes the
 //! aggregators check, and `Client::submit` reads the update before it reports that offer as its own.
 
-use std::io;
-use std::path::PathBuf;
-
 use serde::{Deserialize, Serialize};
 use shardfold_core::digest::{Digest, SliceDigests};
+
+use crate::cache_file::CacheFile;
 
 const FORMAT_VERSION: u32 = 2;
 
@@ -21,31 +20,29 @@ struct Entry {
 
 /// One site's cache file, and the key of the update that is being submitted.
 pub(super) struct DigestCache {
-    path: PathBuf,
+    file: CacheFile,
     key: Digest,
 }
 
 impl DigestCache {
     /// Returns `None` if the user has no cache directory.
     pub fn new(profile_id: Digest, key: Digest) -> Option<Self> {
-        let path = dirs::cache_dir()?.join("shardfold").join(format!("{}.json", &profile_id.to_string()[..32]));
-        Some(Self { path, key })
+        Some(Self { file: CacheFile::locate(profile_id, "json")?, key })
     }
 
     /// Returns `None` unless the file is whole and has the same key.
     pub fn load_digests(&self) -> Option<Vec<SliceDigests>> {
-        let entry: Entry = serde_json::from_slice(&std::fs::read(&self.path).ok()?).ok()?;
+        let entry: Entry = self.file.load_value()?;
         (entry.format_version == FORMAT_VERSION && entry.key == self.key).then_some(entry.slice_digests)
     }
 
     pub fn store_digests(&self, slice_digests: Vec<SliceDigests>) {
         let entry = Entry { format_version: FORMAT_VERSION, key: self.key, slice_digests };
-        let write_entry = || -> io::Result<()> {
-            std::fs::create_dir_all(self.path.parent().expect("the path is in the cache directory"))?;
-            std::fs::write(&self.path, serde_json::to_vec(&entry)?)
-        };
-        if let Err(error) = write_entry() {
-            tracing::warn!("cannot write {}, so a restart will read the update again: {error}", self.path.display());
+        if let Err(error) = self.file.store_value(&entry) {
+            tracing::warn!(
+                "cannot write {}, so a restart will read the update again: {error}",
+                self.file.path.display()
+            );
         }
     }
 }
@@ -58,12 +55,12 @@ mod tests {
     fn load_only_a_whole_entry_with_the_same_key() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("shardfold/site.json");
-        let cache = DigestCache { path: path.clone(), key: Digest([1; 32]) };
+        let cache = DigestCache { file: CacheFile { path: path.clone() }, key: Digest([1; 32]) };
         assert_eq!(cache.load_digests(), None);
         let digests = vec![SliceDigests { checksum: Digest([7; 32]), content_hash: Digest([8; 32]) }];
         cache.store_digests(digests.clone());
         assert_eq!(cache.load_digests(), Some(digests));
-        assert_eq!(DigestCache { path: path.clone(), key: Digest([2; 32]) }.load_digests(), None);
+        assert_eq!(DigestCache { file: CacheFile { path: path.clone() }, key: Digest([2; 32]) }.load_digests(), None);
         std::fs::File::options().write(true).open(path).unwrap().set_len(100).unwrap();
         assert_eq!(cache.load_digests(), None);
     }

@@ -43,6 +43,9 @@ pub struct SubmitOptions {
     pub max_rate: Option<u64>,
     pub until: Until,
     pub is_uncompressed: bool,
+    /// A copy of the result that the update was trained from makes the upload smaller, and anything else does no harm.
+    /// The default is the output of this identity's last `fetch_to_path`, if it is unchanged.
+    pub reference: Option<Update>,
     pub progress: Progress,
 }
 
@@ -54,6 +57,7 @@ impl Default for SubmitOptions {
             max_rate: None,
             until: Until::default(),
             is_uncompressed: false,
+            reference: None,
             progress: Progress::default(),
         }
     }

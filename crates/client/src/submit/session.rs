@@ -15,7 +15,7 @@ use shardfold_core::protocol::data::PING_INTERVAL_MS;
 use shardfold_core::protocol::report::SiteReport;
 use shardfold_core::protocol::view::{Endpoint, SiteOutcome, SiteView};
 use shardfold_transport::{CpuGovernor, RateLimiter};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{OnceCell, Semaphore, mpsc};
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -25,6 +25,7 @@ use super::{Receipt, SubmitOptions, Until};
 use crate::client::{Client, expect_response};
 use crate::progress::Phase;
 use crate::ranks::RankGroup;
+use crate::reference::Reference;
 
 /// How long one heartbeat is retried before it is rebuilt with a current report.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -41,6 +42,7 @@ pub(super) struct Session {
     pub options: SubmitOptions,
     pub limiter: RateLimiter,
     pub governor: CpuGovernor,
+    reference: OnceCell<Option<Reference>>,
     pub handshake_permits: Semaphore,
     /// The most aggregators that the site has been told to connect to at once.
     pub target_count: AtomicUsize,
@@ -68,6 +70,7 @@ pub(super) async fn run_session(
         update: update.clone(),
         options: options.clone(),
         governor: CpuGovernor::default(),
+        reference: OnceCell::new(),
         limiter: RateLimiter::new(options.max_rate),
         handshake_permits: Semaphore::new(MAX_HANDSHAKE_COUNT),
         target_count: AtomicUsize::new(0),
@@ -146,6 +149,13 @@ async fn count_silence(targets: &Targets) -> Infallible {
 }
 
 impl Session {
+    /// The first call opens it.
+    pub async fn get_reference(&self) -> Option<&Reference> {
+        let open_reference =
+            || Box::pin(self.client.open_upload_reference(self.round, self.update.layout_id, &self.options));
+        self.reference.get_or_init(open_reference).await.as_ref()
+    }
+
     fn get_bytes_sent(&self) -> u64 {
         self.bytes_sent.load(Ordering::Relaxed)
     }

@@ -2,6 +2,7 @@
 
 use super::Leader;
 use super::aggregators::Aggregator;
+use crate::chain::SumName;
 use crate::cluster::{ClusterState, Round};
 use crate::ids::Version;
 use crate::protocol::assignment::{Assignment, AssignmentCursor, KeptResults, RoundAssignment};
@@ -13,6 +14,13 @@ fn build_kept_results(state: &ClusterState) -> KeptResults {
     let hot = state.iterate_hot_results().rev().take(MAX_HOT_BATCH_COUNT * state.get_batch_round_count());
     let hot_results = hot.flat_map(|(_, manifest)| manifest.iterate_names()).collect();
     KeptResults { rounds: state.collect_kept_rounds(), hot_results }
+}
+
+/// Returns the live round's base or, without one, the latest result that sites can read.
+fn find_upload_reference(state: &ClusterState) -> Option<SumName> {
+    let base = state.get_live_round()?.base;
+    let is_reference = |round: &Round| !round.is_hidden_from_sites && base.is_none_or(|base| base == round.shape.round);
+    state.iterate_hot_results().rfind(|(round, _)| is_reference(round)).map(|(_, manifest)| manifest.name)
 }
 
 impl Leader {
@@ -37,6 +45,7 @@ impl Leader {
                 .and_then(|(live, round)| live.build_step_order(round, &aggregator.slices)),
             geometry: (self.live.as_ref().filter(|_| is_unknown(state.round_opened_at)))
                 .map(|live| (state.get_model().vector.clone(), live.geometry.clone().into())),
+            upload_reference: find_upload_reference(state),
             copies: aggregator.copies.clone(),
             replicas: self.aggregators.list_replicas(aggregator),
             surplus_replica_bytes: self.aggregators.count_surplus_replica_bytes(aggregator),

@@ -35,6 +35,8 @@ pub struct Assignment {
     /// The live round's. `None` when unchanged since the request's cursor.
     pub geometry: Option<(Arc<VectorSpec>, Arc<Geometry>)>,
     pub step: Option<StepOrder>,
+    /// The result that the live round's uploads may be coded against.
+    pub upload_reference: Option<SumName>,
     /// The sums to copy from other aggregators, most urgent first.
     pub copies: Vec<CopyOrder>,
     /// Where the live round's sums of each owned slice will be ordered to, unless an aggregator fails meanwhile.

@@ -66,6 +66,8 @@ pub enum UploadCommand {
     Prove { slice: SliceIndex },
     /// Applies to the blocks of later commands, and has no answer.
     SetCompression(UploadCompression),
+    /// Encoded blocks of later commands may be differences from this round's result. It has no answer.
+    SetReference(Option<RoundId>),
     /// The site sends a `Pong`.
     Ping,
     /// The last message. `Conflict` means that a newer connection of the same site replaced this one.
@@ -97,6 +99,9 @@ pub enum UploadReply {
         block: u32,
         codec: Codec,
         length: u32,
+        /// `compute_reference_checksum` of the reference's block, if the codec has one.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        reference: Option<u64>,
     },
     /// `LaneMask::pack_lanes` of the block follows. `checksum` is that of the whole block as it was just read.
     Lanes {

@@ -45,6 +45,10 @@ pub struct SubmitArguments {
     /// When to return; after `accepted`, the round can still abort
     #[arg(long, value_enum, default_value = "committed")]
     until: Milestone,
+    /// A copy of the round that the update was trained from, which makes the upload smaller [default: the output of
+    /// the last `fetch`, if it is unchanged]
+    #[arg(long, value_name = "PATH")]
+    reference: Option<PathBuf>,
     /// Send raw bytes even on a slow link
     #[arg(long = "no-compression")]
     is_uncompressed: bool,
@@ -154,13 +158,13 @@ impl TransferArguments {
 }
 
 pub async fn submit_update(arguments: SubmitArguments, context: &Context) -> CommandResult {
-    let SubmitArguments { update, round, weight, base, until, is_uncompressed, transfer } = arguments;
+    let SubmitArguments { update, round, weight, base, until, reference, is_uncompressed, transfer } = arguments;
     let until = match until {
         Milestone::Accepted => Until::Accepted,
         Milestone::Committed => Until::Committed,
     };
-    let options =
-        SubmitOptions { weight, base, max_rate: transfer.max_rate, until, is_uncompressed, ..Default::default() };
+    let (max_rate, reference) = (transfer.max_rate, reference.map(Update::Path));
+    let options = SubmitOptions { weight, base, max_rate, until, is_uncompressed, reference, ..Default::default() };
     let client = context.create_client()?;
     let upload = client.submit(round, Update::Path(update), &options);
     let receipt = transfer.show_progress(context, "bytes_sent", &options.progress, upload).await?;

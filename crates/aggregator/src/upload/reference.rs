@@ -1,0 +1,174 @@
+//! Decodes uploaded blocks, which may be differences from the result that the sites trained from.
+//!
+//! That reference is read through the page cache, so all sites share one disk read, and the kernel reclaims the memory.
+//! If a block's reference is unreadable or differs from the site's, the connection ends. The site dials again, gets the
+//! same credit, and is not offered the reference for the rest of the round.
+
+use std::collections::{HashMap, HashSet};
+use std::io;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::{Mutex, RwLock};
+use shardfold_codec::{Codec, decode_block};
+use shardfold_core::chain::SumKey;
+use shardfold_core::fold::RowAddress;
+use shardfold_core::geometry::{Geometry, get_length};
+use shardfold_core::ids::{RoundId, SiteId, SliceIndex};
+use shardfold_core::protocol::assignment::Assignment;
+use shardfold_core::protocol::data::UploadCommand;
+use shardfold_core::protocol::download::compute_reference_checksum;
+use shardfold_transport::DiskWaitBudget;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::buffer::{Buffer, BufferPool};
+use crate::store::{SumIndex, SumReader};
+
+/// The owned slices of the live round's reference that are on this disk.
+pub struct UploadReference {
+    /// Each covers the buffer of a read that waits for the disk.
+    read_permits: Arc<Semaphore>,
+    state: RwLock<Option<State>>,
+}
+
+struct State {
+    live_round: RoundId,
+    reference_round: RoundId,
+    geometry: Geometry,
+    slices: HashMap<SliceIndex, Arc<SliceFile>>,
+    refused_sites: HashSet<SiteId>,
+}
+
+struct SliceFile {
+    path: PathBuf,
+    reader: OnceLock<Option<SumReader>>,
+}
+
+impl SliceFile {
+    fn get_reader(&self) -> io::Result<&SumReader> {
+        let reader = self.reader.get_or_init(|| SumReader::open(&self.path, false).ok());
+        reader.as_ref().ok_or_else(|| io::Error::other(format!("cannot open {}", self.path.display())))
+    }
+}
+
+impl UploadReference {
+    pub fn new(max_read_count: usize) -> Self {
+        Self { read_permits: Arc::new(Semaphore::new(max_read_count)), state: RwLock::default() }
+    }
+
+    /// `geometry` is the live round's.
+    pub fn apply_assignment(&self, assignment: &Assignment, geometry: Option<&Geometry>, index: &SumIndex) {
+        let mut state = self.state.write();
+        let (Some(assigned), Some(name), Some(geometry)) = (&assignment.round, assignment.upload_reference, geometry)
+        else {
+            *state = None;
+            return;
+        };
+        let (live_round, reference_round) = (assigned.shape.round, name.round);
+        state.take_if(|state| (state.live_round, state.reference_round) != (live_round, reference_round));
+        let state = state.get_or_insert_with(|| {
+            let (slices, refused_sites) = Default::default();
+            State { live_round, reference_round, geometry: geometry.clone(), slices, refused_sites }
+        });
+        for &slice in &assigned.slices {
+            // With `--output-dtype f32`, a result can be wider than an update.
+            let count_input_bytes = || get_length(&geometry.get_input_range(geometry.get_slice_lanes(slice))) as u64;
+            if !state.slices.contains_key(&slice)
+                && let Some(stored) = index.get_sum(&SumKey { name, slice })
+                && stored.sum.byte_count == count_input_bytes()
+            {
+                let file = SliceFile { path: stored.get_path().into(), reader: OnceLock::new() };
+                state.slices.insert(slice, Arc::new(file));
+            }
+        }
+    }
+
+    /// Returns the file and the offset in its content.
+    fn locate_block(&self, RowAddress { slice, block }: RowAddress) -> Option<(Arc<SliceFile>, u64)> {
+        let state = self.state.read();
+        let State { geometry, slices, .. } = state.as_ref()?;
+        let file = slices.get(&slice).filter(|_| block < geometry.get_block_count(slice))?.clone();
+        let preceding_lanes = geometry.get_slice_lanes(slice).start..geometry.get_block_lanes(slice, block).start;
+        Some((file, get_length(&geometry.get_input_range(preceding_lanes)) as u64))
+    }
+}
+
+/// The decoder of one upload connection.
+pub struct UploadDecoder<'a> {
+    reference: &'a UploadReference,
+    site: SiteId,
+    wait_budget: DiskWaitBudget,
+    offered_round: Mutex<Option<RoundId>>,
+}
+
+impl<'a> UploadDecoder<'a> {
+    pub fn new(reference: &'a UploadReference, site: SiteId) -> Self {
+        Self { reference, site, wait_budget: DiskWaitBudget::default(), offered_round: Mutex::default() }
+    }
+
+    /// Returns the `SetReference` that must precede `command`, if any.
+    pub fn build_reference_command(&self, command: &UploadCommand) -> Option<UploadCommand> {
+        let UploadCommand::Pull { slice, .. } = command else { return None };
+        let is_usable = |state: &&State| {
+            state.slices.contains_key(slice)
+                && !state.refused_sites.contains(&self.site)
+                && self.wait_budget.permits_wait()
+        };
+        let round = self.reference.state.read().as_ref().filter(is_usable).map(|state| state.reference_round);
+        (std::mem::replace(&mut *self.offered_round.lock(), round) != round)
+            .then_some(UploadCommand::SetReference(round))
+    }
+
+    /// Returns the `block_bytes` of `row` in a buffer of `pool`. An error must end the connection.
+    pub async fn decode_block(
+        &self,
+        row: RowAddress,
+        (codec, reference_checksum): (Codec, Option<u64>),
+        encoded: &[u8],
+        block_bytes: usize,
+        pool: &BufferPool,
+    ) -> io::Result<Buffer> {
+        let reference = match reference_checksum {
+            Some(checksum) => {
+                let reading = self.read_reference(row, checksum, block_bytes, pool);
+                Some(reading.await.inspect_err(|error| self.refuse_site(error))?)
+            }
+            None => None,
+        };
+        let mut block = pool.take_buffer(block_bytes);
+        decode_block(codec, encoded, reference.as_ref().map(|(buffer, _)| buffer.get_bytes()), block.get_bytes_mut())?;
+        Ok(block)
+    }
+
+    async fn read_reference(
+        &self,
+        row: RowAddress,
+        checksum: u64,
+        block_bytes: usize,
+        pool: &BufferPool,
+    ) -> io::Result<(Buffer, Option<OwnedSemaphorePermit>)> {
+        let (file, offset) =
+            self.reference.locate_block(row).ok_or_else(|| io::Error::other("the reference is not stored here"))?;
+        let (mut buffer, mut permit) = (pool.take_buffer(block_bytes), None);
+        if !file.get_reader()?.try_read_cached(&mut buffer, offset) {
+            drop(buffer);
+            let reading = async {
+                let permit = self.reference.read_permits.clone().acquire_owned().await.ok();
+                let mut buffer = pool.take_buffer(block_bytes);
+                let read_block = move || file.get_reader()?.read_at(&mut buffer, offset).map(|()| (buffer, permit));
+                tokio::task::spawn_blocking(read_block).await?
+            };
+            // Boxed, so that the rare wait does not enlarge the task of every connection.
+            (buffer, permit) = Box::pin(self.wait_budget.wait_for_read(reading)).await??;
+        }
+        if compute_reference_checksum(buffer.get_bytes()) != checksum {
+            return Err(io::Error::other(format!("the site's reference differs in {row:?}")));
+        }
+        Ok((buffer, permit))
+    }
+
+    fn refuse_site(&self, error: &io::Error) {
+        tracing::info!(site = %self.site, %error, "continuing an upload without the reference");
+        self.reference.state.write().iter_mut().for_each(|state| _ = state.refused_sites.insert(self.site));
+    }
+}

@@ -1,0 +1,30 @@
+//! A small JSON file in the user's cache directory. Losing it costs only time.
+
+use std::io;
+use std::path::PathBuf;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use shardfold_core::digest::Digest;
+
+pub(crate) struct CacheFile {
+    pub path: PathBuf,
+}
+
+impl CacheFile {
+    /// Returns `None` if the user has no cache directory.
+    pub fn locate(profile_id: Digest, extension: &str) -> Option<Self> {
+        let name = format!("{}.{extension}", &profile_id.to_string()[..32]);
+        Some(Self { path: dirs::cache_dir()?.join("shardfold").join(name) })
+    }
+
+    /// Returns `None` unless the file is whole.
+    pub fn load_value<T: DeserializeOwned>(&self) -> Option<T> {
+        serde_json::from_slice(&std::fs::read(&self.path).ok()?).ok()
+    }
+
+    pub fn store_value(&self, value: &impl Serialize) -> io::Result<()> {
+        std::fs::create_dir_all(self.path.parent().expect("the path is in the cache directory"))?;
+        std::fs::write(&self.path, serde_json::to_vec(value)?)
+    }
+}

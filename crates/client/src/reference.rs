@@ -1,0 +1,145 @@
+//! The reference of an upload: the site's copy of the result that it trained from.
+//!
+//! A fetch records its output in the user's cache directory, and a submit uses that output while it is unchanged.
+//! Aggregators check each block of a reference, so a wrong one costs only bytes.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use shardfold_codec::{Codec, Format, encode_block};
+use shardfold_core::digest::Digest;
+use shardfold_core::ids::RoundId;
+use shardfold_core::protocol::download::compute_reference_checksum;
+use shardfold_transport::DiskWaitBudget;
+
+use crate::cache_file::CacheFile;
+use crate::client::Client;
+use crate::fetch::RoundResult;
+use crate::files::TensorSet;
+use crate::parallel::run_blocking;
+use crate::source::{RangeSource, Update};
+use crate::submit::SubmitOptions;
+
+/// A smaller result is not worth a record.
+const MIN_RECORDED_BYTES: u64 = 1 << 20;
+/// After this many consecutive blocks that the reference did not help, as with deltas, it is read for one in so many.
+const PROBE_BLOCK_COUNT: u32 = 16;
+
+thread_local! {
+    static SPARE_BLOCK: std::cell::Cell<Vec<u8>> = const { std::cell::Cell::new(Vec::new()) };
+}
+
+#[derive(Serialize, Deserialize)]
+struct FetchRecord {
+    round: RoundId,
+    path: PathBuf,
+    fingerprint: Digest,
+}
+
+pub(crate) struct Reference {
+    source: Arc<dyn RangeSource>,
+    /// `None` if the caller named the reference, which is then presumed to be the aggregators'.
+    round: Option<RoundId>,
+}
+
+fn compute_fingerprint(path: &Path) -> Option<Digest> {
+    TensorSet::open(path).ok()?.into_source().compute_fingerprint()
+}
+
+impl Client {
+    fn locate_fetch_record(&self) -> Option<CacheFile> {
+        CacheFile::locate(self.profile_id, "fetch.json")
+    }
+
+    /// Makes `output` the default reference of this identity's submits.
+    pub(crate) async fn record_fetch(&self, result: &RoundResult, output: &Path) {
+        let Some(file) = self.locate_fetch_record().filter(|_| result.byte_count >= MIN_RECORDED_BYTES) else { return };
+        let (round, path) = (result.round, std::path::absolute(output));
+        let store_record = move || {
+            let path = path?;
+            let fingerprint = compute_fingerprint(&path).ok_or(io::ErrorKind::NotFound)?;
+            file.store_value(&FetchRecord { round, path, fingerprint })
+        };
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(store_record).await {
+            tracing::debug!("cannot record {} as the reference of uploads: {error}", output.display());
+        }
+    }
+
+    /// `layout_id` is that of the model of `round`.
+    pub(crate) async fn open_upload_reference(
+        &self,
+        round: RoundId,
+        layout_id: Digest,
+        options: &SubmitOptions,
+    ) -> Option<Reference> {
+        let (update, reference_round) = match &options.reference {
+            _ if options.is_uncompressed => return None,
+            Some(update) => (update.clone(), None),
+            None => {
+                let file = self.locate_fetch_record()?;
+                let is_unchanged = |record: &FetchRecord| compute_fingerprint(&record.path) == Some(record.fingerprint);
+                let record = run_blocking(move || Ok(file.load_value().filter(is_unchanged))).await.ok()??;
+                (Update::Path(record.path), Some(record.round))
+            }
+        };
+        match self.select_model(round).open_update_of_layout(update, async { Ok(layout_id) }).await {
+            Ok(source) => return Some(Reference { source, round: reference_round }),
+            Err(error) if reference_round.is_none() => tracing::warn!("uploading without the reference: {error}"),
+            Err(error) => tracing::debug!("the last fetched result is not a reference: {error}"),
+        }
+        None
+    }
+}
+
+/// The encoder of one upload connection.
+#[derive(Default)]
+pub(crate) struct UploadEncoder {
+    /// The reference, while the aggregator offers to decode against it.
+    source: Option<Arc<dyn RangeSource>>,
+    wait_budget: DiskWaitBudget,
+    /// The blocks since the reference last made one smaller.
+    miss_count: u32,
+}
+
+impl UploadEncoder {
+    /// Applies `UploadCommand::SetReference`.
+    pub fn set_reference(&mut self, reference: Option<&Reference>, offered_round: Option<RoundId>) {
+        let is_offered =
+            |reference: &&Reference| offered_round.is_some() && reference.round.or(offered_round) == offered_round;
+        self.source = reference.filter(is_offered).map(|reference| reference.source.clone());
+    }
+
+    /// Encodes the `block` at `offset` of the update into `output`, unless the codec is `Raw`. Also returns the checksum
+    /// of the reference's block, if the codec needs that.
+    pub async fn encode_block(
+        &mut self,
+        block: &[u8],
+        offset: u64,
+        format: Format,
+        output: &mut Vec<u8>,
+    ) -> (Codec, Option<u64>) {
+        let is_due = self.miss_count < PROBE_BLOCK_COUNT || self.miss_count.is_multiple_of(PROBE_BLOCK_COUNT);
+        let reference = if is_due { self.read_reference(offset, block.len()).await } else { None };
+        let (codec, _) = encode_block(block, format, reference.as_deref(), output);
+        let used_reference = reference.as_deref().filter(|_| matches!(codec, Codec::Difference(_)));
+        let checksum = used_reference.map(compute_reference_checksum);
+        let is_miss = reference.is_some() || !is_due;
+        self.miss_count = if checksum.is_some() { 0 } else { self.miss_count.wrapping_add(is_miss.into()) };
+        reference.into_iter().for_each(|buffer| SPARE_BLOCK.set(buffer));
+        (codec, checksum)
+    }
+
+    async fn read_reference(&self, offset: u64, length: usize) -> Option<Vec<u8>> {
+        let source = self.source.as_ref().filter(|_| self.wait_budget.permits_wait())?;
+        let mut buffer = SPARE_BLOCK.take();
+        buffer.resize(length, 0);
+        if source.try_read_range(offset, &mut buffer).ok()? {
+            return Some(buffer);
+        }
+        let source = source.clone();
+        let reading = run_blocking(move || source.read_range(offset, &mut buffer).map(|()| buffer));
+        self.wait_budget.wait_for_read(reading).await.ok()?.ok()
+    }
+}
