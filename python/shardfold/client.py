@@ -82,18 +82,30 @@ def _format_rate(rate: Rate | None) -> str | None:
     return rate if rate is None or isinstance(rate, str) else f"{rate:.0f}B/s"
 
 
+def _convert_reference(reference: Update | None) -> Path | _native.TensorSet | None:
+    return None if reference is None else convert_update(reference)
+
+
 class Client:
     """A site's connection to a cluster. It can be shared by threads, pickled, and used after a fork.
 
     `profile` defaults to `SHARDFOLD_PROFILE`. `connect_timeout` is how long a call waits for a leader before
-    it raises `UnavailableError`. Every call releases the GIL, and Ctrl-C cancels it.
+    it raises `UnavailableError`. `compression=False`, or that attribute, makes all transfers raw. Every call
+    releases the GIL, and Ctrl-C cancels it.
     """
 
-    def __init__(self, profile: FilePath | None = None, *, connect_timeout: Duration | None = None) -> None:
+    def __init__(
+        self,
+        profile: FilePath | None = None,
+        *,
+        connect_timeout: Duration | None = None,
+        compression: bool = True,
+    ) -> None:
         profile = os.environ.get("SHARDFOLD_PROFILE") if profile is None else profile
         if not profile:
             raise build_argument_error("no profile: pass profile=FILE or set SHARDFOLD_PROFILE")
         self.profile = Path(profile).absolute()
+        self.compression = compression
         self._connect_timeout = _format_duration(connect_timeout)
         self._native_client: _native.Client | None = None
         self._get_native()
@@ -133,10 +145,13 @@ class Client:
         progress: ProgressOption,
         description: str,
         weight: object = 1,
+        reference: Update | None = None,
         **options: object,
     ) -> Receipt:
         def encode_options() -> str:
-            return _encode_arguments({**options, "weight": _convert_weight(weight)})
+            return _encode_arguments(
+                {**options, "weight": _convert_weight(weight), "is_uncompressed": not self.compression}
+            )
 
         opening: AbstractContextManager[Path | _native.TensorSet | RankArguments]
         if collective := start_collective(update, group):
@@ -145,7 +160,9 @@ class Client:
         else:
             opening = nullcontext(convert_update(update))
         with opening as source, report_progress(progress, description) as on_poll:
-            receipt = self._get_native().upload(source, encode_options(), on_poll)
+            receipt = self._get_native().upload(
+                source, _convert_reference(reference), encode_options(), on_poll
+            )
         return cast(Receipt, json.loads(receipt))
 
     def submit(
@@ -155,6 +172,7 @@ class Client:
         *,
         weight: int = 1,
         base: int | None = None,
+        reference: Update | None = None,
         max_rate: Rate | None = None,
         until: Literal["accepted", "committed"] = "committed",
         progress: ProgressOption = None,
@@ -166,8 +184,11 @@ class Client:
         in host memory are read in place and must not change until the call returns. Calling again with the
         same update resumes the upload or reports its outcome.
 
+        `reference` is an unchanged copy of the round that the update was trained from, and makes an upload of
+        weights smaller. The default is the output of the site's last `fetch`, if it is unchanged.
+
         With DTensors or a `group`, every rank of the site makes this call with its own state dict and equal
-        other arguments. `max_rate` then limits each rank.
+        other arguments. `max_rate` then limits each rank, and `reference` is the whole model.
         """
         if round is None:
             raise build_argument_error("round=None; expected the number of an open round")
@@ -179,6 +200,7 @@ class Client:
             round=round,
             weight=weight,
             base=base,
+            reference=reference,
             max_rate=_format_rate(max_rate),
             until=until,
         )
@@ -216,9 +238,11 @@ class Client:
         target: str | _native.TensorSet | RankArguments,
         max_rate: Rate | None,
         progress: ProgressOption,
+        reference: Update | None = None,
     ) -> int:
+        source, rate = _convert_reference(reference), _format_rate(max_rate)
         with report_progress(progress, f"fetch round {result.round}") as on_poll:
-            self._get_native().download(result, target, _format_rate(max_rate), on_poll)
+            self._get_native().download(result, target, source, rate, not self.compression, on_poll)
         return result.round
 
     def fetch(
@@ -230,13 +254,15 @@ class Client:
         timeout: float | None = None,
         max_rate: Rate | None = None,
         skip_frozen: bool = False,
+        reference: Update | None = None,
         progress: ProgressOption = None,
     ) -> int:
         """Writes a committed round to `output`, which appears only when whole and verified.
 
         Returns the round's number. The default is the latest committed round. With `after`, the call waits
         for a committed round above that number, for at most `timeout` seconds. `skip_frozen` leaves out the
-        tensors that were frozen by `publish`.
+        tensors that were frozen by `publish`. `reference` is a copy of the previous round, and makes the
+        download smaller; the default is what the call overwrites.
         """
         # `Path` would drop the trailing slash that selects a checkpoint directory.
         output = os.fspath(output)
@@ -246,7 +272,7 @@ class Client:
             self._get_native().check_output(output, build_timeout_check(timeout, "committed round"))
         result = self._find_result(round, after, timeout)
         return self._download(
-            result.skip_frozen_tensors() if skip_frozen else result, output, max_rate, progress
+            result.skip_frozen_tensors() if skip_frozen else result, output, max_rate, progress, reference
         )
 
     def fetch_into(
@@ -260,6 +286,7 @@ class Client:
         progress: ProgressOption = None,
         group: "ProcessGroup | None" = None,
         skip_frozen: bool = False,
+        reference: Update | None = None,
     ) -> int:
         """Like `fetch`, but overwrites `target`, such as `model.state_dict()`, in place.
 
@@ -282,7 +309,7 @@ class Client:
         result = result.skip_frozen_tensors() if skip_frozen else result
         try:
             with opening as native_target:
-                self._download(result, native_target, max_rate, progress)
+                self._download(result, native_target, max_rate, progress, reference)
             tensors.copy_buffers_to_devices()
         except BaseException as error:
             if tensors.native.is_modified:

@@ -13,6 +13,7 @@ class Receipt(TypedDict):
     digest: str
     update_bytes: int
     bytes_sent: int
+    wire_bytes: int
 
 
 class TensorSpec(TypedDict):

@@ -72,6 +72,7 @@ struct UploadArguments {
     max_rate: Option<String>,
     #[serde(with = "UntilArgument")]
     until: Until,
+    is_uncompressed: bool,
     #[serde(default)]
     change: ModelChange,
 }
@@ -144,11 +145,15 @@ impl Client {
         &self,
         py: Python<'_>,
         source: Participant<'_>,
+        reference: Option<Location<'_>>,
         options: &str,
         on_poll: PollCallback<'_>,
     ) -> PyResult<String> {
-        let UploadArguments { round, weight, base, max_rate, until, change } = parse_arguments(options)?;
-        let options = SubmitOptions { weight, base, max_rate: parse_max_rate(max_rate)?, until, ..Default::default() };
+        let UploadArguments { round, weight, base, max_rate, until, is_uncompressed, change } =
+            parse_arguments(options)?;
+        let (reference, _reference_lease) = reference.as_ref().map(Location::build_update).unzip();
+        let max_rate = parse_max_rate(max_rate)?;
+        let options = SubmitOptions { weight, base, max_rate, until, is_uncompressed, reference, ..Default::default() };
         let (client, progress) = (self.clone_client(), options.progress.clone());
         let upload = move |client: shardfold_client::Client, update| async move {
             match round {
@@ -167,7 +172,9 @@ impl Client {
                 self.wait_for_future(py, async move { client.run_collective(rank, call).await }, &progress, on_poll)?
             }
         };
-        Ok(json!(receipt).to_string())
+        let mut receipt = json!(receipt);
+        receipt["wire_bytes"] = progress.get_wire_bytes().into();
+        Ok(receipt.to_string())
     }
 
     fn check_output(&self, py: Python<'_>, output: PathBuf, on_poll: PollCallback<'_>) -> PyResult<()> {
@@ -184,13 +191,17 @@ impl Client {
 
     fn download(
         &self,
-        py: Python<'_>,
-        result: &RoundResult,
+        result: PyRef<'_, RoundResult>,
         target: Participant<'_>,
+        reference: Option<Location<'_>>,
         max_rate: Option<String>,
+        is_uncompressed: bool,
         on_poll: PollCallback<'_>,
     ) -> PyResult<()> {
-        let options = FetchOptions { max_rate: parse_max_rate(max_rate)?, ..Default::default() };
+        let (reference, _reference_lease) = reference.as_ref().map(Location::build_update).unzip();
+        let py = result.py();
+        let options =
+            FetchOptions { max_rate: parse_max_rate(max_rate)?, reference, is_uncompressed, ..Default::default() };
         let (client, result, progress) = (self.clone_client(), result.0.clone(), options.progress.clone());
         match target {
             Participant::Rank(arguments) => {
@@ -207,8 +218,8 @@ impl Client {
             Participant::Process(Location::Memory(set)) => {
                 let lease = set.get().acquire_lease();
                 let sink = result.bind_targets(lease.build_tensors()).map_err(convert_error)?;
-                let tensors = lease.build_tensors().into_iter().map(|(tensor, _)| tensor).collect();
-                let options = FetchOptions { reference: Some(Update::Tensors(tensors)), ..options };
+                let reference = options.reference.or_else(|| Some(convert_to_update(lease.build_tensors())));
+                let options = FetchOptions { reference, ..options };
                 let future = async move { client.fetch_to_sink(&result, sink, &options).await };
                 self.wait_for_future(py, future, &progress, on_poll)
             }

@@ -37,7 +37,8 @@ def offload_arrays(
             )
 
         stored_names = dict(zip(settings["names"], settings["stored-names"], strict=True))
-        message.content[settings["arrays-key"]] = fetch_record(client, settings["base"], stored_names)
+        base_record = fetch_record(client, settings["base"], stored_names)
+        message.content[settings["arrays-key"]] = base_record
         reply = call_next(message, context)
         if "round" not in settings or reply.has_error():
             return reply
@@ -49,11 +50,14 @@ def offload_arrays(
         weight = _get_weight(reply.content, settings["weight-key"])
         if weight != 0:
             update = view_record(record, stored_names)
+            # A ClientApp can release the base's arrays to save memory, or reply with the same record.
+            has_base = base_record is not record and len(base_record) == len(stored_names)
             client.submit(
                 update,
                 settings["round"],
                 weight=weight,
                 base=settings["base"],
+                reference=view_record(base_record, stored_names) if has_base else None,
                 until="accepted",
                 progress=False,
             )
