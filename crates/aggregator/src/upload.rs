@@ -29,6 +29,10 @@ use crate::node::{Node, State};
 use crate::server::{MAX_MESSAGE_BYTES, WRITE_TIMEOUT, build_overload_error, check_revocation, send_reply};
 use crate::upload_state::{LiveRound, UploadHandle};
 
+/// A request for masked lanes waits half a round trip, and at most this long, for others to share its packet. The site
+/// answers them together too.
+const MAX_LANE_REQUEST_DELAY: Duration = Duration::from_millis(10);
+
 static NEXT_CONNECTION_ID: AtomicU64 = AtomicU64::new(0);
 
 struct Upload<'a> {
@@ -135,7 +139,11 @@ impl Upload<'_> {
         // The first ping precedes all credit, so it measures the bare round trip.
         let mut next = Some(UploadCommand::Ping);
         let mut compression = UploadCompression::default();
+        let lane_request_delay = (writer.get_round_trip()? / 2).min(MAX_LANE_REQUEST_DELAY);
         while let Some(first) = next {
+            if matches!(first, UploadCommand::PullLanes { .. }) && lane_request_delay.as_millis() > 0 {
+                tokio::time::sleep(lane_request_delay).await;
+            }
             let chosen = self.node.uploads.choose_compression();
             if can_compress && std::mem::replace(&mut compression, chosen) != chosen {
                 writer.queue_message(&UploadCommand::SetCompression(chosen))?;

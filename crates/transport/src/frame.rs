@@ -218,6 +218,11 @@ impl FrameWriter {
         Ok(())
     }
 
+    /// Appends a copy of `payload` to the queue, so that several small payloads share a record and a packet.
+    pub fn queue_payload(&mut self, payload: &[u8]) {
+        self.queue.extend_from_slice(payload);
+    }
+
     /// Queues `message` and flushes. After a cancellation, the next write sends the rest of the frame.
     pub async fn send_message<T: Serialize + ?Sized>(&mut self, message: &T) -> io::Result<()> {
         self.queue_message(message)?;

@@ -195,6 +195,8 @@ async fn handle_commands(
     let geometry = &session.update.geometry;
     writer.set_write_bytes(WRITE_BYTES);
     let (mut compression, mut encoder) = (UploadCompression::default(), UploadEncoder::default());
+    // The masked lanes that the writer has queued, and the rate limit has yet to count.
+    let mut queued_bytes = 0;
     while let Some(command) = commands.recv().await {
         match command {
             UploadCommand::Pull { slice, first_block, block_count }
@@ -213,7 +215,7 @@ async fn handle_commands(
             UploadCommand::PullLanes { slice, block, mask }
                 if slice.0 < geometry.slice_count && block < geometry.get_block_count(slice) =>
             {
-                send_lanes(session, writer, slice, block, &mask).await?
+                send_lanes(session, writer, slice, block, &mask, &mut queued_bytes).await?
             }
             UploadCommand::Prove { slice } if slice.0 < geometry.slice_count => {
                 let proof = session.update.tree.build_proof(slice.0);
@@ -227,8 +229,18 @@ async fn handle_commands(
                 return Err(Disconnect::Refused(Error::new(ErrorCode::InvalidArgument, message)));
             }
         }
+        if commands.is_empty() {
+            charge_queued_bytes(session, &mut queued_bytes).await;
+            writer.flush().await?;
+        }
     }
     Err(io::Error::from(io::ErrorKind::UnexpectedEof).into())
+}
+
+async fn charge_queued_bytes(session: &Session, queued_bytes: &mut u64) {
+    if *queued_bytes > 0 {
+        session.limiter.acquire(std::mem::take(queued_bytes)).await;
+    }
 }
 
 async fn send_block(
@@ -255,12 +267,14 @@ async fn send_block(
 }
 
 /// The checksum covers the same read as the lanes, so the aggregator notices an update that changed since its offer.
+/// Replies are queued until they fill a chunk. Otherwise each would cost a packet and a turn at the rate limiter.
 async fn send_lanes(
     session: &Session,
     writer: &mut FrameWriter,
     slice: SliceIndex,
     block: u32,
     mask: &LaneMask,
+    queued_bytes: &mut u64,
 ) -> ConnectionResult<()> {
     let geometry = &session.update.geometry;
     let lanes = geometry.get_block_lanes(slice, block);
@@ -269,7 +283,15 @@ async fn send_lanes(
     writer.queue_message(&UploadReply::Lanes { slice, block, checksum: SliceChecksum::from_block(block, &buffer) })?;
     let packed = mask.pack_lanes(geometry, lanes, &buffer);
     SPARE_CHUNK.set(buffer);
-    send_payload(session, writer, &packed, packed.len()).await
+    let byte_count = packed.len() as u64;
+    if *queued_bytes + byte_count >= choose_chunk_bytes(&session.limiter, CHUNK_BYTES) {
+        charge_queued_bytes(session, queued_bytes).await;
+        return send_payload(session, writer, &packed, packed.len()).await;
+    }
+    *queued_bytes += byte_count;
+    session.record_payload(byte_count, byte_count);
+    writer.queue_payload(&packed);
+    Ok(())
 }
 
 fn is_compression_due(session: &Session, writer: &FrameWriter, compression: UploadCompression) -> bool {
