@@ -25,6 +25,7 @@ PEER_SITE_COUNT = 32
 PEER_UPDATE_BYTES = 128 * 2**20
 # A process's first round grows its heap and is not reported.
 WARM_UP_ROUND_COUNT = 1
+PEER_ROUND_COUNT = 3
 GLOO_PEERS = [
     Peer("gloo", server_count, {"chunk_bytes": chunk_bytes, "posted_receive_count": 64})
     for server_count, chunk_bytes in [(2, 4 * 2**20), (4, 4 * 2**20), (8, 2**20)]
@@ -124,25 +125,27 @@ class Comparison:
             for report in self.run_bench("--sites 8 --update-size 1MB --rounds 5", build):
                 yield build, {"ms": report["round_seconds"] * 1000}
 
-    def run_peer(self, name: str, peer: Peer, round_count: int) -> Iterator[Sample]:
+    def run_peer(self, name: str, peer: Peer) -> Iterator[Sample]:
+        if peer.name not in self.arguments.peers:
+            return
         python = self.arguments.environments / peer.name / "bin/python"
-        round_count += WARM_UP_ROUND_COUNT
+        round_count = WARM_UP_ROUND_COUNT + PEER_ROUND_COUNT
         cores = self.cores[:PEER_CORE_COUNT]
         rounds = measure_peer(peer, python, cores, PEER_SITE_COUNT, PEER_UPDATE_BYTES, round_count)
         for record in rounds[WARM_UP_ROUND_COUNT:]:
             yield name, describe_peer_round(**record)
 
     def measure_peers(self, repetition: int) -> Iterator[Sample]:
-        """A slow system takes minutes to start, so each repetition runs three rounds of one of them."""
+        """A slow system takes minutes to start, so it runs in only one of the repetitions."""
         for count, gloo in zip(AGGREGATOR_COUNTS, GLOO_PEERS, strict=True):
             shardfold = Peer(
                 "shardfold", 1, {"aggregator_count": count}, has_barrier=True, daemon_argument="--config"
             )
-            yield from self.run_peer(f"shardfold, {count} aggregators", shardfold, 1)
-            yield from self.run_peer(f"gloo, {gloo.server_count} servers", gloo, 1)
-        yield from self.run_peer("PCCL", PCCL_PEER, 1)
-        name, peer = list(SLOW_PEERS.items())[repetition % len(SLOW_PEERS)]
-        yield from self.run_peer(name, peer, 3)
+            yield from self.run_peer(f"shardfold, {count} aggregators", shardfold)
+            yield from self.run_peer(f"gloo, {gloo.server_count} servers", gloo)
+        yield from self.run_peer("PCCL", PCCL_PEER)
+        for name, peer in list(SLOW_PEERS.items())[repetition :: self.arguments.repetitions]:
+            yield from self.run_peer(name, peer)
 
 
 def describe_peer_round(
@@ -176,6 +179,8 @@ SUITES: dict[str, Callable[[Comparison, int], Iterator[Sample]]] = {
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--suites", nargs="+", choices=SUITES, default=list(SUITES))
+    peer_names = ["shardfold", "gloo", PCCL_PEER.name, *(peer.name for peer in SLOW_PEERS.values())]
+    parser.add_argument("--peers", nargs="+", choices=peer_names, default=peer_names)
     parser.add_argument("--repetitions", type=int, default=3)
     parser.add_argument("--baseline", type=Path, help="an older shardfold binary to alternate with")
     parser.add_argument("--directory", default="/var/tmp", help="a directory on the disk to use")
