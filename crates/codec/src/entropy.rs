@@ -4,11 +4,10 @@ use std::cell::RefCell;
 
 use zstd_safe::{CCtx, CParameter, DCtx, ParamSwitch};
 
-use crate::{DecodeError, take_prefixed_bytes};
+use crate::{DecodeError, append_prefixed_bytes, take_prefixed_bytes};
 
 /// Makes zstd skip nearly all of its search for matches, which floats do not have.
 const HUFFMAN_ONLY_LEVEL: i32 = -10_000;
-const SAMPLE_COUNT: usize = 512;
 
 thread_local! {
     static COMPRESSOR: RefCell<CCtx<'static>> = RefCell::new(create_compressor());
@@ -25,35 +24,18 @@ fn create_compressor() -> CCtx<'static> {
     context
 }
 
-/// Returns whether sampled bytes are equal 1.25 times as often as uniform ones. Low mantissa bytes are not, and coding
-/// them would triple the time for no gain.
-fn is_compressible(stream: &[u8]) -> bool {
-    let mut counts = [0; 256];
-    let samples = stream.iter().step_by((stream.len() / SAMPLE_COUNT) | 1);
-    let pair_count = samples.len() * samples.len().saturating_sub(1) / 2;
-    let mut equal_pair_count = 0;
-    for &byte in samples {
-        equal_pair_count += counts[usize::from(byte)];
-        counts[usize::from(byte)] += 1;
-    }
-    equal_pair_count * 256 * 4 > pair_count * 5
-}
-
 pub(crate) fn append_stream(stream: &[u8], output: &mut Vec<u8>) {
-    output.extend([0; 4]);
-    let start = output.len();
-    let compressed_bytes = is_compressible(stream).then(|| {
-        output.resize(start + stream.len() - 1, 0);
-        COMPRESSOR.with_borrow_mut(|compressor| compressor.compress2(&mut output[start..], stream))
+    append_prefixed_bytes(output, |output| {
+        let start = output.len();
+        output.resize(start + stream.len().saturating_sub(1), 0);
+        match COMPRESSOR.with_borrow_mut(|compressor| compressor.compress2(&mut output[start..], stream)) {
+            Ok(byte_count) => output.truncate(start + byte_count),
+            Err(_) => {
+                output.truncate(start);
+                output.extend_from_slice(stream);
+            }
+        }
     });
-    if let Some(Ok(byte_count)) = compressed_bytes {
-        output.truncate(start + byte_count);
-    } else {
-        output.truncate(start);
-        output.extend_from_slice(stream);
-    }
-    let length = (output.len() - start) as u32;
-    output[start - 4..start].copy_from_slice(&length.to_le_bytes());
 }
 
 /// Returns the next stream, which has the length of `scratch`.

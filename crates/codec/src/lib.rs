@@ -3,18 +3,26 @@
 //! Any bytes round-trip under any `Format`; a wrong format only costs ratio. Decoding writes to the caller's buffer and
 //! to a thread's scratch buffer of the same size, so no input makes it allocate more.
 
+mod bit_stack;
 mod difference;
 mod entropy;
+mod fields;
 mod planes;
 #[cfg(test)]
 mod tests;
+mod trimmed;
 
 use std::cell::RefCell;
 
 use serde::{Deserialize, Serialize};
 
+use crate::difference::Difference;
+use crate::trimmed::Trimmed;
+
 /// A bound on the entropy coder's state in each thread that encodes or decodes, besides one block of scratch space.
 pub const THREAD_STATE_BYTES: usize = 512 << 10;
+/// About this many values of a block choose its codec.
+const SAMPLE_COUNT: usize = 64;
 
 /// The type of most of a block's values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +30,16 @@ pub enum Format {
     F32,
     BF16,
     F16,
+}
+
+impl Format {
+    fn get_mantissa_bits(self) -> u32 {
+        match self {
+            Self::F32 => 23,
+            Self::BF16 => 7,
+            Self::F16 => 10,
+        }
+    }
 }
 
 /// How one block is encoded. A new variant needs a capability in the handshake.
@@ -33,6 +51,8 @@ pub enum Codec {
     Planes(Format),
     /// The values' differences from those of a reference block.
     Difference(Format),
+    /// Float32 values without their trailing zero bits.
+    Trimmed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -75,19 +95,38 @@ pub fn encode_block<'a>(
     buffer.clear();
     buffer.reserve_exact(block.len() + block.len() / 32 + 256);
     buffer.extend_from_slice(remainder);
-    let is_useful =
-        |bytes: &&[u8]| bytes.len() == block.len() && difference::is_shorter_than_planes(values, format, bytes);
-    let codec = run_with_scratch(values.len(), |scratch| match reference.filter(is_useful) {
-        Some(reference) => {
-            difference::encode_values(values, format, reference, scratch, buffer);
-            Codec::Difference(format)
-        }
-        None => {
-            planes::encode_values(values, format, scratch, buffer);
-            Codec::Planes(format)
-        }
-    });
+    let reference = reference.filter(|bytes| bytes.len() == block.len());
+    let codec = run_with_scratch(values.len(), |scratch| encode_values(values, format, reference, scratch, buffer));
     if buffer.len() < block.len() { (codec, buffer) } else { (Codec::Raw, block) }
+}
+
+fn sample_values<const WIDTH: usize>(bytes: &[u8]) -> impl Iterator<Item = [u8; WIDTH]> {
+    bytes.as_chunks().0.iter().copied().step_by((bytes.len() / WIDTH / SAMPLE_COUNT) | 1)
+}
+
+fn encode_values(
+    values: &[u8],
+    format: Format,
+    reference: Option<&[u8]>,
+    scratch: &mut [u8],
+    output: &mut Vec<u8>,
+) -> Codec {
+    let (is_wide, mantissa_bits) = (format == Format::F32, format.get_mantissa_bits());
+    let (wide, narrow) = (Difference::<4> { mantissa_bits }, Difference::<2> { mantissa_bits });
+    if let Some(reference) = reference.filter(|bytes| is_wide && wide.is_shorter(values, bytes)) {
+        fields::encode_values::<4, _>(wide, values, reference, scratch, output);
+        Codec::Difference(format)
+    } else if let Some(reference) = reference.filter(|bytes| !is_wide && narrow.is_shorter(values, bytes)) {
+        fields::encode_values::<2, _>(narrow, values, reference, scratch, output);
+        Codec::Difference(format)
+    } else if is_wide && let Some(model) = Trimmed::fit_values(values) {
+        output.push(model.max_exponent);
+        fields::encode_values::<4, _>(model, values, values, scratch, output);
+        Codec::Trimmed
+    } else {
+        planes::encode_values(values, format, scratch, output);
+        Codec::Planes(format)
+    }
 }
 
 /// Fills `block`. A `reference` other than the encoder's gives an error or wrong bytes, so the caller checks a digest.
@@ -104,13 +143,34 @@ pub fn decode_block(
     run_with_scratch(value_bytes, |scratch| match codec {
         Codec::Raw => Ok(()),
         Codec::Planes(format) => planes::decode_values(&mut encoded, format, scratch, values),
-        Codec::Difference(format) => difference::decode_values(&mut encoded, format, reference?, scratch, values),
+        Codec::Difference(format) => {
+            let (mantissa_bits, encoded) = (format.get_mantissa_bits(), &mut encoded);
+            if format == Format::F32 {
+                fields::decode_values::<4, _>(Difference::<4> { mantissa_bits }, encoded, reference?, scratch, values)
+            } else {
+                fields::decode_values::<2, _>(Difference::<2> { mantissa_bits }, encoded, reference?, scratch, values)
+            }
+        }
+        Codec::Trimmed => {
+            let model = Trimmed { max_exponent: take_bytes(&mut encoded, 1)?[0] };
+            fields::decode_values::<4, _>(model, &mut encoded, &[], scratch, values)
+        }
     })?;
     if encoded.is_empty() { Ok(()) } else { Err(DecodeError("it has trailing bytes")) }
 }
 
 fn take_bytes<'a>(encoded: &mut &'a [u8], byte_count: usize) -> Result<&'a [u8], DecodeError> {
     encoded.split_off(..byte_count).ok_or(DecodeError("it is truncated"))
+}
+
+/// Appends a `u32` length, and what `append_bytes` appends.
+#[inline(always)]
+fn append_prefixed_bytes(output: &mut Vec<u8>, append_bytes: impl FnOnce(&mut Vec<u8>)) {
+    output.extend([0; 4]);
+    let start = output.len();
+    append_bytes(output);
+    let length = (output.len() - start) as u32;
+    output[start - 4..start].copy_from_slice(&length.to_le_bytes());
 }
 
 /// Takes a `u32` length and that many bytes.

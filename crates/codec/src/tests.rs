@@ -14,6 +14,10 @@ fn convert_to_bytes(values: &[f32]) -> Vec<u8> {
     values.iter().flat_map(|value| value.to_le_bytes()).collect()
 }
 
+fn subtract_base(weights: &[f32], base: &[f32]) -> Vec<f32> {
+    weights.iter().zip(base).map(|(weight, base)| weight - base).collect()
+}
+
 /// Returns the encoded size over the original size.
 fn check_round_trip(block: &[u8], format: Format, reference: Option<&[u8]>) -> f64 {
     let (mut buffer, mut decoded) = (Vec::new(), vec![0xAA; block.len()]);
@@ -53,13 +57,38 @@ fn compress_weights_alone_and_against_their_base() {
 }
 
 #[test]
+fn keep_special_values_among_deltas_and_differences() {
+    let mut generator = StdRng::seed_from_u64(4);
+    for (value_count, scale) in [(100_003, 0.1), (100_001, 1e-33), (100_002, 1e37)] {
+        let base = generate_weights(&mut generator, &vec![0.0; value_count], scale);
+        let trained = generate_weights(&mut generator, &base, scale / 1000.0);
+        let base_bytes = convert_to_bytes(&base);
+        for (mut values, reference, expected) in [
+            (subtract_base(&trained, &base), None, Codec::Trimmed),
+            (trained, Some(&base_bytes[..]), Codec::Difference(Format::F32)),
+        ] {
+            // Every sign and exponent, with an empty mantissa and with any count of trailing zeros.
+            for (index, value) in (0u32..1024).zip(&mut values[1..]) {
+                let mantissa = (index % 2 * (generator.random::<u32>() << generator.random_range(0..23))) % (1 << 23);
+                *value = f32::from_bits((index / 2) << 23 | mantissa);
+            }
+            let block = convert_to_bytes(&values);
+            assert_eq!(encode_block(&block, Format::F32, reference, &mut Vec::new()).0, expected, "scale={scale}");
+            assert!(check_round_trip(&block, Format::F32, reference) < 0.6);
+        }
+    }
+}
+
+#[test]
 fn refuse_truncated_and_extended_encodings_and_survive_changed_ones() {
     let mut generator = StdRng::seed_from_u64(3);
     let base = generate_weights(&mut generator, &[0.0; 1500], 0.1);
-    let (mut block, base) = (convert_to_bytes(&generate_weights(&mut generator, &base, 1e-4)), convert_to_bytes(&base));
-    let (original, mut buffer) = (block.clone(), Vec::new());
-    for reference in [None, Some(&base[..])] {
-        let (codec, encoded) = encode_block(&original, Format::F32, reference, &mut buffer);
+    let trained = generate_weights(&mut generator, &base, 1e-4);
+    let [deltas, trained, base] =
+        [subtract_base(&trained, &base), trained, base].map(|values| convert_to_bytes(&values));
+    let (mut block, mut buffer) = (trained.clone(), Vec::new());
+    for (original, reference) in [(&deltas, None), (&trained, None), (&trained, Some(&base[..]))] {
+        let (codec, encoded) = encode_block(original, Format::F32, reference, &mut buffer);
         assert_ne!(codec, Codec::Raw);
         assert!(decode_block(codec, &[encoded, &[0]].concat(), reference, &mut block).is_err());
         assert!(decode_block(codec, encoded, reference, &mut block[..1000]).is_err());
