@@ -18,10 +18,21 @@ The aggregators are the only other machines that have seen the lost entries.
 | A hash chain over the entries | A leader cannot check an old link once the log is purged |
 | **A random timeline ID at each restart of all coordinators** | One log entry and about 50 bytes of state for each such restart |
 
-How many aggregators must confirm? Only "all but one failure domain" is a proof, because two can commit a round. With 128
-aggregators, two dead machines would then turn every power cut into a manual recovery. A majority is accepted too, after
-2 s. It errs only if that majority was down for the whole lost period and the rest are down at the restore. The first of the
-rest to return then suspends the cluster before it gets an assignment, so nothing is deleted.
+How many aggregators must confirm? Those that confirm must meet every set that can commit a round, and two failure domains can.
+
+| Option | Result |
+|---|---|
+| A majority, after 2 s. This was built first, so that two dead machines of 128 would not turn a power cut into a manual recovery | Wrong. With three of five aggregators down for the lost period and the other two down at the restore, round 2 was opened a second time |
+| A majority, and no opening, commit or revocation until half of the aggregators have stored it | Correct, but the cluster then stops whenever most aggregators are down. Not built |
+| A majority that went down together with the coordinators | No proof: the copy may date from that moment. Not built |
+| **All but one failure domain** | Correct. With two dead domains, a restart of all coordinators waits for `recover --skip-silent` |
+
+An aggregator that reports without its disk confirms nothing, so it counts as silent while another one is.
+
+`recover --skip-silent` used to abort the round that was live in the latest head that it saw. The skipped aggregators may have
+committed it: sites were then told `aborted` after `committed`, and the next recovery could only discard the result. Such a round now stays
+without a record, and a later recovery imports it. The aggregators that reported delete their sums of it meanwhile, so
+it is whole only if the skipped ones hold every slice.
 
 Asking at every election would delay each failover and make it depend on the aggregators. A follower instead takes over the
 confirmation with each accepted append.

@@ -29,6 +29,15 @@ def list_round_states(cluster):
     }
 
 
+def recover_after_all_reports(cluster):
+    wait_for_warning(cluster, "suspended")
+    wait_until(
+        lambda: cluster.run_command("recover"),
+        "report of every aggregator",
+        lambda result: "have not reported" not in result.last_line.get("message", ""),
+    ).expect_success()
+
+
 @pytest.fixture
 def other_workload(tmp_path, workload):
     return Workload(tmp_path / "updates", workload.sites[:3], seed=1)
@@ -183,6 +192,55 @@ def test_late_witnesses_suspend_a_log_that_has_grown_past_theirs(cluster, worklo
     assert cluster.run_command("settings", "show").expect_success()["keep_rounds"] == 159
     assert other_workload.run_round(cluster) == 3
     cluster.wait_until_healthy()
+
+
+def test_majority_that_missed_the_lost_period_does_not_confirm_a_restore(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, aggregators=5)
+    stale, witnesses = cluster.list_nodes("aggregator")[:3], cluster.list_nodes("aggregator")[3:]
+    workload.run_round(cluster)
+    cluster.kill_nodes(*stale)
+    snapshots = save_coordinators(cluster)
+    assert workload.run_round(cluster) == 2
+    cluster.kill_nodes(*witnesses)
+    restore_coordinators(cluster, snapshots)
+    cluster.spawn_nodes(stale)
+    wait_for_warning(cluster, f"start {', '.join(witnesses)}, or")
+    # This is twice the time after which a quorum is enough.
+    cluster.run_command("round", "open", leader_timeout="4s").expect_error(EXIT_UNAVAILABLE)
+
+    cluster.spawn_nodes(witnesses)
+    recover_after_all_reports(cluster)
+    workload.check_output(cluster.fetch_round(2))
+    assert workload.run_round(cluster) == 3
+
+
+def test_round_that_silent_aggregators_may_have_committed_is_not_called_aborted(cluster, workload):
+    stale, witnesses = cluster.list_nodes("aggregator")[:2], cluster.list_nodes("aggregator")[2:]
+    snapshots = save_coordinators(cluster)
+    cluster.run_command("round", "abort", cluster.open_round()).expect_success()
+    assert cluster.open_round() == 2
+    for node in stale:
+        head_path = cluster.get_data_directory(node) / "metadata/head"
+        wait_until(head_path.exists, f"head of {node}")
+        wait_until(head_path.read_bytes, f"round 2 on {node}", lambda head: b"last_round\x02" in head)
+    cluster.kill_nodes(*stale)
+    workload.check_commit(cluster, 2, workload.start_submits(cluster, 2))
+    for node in witnesses:
+        head_path = cluster.get_data_directory(node) / "metadata/head"
+        wait_until(head_path.read_bytes, f"commit on {node}", lambda head: b"round_ended\xc3" in head)
+    cluster.kill_nodes(*witnesses)
+    restore_coordinators(cluster, snapshots)
+    cluster.spawn_nodes(stale)
+    wait_for_warning(cluster, "suspended")
+
+    cluster.run_command("recover", "--skip-silent").expect_success()
+    cluster.run_command("round", "wait", 2).expect_error(EXIT_REFUSED, "outcome of round 2 is unknown")
+    assert list_round_states(cluster) == {1: "aborted"}
+
+    cluster.spawn_nodes(witnesses)
+    recover_after_all_reports(cluster)
+    workload.check_output(cluster.fetch_round(2))
+    assert workload.run_round(cluster) == 3
 
 
 def test_restarted_coordinators_go_on_without_one_aggregator(cluster, workload):

@@ -151,7 +151,8 @@ impl Simulation {
             }
             (head, configuration)
         });
-        self.apply_timeline_command(TimelineCommand::Recover(Box::new(Recovery { timeline, source })));
+        let recovery = Recovery { timeline, source, has_silent_aggregator: false };
+        self.apply_timeline_command(TimelineCommand::Recover(Box::new(recovery)));
     }
 
     fn apply_timeline_command(&mut self, command: TimelineCommand) {

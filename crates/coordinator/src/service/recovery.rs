@@ -74,9 +74,9 @@ pub async fn recover_state(
             import_round(&mut sources, latest, RoundId(id), options).await?;
         }
     }
-    let timeline = TimelineId(rand::random());
+    let (timeline, has_silent_aggregator) = (TimelineId(rand::random()), !silent_names.is_empty());
     let command = match machine.read_state().get_suspension() {
-        Some(_) => TimelineCommand::Recover(Box::new(Recovery { timeline, source })),
+        Some(_) => TimelineCommand::Recover(Box::new(Recovery { timeline, source, has_silent_aggregator })),
         None => TimelineCommand::Begin(timeline),
     };
     let caller = matches!(command, TimelineCommand::Recover(_)).then_some(caller);

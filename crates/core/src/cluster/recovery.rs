@@ -42,6 +42,9 @@ pub struct Recovery {
     pub timeline: TimelineId,
     /// `None` if the lost entries only advanced the live round.
     pub source: Option<(MetadataHead, Configuration)>,
+    /// An aggregator that has not reported may have a later head than `source`.
+    #[serde(default)]
+    pub has_silent_aggregator: bool,
 }
 
 impl ClusterState {
@@ -90,9 +93,15 @@ impl ClusterState {
         Ok(())
     }
 
-    pub(super) fn apply_recovery(&mut self, Recovery { timeline, source }: Recovery) {
-        let possibly_committed =
-            source.as_ref().map(|(head, _)| &head.rounds.committed | &head.rounds.unrecorded).unwrap_or_default();
+    pub(super) fn apply_recovery(&mut self, Recovery { timeline, source, has_silent_aggregator }: Recovery) {
+        let (mut possibly_committed, live_round) = match &source {
+            Some((head, _)) => (
+                &head.rounds.committed | &head.rounds.unrecorded,
+                (!head.has_last_round_ended).then_some(head.last_round),
+            ),
+            None => (RoundSet::new(), self.get_live_round().map(|round| round.shape.round)),
+        };
+        possibly_committed.extend(live_round.filter(|_| has_silent_aggregator).map(|id| id.0));
         self.end_live_rounds(&possibly_committed);
         if let Some((head, configuration)) = source {
             let has_forked = !configuration.timelines.is_known(self.timelines.current);
@@ -109,7 +118,7 @@ impl ClusterState {
         self.begin_timeline(timeline);
     }
 
-    /// A round that committed in the lost entries and has no record any more stays without one.
+    /// A round that may have committed in the lost entries, and whose record was not imported, stays without one.
     fn end_live_rounds(&mut self, possibly_committed: &RoundSet) {
         self.rounds.retain(|id, round| !round.is_live() || !possibly_committed.contains(id.0));
         for round in self.rounds.values_mut().filter(|round| round.is_live()) {

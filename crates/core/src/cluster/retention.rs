@@ -88,7 +88,10 @@ impl ClusterState {
 
     pub(super) fn build_missing_round_error(&self, id: RoundId) -> Error {
         if (RoundId(1)..=self.last_round).contains(&id) {
-            Error::new(ErrorCode::Expired, format!("round {id} is older than the kept history"))
+            let message = format!(
+                "the outcome of round {id} is unknown: it is older than the kept history, or a restore lost it"
+            );
+            Error::new(ErrorCode::Expired, message)
         } else {
             Error::new(ErrorCode::NotFound, format!("round {id} does not exist"))
         }

@@ -103,6 +103,7 @@ impl ClusterState {
             fork_count: *fork_count,
             configuration: Position { timeline: *current, version: *configuration_changed_at },
             last_round: self.last_round,
+            has_last_round_ended: self.get_live_round().is_none(),
             rounds: self.collect_round_sets(),
             address,
         }

@@ -54,16 +54,13 @@ impl Witnesses {
         specs.into_values().filter(|spec| !self.0.contains_key(&spec.name) && !is_removed(&spec.name)).collect()
     }
 
-    /// Returns whether the silent aggregators cannot have committed a round by themselves, or are outnumbered by those
-    /// that have kept their disks.
+    /// Returns whether each set of aggregators that can commit a round has a member that reported with its disk.
+    /// A majority is not enough, because two failure domains can commit without it.
     pub fn has_quorum(&self, state: &ClusterState) -> bool {
         // Aggregators of version 0.1.0 stored no head.
         let is_head_expected = state.timelines.current != TimelineId::default();
-        let has_disk =
-            |spec: &&NodeSpec| self.0.get(&spec.name).is_some_and(|head| head.is_some() || !is_head_expected);
-        let registered = iterate_registered(&state.nodes);
-        !has_independent_pair(self.list_silent_aggregators(state, None))
-            || registered.clone().filter(has_disk).count() > registered.count() / 2
+        let has_disk = |spec: &NodeSpec| self.0.get(&spec.name).is_some_and(|head| head.is_some() || !is_head_expected);
+        !has_independent_pair(iterate_registered(&state.nodes).filter(|spec| !has_disk(spec)))
     }
 
     /// Returns the heads that `state` has not reached, latest first.

@@ -25,6 +25,8 @@ pub struct MetadataHead {
     /// The last change of `MetadataPart::Configuration`.
     pub configuration: Position,
     pub last_round: RoundId,
+    #[serde(default)]
+    pub has_last_round_ended: bool,
     pub rounds: RoundSets,
     /// The aggregator's own private address, which a restored coordinator may not know.
     pub address: String,
