@@ -140,7 +140,7 @@ def test_periods_time_the_download_the_training_and_the_upload(tmp_path):
     result = run_bench(tmp_path, values="weights", **options)
     result.expect_success()
     reports = [line for line in result.lines if line.get("event") == "round"]
-    assert [(report["download_round"], report["round"]) for report in reports] == [(1, 2), (2, 3)]
+    assert [(report["download_round"], report["round"]) for report in reports] == [(2, 3), (3, 4)]
     for report in reports:
         assert report["verified"] and report["download_bytes"] >= 12_000_000
         assert report["period_lower_bound_seconds"] == pytest.approx(1.5)
@@ -233,3 +233,11 @@ def test_verification_catches_a_planted_bug(tmp_path, bug):
 )
 def test_bad_options_name_their_cause(tmp_path, options, cause):
     run_bench(tmp_path, **options).expect_error(EXIT_USAGE, cause)
+
+
+def test_periods_code_both_directions_against_kept_results(tmp_path):
+    options = {"sites": 4, "update_size": "2MB", "slices": 4, "max_egress": "400kB/s", "uplink": "1MB/s"}
+    report = run_bench(tmp_path, values="weights", training_time="0s", **options).expect_success()
+    # Byte planes alone give 0.835.
+    for direction in ("sent", "download"):
+        assert report[f"{direction}_wire_bytes"] < 0.82 * report[f"{direction}_bytes"]

@@ -64,8 +64,8 @@ def test_states_how_much_training_fits_the_period():
 def test_compression_shortens_both_directions():
     options = f"{HARDWARE} --uplink 2MB/s --values weights"
     raw, compressed = run_plan(options)[1], run_plan(options.replace("--no-compression", ""))[1]
-    for key in ("download_seconds", "round_seconds"):
-        assert compressed[key] == pytest.approx(0.835 * raw[key], rel=0.02)
+    for key, fraction in (("download_seconds", 0.666), ("round_seconds", 0.71)):
+        assert compressed[key] == pytest.approx(fraction * raw[key], rel=0.02)
 
 
 def test_explicit_options_override_a_reference_workload():

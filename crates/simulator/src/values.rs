@@ -12,6 +12,9 @@ use rand_pcg::Pcg64Mcg;
 use serde::{Deserialize, Serialize};
 use shardfold_core::ids::SiteId;
 
+/// Its values are those of a published model: like a mean over many sites, they have only the common change.
+pub const MODEL_SITE: SiteId = SiteId(0);
+
 const CHUNK_LANE_COUNT: usize = 4096;
 /// The number of chunk offsets. A table stays in a core's L2 cache.
 const OFFSET_COUNT: usize = 65_536;
@@ -98,7 +101,8 @@ impl ValueGenerator {
             // Windows of a single term overlap, which a dictionary coder would exploit.
             Distribution::Noise => (PRETRAINING_DEVIATION, 0.5, !site_seed),
         };
-        let [first_scale, second_scale] = [1.0 - correlation, correlation].map(|share| deviation * share.sqrt());
+        let own_share = if self.site == MODEL_SITE { 0.0 } else { 1.0 - correlation };
+        let [first_scale, second_scale] = [own_share, correlation].map(|share| deviation * share.sqrt());
         let [first, second, weights] = [site_seed, second_seed, 0].map(|seed| get_term(&NORMAL_TABLE, seed));
         let changes = first.iter().zip(second).map(|(first, second)| first_scale * first + second_scale * second);
         let lanes = values.iter_mut().zip(changes.zip(weights.iter().map(|weight| WEIGHT_DEVIATION * weight)));

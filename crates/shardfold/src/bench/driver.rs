@@ -12,12 +12,14 @@ use shardfold_core::ids::{NodeName, RoundId, SiteId};
 use shardfold_core::protocol::control::RoundOptions;
 use shardfold_core::protocol::view::RoundView;
 use shardfold_core::settings::NodeRole;
+use shardfold_simulator::values::MODEL_SITE;
 use shardfold_simulator::workload::{NodeFault, SitePlan};
 
 use super::arguments::{BenchArguments, DownloadMode, UNREACHED_TIME};
 use super::bound::Capacity;
 use super::check::{check_memory, check_outcomes, check_result};
 use super::history::{HistoryFile, RoundHistory};
+use super::kept_result::MAX_KEPT_RESULT_BYTES;
 use super::local::TemporaryCluster;
 use super::pool::{WorkerPool, compute_process_count};
 use super::report::{DownloadReport, PeriodReport, RoundReport};
@@ -117,18 +119,24 @@ impl<'a> Driver<'a> {
         }
         let started_at = Instant::now();
         let is_period = self.arguments.rounds.training_time.is_some();
+        let is_uncompressed = self.arguments.rounds.is_uncompressed;
+        let keeps_results = is_period && !is_uncompressed && self.result_bytes <= MAX_KEPT_RESULT_BYTES;
         let preparation = Preparation {
             profile_directory: self.profile_directory.clone(),
             data_seed,
             distribution: workload.distribution,
             is_checksum_timed: is_period,
-            is_uncompressed: self.arguments.rounds.is_uncompressed,
+            is_uncompressed,
+            kept_result_bytes: keeps_results.then_some(self.result_bytes),
         };
         self.show_phase("preparing", self.pool.prepare_sites(&preparation, &own_plans)).await?;
         if is_period && round_index == 0 && share.index == 0 {
-            let (model, options) = (self.generator.build_update(!data_seed, SiteId(0)), SubmitOptions::default());
-            let receipt = self.show_phase("publishing", self.get_operator().publish(model, &options)).await?;
-            self.last_result = Some(receipt.round);
+            // The sites start with the first model, and download the second.
+            for seed in keeps_results.then_some(data_seed).into_iter().chain([!data_seed]) {
+                let (model, options) = (self.generator.build_update(seed, MODEL_SITE), SubmitOptions::default());
+                let receipt = self.show_phase("publishing", self.get_operator().publish(model, &options)).await?;
+                self.last_result = Some(receipt.round);
+            }
         }
         report.preparation_seconds = started_at.elapsed().as_secs_f64();
         if share.count > 1 {

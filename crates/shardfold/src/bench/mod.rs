@@ -5,6 +5,7 @@ mod bound;
 mod check;
 mod driver;
 mod history;
+mod kept_result;
 mod local;
 mod network;
 mod pool;

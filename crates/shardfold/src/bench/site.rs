@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shardfold_client::{
-    Client, DiscardSink, FetchOptions, PreparedUpdate, Progress, RangeSource, SubmitOptions, Update,
+    Client, DiscardSink, FetchOptions, PreparedUpdate, Progress, RangeSink, RangeSource, SubmitOptions, Update,
 };
 use shardfold_config::Profile;
 use shardfold_core::error::{Error, ErrorCode, Result};
@@ -15,6 +15,7 @@ use shardfold_core::protocol::control::RoundSelector;
 use shardfold_simulator::workload::{SiteFault, SitePlan};
 use tokio::sync::{OnceCell, Semaphore, oneshot};
 
+use super::kept_result::KeptResult;
 use super::synthetic::SyntheticSource;
 
 /// The sites of a process take turns, so that those which start first also offer first.
@@ -26,6 +27,14 @@ static CHECKSUM_PERMITS: LazyLock<Semaphore> =
 pub struct Period {
     pub base: RoundId,
     pub training_time: Duration,
+}
+
+/// What a site's transfers in a period are coded against.
+#[derive(Clone)]
+pub struct References {
+    pub previous: Update,
+    /// The download fills it, and the upload reads it.
+    pub base: Arc<KeptResult>,
 }
 
 /// The bytes of transfers, before and after compression.
@@ -65,6 +74,7 @@ pub struct SyntheticSite {
     profile: Profile,
     pub client: Client,
     is_uncompressed: bool,
+    pub references: Option<References>,
     source: Arc<FaultySource>,
     update: OnceCell<PreparedUpdate>,
     /// The counters before and after a restart.
@@ -114,11 +124,12 @@ impl SyntheticSite {
         client: Client,
         source: SyntheticSource,
         is_uncompressed: bool,
+        references: Option<References>,
     ) -> Self {
         let progress: [Progress; 2] = Default::default();
         let (fault, round_end) = (Mutex::new(plan.fault), OnceLock::new());
         let source = Arc::new(FaultySource { source, progress: progress[0].clone(), fault, round_end });
-        Self { plan, profile, client, is_uncompressed, source, update: OnceCell::new(), progress }
+        Self { plan, profile, client, is_uncompressed, references, source, update: OnceCell::new(), progress }
     }
 
     pub fn measure_upload(&self) -> Traffic {
@@ -136,9 +147,17 @@ impl SyntheticSite {
 
     pub async fn download_result(&self, round: RoundId) -> Result<Traffic> {
         let result = self.client.find_result(RoundSelector::Exactly(round)).await?;
-        let options =
-            FetchOptions { max_rate: self.plan.uplink, is_uncompressed: self.is_uncompressed, ..Default::default() };
-        self.client.fetch_to_sink(&result, Arc::new(DiscardSink), &options).await?;
+        let (reference, sink): (_, Arc<dyn RangeSink>) = match self.references.clone() {
+            Some(References { previous, base }) => (Some(previous), base),
+            None => (None, Arc::new(DiscardSink)),
+        };
+        let options = FetchOptions {
+            max_rate: self.plan.uplink,
+            is_uncompressed: self.is_uncompressed,
+            reference,
+            ..Default::default()
+        };
+        self.client.fetch_to_sink(&result, sink, &options).await?;
         Ok(Traffic::from(&options.progress))
     }
 
@@ -163,6 +182,7 @@ impl SyntheticSite {
             is_uncompressed: self.is_uncompressed,
             max_rate: self.plan.uplink,
             base,
+            reference: self.references.clone().map(|references| Update::Source(references.base)),
             progress,
             ..Default::default()
         });

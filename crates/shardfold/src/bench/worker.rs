@@ -15,17 +15,18 @@ use parking_lot::Mutex;
 use rustix::thread::{CpuSet, sched_setaffinity};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use shardfold_client::Client;
+use shardfold_client::{Client, Update};
 use shardfold_config::Profile;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::{RoundId, SiteId};
-use shardfold_simulator::values::Distribution;
+use shardfold_simulator::values::{Distribution, MODEL_SITE};
 use shardfold_simulator::workload::{SiteFault, SitePlan};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::kept_result::KeptResult;
 use super::network::Link;
-use super::site::{Period, SiteResult, SyntheticSite, Traffic, build_site_error};
+use super::site::{Period, References, SiteResult, SyntheticSite, Traffic, build_site_error};
 use super::synthetic::UpdateGenerator;
 use crate::output::{CommandResult, print_json};
 
@@ -73,6 +74,8 @@ pub struct Preparation {
     /// Whether the sites checksum their updates in the round, instead of now.
     pub is_checksum_timed: bool,
     pub is_uncompressed: bool,
+    /// The size of the result, if the sites keep it as a reference.
+    pub kept_result_bytes: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -148,14 +151,22 @@ async fn prepare_sites(
     plans: Vec<SitePlan>,
 ) -> Result<Vec<Arc<SyntheticSite>>> {
     let previous_sites: BTreeMap<_, _> = previous_sites.iter().map(|site| (site.plan.site, site.clone())).collect();
+    let base = preparation.kept_result_bytes.map(|byte_count| Arc::new(KeptResult::new(byte_count)));
     let prepare_site = |plan: SitePlan| {
+        let base = base.clone();
         let (previous, preparation) = (previous_sites.get(&plan.site).cloned(), preparation.clone());
         run_task(async move {
             let profile = load_site_profile(&preparation.profile_directory, plan.site)?;
+            let last_references = previous.as_ref().and_then(|site| site.references.clone());
             let client = previous.map_or_else(|| Client::new(&profile), |site| Ok(site.client.clone()))?;
             let generator = UpdateGenerator::new(&client.get_vector().await?.segments, preparation.distribution);
             let source = generator.build_source(preparation.data_seed, plan.site);
-            let site = SyntheticSite::new(plan, profile, client, source, preparation.is_uncompressed);
+            let previous = match last_references {
+                Some(references) => Update::Source(references.base),
+                None => generator.build_update(preparation.data_seed, MODEL_SITE),
+            };
+            let references = base.map(|base| References { previous, base });
+            let site = SyntheticSite::new(plan, profile, client, source, preparation.is_uncompressed, references);
             if !preparation.is_checksum_timed {
                 site.prepare_update().await?;
             }

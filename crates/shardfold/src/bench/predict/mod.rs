@@ -17,7 +17,7 @@ use shardfold_core::model::choose_slice_count;
 use shardfold_simulator::predict::{
     Hardware, Prediction, Scenario, count_simulated_blocks, predict_downloads, predict_round,
 };
-use shardfold_simulator::values::Distribution;
+use shardfold_simulator::values::{Distribution, MODEL_SITE};
 
 use self::advice::{Remedy, find_bottleneck, find_remedies};
 use self::compression::measure_wire_fraction;
@@ -214,9 +214,10 @@ impl PlanArguments {
             .map(|compute_bound| compute_bound(capacity, &scenario.sites, size, size).expect("the rates are known"));
         scenario.max_seconds += round_bound.max(period_bound) * MAX_BOUND_RATIO;
         let lane_type = scenario.vector.segments[0].lane_type;
-        let get_wire_fraction =
-            |distribution| if self.is_uncompressed { 1.0 } else { measure_wire_fraction(lane_type, distribution) };
-        let upload_fraction = get_wire_fraction(scenario.distribution);
+        let get_wire_fraction = |distribution, site| {
+            if self.is_uncompressed { 1.0 } else { measure_wire_fraction(lane_type, distribution, site) }
+        };
+        let upload_fraction = get_wire_fraction(scenario.distribution, scenario.sites[0].site);
         let convert_to_payload = |wire_rate: u64| (wire_rate as f64 / upload_fraction) as u64;
         for rate in &mut scenario.hardware.ingress_rates {
             *rate = convert_to_payload(*rate).min(self.get_cpu_rate());
@@ -227,7 +228,7 @@ impl PlanArguments {
             *rate = convert_to_payload(*rate);
         }
         // A mean of any updates has no trailing zero bits, and so compresses as weights do.
-        let download_scale = get_wire_fraction(Distribution::Weights) / upload_fraction;
+        let download_scale = get_wire_fraction(Distribution::Weights, MODEL_SITE) / upload_fraction;
         let scenario = &scenario;
         let (round, transfer_seconds) = rayon::join(
             || predict_round(scenario),
