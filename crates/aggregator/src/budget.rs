@@ -38,8 +38,6 @@ const THREAD_BYTES: u64 = MIB;
 const CONNECTION_BYTES: u64 = 14 * KIB;
 /// A connection in its TLS handshake, or a stripe with its partly received records.
 const HANDSHAKE_BYTES: u64 = 48 * KIB;
-/// The task, ciphers and socket of a reader, which sends only requests.
-const READER_CONNECTION_BYTES: u64 = 8 * KIB;
 /// A copy source's two chunks and the ciphertext that waits for the socket.
 const COPY_USER_BYTES: u64 = 2 * COPY_CHUNK_BYTES as u64 + 80 * KIB;
 /// Linux's default ceiling for a send buffer.
@@ -69,9 +67,7 @@ pub struct Budget {
     pub upload_connection_count: usize,
     /// Connections in their handshake.
     pub handshake_count: usize,
-    /// Readers that download or wait for memory.
-    pub reader_connection_count: usize,
-    /// What the downloading readers share.
+    /// What the readers' connections and sockets share.
     pub download_bytes: u64,
     /// Copies in progress, in each direction.
     pub copy_count: usize,
@@ -135,8 +131,7 @@ impl Budget {
         let archive_count = (memory_limit / 256_000_000).clamp(1, 8);
         let forward_count = copy_count - 1;
         let copy_window_bytes = (memory_limit / 200).clamp(MIN_COPY_WINDOW_BYTES, MAX_COPY_WINDOW_BYTES);
-        let download_bytes = memory_limit * 4 / 25;
-        let reader_connection_count = (memory_limit / 300_000).min(20_000);
+        let download_bytes = memory_limit * 14 / 75;
         let stripe_count = (memory_limit / 4_000_000).min(2048);
         let slab_bytes = if memory_limit >= MIN_HUGE_PAGE_MEMORY_LIMIT { HUGE_PAGE_BYTES } else { 0 };
 
@@ -146,7 +141,6 @@ impl Budget {
             + thread_count as u64 * (THREAD_BYTES + 3 * block_bytes as u64) // A decoder's scratch, reference and output.
             + upload_connection_count * CONNECTION_BYTES
             + (handshake_count + stripe_count) * HANDSHAKE_BYTES
-            + reader_connection_count * READER_CONNECTION_BYTES
             + download_bytes
             + 2 * slab_bytes as u64 // Blocks and disk chunks may each have a slab that is mostly unused.
             + copy_count * (COPY_USER_BYTES + 2 * DISK_CHUNK_BYTES as u64)
@@ -169,7 +163,6 @@ impl Budget {
             upload_connection_limit: upload_connection_limit as usize,
             upload_connection_count: upload_connection_count as usize,
             handshake_count: handshake_count as usize,
-            reader_connection_count: reader_connection_count as usize,
             download_bytes,
             copy_count: copy_count as usize,
             archive_count: archive_count as usize,

@@ -50,7 +50,7 @@ impl Downloads {
         let (job_permits, chunk_pool) = (Semaphore::new(job_count), BufferPool::new(CHUNK_BYTES, 0));
         let encoder = Encoder { directory, job_permits, chunk_pool, governor: Default::default() };
         Self {
-            queue: SendQueue::start(budget.reader_connection_count, socket_bytes, egress),
+            queue: SendQueue::start(socket_bytes, egress),
             cache: SliceCache::new(encoder, cache_bytes),
             block_pool: BufferPool::new(BLOCK_BYTES, 0),
             read_permits: Arc::new(Semaphore::new(DISK_READ_COUNT)),

@@ -2,7 +2,8 @@
 //!
 //! A connection asks only while its socket has room, so a slow or hung reader holds back nobody. The lowest priority
 //! value is served first, within the pacing rate and within one pool of memory. A socket is charged for what the
-//! kernel says it holds, so the kernel alone sizes each window.
+//! kernel says it holds, so the kernel alone sizes each window. Connections are charged to the same pool, which therefore
+//! serves a few fast readers or thousands of slow ones.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -17,6 +18,9 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
+/// The task, ciphers and socket of a reader, which sends only requests.
+const CONNECTION_BYTES: u64 = 8 << 10;
+const MAX_CONNECTION_COUNT: u64 = 20_000;
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
 /// A connection that gets its turn needs about this many round trips to show in the rate.
@@ -75,6 +79,10 @@ impl State {
         (priority, self.next_serial)
     }
 
+    fn has_free_memory(&self, memory_limit: u64) -> bool {
+        self.used_bytes + self.connections.len() as u64 * CONNECTION_BYTES < memory_limit
+    }
+
     fn record_grant(&mut self, byte_count: u64) {
         self.used_bytes += byte_count;
         self.granted_bytes += byte_count;
@@ -82,7 +90,9 @@ impl State {
 }
 
 impl SendQueue {
-    pub fn start(connection_limit: usize, memory_limit: u64, egress: RateLimiter) -> Arc<Self> {
+    /// Connections may take half of `memory_limit`.
+    pub fn start(memory_limit: u64, egress: RateLimiter) -> Arc<Self> {
+        let connection_limit = (memory_limit / 2 / CONNECTION_BYTES).min(MAX_CONNECTION_COUNT) as usize;
         let (state, dispatch_signal) = Default::default();
         let queue = Arc::new(Self { connection_limit, memory_limit, egress, state, dispatch_signal });
         tokio::spawn(queue.clone().dispatch_grants());
@@ -109,7 +119,7 @@ impl SendQueue {
     }
 
     pub fn is_out_of_memory(&self) -> bool {
-        self.get_used_bytes() >= self.memory_limit
+        !self.state.lock().has_free_memory(self.memory_limit)
     }
 
     /// Returns `None` at the connection limit, unless a connection with a higher priority value can be displaced.
@@ -137,7 +147,7 @@ impl SendQueue {
     }
 
     fn grant_first_waiter(&self) -> Option<(u64, RateLimiter)> {
-        let mut state = Some(self.state.lock()).filter(|state| state.used_bytes < self.memory_limit)?;
+        let mut state = Some(self.state.lock()).filter(|state| state.has_free_memory(self.memory_limit))?;
         let (_, (byte_count, sender)) = state.waiters.pop_first()?;
         state.record_grant(byte_count);
         // A connection that is closing releases the grant with its slot.
@@ -173,9 +183,9 @@ impl SendQueue {
 
     fn replace_charge(&self, old_bytes: u64, new_bytes: u64) {
         let mut state = self.state.lock();
-        let was_full = state.used_bytes >= self.memory_limit;
+        let was_full = !state.has_free_memory(self.memory_limit);
         state.used_bytes = state.used_bytes - old_bytes + new_bytes;
-        if was_full && state.used_bytes < self.memory_limit {
+        if was_full && state.has_free_memory(self.memory_limit) {
             self.dispatch_signal.notify_one();
         }
     }
@@ -196,7 +206,7 @@ impl Slot<'_> {
             slot.block_bytes = byte_count;
             state.round_trip = state.round_trip.max(self.round_trip);
             let is_paced = state.pacing_limiter.is_some() || self.queue.get_max_egress().is_some();
-            if !is_paced && state.waiters.is_empty() && state.used_bytes < self.queue.memory_limit {
+            if !is_paced && state.waiters.is_empty() && state.has_free_memory(self.queue.memory_limit) {
                 return state.record_grant(byte_count);
             }
             let (sender, grant) = oneshot::channel();
@@ -242,8 +252,8 @@ impl Drop for Slot<'_> {
             state.connection_counts.insert(self.identity.clone(), count - 1);
         }
         let granted_bytes = if state.waiters.remove(&slot.waiter_key).is_some() { 0 } else { slot.block_bytes };
-        drop(state);
-        self.queue.replace_charge(slot.socket_bytes + granted_bytes, 0);
+        state.used_bytes -= slot.socket_bytes + granted_bytes;
+        self.queue.dispatch_signal.notify_one();
     }
 }
 
@@ -261,25 +271,25 @@ mod tests {
 
     #[tokio::test]
     async fn give_freed_memory_to_the_lowest_priority_value() {
-        let queue = SendQueue::start(8, 100, RateLimiter::new(None));
+        let queue = SendQueue::start(6 * CONNECTION_BYTES + 100, RateLimiter::new(None));
         {
             let [first, second, third] = [1, 2, 3].map(|position| add_connection(&queue, position).unwrap());
             first.wait_for_grant(100).await;
-            first.finish_block(110);
+            first.finish_block(3 * CONNECTION_BYTES + 110);
             let (mut second_grant, mut third_grant) = (pin!(second.wait_for_grant(60)), pin!(third.wait_for_grant(60)));
             assert!((&mut second_grant).now_or_never().is_none() && (&mut third_grant).now_or_never().is_none());
             third.set_priority(Priority::default());
-            first.set_socket_bytes(50);
+            first.set_socket_bytes(3 * CONNECTION_BYTES + 50);
             third_grant.await;
             assert!(second_grant.now_or_never().is_none());
-            assert_eq!(queue.get_used_bytes(), 110);
+            assert_eq!(queue.get_used_bytes(), 3 * CONNECTION_BYTES + 110);
         }
         assert_eq!(queue.get_used_bytes(), 0);
     }
 
     #[tokio::test]
     async fn displace_only_a_connection_that_is_needed_later() {
-        let queue = SendQueue::start(2, 100, RateLimiter::new(None));
+        let queue = SendQueue::start(4 * CONNECTION_BYTES, RateLimiter::new(None));
         let [early, late] = [1, 5].map(|position| add_connection(&queue, position).unwrap());
         assert!(add_connection(&queue, 5).is_none() && !late.displacement.is_cancelled());
         assert!(add_connection(&queue, 4).is_some());
