@@ -23,6 +23,8 @@ pub(super) struct Holder {
     pub stream_count: usize,
     pub current_slice: Option<SliceIndex>,
     pub retry_at: Instant,
+    /// How often streams to it were cancelled as overdue.
+    pub overdue_count: u32,
     failure_count: u32,
     overload_count: u32,
     failure: Option<Failure>,
@@ -68,6 +70,12 @@ impl Holder {
         self.delay_retry((OVERLOAD_BACKOFF_STEP * self.overload_count).min(MAX_OVERLOAD_BACKOFF));
     }
 
+    /// The delay lets a new stream to another holder take the cancelled requests first.
+    pub fn record_overdue_stream(&mut self, round_trip: Duration) {
+        self.overdue_count += 1;
+        self.delay_retry(OVERLOAD_BACKOFF_STEP + 2 * round_trip);
+    }
+
     /// The jitter keeps sites that failed together from retrying together.
     fn delay_retry(&mut self, backoff: Duration) {
         self.retry_at = Instant::now() + backoff.mul_f64(rand::random_range(0.5..1.0));
@@ -99,6 +107,7 @@ impl Holders {
                 stream_count: 0,
                 current_slice: None,
                 retry_at: Instant::now(),
+                overdue_count: 0,
                 failure_count: 0,
                 overload_count: 0,
                 failure: None,

@@ -1,7 +1,7 @@
 //! Decides how many streams a download has, which holder each one reads, and when to give up. No I/O.
 
 use std::cmp::Reverse;
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::time::Duration;
 
 use shardfold_core::download::tree::BLOCK_BYTES;
@@ -9,10 +9,13 @@ use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::{RoundId, SliceIndex};
 use shardfold_core::protocol::download::WAITING_INTERVAL_MS;
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 use super::holders::Holders;
 use super::slices::{HolderIndex, Piece, Slices};
-use crate::stripes::{MIN_FLOW_BYTES, MIN_STRIPED_ROUND_TRIP, TARGET_FLOW_COUNT, count_needed_flows};
+use crate::stripes::{
+    MIN_EXTRA_FLOW_BYTES, MIN_FLOW_BYTES, MIN_STRIPED_ROUND_TRIP, TARGET_FLOW_COUNT, count_needed_flows,
+};
 
 /// A download that waits for its turn among many keeps only these.
 const MIN_STREAM_COUNT: u64 = 8;
@@ -21,20 +24,22 @@ const MAX_STREAM_COUNT: u64 = 8 * TARGET_FLOW_COUNT;
 const MAX_STREAMS_PER_HOLDER: usize = 32;
 /// A download reads from one more holder for each this many bytes per second.
 const RATE_PER_HOLDER: f64 = 1e6;
-/// Beyond `TARGET_FLOW_COUNT`, streams are added only if each has this much left to read.
-const MIN_EXTRA_FLOW_BYTES: u64 = 8 * MIN_FLOW_BYTES;
-/// A stream without a block for this long, besides its round trips, is overdue.
+/// A stream without a block for this long, besides its round trips, is overdue. The delay doubles whenever its holder's
+/// streams are cancelled, so that a block crosses even the slowest link.
 const OVERDUE_DELAY: Duration = Duration::from_millis(3 * WAITING_INTERVAL_MS / 2);
+const MAX_OVERDUE_DOUBLINGS: u32 = 10;
 /// A copy can be on its way between two reports, so a slice without a holder counts as lost only after this long.
 const LOSS_CONFIRMATION: Duration = Duration::from_secs(2);
 
 pub(super) type StreamId = u64;
 
+#[derive(Default)]
 struct StreamState {
     holder: HolderIndex,
-    /// The unanswered requests. `None` is one that another stream may answer first.
-    requested: VecDeque<Option<Piece>>,
+    /// The unanswered requests.
+    requested: VecDeque<Piece>,
     due_at: Option<Instant>,
+    cancellation: CancellationToken,
 }
 
 impl StreamState {
@@ -90,14 +95,14 @@ impl Scheduler {
         })?;
         holder.stream_count += 1;
         self.next_stream += 1;
-        self.streams.insert(self.next_stream, StreamState { holder: index, requested: VecDeque::new(), due_at: None });
+        self.streams.insert(self.next_stream, StreamState { holder: index, ..StreamState::default() });
         Some((self.next_stream, index))
     }
 
     pub fn remove_stream(&mut self, id: StreamId) {
         let stream = self.streams.remove(&id).expect("a stream is removed once");
         self.holders.entries[stream.holder].stream_count -= 1;
-        stream.requested.into_iter().rev().flatten().for_each(|piece| self.slices.return_piece(piece));
+        stream.requested.into_iter().rev().for_each(|piece| self.slices.return_piece(piece));
     }
 
     pub fn count_streams(&self) -> usize {
@@ -108,29 +113,35 @@ impl Scheduler {
         self.streams.get_mut(&id).expect("a running stream is registered")
     }
 
+    pub fn get_cancellation(&mut self, id: StreamId) -> CancellationToken {
+        self.get_stream(id).cancellation.clone()
+    }
+
     pub fn take_piece(&mut self, id: StreamId, max_block_count: u32) -> Option<Piece> {
         let index = self.get_stream(id).holder;
         let holder = &mut self.holders.entries[index];
         let piece = self.slices.take_piece(index, holder.current_slice, max_block_count)?;
         holder.current_slice = Some(piece.slice);
-        self.get_stream(id).requested.push_back(Some(piece.clone()));
+        self.get_stream(id).requested.push_back(piece.clone());
         Some(piece)
     }
 
     /// Ends the stream's oldest request, and makes its `missing` parts pending again.
     pub fn finish_request(&mut self, id: StreamId, missing: impl DoubleEndedIterator<Item = Piece>) {
-        if self.get_stream(id).requested.pop_front().flatten().is_some() {
-            missing.rev().for_each(|piece| self.slices.return_piece(piece));
-        }
+        self.get_stream(id).requested.pop_front();
+        missing.rev().for_each(|piece| self.slices.return_piece(piece));
     }
 
     /// Starts or ends the time in which the stream's holder must send a block.
     pub fn expect_block(&mut self, id: StreamId, is_expected: bool) {
-        self.get_stream(id).due_at = is_expected.then(|| Instant::now() + OVERDUE_DELAY + 4 * self.round_trip);
+        let doubling_count = self.holders.entries[self.streams[&id].holder].overdue_count.min(MAX_OVERDUE_DOUBLINGS);
+        let delay = OVERDUE_DELAY * (1 << doubling_count) + 4 * self.round_trip;
+        self.get_stream(id).due_at = is_expected.then(|| Instant::now() + delay);
     }
 
-    /// Makes a request of an overdue stream pending again if another holder of its slice has nothing left to send.
-    pub fn release_overdue_requests(&mut self) {
+    /// Cancels an overdue stream if another holder of a slice that it waits for has nothing left to send. Its requests
+    /// are pending again only once it has closed, so no block arrives twice.
+    pub fn cancel_overdue_streams(&mut self) {
         let overdue: Vec<_> = self.streams.values().filter(|stream| stream.is_overdue()).map(|s| s.holder).collect();
         let is_idle = |index| {
             !overdue.contains(&index)
@@ -139,12 +150,17 @@ impl Scheduler {
         };
         let idle_flags: Vec<_> = (0..self.holders.entries.len()).map(is_idle).collect();
         let has_idle_holder =
-            |piece: &mut Piece| self.holders.list_usable(piece.slice).into_iter().any(|index| idle_flags[index]);
-        let streams = self.streams.values_mut().filter(|stream| stream.is_overdue());
-        let requests = streams.flat_map(|stream| stream.requested.iter_mut().rev());
-        requests
-            .filter_map(|request| request.take_if(has_idle_holder))
-            .for_each(|piece| self.slices.return_piece(piece));
+            |piece: &Piece| self.holders.list_usable(piece.slice).into_iter().any(|index| idle_flags[index]);
+        let mut cancelled_holders = BTreeSet::new();
+        for stream in self.streams.values().filter(|stream| !stream.cancellation.is_cancelled()) {
+            if stream.is_overdue() && stream.requested.iter().any(has_idle_holder) {
+                stream.cancellation.cancel();
+                cancelled_holders.insert(stream.holder);
+            }
+        }
+        cancelled_holders
+            .into_iter()
+            .for_each(|index| self.holders.entries[index].record_overdue_stream(self.round_trip));
     }
 
     pub fn record_refusal(&mut self, slice: SliceIndex, holder: HolderIndex, cause: String) {

@@ -128,7 +128,7 @@ impl Slices {
         Some(piece)
     }
 
-    /// Makes `piece` pending again. It may still arrive from its first holder.
+    /// Makes `piece` pending again.
     pub fn return_piece(&mut self, piece: Piece) {
         if self.states.get(&piece.slice).is_some_and(|state| state.attempt == piece.attempt) && !piece.blocks.is_empty()
         {

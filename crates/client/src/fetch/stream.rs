@@ -138,11 +138,13 @@ impl Stream {
             let round_trip = &mut transfer.scheduler.lock().round_trip;
             *round_trip = channel.round_trip.max(*round_trip);
         }
+        let cancellation = transfer.scheduler.lock().get_cancellation(self.id);
         self.send_requests(&mut channel, 0).await?;
         while let Some(piece) = self.requested.front().cloned() {
-            let outcome = self.receive_piece(&mut channel, &piece).await;
+            let outcome = cancellation.run_until_cancelled(self.receive_piece(&mut channel, &piece)).await;
             // An unfinished piece is kept, so that every connection advances however early it ends.
             self.finish_piece(piece).await.map_err(StreamError::Fatal)?;
+            let Some(outcome) = outcome else { break };
             outcome?;
             self.send_requests(&mut channel, 0).await?;
         }

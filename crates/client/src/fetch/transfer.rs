@@ -139,7 +139,7 @@ impl Transfer {
                 }
                 if Instant::now() >= review_at {
                     scheduler.review_slices(self.download.name.round, self.client.timeout)?;
-                    scheduler.release_overdue_requests();
+                    scheduler.cancel_overdue_streams();
                     review_at = Instant::now() + REVIEW_INTERVAL;
                 }
                 let time_constant = scheduler.round_trip + 2 * TICK_INTERVAL;
@@ -252,7 +252,7 @@ impl Transfer {
         ReadRequest { key: get_key(&self.download, piece.slice), blocks: piece.blocks.clone(), compression }
     }
 
-    /// Writes the blocks that no other stream has delivered, and verifies the slice if they complete it.
+    /// Writes the blocks that arrived intact, and verifies the slice if they complete it.
     pub fn write_blocks(&self, piece: &Piece, holder: HolderIndex, received: &mut ReceivedBlocks) -> Result<()> {
         let Piece { slice, ref blocks, attempt } = *piece;
         let runs = self.scheduler.lock().slices.claim_blocks(piece, holder, &received.hashes);
