@@ -16,6 +16,13 @@ pub(crate) const TARGET_FLOW_COUNT: u64 = 32;
 const RELIABLE_WINDOW_BYTES: f64 = 32_000.0;
 /// A flow with fewer bytes to move does not repay its handshake.
 pub(crate) const MIN_FLOW_BYTES: u64 = 1 << 20;
+/// The same for flows beyond `TARGET_FLOW_COUNT`.
+pub(crate) const MIN_EXTRA_FLOW_BYTES: u64 = 8 * MIN_FLOW_BYTES;
+/// What a flow keeps in flight without loss, under a stock kernel's buffer limits.
+const STOCK_WINDOW_BYTES: f64 = 2.5e6;
+/// The bytes per second that an upload without a rate limit has flows for: 10 Gbit/s.
+const DEFAULT_UPLOAD_RATE: u64 = 1_250_000_000;
+const MAX_STRIPE_COUNT: u64 = 32;
 /// Below this round trip, a stock kernel's window lets one flow carry more than a core can encrypt.
 pub(crate) const MIN_STRIPED_ROUND_TRIP: Duration = Duration::from_millis(3);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(8);
@@ -23,6 +30,15 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(8);
 /// Returns how many flows reliably carry `rate` bytes per second.
 pub(crate) fn count_needed_flows(rate: f64, round_trip: Duration) -> u64 {
     (rate * round_trip.as_secs_f64() / RELIABLE_WINDOW_BYTES).ceil() as u64
+}
+
+/// Returns the flows for each of `target_count` aggregators: enough for a lossy path, and for the kernel's windows.
+fn choose_stripe_count(round_trip: Duration, target_count: u64, byte_count: u64, max_rate: Option<u64>) -> u32 {
+    let needed_count = max_rate.map_or(u64::MAX, |rate| count_needed_flows(rate as f64, round_trip));
+    let lossy_count = needed_count.min(byte_count / MIN_FLOW_BYTES).min(TARGET_FLOW_COUNT);
+    let in_flight_bytes = max_rate.unwrap_or(DEFAULT_UPLOAD_RATE) as f64 * round_trip.as_secs_f64();
+    let window_count = ((in_flight_bytes / STOCK_WINDOW_BYTES) as u64).min(byte_count / MIN_EXTRA_FLOW_BYTES);
+    (lossy_count / target_count).max(window_count.div_ceil(target_count)).min(MAX_STRIPE_COUNT) as u32
 }
 
 async fn read_reply(reader: &mut FrameReader) -> io::Result<Result<u64>> {
@@ -41,9 +57,8 @@ impl Client {
     ) -> io::Result<Result<(FrameReader, FrameWriter)>> {
         let (mut reader, mut writer) = self.connect_aggregator(endpoint).await?;
         let round_trip = writer.get_round_trip()?;
-        let needed_count = max_rate.map_or(u64::MAX, |rate| count_needed_flows(rate as f64, round_trip));
-        let flow_count = needed_count.min(byte_count / MIN_FLOW_BYTES).min(TARGET_FLOW_COUNT);
-        let (stream, count) = (rand::random(), (flow_count / target_count.max(1) as u64) as u32);
+        let count = choose_stripe_count(round_trip, target_count.max(1) as u64, byte_count, max_rate);
+        let stream = rand::random();
         let is_striped = count > 1 && round_trip >= MIN_STRIPED_ROUND_TRIP;
         if is_striped {
             writer.queue_message(&DataRequest::Stripe { stream, count })?;
@@ -64,5 +79,26 @@ impl Client {
         writer.send_message(&DataRequest::Join { stream }).await?;
         read_reply(&mut reader).await?.map_err(io::Error::other)?;
         Ok(writer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn open_enough_flows_for_ten_gigabits_at_250_ms() {
+        for target_count in 4..=1024 {
+            let stripe_count = choose_stripe_count(Duration::from_millis(250), target_count, 120_000_000_000, None);
+            let in_flight_bytes = f64::from(stripe_count) * target_count as f64 * STOCK_WINDOW_BYTES;
+            assert!(in_flight_bytes / 0.25 >= 1.25e9, "target_count={target_count}");
+            assert!(target_count < 128 || stripe_count == 1, "target_count={target_count}");
+        }
+    }
+
+    #[test]
+    fn open_no_stripe_for_a_slow_site_or_a_small_update() {
+        assert!(choose_stripe_count(Duration::from_millis(100), 16, 200_000_000, Some(5_000_000)) <= 1);
+        assert!(choose_stripe_count(Duration::from_millis(250), 4, 4_000_000, None) <= 1);
     }
 }

@@ -5,12 +5,14 @@
 //! takes segments in order and leaves later ones in their sockets, so it buffers nothing. A failed stripe fails the stream.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::task::{Context, Poll, ready};
 
+use futures::future::select_all;
 use socket2::SockRef;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
+use tokio::task::coop::unconstrained;
 
 use crate::frame::{FrameReader, FrameWriter};
 use crate::socket::wait_until_writable;
@@ -25,34 +27,60 @@ pub(crate) struct StripeWriter {
     /// A segment that no stripe has taken yet.
     pending: Option<Vec<u8>>,
     sender: mpsc::Sender<Vec<u8>>,
-    shared: Arc<SharedQueue>,
+    arrivals: mpsc::UnboundedSender<FrameWriter>,
+    first_join: Arc<Once>,
     tasks: JoinSet<io::Result<()>>,
 }
 
-struct SharedQueue {
-    receiver: tokio::sync::Mutex<mpsc::Receiver<Vec<u8>>>,
-    first_join: std::sync::Once,
+/// Sends each segment on the first stripe that has room, so a slow stream keeps to a few. Taking turns would leave
+/// each of them idle for long enough that TCP restarts its slow start.
+async fn send_segments(
+    mut segments: mpsc::Receiver<Vec<u8>>,
+    mut arrivals: mpsc::UnboundedReceiver<FrameWriter>,
+) -> io::Result<()> {
+    let (mut stripes, mut pending) = (Vec::<FrameWriter>::new(), None::<Vec<u8>>);
+    loop {
+        let has_segment = pending.is_some();
+        tokio::select! {
+            biased;
+            Some(stripe) = arrivals.recv() => stripes.push(stripe),
+            segment = segments.recv(), if !has_segment => pending = Some(segment.ok_or(io::ErrorKind::BrokenPipe)?),
+            index = flush_stripes(&mut stripes, has_segment), if !stripes.is_empty() => {
+                stripes[index?].start_payload(&pending.take().unwrap_or_default())?;
+            }
+        }
+    }
+}
+
+/// Finishes the stripes' writes. With `has_segment`, it returns the index of the first that has room. Cancel safe.
+async fn flush_stripes(stripes: &mut [FrameWriter], has_segment: bool) -> io::Result<usize> {
+    let flushes = stripes.iter_mut().map(|stripe| {
+        Box::pin(async move {
+            stripe.flush().await?;
+            if has_segment { wait_until_writable(stripe.get_socket()).await } else { std::future::pending().await }
+        })
+    });
+    // A flush that yielded to other tasks would count as a full stripe.
+    let (result, index, _) = unconstrained(select_all(flushes.collect::<Vec<_>>())).await;
+    result.map(|()| index)
 }
 
 impl StripeWriter {
     pub fn new() -> Self {
-        let (sender, receiver) = mpsc::channel(8);
-        let shared = Arc::new(SharedQueue { receiver: receiver.into(), first_join: std::sync::Once::new() });
-        Self { offset: 0, pending: None, sender, shared, tasks: JoinSet::new() }
+        let ((sender, segments), (arrivals, stripes)) = (mpsc::channel(8), mpsc::unbounded_channel());
+        let tasks = JoinSet::from_iter([send_segments(segments, stripes)]);
+        Self { offset: 0, pending: None, sender, arrivals, first_join: Arc::new(Once::new()), tasks }
     }
 
     pub fn add_stripe(&mut self, dialer: impl Future<Output = io::Result<FrameWriter>> + Send + 'static) {
-        let shared = self.shared.clone();
+        let (arrivals, first_join) = (self.arrivals.clone(), self.first_join.clone());
         self.tasks.spawn(async move {
             // A stripe that never joins has taken no segment.
-            let Ok(mut writer) = dialer.await else { return Ok(()) };
+            let Ok(writer) = dialer.await else { return Ok(()) };
             SockRef::from(writer.get_socket()).set_tcp_notsent_lowat(2 * SEGMENT_BYTES as u32)?;
-            shared.first_join.call_once(|| ());
-            loop {
-                wait_until_writable(writer.get_socket()).await?;
-                let Some(segment) = shared.receiver.lock().await.recv().await else { return Ok(()) };
-                writer.write_payload(&segment).await?;
-            }
+            arrivals.send(writer).map_err(|_| io::ErrorKind::BrokenPipe)?;
+            first_join.call_once(|| ());
+            Ok(())
         });
     }
 
@@ -62,7 +90,7 @@ impl StripeWriter {
         parts: [&[u8]; 2],
         write_primary: impl FnOnce() -> io::Result<usize>,
     ) -> io::Result<usize> {
-        let byte_count = if self.shared.first_join.is_completed() {
+        let byte_count = if self.first_join.is_completed() {
             let length = (parts[0].len() + parts[1].len()).min(SEGMENT_BYTES - HEADER_BYTES);
             let first = &parts[0][..length.min(parts[0].len())];
             let second = &parts[1][..length - first.len()];
