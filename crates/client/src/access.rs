@@ -42,15 +42,19 @@ impl Client {
         Ok(client)
     }
 
-    /// A check of the certificate follows the call, when the leader is known. Its failure does not fail the call.
     pub(crate) async fn call_and_renew(&self, request: &Request, retry_for: Duration) -> Result<Response> {
         let response = self.control.call(request, retry_for).await?;
+        self.renew_due_certificate().await;
+        Ok(response)
+    }
+
+    /// Follows a call, when the leader is known. Its failure does not fail the call.
+    pub(crate) async fn renew_due_certificate(&self) {
         if let Some(renewal) = self.renewal.as_ref().filter(|renewal| renewal.claim_check())
             && let Err(error) = Box::pin(renewal.renewer.check_credentials()).await
         {
             tracing::warn!("cannot renew the certificate: {error}");
         }
-        Ok(response)
     }
 
     pub fn get_credentials(&self) -> Credentials {

@@ -1,5 +1,6 @@
 //! The model of a round, and matching an update to it.
 
+use std::borrow::Cow;
 use std::collections::HashSet;
 use std::sync::Arc;
 
@@ -11,6 +12,7 @@ use shardfold_core::ids::RoundId;
 use shardfold_core::layout::Layout;
 use shardfold_core::model::Model;
 use shardfold_core::protocol::control::{Request, Response};
+use shardfold_core::protocol::view::RoundView;
 use tokio::sync::OnceCell;
 
 use crate::archive;
@@ -46,6 +48,18 @@ impl Client {
             Some(_) => self.model.header.get_or_try_init(request_header).await.cloned(),
             None => request_header().await,
         }
+    }
+
+    /// Like `get_round`, and caches the header of the selected model in the same round trip.
+    pub(crate) async fn get_round_with_header(&self, round: RoundId) -> Result<RoundView> {
+        let build_request = || Cow::Owned(Request::GetRound { round });
+        let next_request = Request::GetModel { with_layout: false, round: self.model.round };
+        let (response, header) = self.control.call_pipelined(build_request, Some(&next_request), self.timeout).await?;
+        if let Some(Response::Model { origin, vector, .. }) = header {
+            self.model.header.set((origin, vector)).unwrap_or_default();
+        }
+        self.renew_due_certificate().await;
+        expect_response!(response, Response::Round(view) => view)
     }
 
     pub async fn get_vector(&self) -> Result<Arc<VectorSpec>> {

@@ -131,15 +131,19 @@ impl ControlClient {
     /// the next failure ends the call with `Unavailable`. Any other `Response::Error` is returned as `Err`.
     /// A status without a leader is returned only after every coordinator was asked, and merges their answers.
     pub async fn call(&self, request: &Request, retry_for: Duration) -> Result<Response> {
-        self.call_with(|| Cow::Borrowed(request), retry_for).await
+        Ok(self.call_pipelined(|| Cow::Borrowed(request), None, retry_for).await?.0)
     }
 
     /// Like `call`, for a request that is built anew just before each attempt sends it.
-    pub async fn call_with<'a>(
+    ///
+    /// `next_request` is sent right behind it, which saves a round trip. Its response is returned unchanged, or is
+    /// `None` if the connection fails after the first response.
+    pub async fn call_pipelined<'a>(
         &self,
         build_request: impl Fn() -> Cow<'a, Request>,
+        next_request: Option<&Request>,
         retry_for: Duration,
-    ) -> Result<Response> {
+    ) -> Result<(Response, Option<Response>)> {
         if self.state.lock().endpoints.is_empty() {
             return Err(Error::new(ErrorCode::InvalidArgument, "the list of coordinators is empty"));
         }
@@ -165,7 +169,7 @@ impl ControlClient {
                 Some(leader) => Cow::Owned(Request::Relay { leader, request: Box::new(build_request().into_owned()) }),
                 None => build_request(),
             };
-            let result = self.attempt_call(&address, channel, &build_attempt, timeout).await;
+            let result = self.attempt_call(&address, channel, &build_attempt, next_request, timeout).await;
             self.state.lock().endpoints[index].is_unreachable = result.is_err();
             match result {
                 Ok((Response::NotLeader(Some(leader)), _)) if relayed_leader.is_none() && self.start_relay(&leader) => {
@@ -186,7 +190,14 @@ impl ControlClient {
                     failure.description = format!("{address} knows no leader");
                     leaderless_statuses.push(*status);
                 }
-                Ok((response, channel)) => return self.finish_call(index, channel, response, attempted_at.elapsed()),
+                Ok((response, mut channel)) => {
+                    let (elapsed, mut next_response) = (attempted_at.elapsed(), None);
+                    if next_request.is_some() {
+                        next_response = self.read_response(&mut channel.0, timeout).await.ok();
+                    }
+                    let channel = Some(channel).filter(|_| next_request.is_some() == next_response.is_some());
+                    return Ok((self.finish_call(index, channel, response, elapsed)?, next_response));
+                }
                 Err(error) => {
                     if error.kind() == io::ErrorKind::TimedOut {
                         failure.timeout_count += 1;
@@ -218,7 +229,7 @@ impl ControlClient {
             if (is_out_of_time || failures.len() == endpoint_count || leader_index.is_some() && !is_untried)
                 && let Some(status) = leaderless_statuses.drain(..).reduce(merge_statuses)
             {
-                return Ok(Response::Status(Box::new(status)));
+                return Ok((Response::Status(Box::new(status)), None));
             }
             if is_out_of_time {
                 return Err(build_call_error(
@@ -236,14 +247,14 @@ impl ControlClient {
 
     /// Sends `request` once to the coordinator at `address`, and returns its response unchanged.
     pub async fn call_address(&self, address: &str, request: &Request) -> io::Result<Response> {
-        Ok(self.attempt_call(address, None, &|| Cow::Borrowed(request), INITIAL_SILENCE_TIMEOUT).await?.0)
+        Ok(self.attempt_call(address, None, &|| Cow::Borrowed(request), None, INITIAL_SILENCE_TIMEOUT).await?.0)
     }
 
     /// Like `call_address`, and sends nothing unless the peer proves that it is `node`.
     pub async fn call_coordinator(&self, node: &NodeSpec, request: &Request) -> io::Result<Response> {
         let connection =
             self.dialer.connect(self.get_address(node), ExpectedPeer::Coordinator(node.name.clone())).await?;
-        Ok(self.exchange_messages(connection.split(), request, MAX_ADAPTIVE_TIMEOUT).await?.0)
+        Ok(self.exchange_messages(connection.split(), request, None, MAX_ADAPTIVE_TIMEOUT).await?.0)
     }
 
     /// Returns whether this is a node whose last call to `leader` failed. It then uses a relay until it can connect.
@@ -263,10 +274,11 @@ impl ControlClient {
         address: &str,
         idle_channel: Option<Channel>,
         build_request: &impl Fn() -> Cow<'a, Request>,
+        next_request: Option<&Request>,
         timeout: Duration,
     ) -> io::Result<(Response, Channel)> {
         if let Some(channel) = idle_channel {
-            match self.exchange_messages(channel, &build_request(), timeout).await {
+            match self.exchange_messages(channel, &build_request(), next_request, timeout).await {
                 // The coordinator may have closed the idle connection, which says nothing about its health.
                 Err(error) if error.kind() != io::ErrorKind::TimedOut => {}
                 result => return result,
@@ -274,38 +286,50 @@ impl ControlClient {
         }
         let connecting = Box::pin(self.dialer.connect(address, ExpectedPeer::AnyCoordinator));
         let connection = run_with_timeout(timeout, "the handshake", connecting).await?;
-        self.exchange_messages(connection.split(), &build_request(), timeout).await
+        self.exchange_messages(connection.split(), &build_request(), next_request, timeout).await
     }
 
-    /// `timeout` applies to each fragment of the response, so that a large one can cross a slow link.
+    /// Leaves the response to `next_request` unread.
     async fn exchange_messages(
         &self,
         mut channel: Channel,
         request: &Request,
+        next_request: Option<&Request>,
         timeout: Duration,
     ) -> io::Result<(Response, Channel)> {
-        channel.1.queue_message(request)?;
+        std::iter::once(request).chain(next_request).try_for_each(|request| channel.1.queue_message(request))?;
         run_with_timeout(timeout, "the request", channel.1.flush()).await?;
+        Ok((self.read_response(&mut channel.0, timeout).await?, channel))
+    }
+
+    /// `timeout` applies to each fragment of the response, so that a large one can cross a slow link.
+    async fn read_response(&self, reader: &mut FrameReader, timeout: Duration) -> io::Result<Response> {
         let timeout = timeout + self.state.lock().added_poll_time;
         loop {
-            let reading = channel.0.read_fragment(MAX_CONTROL_MESSAGE_BYTES);
+            let reading = reader.read_fragment(MAX_CONTROL_MESSAGE_BYTES);
             match run_with_timeout(timeout, "the response", reading).await? {
                 None => {}
                 Some(Response::PollTime(poll_ms)) => {
                     self.state.lock().added_poll_time = Duration::from_millis(poll_ms.saturating_sub(LONG_POLL_MS));
                 }
-                Some(response) => return Ok((response, channel)),
+                Some(response) => return Ok(response),
             }
         }
     }
 
-    fn finish_call(&self, index: usize, channel: Channel, response: Response, elapsed: Duration) -> Result<Response> {
+    fn finish_call(
+        &self,
+        index: usize,
+        channel: Option<Channel>,
+        response: Response,
+        elapsed: Duration,
+    ) -> Result<Response> {
         let mut state = self.state.lock();
         let elapsed = elapsed.saturating_sub(state.added_poll_time);
         let peak_time = &mut state.endpoints[index].peak_response_time;
         *peak_time = elapsed.max(peak_time.mul_f64(RESPONSE_TIME_DECAY));
         if state.current_index == index && state.idle_channels.len() < MAX_IDLE_CONNECTION_COUNT {
-            state.idle_channels.push(channel);
+            state.idle_channels.extend(channel);
         }
         if let Response::Directory { nodes, .. } = &response {
             for node in nodes.iter().filter(|node| node.role == NodeRole::Coordinator) {

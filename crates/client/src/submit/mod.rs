@@ -15,7 +15,8 @@ use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::RoundId;
 use shardfold_core::protocol::control::Request;
-use shardfold_core::protocol::view::RoundState;
+use shardfold_core::protocol::view::{RoundState, RoundView};
+use tokio::sync::OnceCell;
 
 pub use self::prepare::PreparedUpdate;
 use self::prepare::check_weight;
@@ -85,8 +86,15 @@ impl Client {
         }
         let started_at = Instant::now();
         let client = self.select_model(round);
-        let source = client.open_update(update).await?;
-        let has_offered = client.check_admission(round, options).await?;
+        // A file that cannot be opened fails before the first call.
+        let view = OnceCell::new();
+        let get_view = || view.get_or_try_init(|| client.get_round_with_header(round));
+        let layout_id = async {
+            get_view().await?;
+            Ok(client.get_vector().await?.layout_id)
+        };
+        let source = client.open_update_of_layout(update, layout_id).await?;
+        let has_offered = client.check_admission(get_view().await?, options).await?;
         let leader_wait = started_at.elapsed();
         let resumed_bytes =
             if has_offered { client.resume_from_cache(round, source.clone(), options).await? } else { 0 };
@@ -126,14 +134,13 @@ impl Client {
         session::run_session(self, round, update, options, Duration::ZERO).await
     }
 
-    /// Fails, before the update is read, if `round` can no longer admit it. Returns whether the site has offered.
-    async fn check_admission(&self, round: RoundId, options: &SubmitOptions) -> Result<bool> {
+    /// Fails, before the update is read, if the round can no longer admit it. Returns whether the site has offered.
+    async fn check_admission(&self, view: &RoundView, options: &SubmitOptions) -> Result<bool> {
         let Identity::Site { site, .. } = self.get_identity() else {
             let message = format!("the profile is for the {}; submitting needs a site's profile", self.get_identity());
             return Err(Error::new(ErrorCode::Unauthorized, message));
         };
-        let view = self.get_round(round).await?;
-        let has_offered = view.offered.contains(site);
+        let (round, has_offered) = (view.round, view.offered.contains(site));
         if has_offered || (view.state == RoundState::Open && view.invited.contains(site)) {
             return Ok(has_offered);
         }

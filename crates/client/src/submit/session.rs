@@ -76,12 +76,12 @@ pub(super) async fn run_session(
         target_count: AtomicUsize::new(0),
         bytes_sent: AtomicU64::new(0),
     });
-    session.send_offer(leader_wait).await?;
+    let first_view = session.send_offer(leader_wait).await?;
     options.progress.set_phase(Phase::Transferring);
     let targets = Targets::default();
     let (failure_sender, mut failures) = mpsc::unbounded_channel();
     let is_committed = tokio::select! {
-        outcome = follow_outcome(&session, &targets, &failure_sender) => outcome?,
+        outcome = follow_outcome(&session, first_view, &targets, &failure_sender) => outcome?,
         Some(error) = failures.recv() => return Err(error),
         never = count_silence(&targets) => match never {},
     };
@@ -99,12 +99,13 @@ pub(super) async fn run_session(
 /// Sends heartbeats and keeps `targets` equal to the leader's list. Returns whether the round has committed.
 async fn follow_outcome(
     session: &Arc<Session>,
+    mut first_view: Option<SiteView>,
     targets: &Targets,
     failure_sender: &mpsc::UnboundedSender<Error>,
 ) -> Result<bool> {
     let mut known_serial = 0;
     loop {
-        let view = session.poll_view(known_serial, targets).await?;
+        let view = session.poll_view(first_view.take(), known_serial, targets).await?;
         known_serial = view.serial;
         match view.outcome {
             SiteOutcome::Committed => return Ok(true),
@@ -172,10 +173,11 @@ impl Session {
         self.client.ranks.as_deref().filter(|group| group.is_follower())
     }
 
-    /// The submit has already waited `leader_wait` for the coordinators.
-    async fn send_offer(&self, leader_wait: Duration) -> Result<()> {
+    /// The submit has already waited `leader_wait` for the coordinators. The first heartbeat travels with the offer, and
+    /// its view is returned unless it fails.
+    async fn send_offer(&self, leader_wait: Duration) -> Result<Option<SiteView>> {
         if self.get_followed_group().is_some() {
-            return Ok(());
+            return Ok(None);
         }
         let PreparedUpdate { offer, layout_id, .. } = self.update;
         let started_at = Instant::now();
@@ -183,16 +185,21 @@ impl Session {
             let waited_ms = (leader_wait + started_at.elapsed()).as_millis() as u64;
             Cow::Owned(Request::Offer { round: self.round, offer, layout_id, base: self.options.base, waited_ms })
         };
-        let response = self.client.control.call_with(build_request, self.client.get_outage_timeout()).await;
-        expect_response!(response.map_err(|error| self.explain_failure(error))?, Response::Done => ())
+        let heartbeat =
+            Request::PollSite { round: self.round, known_serial: 0, report: self.build_report(&Targets::default()) };
+        let call =
+            self.client.control.call_pipelined(build_request, Some(&heartbeat), self.client.get_outage_timeout());
+        let (response, view) = call.await.map_err(|error| self.explain_failure(error))?;
+        expect_response!(response, Response::Done => if let Some(Response::Site(view)) = view { Some(view) } else { None })
     }
 
-    /// Returns the site's view, with only the targets that this process serves.
-    async fn poll_view(&self, known_serial: u64, targets: &Targets) -> Result<SiteView> {
+    /// Returns the site's view, with only the targets that this process serves. `received` replaces the heartbeat.
+    async fn poll_view(&self, received: Option<SiteView>, known_serial: u64, targets: &Targets) -> Result<SiteView> {
         if let Some(group) = self.get_followed_group() {
             return Ok(group.poll_view(known_serial, self.build_report(targets)).await);
         }
-        let mut view = self.send_heartbeat(known_serial, targets).await?;
+        let mut view =
+            if let Some(view) = received { view } else { self.send_heartbeat(known_serial, targets).await? };
         if let Some(group) = &self.client.ranks {
             group.distribute_view(&mut view);
         }
