@@ -1,8 +1,10 @@
 """Aggregators with a `--disk-limit`: where slices go, when rounds are refused, and what resolves that."""
 
+import signal
+
 import pytest
 
-from tests.support.command import EXIT_REFUSED, run_shardfold, wait_until
+from tests.support.command import EXIT_ABORTED, EXIT_REFUSED, run_shardfold, wait_until
 from tests.support.monitor import fetch_metrics
 from tests.support.resources import list_files
 from tests.support.workload import Workload
@@ -85,3 +87,35 @@ def test_rounds_with_many_checkpoints_commit_on_nearly_full_disks(start_cluster,
     for pass_size in (2, 1, 2):
         round_number = workload.run_round(cluster, pass_size=pass_size)
         cluster.run_command("round", "delete", round_number).expect_success()
+
+
+def start_round_without_an_aggregator(start_cluster, workload, disk_limit, kept_count, **options):
+    """Opens a round, pauses one of 4 aggregators and starts the uploads."""
+    cluster = start_cluster(workload.model_path, workload.sites, coordinators=1, disk_limit=disk_limit)
+    for _ in range(kept_count):
+        cluster.run_round({site: workload.paths[site] for site in (1, 2)})
+    round_number = cluster.open_round(**options)
+    cluster.signal_node("aggregator-1", signal.SIGSTOP)
+    return cluster, round_number, workload.start_submits(cluster, round_number)
+
+
+@pytest.mark.parametrize(("disk_limit", "kept_count"), [("20MB", 0), ("33MB", 3)])
+def test_later_checkpoints_and_repairs_leave_space_for_a_lost_aggregator(
+    start_cluster, tmp_path, disk_limit, kept_count
+):
+    workload = Workload(tmp_path / "updates", range(1, 13), element_count=2_000_000)
+    workload.check_commit(
+        *start_round_without_an_aggregator(start_cluster, workload, disk_limit, kept_count, pass_size=1)
+    )
+
+
+def test_round_aborts_at_its_deadline_if_a_lost_aggregators_slices_fit_nowhere(start_cluster, workload):
+    options = {"slices": SLICE_COUNT, "disk_limit": RESULT_BYTES // 2 + METADATA_BYTES, "site_timeout": "1s"}
+    cluster = start_cluster(workload.model_path, workload.sites, **options)
+    round_number = cluster.open_round(deadline="15s")
+    cluster.kill_nodes("aggregator-1")
+    for submit in workload.start_submits(cluster, round_number).values():
+        submit.wait_for_exit().expect_error(EXIT_ABORTED, "disk space")
+    cluster.start_nodes("aggregator-1")
+    cluster.wait_until_healthy()
+    workload.run_round(cluster)

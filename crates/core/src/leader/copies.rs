@@ -72,6 +72,14 @@ impl Aggregators {
     }
 }
 
+#[derive(Clone, Copy)]
+enum Purpose {
+    /// `preferred` has disk space reserved for the copy.
+    LiveRound { preferred: Option<AggregatorIndex> },
+    /// A destination gets at most `order_limit` orders in all.
+    Repair { order_limit: usize },
+}
+
 /// Builds all orders anew, keeping the destinations of the previous ones where they are still suitable.
 struct Planner<'a> {
     aggregators: &'a Aggregators,
@@ -103,10 +111,13 @@ impl Planner<'_> {
             && self.aggregators.is_in_new_domain(destination, key, digest)
     }
 
-    /// Orders one more copy of a sum that has too few. A destination gets at most `order_limit` orders in all.
-    /// `preferred` has disk space reserved for the copy.
-    fn replicate_sum(&mut self, key: SumKey, digest: Digest, preferred: Option<AggregatorIndex>, order_limit: usize) {
+    /// Orders one more copy of a sum that has too few.
+    fn replicate_sum(&mut self, key: SumKey, digest: Digest, purpose: Purpose) {
         let aggregators = self.aggregators;
+        let (preferred, order_limit) = match purpose {
+            Purpose::LiveRound { preferred } => (preferred, usize::MAX),
+            Purpose::Repair { order_limit } => (None, order_limit),
+        };
         let copies = aggregators.iterate_valid_copies(key, digest);
         let Some(source) = copies.clone().min_by_key(|copy| !aggregators[copy.holder].can_store()) else { return };
         if aggregators.is_replicated(key, digest) {
@@ -135,7 +146,11 @@ impl Planner<'_> {
                 let order_count = self.orders.get(&index).map_or(0, Vec::len);
                 let ordered_bytes = (order_count as u64 + 1) * (source.byte_count + SUM_FILE_OVERHEAD_BYTES);
                 let aggregator = &aggregators[index];
-                let has_space = aggregators.count_spare_bytes(aggregator) >= ordered_bytes
+                let free_bytes = match purpose {
+                    Purpose::LiveRound { .. } => aggregators.count_unreserved_bytes(aggregator),
+                    Purpose::Repair { .. } => aggregators.count_spare_bytes(aggregator),
+                };
+                let has_space = free_bytes >= ordered_bytes
                     && aggregator.slices.len() + aggregator.replica_count < aggregator.get_slice_limit();
                 order_count < order_limit
                     && (Some(index) == preferred || has_space)
@@ -182,7 +197,7 @@ impl Planner<'_> {
     fn replicate_live_sum(&mut self, key: SumKey, digest: Digest) {
         let planned = [self.get_owner(key.slice), self.aggregators.replica_plan.get_destination(key.slice)];
         let preferred = planned.into_iter().flatten().find(|&index| self.can_receive(index, key, digest));
-        self.replicate_sum(key, digest, preferred, usize::MAX);
+        self.replicate_sum(key, digest, Purpose::LiveRound { preferred });
     }
 
     fn plan_input_copies(&mut self, input: &Acceptance) {
@@ -222,7 +237,11 @@ impl Planner<'_> {
             aggregators.can_hold_all_checkpoints(replica)
                 || aggregators.count_lookahead_bytes(replica) >= sum_count * (copy.byte_count + SUM_FILE_OVERHEAD_BYTES)
         };
-        if aggregators.replica_plan.get_destination(key.slice).is_none_or(|index| has_space(&aggregators[index])) {
+        if aggregators
+            .replica_plan
+            .get_destination(key.slice)
+            .map_or(earlier_count == 0, |index| has_space(&aggregators[index]))
+        {
             self.replicate_live_sum(key, copy.digest);
         }
     }
@@ -285,13 +304,13 @@ impl Leader {
         let has_source = |key: &&SumKey| may_start_repairs && aggregators.iterate_copies(**key).next().is_some();
         for &key in running.chain(waiting.filter(has_source).take(order_limit * planner.ring.len())) {
             let digest = find_kept_digest(state, key).expect("repair_keys has only kept slices");
-            planner.replicate_sum(key, digest, None, order_limit);
+            planner.replicate_sum(key, digest, Purpose::Repair { order_limit });
         }
         let is_running = |key: &SumKey| replication.transfers.contains_key(key);
         let running = cold.repairs.iter().filter(|(key, _)| is_running(key));
         let waiting = cold.repairs.iter().filter(|(key, _)| may_start_repairs && !is_running(key));
         for &(key, digest) in running.chain(waiting.take(order_limit * planner.ring.len())) {
-            planner.replicate_sum(key, digest, None, order_limit);
+            planner.replicate_sum(key, digest, Purpose::Repair { order_limit });
         }
 
         let Planner { transfers, mut orders, .. } = planner;

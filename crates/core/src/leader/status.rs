@@ -182,6 +182,13 @@ impl Leader {
         (!is_limited).then_some(count)
     }
 
+    /// Counts the slices of the live round's accepted sum that lack a copy.
+    pub(super) fn count_under_replicated_live_slices(&self, state: &ClusterState) -> u64 {
+        let accepted_sums =
+            state.get_live_round().into_iter().flat_map(|round| &round.acceptance).flat_map(iterate_digests);
+        accepted_sums.filter(|&(key, digest)| !self.aggregators.is_replicated(key, digest)).count() as u64
+    }
+
     fn assess_health(&self, state: &ClusterState, status: &ClusterStatus) -> Health {
         let is_faulty =
             |node: &NodeStatus| !matches!(node.state, NodeState::Up | NodeState::Drained | NodeState::Unknown);
@@ -195,10 +202,8 @@ impl Leader {
         {
             return Health::Unknown;
         }
-        let mut accepted_sums =
-            state.get_live_round().into_iter().flat_map(|round| &round.acceptance).flat_map(iterate_digests);
         let is_healthy = status.under_replicated_slice_count == Some(0)
-            && accepted_sums.all(|(key, digest)| self.aggregators.is_replicated(key, digest))
+            && self.count_under_replicated_live_slices(state) == 0
             && status.opening_error.is_none()
             && !self.is_round_waiting_for_space();
         if is_healthy { Health::Healthy } else { Health::Degraded }

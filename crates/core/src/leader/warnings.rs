@@ -54,7 +54,7 @@ impl Leader {
             );
         }
         warnings.extend(describe_expiring_certificates(state, self.clock.get_wall_time()));
-        warnings.extend(self.describe_unreadable_rounds(state));
+        warnings.extend(self.describe_unreadable_rounds(state).or_else(|| self.describe_repairs(state, status)));
         warnings.extend(self.cold.describe_unchecked_rounds(&self.aggregators));
         if let Some(count @ 1..MIN_STORABLE_ROUND_COUNT) = status.rounds_until_disk_full {
             warnings.push(format!(
@@ -65,10 +65,14 @@ impl Leader {
         warnings
     }
 
-    /// Returns whether a slice of the live round has no disk with space for its owner or its replica.
-    pub(super) fn is_round_waiting_for_space(&self) -> bool {
-        let is_blocked = self.aggregators.replica_plan.is_incomplete || self.placement_timers.is_evacuation_blocked;
-        is_blocked && self.aggregators.can_replicate()
+    fn describe_repairs(&self, state: &ClusterState, status: &ClusterStatus) -> Option<String> {
+        let slice_count = status.under_replicated_slice_count? + self.count_under_replicated_live_slices(state);
+        let remedy = if self.aggregators.can_replicate() {
+            "they are being copied as disk space allows, so stop no aggregator until `status` is healthy"
+        } else {
+            "start or add an aggregator in another failure domain"
+        };
+        (slice_count > 0).then(|| format!("slices with a copy in only one failure domain: {slice_count}; {remedy}"))
     }
 
     /// Mentions deletion only when every aggregator has reported all that it holds.

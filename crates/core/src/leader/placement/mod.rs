@@ -3,12 +3,14 @@
 mod degraded;
 mod replica_plan;
 mod shares;
+mod storage_wait;
 
 use std::collections::BTreeMap;
 
 pub(super) use self::replica_plan::ReplicaPlan;
 pub(super) use self::shares::Shares;
 use self::shares::find_minimum;
+use self::storage_wait::StorageWait;
 use super::aggregators::{Aggregator, AggregatorIndex, Aggregators, Liveness};
 use super::capacity::SliceCosts;
 use super::live::LiveState;
@@ -35,7 +37,8 @@ pub(super) struct PlacementTimers {
     /// The disk space that a slice needs in the next round, while none is live.
     expected_costs: Option<SliceCosts>,
     /// No disk has space for a slice of a lost aggregator.
-    pub is_evacuation_blocked: bool,
+    is_evacuation_blocked: bool,
+    storage_wait: StorageWait,
 }
 
 /// Returns why an owner that `plan_evacuation` chose cannot fold.
@@ -54,6 +57,7 @@ fn describe_loss(owner: &Aggregator, now: u64) -> String {
 
 impl Leader {
     pub(super) fn propose_moves(&mut self, state: &ClusterState) {
+        self.review_storage_wait(state);
         if self.proposals_in_flight.contains(&ProposalId::Move) {
             return;
         }

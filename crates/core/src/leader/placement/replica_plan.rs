@@ -99,15 +99,26 @@ impl Aggregators {
         owner.slices.iter().filter_map(describe_replica).collect()
     }
 
-    /// Returns the disk space that neither the slices nor the replicas of `aggregator` need in the live round.
-    pub(in crate::leader) fn count_spare_bytes(&self, aggregator: &Aggregator) -> u64 {
-        let reserved_bytes = self.replica_plan.costs.map_or(0, |costs| {
+    fn count_reserved_bytes(&self, aggregator: &Aggregator) -> u64 {
+        self.replica_plan.costs.map_or(0, |costs| {
             aggregator.slices.len() as u64 * costs.owner_bytes + aggregator.replica_count as u64 * costs.replica_bytes
-        });
-        aggregator
-            .resources
-            .as_ref()
-            .map_or(0, |resources| resources.disk_available_bytes.saturating_sub(reserved_bytes))
+        })
+    }
+
+    /// Returns the disk space that neither the slices nor the replicas of `aggregator` need in the live round.
+    pub(in crate::leader) fn count_unreserved_bytes(&self, aggregator: &Aggregator) -> u64 {
+        let available_bytes = aggregator.resources.as_ref().map_or(0, |resources| resources.disk_available_bytes);
+        available_bytes.saturating_sub(self.count_reserved_bytes(aggregator))
+    }
+
+    /// Returns the disk space that stays free, so that a failure can double the share of `aggregator`. Repairs and
+    /// later checkpoints could not give it back: no sum is deleted while the log may count on it.
+    fn count_failover_bytes(&self, aggregator: &Aggregator) -> u64 {
+        self.count_reserved_bytes(aggregator).min(self.count_unreserved_bytes(aggregator))
+    }
+
+    pub(in crate::leader) fn count_spare_bytes(&self, aggregator: &Aggregator) -> u64 {
+        self.count_unreserved_bytes(aggregator) - self.count_failover_bytes(aggregator)
     }
 
     /// Returns the disk space for copies of the checkpoints after the next one. The fold and the spool get the rest of
@@ -124,10 +135,11 @@ impl Aggregators {
         self.count_lookahead_bytes(aggregator) == self.count_max_lookahead_bytes(aggregator)
     }
 
-    /// Returns the disk space that the fold of `aggregator` must leave to replicas, besides those that it expects.
+    /// Returns the disk space that the fold of `aggregator` must leave free, besides that for the replicas that it expects.
     pub(in crate::leader) fn count_surplus_replica_bytes(&self, aggregator: &Aggregator) -> u64 {
         let surplus_count = aggregator.replica_count.saturating_sub(aggregator.slices.len());
         self.replica_plan.costs.map_or(0, |costs| surplus_count as u64 * costs.replica_bytes)
             + self.count_lookahead_bytes(aggregator)
+            + self.count_failover_bytes(aggregator)
     }
 }

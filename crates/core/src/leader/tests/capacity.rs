@@ -97,6 +97,37 @@ fn wait_for_disk_space_when_the_slices_of_a_lost_aggregator_fit_nowhere() {
 }
 
 #[test]
+fn abort_at_the_deadline_while_the_disks_have_no_space() {
+    for is_disk_failing in [false, true] {
+        let mut harness = Harness::new(2, 4, 8);
+        let slot_bytes = compute_costs(&harness, None).owner_bytes;
+        set_available_bytes(&mut harness, [4 * slot_bytes; 4]);
+        harness.start_round(None);
+        harness.scripts[0].is_silent = true;
+        harness.scripts[1].resources.is_disk_failing = is_disk_failing;
+        harness.run_for(harness.fixture.get_round().deadline_at_ms - harness.fixture.now_ms - 1000);
+        assert!(harness.fixture.get_round().is_live());
+        harness.run_for(2000);
+        assert!(harness.fixture.get_round().abort_reason.as_ref().is_some_and(|reason| reason.contains("disk space")));
+    }
+}
+
+#[test]
+fn keep_repairs_and_the_fold_out_of_the_failover_space() {
+    let mut harness = Harness::new(2, 4, 8);
+    let slot_bytes = compute_costs(&harness, None).owner_bytes;
+    harness.run_round();
+    set_available_bytes(&mut harness, [8 * slot_bytes; 4]);
+    harness.start_round(None);
+    harness.scripts[0].sums.clear();
+    harness.run_for(REPORT_INTERVAL_MS);
+    assert_eq!(harness.get_assignment(1).surplus_replica_bytes, 4 * slot_bytes);
+    assert_eq!(harness.execute_copies(), [0; 4]);
+    harness.finish_pass(0);
+    assert_eq!(harness.execute_copies().iter().sum::<usize>(), 4);
+}
+
+#[test]
 fn count_rounds_until_the_smaller_domain_is_full() {
     let mut harness = Harness::new(2, 4, 8);
     let result_bytes = 8 * compute_costs(&harness, None).owner_bytes;

@@ -37,6 +37,20 @@ fn mention_deletion_only_when_every_aggregator_has_reported_without_a_copy() {
 }
 
 #[test]
+fn explain_the_degraded_health_during_a_repair() {
+    let mut harness = Harness::new(2, 4, 8);
+    harness.run_round();
+    harness.scripts[0].sums.clear();
+    harness.run_for(REPORT_INTERVAL_MS);
+    let status = harness.get_status();
+    assert_eq!((status.health, status.warnings.len()), (Health::Degraded, 1));
+    assert!(status.warnings[0].contains("only one failure domain: 4; they are being copied"));
+    harness.execute_copies();
+    let status = harness.get_status();
+    assert_eq!((status.health, status.warnings.len()), (Health::Healthy, 0));
+}
+
+#[test]
 fn give_one_warning_for_all_silent_aggregators() {
     let mut harness = Harness::new(2, 12, 12);
     harness.scripts[..8].iter_mut().for_each(|script| script.is_silent = true);
