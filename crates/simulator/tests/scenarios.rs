@@ -97,12 +97,12 @@ fn balance_very_unequal_aggregators_within_the_first_round() {
 
 /// Equal shares would take 1.17 times the lower bound.
 #[test]
-fn balance_slightly_unequal_aggregators_between_rounds() {
+fn balance_slightly_unequal_aggregators_in_and_between_rounds() {
     let rates = spread_rates(0.85, 1.15);
     let mut simulation = start_cluster(build_config(0, rates.clone(), INGRESS_RATE / 3));
-    for max_ratio in [1.21, 1.13] {
+    for _ in 0..2 {
         let ratio = measure_round_seconds(&mut simulation) / compute_lower_bound_seconds(&rates);
-        assert!(ratio <= max_ratio, "ratio {ratio}");
+        assert!(ratio <= 1.13, "ratio {ratio}");
     }
 }
 

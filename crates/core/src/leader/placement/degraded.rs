@@ -1,17 +1,21 @@
-//! Evens out the rest of a round in which an aggregator is degraded. A moved slice restarts from the checkpoint, so
-//! smaller differences between aggregators wait for the end of the round.
+//! Evens out the rest of a round in which an aggregator has fallen far behind.
+//!
+//! A low rate alone is no evidence, because it also follows the sites and the scheduler. A wrong move discards the
+//! slice's unaccepted work, whereas waiting costs no throughput until some aggregator is idle.
 
 use super::Moves;
 use super::shares::{Shares, find_minimum};
+use crate::cluster::Round;
 use crate::geometry::get_length;
 use crate::ids::SliceIndex;
 use crate::leader::aggregators::{Aggregator, Aggregators, RateMeter};
 use crate::leader::live::LiveState;
+use crate::protocol::report::RoundProgress;
 
-/// An aggregator is degraded when its share takes this many times as long as the vector takes all together.
-const DEGRADED_DURATION_RATIO: f64 = 1.25;
-/// It must also have lost this much time, which is more than the order of the first connections explains.
-const MIN_LAG_MS: f64 = 5000.0;
+/// An aggregator is degraded once it is behind the median one by this fraction of the round.
+const MIN_LAG_FRACTION: f64 = 0.08;
+/// Its peak rate shows its limit once it has been busy for this fraction of the round.
+const MIN_OBSERVED_FRACTION: f64 = 0.25;
 /// Moves must shorten the rest of the round by both this many seconds and this fraction, plus the time that all
 /// aggregators together need for the discarded work, which is lost if the sites or a shared link are the limit.
 const MIN_GAIN_SECONDS: f64 = 2.0;
@@ -44,22 +48,35 @@ impl Backlog {
     }
 }
 
-/// Returns one backlog for each entry of `shares`, if an aggregator is or was degraded in this round.
+/// Returns whether an owner is behind the median one, and either has never been fast enough or keeps another idle.
+/// The lag is the time for which it was busy longer, plus that of its additional bytes at the median pace.
+fn is_any_degraded(aggregators: &Aggregators, site_count: usize) -> Option<bool> {
+    let site_seconds = 1.0
+        / aggregators.compute_median(|meter, progress| Some(meter.get_mean_rate()? / progress.share_bytes as f64))?;
+    let get_total_seconds = |meter: &RateMeter, progress: &RoundProgress| {
+        let remaining_site_count = progress.remaining_bytes as f64 / progress.share_bytes.max(1) as f64;
+        meter.busy_ms as f64 / 1000.0 + site_seconds * remaining_site_count
+    };
+    let get_peak_site_seconds =
+        |meter: &RateMeter, progress: &RoundProgress| Some(progress.share_bytes as f64 / meter.peak_rate?);
+    let round_seconds = site_seconds * site_count as f64;
+    // Of two in the middle, the faster one counts.
+    let median_seconds = -aggregators.compute_median(|meter, progress| Some(-get_total_seconds(meter, progress)))?;
+    let max_total_seconds = median_seconds + MIN_LAG_FRACTION * round_seconds;
+    let is_any_idle = aggregators.iterate_meters().any(|(meter, _)| meter.is_idle);
+    Some(aggregators.iterate_meters().any(|(meter, progress)| {
+        let is_too_slow = meter.busy_ms as f64 / 1000.0 >= MIN_OBSERVED_FRACTION * round_seconds
+            && get_peak_site_seconds(meter, progress) > Some((1.0 + MIN_LAG_FRACTION) * site_seconds);
+        get_total_seconds(meter, progress) > max_total_seconds && (is_any_idle || is_too_slow)
+    }))
+}
+
+/// Returns one backlog for each entry of `shares`.
 fn list_backlogs(aggregators: &Aggregators, shares: &Shares) -> Option<Vec<Backlog>> {
-    let median_rate = aggregators.compute_median_rate(RateMeter::get_recent_rate)?;
+    let median_rate = aggregators.compute_median(|meter, _| meter.get_recent_rate())?;
     let members = shares.entries.iter().map(|share| &aggregators[share.index]);
     let get_rate = |member: &Aggregator| member.rate_meter.get_recent_rate().unwrap_or(median_rate * member.speed);
-    let owners = members.clone().filter(|member| !member.slices.is_empty());
-    let (total_rate, slice_count) = (owners.clone().map(get_rate).sum::<f64>(), shares.count_slices() as f64);
-    let total_mean_rate: f64 = owners.filter_map(|owner| owner.rate_meter.get_mean_rate()).sum();
-    let is_degraded = |member: &Aggregator| {
-        let (meter, fraction) = (&member.rate_meter, member.slices.len() as f64 / slice_count);
-        let lag_ms =
-            meter.get_mean_rate().map(|rate| meter.busy_ms as f64 * (1.0 - rate / (fraction * total_mean_rate)));
-        meter.was_degraded()
-            || (DEGRADED_DURATION_RATIO * get_rate(member) <= fraction * total_rate && lag_ms >= Some(MIN_LAG_MS))
-    };
-    members.clone().any(is_degraded).then(|| members.map(|member| Backlog::new(member, get_rate(member))).collect())
+    Some(members.map(|member| Backlog::new(member, get_rate(member))).collect())
 }
 
 /// Returns the moves after which the round ends clearly sooner, and the seconds that they gain.
@@ -67,7 +84,10 @@ pub(super) fn plan_load_shedding(
     aggregators: &Aggregators,
     mut shares: Shares,
     live: &LiveState,
+    round: &Round,
 ) -> Option<(Moves, f64)> {
+    let undecided_count: u32 = live.undecided_groups.iter().map(|(_, site_count)| site_count).sum();
+    is_any_degraded(aggregators, round.members.len() + undecided_count as usize)?.then_some(())?;
     // A report from before the last move still counts the moved work toward its previous owner.
     let is_outdated = |member: &Aggregator| {
         member

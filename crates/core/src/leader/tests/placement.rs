@@ -243,6 +243,7 @@ fn advance_timed_round(harness: &mut Harness, seconds: u64) {
             let owned = (0..32).filter(|&slice| state.shards[slice as usize].owner == get_name(index));
             let get_progress = |(rank, slice)| (SliceIndex(slice), (done_count - rank as f64).clamp(0.0, 1.0) as f32);
             progress.slices = owned.enumerate().map(get_progress).collect();
+            progress.share_bytes = (progress.slices.len() as f64 * slice_bytes / 2.0) as u64;
             progress.times.network_ms = (1000.0 * elapsed_seconds) as u64;
             progress.received_bytes = (done_count * slice_bytes) as u64;
             progress.remaining_bytes = ((progress.slices.len() as f64 - done_count) * slice_bytes) as u64;
@@ -263,11 +264,28 @@ fn move_slices_from_degraded_aggregators_and_keep_the_shares_for_the_next_round(
 }
 
 #[test]
-fn rebalance_small_differences_only_between_rounds_and_noise_never() {
+fn keep_the_slices_of_a_stalled_aggregator_until_another_is_idle() {
+    let mut harness = start_timed_round([1.0; 4]);
+    advance_timed_round(&mut harness, 29);
+    for seconds in 31..55 {
+        // The mean rate falls so that almost no bytes are added.
+        harness.scripts[0].resources.ingress_rate *= f64::from(seconds) / f64::from(seconds + 1);
+        advance_timed_round(&mut harness, 0);
+    }
+    assert_eq!(harness.count_slices(), [8; 4]);
+    harness.scripts[1].progress.times.idle_ms += REPORT_INTERVAL_MS;
+    harness.run_for(REPORT_INTERVAL_MS);
+    assert!(harness.count_slices()[0] <= 3, "{:?}", harness.count_slices());
+}
+
+#[test]
+fn rebalance_small_differences_late_in_the_round_and_noise_never() {
     for (speeds, expected) in [([0.85, 1.0, 1.0, 1.15], [7, 8, 8, 9]), ([0.93, 1.0, 1.0, 1.07], [8; 4])] {
         let mut harness = start_timed_round(speeds);
-        advance_timed_round(&mut harness, 60);
+        advance_timed_round(&mut harness, 45);
         assert_eq!(harness.count_slices(), [8; 4]);
+        advance_timed_round(&mut harness, 14);
+        assert_eq!(harness.count_slices(), expected);
         harness.finish_pass(0);
         assert_eq!(harness.count_slices(), expected);
     }
