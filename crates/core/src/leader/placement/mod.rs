@@ -18,13 +18,12 @@ use super::{Leader, ProposalId};
 use crate::chain::SumKey;
 use crate::cluster::{ClusterState, Command, Round, SliceMove};
 use crate::ids::SliceIndex;
+use crate::protocol::view::RoundState;
 
 /// When most aggregators are silent the fault is more likely the leader's or the network's, so slices move later.
 const MAJORITY_REPORT_TIMEOUT_MS: u64 = 6000;
-/// A silent aggregator that has not exited may only be late. It keeps its slices for this fraction of
-/// the round's expected duration, which bounds the cost if it is lost, and at most for `MAX_LATE_REPORT_TIMEOUT_MS`.
-const LATE_REPORT_ROUND_FRACTION: f64 = 0.1;
-const MAX_LATE_REPORT_TIMEOUT_MS: u64 = 15_000;
+/// A silent aggregator that has not exited may only be late. It keeps its slices for this long, unless that delays the round.
+const LATE_REPORT_TIMEOUT_MS: u64 = 15_000;
 /// Where sites are the limit, a rate follows the share, so rates must settle after moves.
 const SHEDDING_INTERVAL_MS: u64 = 5000;
 
@@ -120,17 +119,10 @@ impl Leader {
 
     /// Returns how long an aggregator that may only be late keeps its slices.
     fn compute_late_timeout_ms(&self, state: &ClusterState) -> u64 {
-        let Some(round) = state.get_live_round() else { return 0 };
-        let (mut remaining_bytes, mut total_rate) = (0.0, 0.0);
-        for (_, aggregator) in self.aggregators.iterate_entries() {
-            if let Some((progress, resources)) = aggregator.progress.as_ref().zip(aggregator.resources.as_ref()) {
-                remaining_bytes += progress.remaining_bytes as f64;
-                total_rate += resources.ingress_capacity;
-            }
-        }
-        let remaining_ms = if total_rate > 0.0 { 1000.0 * remaining_bytes / total_rate } else { 0.0 };
-        let elapsed_ms = self.clock.get_wall_time().saturating_sub(round.opened_at_ms) as f64;
-        ((LATE_REPORT_ROUND_FRACTION * (elapsed_ms + remaining_ms)) as u64).min(MAX_LATE_REPORT_TIMEOUT_MS)
+        let is_closed = state.get_live_round().is_some_and(|round| round.state == RoundState::Closed);
+        let is_any_idle =
+            self.aggregators.iterate_meters().any(|(meter, progress)| meter.is_idle || progress.remaining_bytes == 0);
+        if is_closed && is_any_idle { 0 } else { LATE_REPORT_TIMEOUT_MS }
     }
 }
 

@@ -311,10 +311,21 @@ fn keep_the_slices_of_a_late_aggregator_that_disconnects_after_its_own_timeout()
 }
 
 #[test]
-fn wait_a_tenth_of_the_round_for_a_late_aggregator_but_not_for_a_disconnected_one() {
+fn stop_waiting_for_a_late_aggregator_once_another_is_idle() {
     let mut harness = start_timed_round([1.0; 4]);
     harness.scripts[0].is_silent = true;
-    advance_timed_round(&mut harness, 7);
+    advance_timed_round(&mut harness, 3);
+    assert_eq!(harness.count_slices(), [8; 4]);
+    harness.scripts[1].progress.times.idle_ms += REPORT_INTERVAL_MS;
+    harness.run_for(REPORT_INTERVAL_MS);
+    assert_eq!(harness.count_slices()[0], 0);
+}
+
+#[test]
+fn wait_for_a_late_aggregator_but_not_for_a_disconnected_one() {
+    let mut harness = start_timed_round([1.0; 4]);
+    harness.scripts[0].is_silent = true;
+    advance_timed_round(&mut harness, 12);
     assert_eq!(harness.count_slices(), [8; 4]);
     advance_timed_round(&mut harness, 3);
     assert_eq!(harness.count_slices()[0], 0);
