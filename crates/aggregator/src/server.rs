@@ -15,7 +15,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use crate::node::Node;
-pub use crate::reply::{MAX_MESSAGE_BYTES, WRITE_TIMEOUT, build_overload_error, send_reply};
+use crate::reply::{MAX_MESSAGE_BYTES, build_overload_error, send_reply};
 use crate::stripes::Stripes;
 use crate::sum_source::SumSource;
 use crate::{metadata, upload};
@@ -68,10 +68,6 @@ pub async fn serve_connections(node: Arc<Node>, listener: TcpListener) {
 
 async fn read_request(reader: &mut FrameReader) -> io::Result<DataRequest> {
     timeout(REQUEST_TIMEOUT, reader.read_message(MAX_MESSAGE_BYTES)).await?
-}
-
-pub fn check_revocation(node: &Arc<Node>, identity: &Identity) -> Result<()> {
-    node.check_revocation(identity)
 }
 
 impl Server {

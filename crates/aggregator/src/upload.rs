@@ -26,7 +26,8 @@ use self::reference::UploadDecoder;
 use crate::buffer::Block;
 use crate::dispatch::{get_round, update_state};
 use crate::node::{Node, State};
-use crate::server::{MAX_MESSAGE_BYTES, WRITE_TIMEOUT, build_overload_error, check_revocation, send_reply};
+use crate::reply::{MAX_MESSAGE_BYTES, WRITE_TIMEOUT, build_overload_error, send_reply};
+use crate::sum_source::SumSource;
 use crate::upload_state::{LiveRound, UploadHandle};
 
 /// A request for masked lanes waits half a round trip, and at most this long, for others to share its packet. The site
@@ -57,7 +58,7 @@ pub async fn serve_upload(
         Identity::Operator { .. } => (PUBLISHER_SITE, RoundKind::Publish),
         _ => return send_reply(&mut writer, Err(Error::new(ErrorCode::Unauthorized, "a node cannot upload"))).await,
     };
-    if let Err(error) = check_revocation(node, &identity) {
+    if let Err(error) = node.check_revocation(&identity) {
         return send_reply(&mut writer, Err(error)).await;
     }
     let connection_id = NEXT_CONNECTION_ID.fetch_add(1, Ordering::Relaxed);
