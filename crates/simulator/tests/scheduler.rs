@@ -110,6 +110,15 @@ fn spool_early_sites_behind_a_late_lowest_id() {
 }
 
 #[test]
+fn resend_nothing_for_a_late_offer_in_a_short_round() {
+    let mut scenario = build_scenario(SpoolPolicy::Adaptive, FAST_DISK_RATE, |index, site| {
+        (site.uplink, site.ready_after) = (None, Duration::from_millis(if index == 1 { 1000 } else { 0 }));
+    });
+    scenario.sites.truncate(4);
+    assert_eq!(predict_round(&scenario).sent_bytes_per_accepted_byte, 1.0);
+}
+
+#[test]
 fn tolerate_brief_stalls() {
     assert_ratios(1.25, 1.15, |index, site| {
         let after_bytes = (scatter_index(index) * UPDATE_BYTES as f64) as u64;

@@ -7,21 +7,26 @@ use std::collections::BTreeMap;
 
 use super::action::{RowAddress, SpoolFile};
 use super::intake::{Intake, Source};
-use super::memory::Memory;
+use super::memory::{Quota, Reservation};
 use super::prefetch::Prefetcher;
-use super::scheduler::{Grants, SegmentGrant, Snapshot};
-use super::sum_row::ROW_BLOCK_COUNT;
+use super::rates::RateMeter;
+use super::scheduler::{Grants, SegmentGrant};
+use super::snapshot::Snapshot;
+use super::sum_row::{ROW_BLOCK_COUNT, count_lane_blocks};
 use super::sums::Sums;
-use super::window::{MIN_WINDOW, compute_min_window};
+use super::window::compute_min_window;
 use super::{Context, Slices};
 use crate::ids::SliceIndex;
 use crate::settings::SpoolPolicy;
 
 /// A pass that stalls keeps its memory, so it takes one of at most this many shares.
 const MAX_MEMORY_SHARE_COUNT: usize = 3;
-/// The memory has this many blocks for each row that is being rebased, and for each such row of one pass.
-const BLOCKS_PER_REBASED_ROW: usize = 5;
-const BLOCKS_PER_REBASED_PASS_ROW: usize = 32;
+/// About this fraction of the buffers is free for input rows.
+const INPUT_MEMORY_FRACTION: f64 = 0.9;
+/// A pass may rebase with at least this fraction of the transit memory for each of its segments.
+const SEGMENT_REBASE_FRACTION: f64 = 0.04;
+/// A mask's size over its block's.
+const MASK_FRACTION: f64 = 1.0 / 32.0;
 /// Memory is reclaimed after this many ticks without credit.
 const IDLE_TICK_COUNT: u32 = 10;
 
@@ -34,10 +39,14 @@ pub(super) struct Admission {
     pub has_segment_finished: bool,
     segments: Vec<SegmentGrant>,
     max_window: usize,
+    /// The window with which enough senders to fill the ingress fit in the memory.
+    even_window: usize,
     /// The passes of groups below this index may rebase.
     rebasing_group_count: u32,
-    /// These count rows instead of blocks: those that are being rebased, by group and in all.
-    rebase_windows: BTreeMap<Option<u32>, Memory>,
+    /// The transit memory that the rows which are being rebased will need, by group and in all.
+    rebase_windows: BTreeMap<Option<u32>, Quota>,
+    /// The part of the transit memory that they may take.
+    rebase_fraction: f64,
     /// The consecutive ticks at which no connected site had credit.
     idle_tick_count: u32,
 }
@@ -54,30 +63,37 @@ impl Admission {
         intake: &mut Intake<B>,
         snapshot: &Snapshot,
         grants: Grants,
-        capacity: f64,
+        meter: &RateMeter,
     ) {
         for (segment, &retention) in context.chain.segments.iter().zip(&grants.retentions) {
             intake.get_segment(segment.id).retention = retention;
             intake.evict_rows(segment.id, |_| retention.is_evicting);
+            for site in segment.iterate_sites().take_while(|_| retention.discards_inputs) {
+                context.spool.discard_file(SpoolFile::Inputs(site));
+            }
         }
         let passes = &context.chain.passes;
         self.rebasing_group_count = passes.get(grants.rebasing_pass_count).map_or(u32::MAX, |pass| pass.group_index);
 
-        let block_count = context.memory.capacity - context.get_headroom() - intake.count_estimate_blocks();
-        let granted_count: usize = grants.segments.iter().map(|grant| snapshot.segments[grant.index].site_count).sum();
+        self.rebase_fraction = grants.rebase_fraction;
+
+        let block_count = context.transit.capacity - context.get_headroom() - intake.count_estimate_blocks();
         let unfinished = passes.iter().zip(&snapshot.passes).filter(|(_, status)| status.unstarted_row_count > 0);
-        let sharing_count: usize = unfinished.take(MAX_MEMORY_SHARE_COUNT).map(|(pass, _)| pass.sites.len()).sum();
-        self.prefetcher.choose_sites(context, slices, intake, &grants, capacity);
-        self.max_window = block_count
-            .div_ceil((granted_count + self.prefetcher.windows.len()).max(1))
-            .min(block_count / sharing_count.max(1))
-            .max(1);
-        self.prefetcher.windows.values_mut().for_each(|window| *window = self.max_window.min(*window));
+        let [max_window, fair_window] = [MAX_MEMORY_SHARE_COUNT, usize::MAX].map(|pass_count| {
+            let site_count: usize = unfinished.clone().take(pass_count).map(|(pass, _)| pass.sites.len()).sum();
+            (block_count / site_count.max(1)).max(1)
+        });
+        self.max_window = max_window;
+        self.even_window = ((INPUT_MEMORY_FRACTION * context.memory.capacity as f64 / meter.get_saturating_count())
+            as usize)
+            .clamp(1, max_window);
+        self.prefetcher.choose_sites(context, slices, intake, &grants, meter);
+        self.prefetcher.windows.values_mut().for_each(|window| *window = max_window.min(*window));
         (self.is_credit_due, self.has_segment_finished) = (true, false);
         for grant in &grants.segments {
             let window = &mut intake.get_segment(context.chain.segments[grant.index].id).window;
-            *window = window
-                .max(compute_min_window(self.max_window, snapshot.segments[grant.index].round_trip.as_secs_f64()));
+            *window =
+                window.max(compute_min_window(fair_window, snapshot.segments[grant.index].round_trip.as_secs_f64()));
         }
         self.segments = grants.segments;
     }
@@ -85,6 +101,7 @@ impl Admission {
     /// Starts the sum rows whose upstream rows and inputs are at hand, earliest pass first.
     pub fn start_sum_rows<B: Clone>(&mut self, context: &mut Context<B>, sums: &mut Sums<B>, intake: &mut Intake<B>) {
         let mut next = (0, SliceIndex(0));
+        self.rebase_windows.entry(None).or_default().is_exhausted = false;
         while let Some(&(group_index, slice)) = context.ready_tasks.range(next..).next() {
             next = (group_index, slice);
             match self.start_sum_row(context, sums, intake, group_index, slice) {
@@ -123,20 +140,12 @@ impl Admission {
         {
             return None;
         }
-        let mut permits = Vec::new();
-        if is_rebased {
-            let windows = [(None, BLOCKS_PER_REBASED_ROW), (Some(group_index), BLOCKS_PER_REBASED_PASS_ROW)];
-            for (key, row_block_count) in windows {
-                let create_window = || Memory::new(context.memory.capacity.div_ceil(row_block_count));
-                permits.extend(self.rebase_windows.entry(key).or_insert_with(create_window).try_reserve_blocks(1));
-            }
-            if permits.len() < windows.len()
-                || group_index >= self.rebasing_group_count
-                || !sums.blocked_rows.is_empty()
-            {
-                return Some(false);
-            }
+        if is_rebased && (group_index >= self.rebasing_group_count || !sums.blocked_rows.is_empty()) {
+            return Some(false);
         }
+        let permits =
+            if is_rebased { self.reserve_rebase_windows(context, intake, group_index) } else { Some(Vec::new()) };
+        let Some(permits) = permits else { return Some(false) };
         if !context.memory.check_capacity(if is_rebased { context.get_headroom() } else { ROW_BLOCK_COUNT }) {
             return Some(false);
         }
@@ -148,6 +157,30 @@ impl Admission {
         Some(true)
     }
 
+    /// Once one pass has found the common window full, later passes with smaller masks may not overtake it.
+    fn reserve_rebase_windows<B>(
+        &mut self,
+        context: &Context<B>,
+        intake: &Intake<B>,
+        group_index: u32,
+    ) -> Option<Vec<Reservation>> {
+        if self.rebase_windows[&None].is_exhausted || context.spool.is_summary_queue_full() {
+            return None;
+        }
+        let (segments, block_bytes) = (context.chain.get_segments(group_index), context.geometry.get_max_block_bytes());
+        let segment = &segments[segments.len() / 2];
+        let transferred_bytes = (intake.mask_model.predict_fraction(segment) + MASK_FRACTION) * block_bytes as f64;
+        let block_count = count_lane_blocks(segment.sites.len(), transferred_bytes.ceil() as usize, block_bytes);
+        let segment_fraction = SEGMENT_REBASE_FRACTION.max(self.rebase_fraction / context.chain.segments.len() as f64);
+        let windows = [(Some(group_index), segment_fraction * segments.len() as f64), (None, self.rebase_fraction)];
+        let reserve_window = |(key, fraction): (_, f64)| {
+            let window = self.rebase_windows.entry(key).or_default();
+            window.capacity = block_count.max((fraction * context.transit.capacity as f64) as usize);
+            window.try_reserve_blocks(block_count)
+        };
+        windows.into_iter().map(reserve_window).collect()
+    }
+
     pub fn grant_credit<B: Clone>(&mut self, context: &mut Context<B>, sums: &Sums<B>, intake: &mut Intake<B>) {
         let is_throttled = context.limits.spool_policy == SpoolPolicy::All && context.spool.is_write_queue_full();
         if !self.is_credit_due || !sums.blocked_rows.is_empty() || is_throttled {
@@ -155,9 +188,13 @@ impl Admission {
         }
         // A segment's new rows let the next segment follow, which may have come earlier in the order.
         while std::mem::take(&mut self.is_credit_due) {
-            for index in 0..self.segments.len() {
-                if !self.fill_window(context, &sums.slices, intake, self.segments[index]) {
-                    return self.is_credit_due = true;
+            // A larger window adds less than another segment does, so scarce memory is shared evenly first.
+            let max_window = self.max_window;
+            for max_window in (self.even_window..max_window).take(2).chain([max_window]) {
+                for index in 0..self.segments.len() {
+                    if !self.fill_window(context, &sums.slices, intake, self.segments[index], max_window) {
+                        return self.is_credit_due = true;
+                    }
                 }
             }
         }
@@ -169,14 +206,15 @@ impl Admission {
         context: &mut Context<B>,
         slices: &Slices<B>,
         intake: &mut Intake<B>,
-        SegmentGrant { index, runs_ahead, may_resend, is_yielding }: SegmentGrant,
+        SegmentGrant { index, runs_ahead, may_resend }: SegmentGrant,
+        max_window: usize,
     ) -> bool {
         let segment = &context.chain.segments[index];
         let state = intake.get_segment(segment.id);
-        let window = (if is_yielding { MIN_WINDOW } else { state.window } as usize).min(self.max_window);
+        let window = (state.window as usize).min(max_window);
         let free_count = window.saturating_sub(state.rows.len());
         // Credit goes out for several rows at once, which saves a system call per block at both ends.
-        if free_count < (window / 3).max(1) {
+        if free_count < (window / 4).max(1) {
             return true;
         }
         let (segment, mut rows, mut has_resources) = (segment.clone(), Vec::new(), true);
@@ -187,9 +225,8 @@ impl Admission {
             if !runs_ahead && !intake.is_row_due(context, slices, index, row) {
                 break;
             }
-            has_resources =
-                context.memory.check_capacity((rows.len() + 1) * segment.sites.len() + context.get_headroom())
-                    && !(runs_ahead && context.spool.is_write_queue_full());
+            has_resources = context.check_request_capacity((rows.len() + 1) * segment.sites.len())
+                && !(runs_ahead && context.spool.is_write_queue_full());
             if !has_resources {
                 break;
             }

@@ -201,7 +201,7 @@ impl<B: Clone> Intake<B> {
         for site in segment.iterate_sites() {
             let file = SpoolFile::Inputs(site);
             for &row in rows {
-                let (state, reservation) = (&context.sites.states[&site], context.memory.reserve_blocks(1));
+                let (state, reservation) = (&context.sites.states[&site], context.reserve_requested_block());
                 if context.spool.contains_row(file, row) && !(prefers_network && state.is_connected) {
                     let read = Read { task: None, reservation };
                     context.spool.read_entry(&context.geometry, SpoolAddress { file, row }, read, context.now);
@@ -231,12 +231,13 @@ impl<B: Clone> Intake<B> {
     pub fn spool_input(&self, context: &mut Context<B>, row: RowAddress, input: &Input<B>, is_prefetched: bool) {
         let Context { chain, spool, geometry, limits, now, .. } = context;
         let keeps_inputs = |segment: &Segment| self.segments[&segment.id].retention.keeps_inputs;
-        if spool.has_input_space()
+        if spool.has_space(SpoolFile::Inputs(input.site))
             && (is_prefetched
                 || limits.spool_policy == SpoolPolicy::All
-                || (chain.find_segment(input.site).is_some_and(keeps_inputs)
-                    && spool.is_keeping_up(*now)
-                    && spool.check_input_queue(*now)))
+                || (spool.has_input_space()
+                    && chain.find_segment(input.site).is_some_and(keeps_inputs)
+                    && spool.is_keeping_up()
+                    && spool.has_input_queue_room(*now)))
         {
             let address = SpoolAddress { file: SpoolFile::Inputs(input.site), row };
             spool.write_entry(geometry, address, vec![input.buffer.clone()], input.reservation.clone(), *now);
@@ -255,6 +256,7 @@ impl<B: Clone> Intake<B> {
         let Some(state) = context.sites.states.get(&site) else { return false };
         if let Some((mut buffers, checksum)) = entry {
             let (arrived_at, weight, buffer) = (context.now, state.offer.weight, buffers.swap_remove(0));
+            let reservation = reservation.release_transit();
             let input = Input { arrived_at, site, weight, buffer, checksum, origin: Origin::Spool, reservation };
             return self.deliver_input(context, row, input);
         }
@@ -325,8 +327,7 @@ impl<B: Clone> Intake<B> {
         let block_limit = context.count_spare_blocks().unwrap_or(0) / 4;
         let is_full = self.estimates.len() == ESTIMATES_PER_BLOCK * self.estimate_reservations.len();
         if is_full && self.estimate_reservations.len() < block_limit && !self.estimates.contains_key(&row) {
-            // The row that is being summarized is about to free more than this.
-            self.estimate_reservations.extend(context.memory.try_reserve_blocks(1));
+            self.estimate_reservations.extend(context.transit.try_reserve_blocks(1));
         }
         if self.estimates.len() < ESTIMATES_PER_BLOCK * self.estimate_reservations.len() {
             self.estimates.entry(row).or_default();

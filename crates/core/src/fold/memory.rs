@@ -1,18 +1,27 @@
-//! The block memory. Whatever holds or expects a buffer also holds a reservation for it.
+//! The fold's memory. Whatever holds or expects a buffer also holds a reservation for it.
+//!
+//! The budget pays for each block twice: for a pooled buffer, and for *transit* memory, which covers a requested block in
+//! its socket and everything on the heap. A block that waits for the rest of its row leaves its transit memory to rebases.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-pub(super) struct Memory {
+/// A counter with a limit.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Quota {
     pub capacity: usize,
     /// A request has failed since the owner last cleared this.
     pub is_exhausted: bool,
-    pub used_count: Arc<AtomicUsize>,
+    used_count: Arc<AtomicUsize>,
 }
 
 /// Returns its blocks when the last clone is dropped. A clone accompanies a clone of the buffer's handle.
 #[derive(Clone, Debug)]
-pub struct Reservation(#[expect(dead_code, reason = "it is only dropped")] Arc<ReservedBlocks>);
+pub struct Reservation {
+    _blocks: Arc<ReservedBlocks>,
+    /// That of a requested block, until it arrives.
+    _transit: Option<Arc<ReservedBlocks>>,
+}
 
 #[derive(Debug)]
 struct ReservedBlocks {
@@ -26,17 +35,32 @@ impl Drop for ReservedBlocks {
     }
 }
 
-impl Memory {
-    pub fn new(capacity: usize) -> Self {
-        Self { capacity, is_exhausted: false, used_count: Arc::default() }
+impl Reservation {
+    pub(super) fn attach_transit(self, transit: Self) -> Self {
+        Self { _transit: Some(transit._blocks), ..self }
+    }
+
+    pub(super) fn release_transit(self) -> Self {
+        Self { _transit: None, ..self }
+    }
+}
+
+impl Quota {
+    /// Returns a quota that shares this one's reservations.
+    pub fn with_capacity(&self, capacity: usize) -> Self {
+        Self { capacity, is_exhausted: false, used_count: self.used_count.clone() }
     }
 
     pub fn get_used_count(&self) -> usize {
         self.used_count.load(Ordering::Relaxed)
     }
 
+    pub fn has_room(&self, block_count: usize) -> bool {
+        self.get_used_count() + block_count <= self.capacity
+    }
+
     pub fn check_capacity(&mut self, block_count: usize) -> bool {
-        let has_room = self.get_used_count() + block_count <= self.capacity;
+        let has_room = self.has_room(block_count);
         self.is_exhausted |= !has_room;
         has_room
     }
@@ -45,7 +69,8 @@ impl Memory {
     pub fn reserve_blocks(&self, block_count: usize) -> Reservation {
         let used_count = self.used_count.fetch_add(block_count, Ordering::Relaxed) + block_count;
         assert!(used_count <= self.capacity, "used_count={used_count} exceeds capacity={}", self.capacity);
-        Reservation(Arc::new(ReservedBlocks { block_count, used_count: self.used_count.clone() }))
+        let blocks = ReservedBlocks { block_count, used_count: self.used_count.clone() };
+        Reservation { _blocks: Arc::new(blocks), _transit: None }
     }
 
     pub fn try_reserve_blocks(&mut self, block_count: usize) -> Option<Reservation> {

@@ -41,7 +41,7 @@ pub use job::{BlockBuffer, FoldJob, FoldOutcome, SUMMARY_TAG_BYTES};
 pub use memory::Reservation;
 pub use round::{Carryover, RoundFold};
 
-use self::memory::Memory;
+use self::memory::Quota;
 use self::passes::{Chain, Segment};
 use self::sites::Sites;
 use self::slice::SliceFold;
@@ -76,7 +76,9 @@ struct Context<B> {
     now: Duration,
     chain: Chain,
     sites: Sites,
-    memory: Memory,
+    /// The buffers, and the transit memory.
+    memory: Quota,
+    transit: Quota,
     spool: Spool<B>,
     /// The content digest of each of this round's sums in the local store.
     sealed: HashMap<SumKey, Digest>,
@@ -102,13 +104,23 @@ impl<B> Context<B> {
 
     /// Returns the memory beyond one input row of a pass and one rebased row, or `None` if rebasing is off.
     fn count_spare_blocks(&self) -> Option<usize> {
-        let spare_count = self.memory.capacity.checked_sub(self.chain.max_pass_size + self.count_rebase_blocks());
+        let spare_count = self.transit.capacity.checked_sub(self.chain.max_pass_size + self.count_rebase_blocks());
         spare_count.filter(|_| self.limits.spool_policy != SpoolPolicy::All)
     }
 
     /// Returns the memory that input rows leave to sum rows.
     fn get_headroom(&self) -> usize {
         self.count_spare_blocks().map_or(ROW_BLOCK_COUNT, |_| self.count_rebase_blocks())
+    }
+
+    /// Returns whether `block_count` more blocks may be requested.
+    fn check_request_capacity(&mut self, block_count: usize) -> bool {
+        let required_count = block_count + self.get_headroom();
+        self.memory.check_capacity(required_count) && self.transit.check_capacity(required_count)
+    }
+
+    fn reserve_requested_block(&self) -> Reservation {
+        self.memory.reserve_blocks(1).attach_transit(self.transit.reserve_blocks(1))
     }
 
     fn can_summarize(&self, segment: &Segment) -> bool {

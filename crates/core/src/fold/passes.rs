@@ -11,8 +11,6 @@ use crate::protocol::assignment::RoundAssignment;
 
 /// About this many sites form a segment. A dropout makes the others resend, and a summary takes 1.25 inputs' space.
 const SEGMENT_SITE_COUNT: usize = 16;
-/// The same on a disk that has time for more summaries, but no space for the inputs.
-const SHORT_SEGMENT_SITE_COUNT: usize = 8;
 
 /// A smaller round needs its sender count in finer steps than merged passes give.
 const MIN_MERGED_GROUP_COUNT: usize = 16;
@@ -67,10 +65,6 @@ pub(super) struct Chain {
     /// The largest site counts in this round so far.
     pub max_pass_size: usize,
     pub max_segment_size: usize,
-    /// It applies to the passes that are not yet decided.
-    pub has_short_segments: bool,
-    /// By group. A decided pass keeps its segments, and with them its summaries.
-    segment_site_counts: HashMap<u32, usize>,
     group_indexes: HashMap<SumName, u32>,
     next_serial: u64,
 }
@@ -99,11 +93,7 @@ impl Chain {
                 absent_weight += u64::from(*site_count) * mean_weight;
                 is_decided &= !groups.contains(index);
             }
-            let mut site_count = if self.has_short_segments { SHORT_SEGMENT_SITE_COUNT } else { SEGMENT_SITE_COUNT };
-            if is_decided {
-                site_count = *self.segment_site_counts.entry(pass.group_index).or_insert(site_count);
-            }
-            for sites in cut_segments(shape, members, groups, site_count) {
+            for sites in cut_segments(shape, members, groups) {
                 self.max_segment_size = self.max_segment_size.max(sites.len());
                 let first_site = sites[0].0;
                 let index = previous.partition_point(|segment| segment.id.first_site < first_site);
@@ -198,17 +188,12 @@ impl Chain {
 }
 
 /// Dropped sites count toward the segments' sizes, so that a drop changes only its own segment.
-fn cut_segments(
-    shape: &RoundShape,
-    members: &Members,
-    groups: RangeInclusive<u32>,
-    segment_site_count: usize,
-) -> Vec<Arc<[(SiteId, Offer)]>> {
+fn cut_segments(shape: &RoundShape, members: &Members, groups: RangeInclusive<u32>) -> Vec<Arc<[(SiteId, Offer)]>> {
     let previous_group = groups.start().checked_sub(1).map(|index| shape.groups[index as usize]);
     let start = previous_group.map_or(Bound::Unbounded, |group| Bound::Excluded(group.last_site));
     let offered: Vec<_> =
         members.range((start, Bound::Included(shape.groups[*groups.end() as usize].last_site))).collect();
-    let segment_count = ((offered.len() + segment_site_count / 2) / segment_site_count).max(1);
+    let segment_count = ((offered.len() + SEGMENT_SITE_COUNT / 2) / SEGMENT_SITE_COUNT).max(1);
     let chunks = offered.chunks(offered.len().div_ceil(segment_count).max(1));
     let segments = chunks.map(|chunk| {
         let contributing = chunk.iter().filter(|(_, member)| !member.is_dropped);

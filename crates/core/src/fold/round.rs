@@ -2,18 +2,17 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use super::admission::Admission;
 use super::intake::Intake;
 use super::job::{Input, Origin};
-use super::memory::Memory;
+use super::memory::Quota;
 use super::progress::ProgressMeter;
 use super::rates::{DROP_RATE_UPDATE_COUNT, Rates, SenderCounts, smooth_sample};
-use super::scheduler::{CreditScheduler, Snapshot};
+use super::scheduler::CreditScheduler;
 use super::sites::{Request, RequestKind};
-use super::snapshot::take_snapshot;
+use super::snapshot::{Snapshot, take_snapshot};
 use super::spool::Spool;
 use super::sums::{Sums, reject_input};
 use super::{Action, Context, FoldOutcome, Limits, RowAddress, SpoolAddress, SpoolFile, TaskId};
@@ -32,7 +31,7 @@ use crate::settings::SpoolPolicy;
 pub struct Carryover {
     rates: Rates,
     /// The reserved blocks. A hung disk keeps those of its writes beyond the end of their round.
-    used_count: Arc<AtomicUsize>,
+    memory: Quota,
 }
 
 /// The caller reports an event with a `handle_*` method, then calls `poll_actions` with the current time and executes
@@ -70,14 +69,15 @@ impl<B: Clone> RoundFold<B> {
         carryover: Carryover,
         now: Duration,
     ) -> Self {
-        let Carryover { rates, used_count } = carryover;
+        let (Carryover { rates, memory }, block_count) = (carryover, limits.memory_block_count);
         let context = Context {
             geometry,
             limits,
             now,
             chain: Default::default(),
             sites: Default::default(),
-            memory: Memory { used_count, ..Memory::new(limits.memory_block_count) },
+            memory: memory.with_capacity(block_count),
+            transit: Quota::default().with_capacity(block_count),
             spool: Spool::new(limits.memory_block_count.div_ceil(4)),
             sealed: sealed.into_iter().filter(|(key, _)| key.name.round == shape.round).collect(),
             ready_tasks: Default::default(),
@@ -136,7 +136,7 @@ impl<B: Clone> RoundFold<B> {
 
     pub fn get_carryover(&self) -> Carryover {
         let rates = self.scheduler.get_next_rates(&self.snapshot);
-        Carryover { rates, used_count: self.context.memory.used_count.clone() }
+        Carryover { rates, memory: self.context.memory.clone() }
     }
 
     /// Returns the current ingress rate and the highest sustained one, in bytes per second.
@@ -151,8 +151,8 @@ impl<B: Clone> RoundFold<B> {
 
     /// Returns whether the spool can take every input, so that a recomputation needs no resend.
     pub fn is_spooling(&self) -> bool {
-        let Context { spool, sites, share_bytes, now, .. } = &self.context;
-        spool.is_keeping_up(*now) && spool.input_byte_limit >= (sites.states.len() as u64 * share_bytes).max(1)
+        let Context { spool, sites, share_bytes, .. } = &self.context;
+        spool.is_keeping_up() && spool.input_byte_limit >= (sites.states.len() as u64 * share_bytes).max(1)
     }
 
     /// Returns the lowest site whose bytes are still needed.
@@ -172,11 +172,12 @@ impl<B: Clone> RoundFold<B> {
         self.update_schedule();
         let Self { context, sums, intake, admission, .. } = self;
         if context.now >= sums.resume_at && std::mem::take(&mut self.is_admission_due) {
-            context.memory.is_exhausted = false;
+            (context.memory.is_exhausted, context.transit.is_exhausted) = (false, false);
             sums.resume_blocked_rows(context);
             admission.start_sum_rows(context, sums, intake);
             admission.is_credit_due |= intake.flush_evicted_rows(context);
             admission.grant_credit(context, sums, intake);
+            context.memory.is_exhausted |= context.transit.is_exhausted;
             if context.memory.is_exhausted {
                 sums.flush_writes(context);
             }
@@ -200,16 +201,21 @@ impl<B: Clone> RoundFold<B> {
             self.dropped_count as f64 / update_count.max(DROP_RATE_UPDATE_COUNT.min(member_count.max(1) as f64));
         self.snapshot = Snapshot { drop_rate, member_count, ..take_snapshot(context, &sums.slices, intake, admission) };
         let grants = scheduler.compute_grants(&self.snapshot, context.now);
-        admission.apply_grants(context, &sums.slices, intake, &self.snapshot, grants, scheduler.meter.rates.capacity);
+        admission.apply_grants(context, &sums.slices, intake, &self.snapshot, grants, &scheduler.meter);
         (self.is_schedule_due, self.is_admission_due) = (false, true);
     }
 
     /// `ingress_bytes` have arrived since the last tick, unfinished blocks and copies of sums included.
     pub fn handle_tick(&mut self, now: Duration, ingress_bytes: u64) {
         self.context.now = self.context.now.max(now);
-        let is_disk_bound = !self.context.spool.check_input_queue(self.context.now);
-        let granted = self.scheduler.granted_count + self.admission.prefetcher.windows.len() as f64;
-        let senders = SenderCounts { granted, credited: self.snapshot.sender_count, is_disk_bound };
+        let block_bytes = self.context.share_bytes as f64 / self.snapshot.row_count as f64;
+        self.context.spool.measure_speed(self.context.now, self.scheduler.meter.rates.capacity / block_bytes);
+        let senders = SenderCounts {
+            granted: self.scheduler.granted_count,
+            credited: self.snapshot.sender_count,
+            prefetched: self.admission.prefetcher.windows.len() as f64,
+            is_resource_bound: self.context.memory.is_exhausted || self.context.spool.is_write_queue_full(),
+        };
         self.scheduler.meter.handle_tick(self.context.now, ingress_bytes, senders, self.context.latency_seconds);
         self.is_schedule_due = true;
         self.update_schedule();
@@ -229,7 +235,6 @@ impl<B: Clone> RoundFold<B> {
             self.members.extend(assignment.changed_members.iter().copied());
             self.dropped_count = self.members.values().filter(|member| member.is_dropped).count();
             let context = &mut self.context;
-            context.chain.has_short_segments |= context.spool.is_fast_but_full();
             context.chain.rebuild(&self.members, assignment, &context.limits);
             context.sealed.retain(|key, _| context.chain.is_live(&key.name));
             let offers: BTreeMap<_, _> =
@@ -368,7 +373,8 @@ impl<B: Clone> RoundFold<B> {
         let Request { kind, issued_at, reservation, .. } = request;
         smooth_sample(&mut context.latency_seconds, (context.now - issued_at).as_secs_f64());
         let (arrived_at, weight) = (context.now, context.sites.states[&site].offer.weight);
-        let input = Input { arrived_at, site, weight, buffer, checksum, origin, reservation };
+        let input =
+            Input { arrived_at, site, weight, buffer, checksum, origin, reservation: reservation.release_transit() };
         intake.spool_input(context, row, &input, matches!(kind, RequestKind::Block { is_prefetched: true }));
         self.is_admission_due |= intake.deliver_input(context, row, input);
         self.admission.prefetcher.request_blocks(context, &self.sums.slices, intake, Some(site));

@@ -5,100 +5,49 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use super::rates::{DROP_RATE_UPDATE_COUNT, RateMeter, Rates};
-use crate::ids::{SiteId, SliceIndex};
+pub(super) use super::snapshot::Snapshot;
+use super::snapshot::{PassStatus, SegmentStatus};
 use crate::settings::SpoolPolicy;
 
-/// A pass is urgent once it needs this fraction of the time that all remaining work needs at the sender limit.
+/// A pass is urgent once it needs this fraction of the time that the ingress needs for all remaining rows.
 const URGENT_TIME_FRACTION: f64 = 0.7;
-/// Among urgent passes, the first should lead the last by this fraction of its rows, because all later sums wait for it.
-const FIRST_PASS_LEAD: f64 = 0.25;
-/// A segment yields to a distant one once it leads by this fraction of the rows.
-const YIELDING_LEAD: f64 = 0.05;
-/// Below this masked fraction, a summary is better than spooled inputs.
+/// An urgent pass should lead a later one by this fraction of its rows for each ingress's worth of senders in between.
+const LEAD_FRACTION: f64 = 0.08;
+/// Below this masked fraction, a segment's summary is better than its spooled inputs, and better than waiting.
 const CHEAP_MASKED_FRACTION: f64 = 0.1;
-/// Below this mean masked fraction, a blocked segment keeps its turn and runs ahead.
+/// Below this mean masked fraction, the other blocked segments keep their turn too, and run ahead.
 const CHEAP_ROUND_FRACTION: f64 = 0.25;
+/// A pass is not rebased while this many drops are expected before it.
+const PROVISIONAL_DROP_COUNT: f64 = 0.5;
+/// The fractions of the transit memory that rebases may take beside a full ingress, and beside an idle one.
+const MIN_REBASE_FRACTION: f64 = 0.3;
+const MAX_REBASE_FRACTION: f64 = 0.9;
+/// While the disk keeps up, the prefetched sites double in each interval of the rate meter, up to this count.
+const MAX_DOUBLED_PREFETCH_COUNT: f64 = 700.0;
 /// Inputs are spooled where at least this fraction of them is expected to be needed again.
 const SPOOLED_RESEND_FRACTION: f64 = 0.18;
 /// Below this many expected drops in a round, nothing is kept against dropouts.
 const MIN_EXPECTED_DROP_COUNT: f64 = 0.5;
-/// Work that the ingress can repeat within this time is not worth keeping on disk.
-const MIN_KEPT_SECONDS: f64 = 10.0;
+/// A round is long if the ingress needs more than this for it. A short one is not worth keeping on disk.
+const LONG_ROUND_SECONDS: f64 = 10.0;
 /// Passes wait this long for a blockage to end before they work around it.
 const BLOCKED_DELAY: Duration = Duration::from_millis(200);
+/// In a round without drops, a blockage is more likely a late connection, so a rebase waits at least this long.
+const CONNECTION_DELAY: Duration = Duration::from_millis(1250);
 /// Masked lanes take about this fraction of a block's latency.
 const MASKED_LATENCY_FRACTION: f64 = 0.25;
 /// Passes wait this long before they send rows of which most will be resent.
 const LAST_RESORT_DELAY: Duration = Duration::from_millis(1250);
 
-#[derive(Default)]
-pub(super) struct Snapshot {
-    pub passes: Vec<PassStatus>,
-    pub segments: Vec<SegmentStatus>,
-    /// The rows of the owned slices, and of those among them whose accepted checkpoint has not arrived.
-    pub row_count: usize,
-    pub missing_checkpoint_row_count: usize,
-    /// The input bytes that no row has taken yet.
-    pub remaining_bytes: u64,
-    /// This round's drops over the updates received in it.
-    pub drop_rate: f64,
-    pub member_count: usize,
-    /// The time from a request to its block.
-    pub latency_seconds: f64,
-    /// The sites that hold credit and are not stalled. One that sends only masked lanes counts in proportion.
-    pub sender_count: f64,
-    pub first_undecided_group: Option<u32>,
-    pub is_disk_keeping_up: bool,
-    /// The spool has space for inputs, and its disk keeps up.
-    pub can_spool: bool,
-    /// The sites that the leader tells to connect, from the first needed one on.
-    pub target_sites: Option<RangeInclusive<SiteId>>,
-}
-
-pub(super) struct PassStatus {
-    pub group_index: u32,
-    /// Indexes into `Snapshot::segments`.
-    pub segments: Range<usize>,
-    pub unstarted_row_count: usize,
-    pub unwritten_row_count: usize,
-    pub is_runnable: bool,
-    pub is_barrier: bool,
-    pub is_rebasing: bool,
-    /// All its sites are among those that should be connected.
-    pub are_sites_targeted: bool,
-}
-
-pub(super) struct SegmentStatus {
-    pub site_count: usize,
-    /// The sites whose next block is not spooled.
-    pub sender_count: usize,
-    pub missing_row_count: usize,
-    /// The slice of the first missing row.
-    pub next_slice: Option<SliceIndex>,
-    /// The summarized rows that the sum has yet to take.
-    pub lead_row_count: usize,
-    /// The longest of its sites.
-    pub round_trip: Duration,
-    pub has_rows_in_flight: bool,
-    /// No other site of its group can offer.
-    pub is_decided: bool,
-    /// Each site's next block can be had.
-    pub is_available: bool,
-    /// A site holds credit and has been silent for much longer than usual.
-    pub is_stalled: bool,
-    pub can_summarize: bool,
-    /// What a rebase needs again.
-    pub masked_fraction: f64,
-}
-
 /// What the disk keeps of a segment's rows.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Retention {
     pub keeps_inputs: bool,
+    /// Its spooled inputs give their space to segments that are still sending.
+    pub discards_inputs: bool,
     /// Rows that go straight into a sum are summarized too, in case the upstream changes.
     pub keeps_summaries: bool,
     /// A row is summarized even if all its inputs are spooled.
@@ -114,8 +63,17 @@ pub(super) struct SegmentGrant {
     pub runs_ahead: bool,
     /// It asks the sites for spooled blocks where they answer sooner than the disk.
     pub may_resend: bool,
-    /// It gets only the smallest window.
-    pub is_yielding: bool,
+}
+
+/// Why the sites of a segment that uses no credit send into the spool.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum PrefetchKind {
+    /// The ingress has room. `Grants::prefetch_site_count` limits these sites.
+    Opportunistic,
+    /// It is the segment's turn, but its rows could not be used yet.
+    Due,
+    /// One site is stalled, and the others send what its drop would make them send again.
+    Backup,
 }
 
 #[derive(Default)]
@@ -124,30 +82,37 @@ pub(super) struct Grants {
     pub segments: Vec<SegmentGrant>,
     /// One for each segment.
     pub retentions: Vec<Retention>,
-    /// How many leading passes may rebase their summaries.
+    /// How many leading passes may rebase their summaries, and with what fraction of the transit memory.
     pub rebasing_pass_count: usize,
-    /// The idle segments, and how many of their sites may send into the spool.
-    pub prefetched_segments: Vec<usize>,
+    pub rebase_fraction: f64,
+    /// By the segment's index.
+    pub prefetches: Vec<(usize, PrefetchKind)>,
     pub prefetch_site_count: usize,
 }
 
 /// The scheduler's view of one pass.
-struct Assessment {
+struct Assessment<'a> {
+    status: &'a PassStatus,
     /// For how long its sum has been unable to advance.
     blocked_time: Option<Duration>,
     /// That time is long enough to justify a rebase.
     is_rebase_justified: bool,
+    /// Its missing rows, plus the lead that it should have over the last pass.
+    due_row_count: usize,
     /// It would otherwise finish after all other work.
     is_urgent: bool,
     /// A resend after its last row would end after all other work.
     has_no_slack: bool,
-    /// At least one drop is expected before it, which would discard its sum.
+    /// A drop before it will probably discard its sum.
     is_provisional: bool,
     /// A site other than a segment's own may still drop out.
     is_at_risk: bool,
     /// An unreliable site before it, or in it, is still sending.
     follows_barrier: bool,
-    missing_row_count: usize,
+    /// It or an earlier pass has summaries to rebase.
+    follows_rebase: bool,
+    /// It is within the sender limit.
+    is_admitted: bool,
 }
 
 /// How a segment gets credit, in order of precedence.
@@ -166,14 +131,15 @@ pub(super) struct CreditScheduler {
     pub granted_count: f64,
     spool_policy: SpoolPolicy,
     is_long_round: bool,
+    is_rebase_cheap: bool,
     /// By group.
     blocked_since: BTreeMap<u32, Duration>,
 }
 
 impl CreditScheduler {
     pub fn new(spool_policy: SpoolPolicy, rates: Rates, now: Duration) -> Self {
-        let meter = RateMeter::new(rates, now);
-        Self { meter, granted_count: 0.0, spool_policy, is_long_round: false, blocked_since: BTreeMap::new() }
+        let (meter, blocked_since) = (RateMeter::new(rates, now), BTreeMap::new());
+        Self { meter, granted_count: 0.0, spool_policy, is_long_round: false, is_rebase_cheap: false, blocked_since }
     }
 
     /// Returns the rates with which the next round starts.
@@ -185,198 +151,238 @@ impl CreditScheduler {
 
     pub fn compute_grants(&mut self, snapshot: &Snapshot, now: Duration) -> Grants {
         let capacity = self.meter.rates.capacity;
-        self.is_long_round |= capacity > 0.0 && snapshot.remaining_bytes as f64 > MIN_KEPT_SECONDS * capacity;
-        let assessments = self.assess_passes(snapshot, now);
+        self.is_long_round |= capacity > 0.0 && snapshot.remaining_bytes as f64 > LONG_ROUND_SECONDS * capacity;
         let masked_sum: f64 = snapshot.segments.iter().map(|segment| segment.masked_fraction).sum();
-        let is_rebase_cheap = masked_sum < CHEAP_ROUND_FRACTION * snapshot.segments.len() as f64;
-        let mut passes: Vec<_> = snapshot.passes.iter().zip(&assessments).collect();
-        let may_rebase =
-            |(status, pass): &&(&PassStatus, &Assessment)| status.are_sites_targeted && !pass.is_provisional;
-        let mut grants =
-            Grants { rebasing_pass_count: passes.iter().take_while(may_rebase).count(), ..Grants::default() };
-        let mut modes = Vec::new();
-        self.granted_count = 0.0;
-        for &(status, pass) in &passes {
-            for segment in &snapshot.segments[status.segments.clone()] {
-                let mode = choose_mode(snapshot, status, pass, segment, is_rebase_cheap);
-                modes.push(if segment.is_available && segment.missing_row_count > 0 { mode } else { Mode::Waiting });
-                grants.retentions.push(self.choose_retention(snapshot, status, pass, segment, mode));
-                self.granted_count +=
-                    f64::from(status.is_rebasing) * segment.site_count as f64 * segment.masked_fraction;
-            }
-        }
+        self.is_rebase_cheap = masked_sum < CHEAP_ROUND_FRACTION * snapshot.segments.len() as f64;
+        self.meter.guess_sender_count(snapshot.member_count, snapshot.is_disk_keeping_up);
 
-        // All other passes may be waiting for this one, so it always gets credit, and memory before them.
-        let first_index = modes.iter().position(|&mode| mode != Mode::Waiting);
-        let is_first = |status: &PassStatus| first_index.is_some_and(|index| status.segments.contains(&index));
-        passes.sort_by_key(|(status, pass)| {
-            let later_fraction = 1.0 - status.segments.end as f64 / snapshot.segments.len() as f64;
-            let lead_row_count = FIRST_PASS_LEAD * later_fraction * snapshot.row_count as f64;
-            Reverse((is_first(status), pass.is_urgent.then_some(pass.missing_row_count + lead_row_count as usize)))
-        });
-        let sender_limit = self.meter.get_sender_limit();
-        let mut is_idle: Vec<bool> = snapshot.segments.iter().map(|segment| segment.missing_row_count > 0).collect();
-        for tier in [&[Mode::Following, Mode::Ahead][..], &[Mode::LastResort]] {
-            for &(status, pass) in &passes {
-                let is_admitted = pass.is_urgent || self.granted_count < sender_limit || is_first(status);
-                for index in status.segments.clone().filter(|&index| tier.contains(&modes[index])) {
-                    let (segment, runs_ahead) = (&snapshot.segments[index], modes[index] != Mode::Following);
-                    if is_admitted || segment.sender_count == 0 {
-                        let is_moving = runs_ahead || segment.lead_row_count == 0 || segment.has_rows_in_flight;
-                        let may_resend = is_admitted && !snapshot.can_spool;
-                        let sender_count = if may_resend { segment.site_count } else { segment.sender_count };
-                        let sender_count = if is_moving && !segment.is_stalled { sender_count } else { 0 };
-                        self.granted_count += sender_count as f64;
-                        is_idle[index] = 2 * sender_count <= segment.site_count;
-                        grants.segments.push(SegmentGrant { index, runs_ahead, may_resend, is_yielding: false });
-                    }
-                }
+        let (mut passes, mut grants, mut modes) = (self.assess_passes(snapshot, now), Grants::default(), Vec::new());
+        for pass in &passes {
+            for segment in &snapshot.segments[pass.status.segments.clone()] {
+                let mode = self.choose_mode(snapshot, pass, segment);
+                modes.push(if segment.is_available && segment.missing_row_count > 0 { mode } else { Mode::Waiting });
+                grants.retentions.push(self.choose_retention(snapshot, pass, segment, mode));
             }
         }
-        yield_to_distant_segment(snapshot, &mut grants.segments);
-        // Summaries make better use of a slow disk, unless their masks are large.
-        let is_prefetch_useful = (self.is_long_round
-            || assessments.iter().any(|pass| pass.blocked_time >= Some(BLOCKED_DELAY)))
-            && (snapshot.is_disk_keeping_up || !is_rebase_cheap);
-        if is_prefetch_useful || self.spool_policy == SpoolPolicy::All {
-            grants.prefetched_segments = (0..is_idle.len()).filter(|&index| is_idle[index]).collect();
-            grants.prefetch_site_count = (sender_limit - self.granted_count).ceil() as usize;
-        }
+        let sender_counts = self.grant_segments(snapshot, &mut passes, &modes, &mut grants);
+        let idle_fraction = (1.0 - self.granted_count / self.meter.get_saturating_count()).max(0.0);
+        self.grant_prefetches(snapshot, &passes, &sender_counts, idle_fraction, &mut grants);
+        let may_rebase = |pass: &&Assessment| pass.status.are_sites_targeted && !pass.is_provisional;
+        grants.rebasing_pass_count = passes.iter().take_while(may_rebase).count();
+        grants.rebase_fraction = MIN_REBASE_FRACTION + (MAX_REBASE_FRACTION - MIN_REBASE_FRACTION) * idle_fraction;
         grants
     }
 
-    fn assess_passes(&mut self, snapshot: &Snapshot, now: Duration) -> Vec<Assessment> {
-        // The ingress receives as many blocks as there are senders in the time that a pass needs for one row.
-        let urgent_row_count =
-            URGENT_TIME_FRACTION * count_missing_blocks(&snapshot.segments) / self.meter.get_sender_limit();
+    fn assess_passes<'a>(&mut self, snapshot: &'a Snapshot, now: Duration) -> Vec<Assessment<'a>> {
+        // The ingress receives `saturating_count` blocks in the time that a segment needs for one row.
+        let saturating_count = self.meter.get_saturating_count();
+        let urgent_row_count = URGENT_TIME_FRACTION * count_missing_blocks(&snapshot.segments) / saturating_count;
+        let rebase_delay = match () {
+            () if snapshot.drop_rate > 0.0 => BLOCKED_DELAY,
+            () if self.is_long_round => CONNECTION_DELAY,
+            () => CONNECTION_DELAY.max(compute_rebase_latency(snapshot)),
+        };
+        let previous_times = std::mem::take(&mut self.blocked_since);
+        let mut later_site_count = count_sites(&snapshot.segments);
         // The rows that the previous pass cannot supply for now.
         let mut withheld_row_count = snapshot.missing_checkpoint_row_count;
-        let (mut preceding_update_count, mut follows_barrier) = (0.0, false);
-        let rebase_delay = compute_rebase_delay(snapshot);
-        let previous_times = std::mem::take(&mut self.blocked_since);
-        let assess_pass = |pass: &PassStatus| {
-            let segments = &snapshot.segments[pass.segments.clone()];
-            let is_provisional = snapshot.drop_rate * preceding_update_count >= 1.0;
+        let (mut preceding_update_count, mut follows_barrier, mut follows_rebase) = (0.0, false, false);
+        let mut passes = Vec::new();
+        for status in &snapshot.passes {
+            let segments = &snapshot.segments[status.segments.clone()];
+            let is_provisional = snapshot.drop_rate * preceding_update_count >= PROVISIONAL_DROP_COUNT;
             let is_obstacle = |segment: &SegmentStatus| {
                 segment.is_stalled
                     || (segment.missing_row_count > 0 && !segment.is_available)
                     || (segment.lead_row_count > 0 && is_provisional)
             };
-            let is_blocked = pass.unstarted_row_count > 0
-                && (!pass.is_runnable
-                    || pass.unstarted_row_count <= withheld_row_count
-                    || segments.iter().any(is_obstacle));
-            let blocked_since = is_blocked.then(|| previous_times.get(&pass.group_index).copied().unwrap_or(now));
+            let unstarted_count = status.unstarted_row_count;
+            let is_blocked = unstarted_count > 0
+                && (!status.is_runnable || unstarted_count <= withheld_row_count || segments.iter().any(is_obstacle));
+            let blocked_since = is_blocked.then(|| previous_times.get(&status.group_index).copied().unwrap_or(now));
             self.blocked_since
-                .extend(blocked_since.filter(|_| pass.are_sites_targeted).map(|time| (pass.group_index, time)));
-            follows_barrier |= pass.is_barrier && pass.unstarted_row_count > 0;
+                .extend(blocked_since.filter(|_| status.are_sites_targeted).map(|time| (status.group_index, time)));
+            follows_rebase |= segments.iter().any(|segment| segment.lead_row_count > 0);
+            follows_barrier |= status.is_barrier && unstarted_count > 0;
             withheld_row_count =
-                if follows_barrier { snapshot.row_count } else { usize::from(is_blocked) * pass.unstarted_row_count };
+                if follows_barrier { snapshot.row_count } else { usize::from(is_blocked) * unstarted_count };
+
+            later_site_count -= count_sites(segments);
             let missing_row_count = segments.iter().map(|segment| segment.missing_row_count).max().unwrap_or(0);
-            let is_at_risk = preceding_update_count > 0.0 || segments.len() > 2 || snapshot.drop_rate > 0.0;
-            preceding_update_count += count_missing_blocks(segments) / snapshot.row_count as f64;
-            let (blocked_time, is_urgent) =
-                (blocked_since.map(|time| now - time), missing_row_count as f64 >= urgent_row_count);
-            let has_no_slack = (missing_row_count + snapshot.row_count) as f64 >= urgent_row_count;
-            Assessment {
+            let lead_fraction = LEAD_FRACTION * (later_site_count as f64 / saturating_count).min(2.0);
+            let due_row_count = missing_row_count + (lead_fraction * snapshot.row_count as f64) as usize;
+            let blocked_time = blocked_since.map(|time| now - time);
+            passes.push(Assessment {
+                status,
                 blocked_time,
                 is_rebase_justified: blocked_time >= Some(rebase_delay),
-                is_urgent,
-                has_no_slack,
+                due_row_count,
+                is_urgent: due_row_count as f64 >= urgent_row_count,
+                has_no_slack: (missing_row_count + snapshot.row_count) as f64 >= urgent_row_count,
                 is_provisional,
-                is_at_risk,
+                is_at_risk: preceding_update_count > 0.0 || segments.len() > 2 || snapshot.drop_rate > 0.0,
                 follows_barrier,
-                missing_row_count,
-            }
-        };
-        let mut assessments: Vec<Assessment> = snapshot.passes.iter().map(assess_pass).collect();
+                follows_rebase,
+                is_admitted: false,
+            });
+            preceding_update_count += count_missing_blocks(segments) / snapshot.row_count as f64;
+        }
         // An urgent pass cannot overtake its upstream, which is therefore urgent too until it is a slice ahead.
         let mut urgent_slice = None;
-        for (status, pass) in snapshot.passes.iter().zip(&mut assessments).rev() {
-            let slices = || snapshot.segments[status.segments.clone()].iter().filter_map(|segment| segment.next_slice);
-            pass.is_urgent |= slices().any(|slice| Some(slice) <= urgent_slice);
-            urgent_slice = urgent_slice.max(slices().min().filter(|_| pass.is_urgent));
+        for pass in passes.iter_mut().rev() {
+            let slices =
+                snapshot.segments[pass.status.segments.clone()].iter().filter_map(|segment| segment.next_slice);
+            pass.is_urgent |= slices.clone().any(|slice| Some(slice) <= urgent_slice);
+            urgent_slice = urgent_slice.max(slices.min().filter(|_| pass.is_urgent));
         }
-        assessments
+        passes
+    }
+
+    fn choose_mode(&self, snapshot: &Snapshot, pass: &Assessment, segment: &SegmentStatus) -> Mode {
+        let can_run_ahead = segment.can_summarize
+            && (segment.is_decided || pass.status.is_runnable)
+            && (is_summary_cheap(segment) || !snapshot.can_spool);
+        let is_ahead_better = has_long_lead(segment)
+            || (is_summary_cheap(segment) && pass.follows_rebase)
+            || (self.is_rebase_cheap && (pass.is_provisional || pass.is_rebase_justified));
+        match pass.blocked_time {
+            _ if can_run_ahead && is_ahead_better => Mode::Ahead,
+            None => Mode::Following,
+            Some(time)
+                if can_run_ahead && pass.is_rebase_justified && !pass.follows_barrier && time >= LAST_RESORT_DELAY =>
+            {
+                Mode::LastResort
+            }
+            Some(_) => Mode::Waiting,
+        }
     }
 
     fn choose_retention(
         &self,
         snapshot: &Snapshot,
-        status: &PassStatus,
         pass: &Assessment,
         segment: &SegmentStatus,
         mode: Mode,
     ) -> Retention {
         let drop_rate = snapshot.drop_rate.max(self.meter.rates.drop_rate);
         let expects_drops = self.is_long_round && drop_rate * snapshot.member_count as f64 >= MIN_EXPECTED_DROP_COUNT;
-        let expects_offers =
-            self.is_long_round && snapshot.first_undecided_group.is_some_and(|index| index <= status.group_index);
+        let expects_offers = snapshot.first_undecided_group.is_some_and(|index| index <= pass.status.group_index);
+        let keeps_summaries = ((expects_drops && pass.is_at_risk) || (expects_offers && self.is_long_round))
+            && segment.masked_fraction < 1.0;
         // A dropout makes the rest of its segment resend half of their updates, on average.
         let resend_fraction = drop_rate * segment.site_count as f64 / 2.0 + segment.masked_fraction;
-        let is_spool_worthwhile = (expects_drops && pass.has_no_slack)
-            || ((expects_drops || expects_offers) && resend_fraction >= SPOOLED_RESEND_FRACTION);
+        let keeps_inputs = ((expects_drops || expects_offers) && resend_fraction >= SPOOLED_RESEND_FRACTION)
+            || (expects_drops && pass.has_no_slack)
+            // The leader runs passes past absent sites early, because `RoundFold::is_spooling` promises this.
+            || (expects_offers && !(keeps_summaries && segment.is_decided));
         let runs_ahead = matches!(mode, Mode::Ahead | Mode::LastResort);
         Retention {
-            keeps_inputs: is_spool_worthwhile || self.spool_policy == SpoolPolicy::All,
-            keeps_summaries: ((expects_drops && pass.is_at_risk) || expects_offers) && segment.masked_fraction < 1.0,
-            prefers_summaries: runs_ahead || is_summary_better(segment),
+            keeps_inputs: keeps_inputs || self.spool_policy == SpoolPolicy::All,
+            discards_inputs: runs_ahead
+                && is_summary_cheap(segment)
+                && segment.missing_row_count == 0
+                && !snapshot.can_spool,
+            keeps_summaries,
+            prefers_summaries: runs_ahead || is_summary_cheap(segment),
             is_evicting: runs_ahead || (segment.can_summarize && pass.is_rebase_justified),
+        }
+    }
+
+    /// Admits passes up to the sender limit: the first one, the urgent ones with the most rows due, then the others in
+    /// ID order. Returns how many sites of each segment send.
+    fn grant_segments(
+        &mut self,
+        snapshot: &Snapshot,
+        passes: &mut [Assessment],
+        modes: &[Mode],
+        grants: &mut Grants,
+    ) -> Vec<usize> {
+        let rebasing = snapshot.passes.iter().filter(|pass| pass.is_rebasing);
+        let rebasing = rebasing.flat_map(|pass| &snapshot.segments[pass.segments.clone()]);
+        self.granted_count = rebasing.map(|segment| segment.site_count as f64 * segment.masked_fraction).sum();
+        // All other passes may be waiting for the first one, so it always gets credit, and memory before them.
+        let first_index = modes.iter().position(|&mode| mode != Mode::Waiting);
+        let is_first = |pass: &Assessment| first_index.is_some_and(|index| pass.status.segments.contains(&index));
+        let mut passes: Vec<_> = passes.iter_mut().collect();
+        passes.sort_by_key(|pass| Reverse((is_first(pass), pass.is_urgent.then_some(pass.due_row_count))));
+        // Without a spool or cheap summaries, a drop discards what the surplus senders have sent.
+        let is_surplus_wasted = snapshot.drop_rate > 0.0 && !self.is_rebase_cheap && !snapshot.can_spool;
+        let max_count = if is_surplus_wasted { self.meter.get_saturating_count() } else { f64::INFINITY };
+        let (sender_limit, mut sender_counts) = (self.meter.get_sender_limit().min(max_count), vec![0; modes.len()]);
+        for tier in [&[Mode::Following, Mode::Ahead][..], &[Mode::LastResort]] {
+            for pass in &mut passes {
+                let is_admitted =
+                    (self.granted_count < sender_limit && pass.status.are_sites_targeted) || is_first(pass);
+                pass.is_admitted |= is_admitted;
+                for index in pass.status.segments.clone().filter(|&index| tier.contains(&modes[index])) {
+                    let (segment, runs_ahead) = (&snapshot.segments[index], modes[index] != Mode::Following);
+                    if !is_admitted && segment.sender_count > 0 {
+                        continue;
+                    }
+                    grants.segments.push(SegmentGrant { index, runs_ahead, may_resend: is_admitted });
+                    if (runs_ahead || !pass.follows_rebase || segment.has_rows_in_flight) && !segment.is_stalled {
+                        let is_resending = is_admitted && !snapshot.can_spool;
+                        sender_counts[index] = if is_resending { segment.site_count } else { segment.sender_count };
+                        self.granted_count += sender_counts[index] as f64;
+                    }
+                }
+            }
+        }
+        sender_counts
+    }
+
+    fn grant_prefetches(
+        &self,
+        snapshot: &Snapshot,
+        passes: &[Assessment],
+        sender_counts: &[usize],
+        idle_fraction: f64,
+        grants: &mut Grants,
+    ) {
+        let is_delayed = self.is_long_round || passes.iter().any(|pass| pass.blocked_time >= Some(BLOCKED_DELAY));
+        // Summaries make better use of a slow disk, unless their masks are large.
+        if (is_delayed && (snapshot.is_disk_keeping_up || !self.is_rebase_cheap))
+            || self.spool_policy == SpoolPolicy::All
+        {
+            let doubled_count = MAX_DOUBLED_PREFETCH_COUNT.min(2.0 * self.meter.prefetched_count);
+            let site_count = self.meter.get_sender_limit().max(f64::from(snapshot.is_disk_keeping_up) * doubled_count);
+            grants.prefetch_site_count = (idle_fraction * site_count).ceil() as usize;
+        }
+        for pass in passes {
+            for index in pass.status.segments.clone().filter(|&index| sender_counts[index] == 0) {
+                let SegmentStatus { is_stalled, missing_row_count, .. } = snapshot.segments[index];
+                let is_due = pass.is_admitted && snapshot.can_spool && (pass.is_urgent || !is_stalled);
+                let kind = match (self.is_long_round, idle_fraction > 0.0) {
+                    (true, true) if is_stalled && pass.has_no_slack => PrefetchKind::Backup,
+                    _ if missing_row_count == 0 => continue,
+                    (true, false) if is_due => PrefetchKind::Due,
+                    _ if grants.prefetch_site_count > 0 => PrefetchKind::Opportunistic,
+                    _ => continue,
+                };
+                grants.prefetches.push((index, kind));
+            }
         }
     }
 }
 
 /// A rebase takes a round trip for each segment in turn. In a round with few rows, nothing hides that time, and a late
 /// connection must not cause it.
-fn compute_rebase_delay(snapshot: &Snapshot) -> Duration {
+fn compute_rebase_latency(snapshot: &Snapshot) -> Duration {
     let queue_time = Duration::from_secs_f64(MASKED_LATENCY_FRACTION * snapshot.latency_seconds);
     let latency: Duration = snapshot.segments.iter().map(|segment| segment.round_trip.max(queue_time)).sum();
     let exposed_fraction = (snapshot.segments.len() as f64 / snapshot.row_count as f64).min(1.0);
-    if snapshot.drop_rate > 0.0 { BLOCKED_DELAY } else { BLOCKED_DELAY.max(latency.mul_f64(exposed_fraction)) }
+    latency.mul_f64(exposed_fraction)
 }
 
-fn choose_mode(
-    snapshot: &Snapshot,
-    status: &PassStatus,
-    pass: &Assessment,
-    segment: &SegmentStatus,
-    is_rebase_cheap: bool,
-) -> Mode {
-    let can_run_ahead = segment.can_summarize
-        && (segment.is_decided || status.is_runnable)
-        && (is_summary_better(segment) || !snapshot.can_spool);
-    let is_following_useless = pass.is_provisional || pass.is_rebase_justified;
-    match pass.blocked_time {
-        _ if can_run_ahead && (has_long_lead(segment) || (is_rebase_cheap && is_following_useless)) => Mode::Ahead,
-        None => Mode::Following,
-        Some(time)
-            if can_run_ahead && pass.is_rebase_justified && !pass.follows_barrier && time >= LAST_RESORT_DELAY =>
-        {
-            Mode::LastResort
-        }
-        Some(_) => Mode::Waiting,
-    }
-}
-
-/// TCP favors short round trips, which would leave the most distant sites to finish alone, at the rate of their
-/// window. Once every segment sends, those that are nearer than the last one and well ahead of it therefore yield.
-fn yield_to_distant_segment(snapshot: &Snapshot, grants: &mut [SegmentGrant]) {
-    let unfinished = || snapshot.segments.iter().filter(|segment| segment.missing_row_count > 0);
-    let Some(last) = unfinished().max_by_key(|segment| segment.missing_row_count) else { return };
-    let is_due = unfinished().count() == grants.len() && last.has_rows_in_flight && snapshot.drop_rate == 0.0;
-    for grant in grants.iter_mut().filter(|_| is_due) {
-        let segment = &snapshot.segments[grant.index];
-        let lead_row_count = last.missing_row_count - segment.missing_row_count;
-        grant.is_yielding = 2 * segment.round_trip < last.round_trip
-            && lead_row_count as f64 > YIELDING_LEAD * snapshot.row_count as f64;
-    }
+fn count_sites(segments: &[SegmentStatus]) -> usize {
+    segments.iter().map(|segment| segment.site_count).sum()
 }
 
 fn count_missing_blocks(segments: &[SegmentStatus]) -> f64 {
     segments.iter().map(|segment| segment.site_count * segment.missing_row_count).sum::<usize>() as f64
 }
 
-fn is_summary_better(segment: &SegmentStatus) -> bool {
+fn is_summary_cheap(segment: &SegmentStatus) -> bool {
     segment.masked_fraction < CHEAP_MASKED_FRACTION
 }
 

@@ -1,12 +1,12 @@
 //! Describes the passes and segments for the scheduler and the reports.
 
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use super::action::SpoolFile;
 use super::admission::Admission;
 use super::intake::{Intake, SegmentIntake};
 use super::passes::Segment;
-use super::scheduler::{PassStatus, SegmentStatus, Snapshot};
 use super::sites::RequestKind;
 use super::{Context, Slices};
 use crate::ids::{SiteId, SliceIndex};
@@ -14,9 +14,70 @@ use crate::ids::{SiteId, SliceIndex};
 /// A segment's latency until its first row arrives.
 const INITIAL_LATENCY_SECONDS: f64 = 0.25;
 
-/// Returns the silence after which a site with the usual latency of `latency_seconds` counts as stalled.
-pub(super) fn compute_stall_timeout(latency_seconds: f64) -> Duration {
-    Duration::from_secs_f64(2.0 * latency_seconds + 0.05)
+#[derive(Default)]
+pub(super) struct Snapshot {
+    pub passes: Vec<PassStatus>,
+    pub segments: Vec<SegmentStatus>,
+    /// The rows of the owned slices, and of those among them whose accepted checkpoint has not arrived.
+    pub row_count: usize,
+    pub missing_checkpoint_row_count: usize,
+    /// The input bytes that no row has taken yet.
+    pub remaining_bytes: u64,
+    /// This round's drops over the updates received in it.
+    pub drop_rate: f64,
+    pub member_count: usize,
+    /// The time from a request to its block.
+    pub latency_seconds: f64,
+    /// The sites that hold credit and are not stalled. One that sends only masked lanes counts in proportion.
+    pub sender_count: f64,
+    pub first_undecided_group: Option<u32>,
+    pub is_disk_keeping_up: bool,
+    /// The spool has space for inputs, and its disk keeps up.
+    pub can_spool: bool,
+    /// The sites that the leader tells to connect, from the first needed one on.
+    pub target_sites: Option<RangeInclusive<SiteId>>,
+}
+
+pub(super) struct PassStatus {
+    pub group_index: u32,
+    /// Indexes into `Snapshot::segments`.
+    pub segments: Range<usize>,
+    pub unstarted_row_count: usize,
+    pub unwritten_row_count: usize,
+    pub is_runnable: bool,
+    pub is_barrier: bool,
+    pub is_rebasing: bool,
+    /// All its sites are among those that should be connected.
+    pub are_sites_targeted: bool,
+}
+
+pub(super) struct SegmentStatus {
+    pub site_count: usize,
+    /// The sites whose next block is not spooled.
+    pub sender_count: usize,
+    pub missing_row_count: usize,
+    /// The slice of the first missing row.
+    pub next_slice: Option<SliceIndex>,
+    /// The summarized rows that the sum has yet to take.
+    pub lead_row_count: usize,
+    /// The longest of its sites.
+    pub round_trip: Duration,
+    pub has_rows_in_flight: bool,
+    /// No other site of its group can offer.
+    pub is_decided: bool,
+    /// Each site's next block can be had.
+    pub is_available: bool,
+    /// A site holds credit and has been silent for much longer than usual.
+    pub is_stalled: bool,
+    pub can_summarize: bool,
+    /// What a rebase needs again.
+    pub masked_fraction: f64,
+}
+
+/// Returns the silence after which a site with the usual latency of `latency_seconds` counts as stalled. TCP
+/// needs several round trips to start, or to recover from a loss.
+pub(super) fn compute_stall_timeout(latency_seconds: f64, round_trip: Option<Duration>) -> Duration {
+    Duration::from_secs_f64(2.0 * latency_seconds + 0.05) + 4 * round_trip.unwrap_or_default()
 }
 
 /// Leaves `drop_rate` and `member_count` at 0.
@@ -85,7 +146,7 @@ pub(super) fn take_snapshot<B: Clone>(
         snapshot.segments.iter().map(|segment| segment.site_count * segment.missing_row_count).sum();
     snapshot.remaining_bytes = (block_count as f64 / snapshot.row_count as f64 * context.share_bytes as f64) as u64;
     snapshot.first_undecided_group = chain.first_undecided_group;
-    snapshot.is_disk_keeping_up = context.spool.is_keeping_up(context.now);
+    snapshot.is_disk_keeping_up = context.spool.is_keeping_up();
     snapshot.latency_seconds = context.latency_seconds;
     snapshot.can_spool = context.spool.has_input_space() && snapshot.is_disk_keeping_up;
 
@@ -140,7 +201,7 @@ fn describe_segment<B: Clone>(
         masked_fraction,
     };
     let latency_seconds = if intake.latency_seconds > 0.0 { intake.latency_seconds } else { INITIAL_LATENCY_SECONDS };
-    let stall_timeout = compute_stall_timeout(latency_seconds.max(context.latency_seconds));
+    let latency_seconds = latency_seconds.max(context.latency_seconds);
     let (mut credited_count, mut is_resending) = (0, false);
     for (&site, state) in context.sites.iterate_states(segment) {
         match state.requests.front().map(|request| &request.kind) {
@@ -152,7 +213,7 @@ fn describe_segment<B: Clone>(
         status.sender_count += usize::from(is_sender);
         status.is_available &= state.fault.is_none() && (state.is_connected || !is_sender);
         status.round_trip = status.round_trip.max(state.round_trip.unwrap_or_default());
-        status.is_stalled |= state.get_silence(context.now) > stall_timeout;
+        status.is_stalled |= state.get_silence(context.now) > compute_stall_timeout(latency_seconds, state.round_trip);
     }
     // A site that waits for the rest of its row counts too, because the segment sends at one rate.
     let is_in_lockstep = status.has_rows_in_flight && credited_count > 0 && !status.is_stalled;

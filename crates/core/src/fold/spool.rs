@@ -16,11 +16,19 @@ use crate::ids::SliceIndex;
 use crate::rebase::SUMMARY_LANE_BYTES;
 
 /// Input blocks use only the disk time that sums and summaries leave, so they do not join a longer queue than this.
-const MAX_INPUT_QUEUE_DELAY: Duration = Duration::from_millis(250);
-
-/// The disk counts as too slow for inputs for this long after its queue refused one, and for twice as long each
-/// time that this recurs at once.
-const MIN_SUSPENSION: Duration = Duration::from_secs(1);
+const MAX_INPUT_QUEUE_DELAY: Duration = Duration::from_millis(200);
+/// Inputs are worth writing to a disk that has at least this fraction of the ingress capacity.
+const MIN_INPUT_SPEED: f64 = 0.7;
+/// The disk's speed is averaged over this long.
+const SPEED_SECONDS: f64 = 1.0;
+/// Without a backlog to measure it on, the speed returns to that of the ingress within about this long.
+const SPEED_RECOVERY_SECONDS: f64 = 30.0;
+/// An input takes a write and a read.
+const OPERATIONS_PER_INPUT: f64 = 2.0;
+/// The queue limit over the summaries that may wait to be read.
+const SUMMARY_QUEUE_DIVISOR: usize = 8;
+/// The input space divided by this is left to the sites of stalled segments.
+const STALL_RESERVE_DIVISOR: u64 = 16;
 
 pub(super) struct Spool<B> {
     /// The disk space for all files, and for the files of inputs.
@@ -37,8 +45,11 @@ pub(super) struct Spool<B> {
     reads: HashMap<SpoolAddress, Vec<Read>>,
     /// When each pending operation started, as if they finished in order.
     start_times: VecDeque<Duration>,
-    suspension: Duration,
-    suspended_until: Duration,
+    /// The rate at which the disk can write and read inputs, over the ingress capacity.
+    speed: f64,
+    measured_at: Duration,
+    /// The operations that have ended since `measured_at`.
+    finished_count: usize,
 }
 
 #[derive(Default)]
@@ -76,8 +87,9 @@ impl<B> Spool<B> {
             writing_block_count: 0,
             reads: HashMap::new(),
             start_times: VecDeque::new(),
-            suspension: Duration::ZERO,
-            suspended_until: Duration::ZERO,
+            speed: 1.0,
+            measured_at: Duration::ZERO,
+            finished_count: 0,
         }
     }
 
@@ -94,17 +106,20 @@ impl<B> Spool<B> {
     }
 
     pub fn contains_row(&self, file: SpoolFile, row: RowAddress) -> bool {
-        self.get_rows(file, row.slice).is_some_and(|rows| rows.contains(row.block as usize))
+        (self.input_bytes > 0 || matches!(file, SpoolFile::Summaries(_)))
+            && self.get_rows(file, row.slice).is_some_and(|rows| rows.contains(row.block as usize))
     }
 
+    /// Leaves out the space that is reserved for stalled segments.
     pub fn has_input_space(&self) -> bool {
-        self.used_bytes < self.byte_limit && self.input_bytes < self.input_byte_limit
+        let reserved_bytes = self.input_byte_limit / STALL_RESERVE_DIVISOR;
+        self.used_bytes < self.byte_limit && self.input_bytes < self.input_byte_limit - reserved_bytes
     }
 
     pub fn has_space(&self, file: SpoolFile) -> bool {
         let has_space = match file {
             SpoolFile::Summaries(_) => self.used_bytes - self.input_bytes < self.byte_limit,
-            SpoolFile::Inputs(_) => self.has_input_space(),
+            SpoolFile::Inputs(_) => self.used_bytes < self.byte_limit && self.input_bytes < self.input_byte_limit,
         };
         has_space && self.files.get(&file).is_none_or(|state| !state.is_disabled)
     }
@@ -119,24 +134,31 @@ impl<B> Spool<B> {
     }
 
     /// Returns whether the write queue takes an input block. A quarter of it is left to summaries.
-    pub fn check_input_queue(&mut self, now: Duration) -> bool {
-        let has_room =
-            4 * self.writing_block_count < 3 * self.queue_limit && self.get_queue_delay(now) <= MAX_INPUT_QUEUE_DELAY;
-        if !has_room && self.is_keeping_up(now) {
-            let is_repeated = now - self.suspended_until < MIN_SUSPENSION;
-            self.suspension = MIN_SUSPENSION.max(self.suspension * 2 * u32::from(is_repeated));
-            self.suspended_until = now + self.suspension;
+    pub fn has_input_queue_room(&self, now: Duration) -> bool {
+        4 * self.writing_block_count < 3 * self.queue_limit && self.get_queue_delay(now) <= MAX_INPUT_QUEUE_DELAY
+    }
+
+    /// A disk shows its rate only while it has a backlog. One that finishes nothing is paused, which says nothing
+    /// about its rate. `block_rate` is the ingress capacity in blocks per second.
+    pub fn measure_speed(&mut self, now: Duration, block_rate: f64) {
+        let elapsed = now - std::mem::replace(&mut self.measured_at, now);
+        let seconds = elapsed.as_secs_f64().min(SPEED_SECONDS);
+        let has_backlog = self.get_queue_delay(now) >= elapsed;
+        let sample = std::mem::take(&mut self.finished_count) as f64 / (seconds * block_rate);
+        let sample = if has_backlog { sample / OPERATIONS_PER_INPUT } else { sample };
+        if sample.is_normal() && (sample > self.speed || has_backlog) {
+            self.speed += (sample.min(2.0) - self.speed) * seconds / SPEED_SECONDS;
         }
-        has_room
+        self.speed += (1.0 - self.speed) * seconds / SPEED_RECOVERY_SECONDS;
     }
 
-    /// Returns whether inputs have filled their space without the disk falling behind for long.
-    pub fn is_fast_but_full(&self) -> bool {
-        self.input_bytes > 0 && !self.has_input_space() && self.suspension <= MIN_SUSPENSION
+    pub fn is_keeping_up(&self) -> bool {
+        self.speed >= MIN_INPUT_SPEED
     }
 
-    pub fn is_keeping_up(&self, now: Duration) -> bool {
-        now >= self.suspended_until
+    /// A longer queue would only hold memory, and delay the writes.
+    pub fn is_summary_queue_full(&self) -> bool {
+        SUMMARY_QUEUE_DIVISOR * self.reads.len() >= self.queue_limit
     }
 
     /// Reads yield to writes, so that a recomputation does not make the write queue overflow.
@@ -185,6 +207,7 @@ impl<B> Spool<B> {
     pub fn finish_write(&mut self, address: SpoolAddress) {
         let write = self.writes.remove(&address).expect("each write ends once");
         self.writing_block_count -= write.block_count;
+        self.finished_count += 1;
         self.start_times.pop_front();
         self.actions.extend(write.deferred_lengths.into_iter().map(|lengths| Action::ReadSpool { address, lengths }));
     }
@@ -210,6 +233,7 @@ impl<B> Spool<B> {
             self.reads.remove(&address);
         }
         self.start_times.pop_front();
+        self.finished_count += 1;
         read
     }
 
@@ -246,7 +270,7 @@ impl<B> Spool<B> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fold::memory::Memory;
+    use crate::fold::memory::Quota;
     use crate::geometry::{RoundKind, VectorSpec};
     use crate::ids::SiteId;
     use crate::layout::{LaneType, Segment};
@@ -256,7 +280,8 @@ mod tests {
         let (layout_id, segments) = (Default::default(), vec![Segment { lane_type: LaneType::F32, lane_count: 4 }]);
         let vector = VectorSpec { layout_id, segments, slice_count: 1, block_lane_count: 4, is_output_f32: false };
         let address = SpoolAddress { file: SpoolFile::Inputs(SiteId(site)), row: RowAddress::default() };
-        let (geometry, reservation) = (Geometry::new(&vector, RoundKind::Average), Memory::new(1).reserve_blocks(1));
+        let (geometry, reservation) =
+            (Geometry::new(&vector, RoundKind::Average), Quota::default().with_capacity(1).reserve_blocks(1));
         spool.write_entry(&geometry, address, vec![()], reservation, Duration::ZERO);
         address
     }
@@ -265,18 +290,24 @@ mod tests {
     fn refuse_inputs_before_the_write_queue_is_full() {
         let mut spool = Spool { byte_limit: u64::MAX, input_byte_limit: u64::MAX, ..Spool::new(4) };
         let addresses = [0, 1, 2].map(|site| write_block(&mut spool, site));
-        assert!(!spool.check_input_queue(Duration::ZERO) && !spool.is_write_queue_full());
+        assert!(!spool.has_input_queue_room(Duration::ZERO) && !spool.is_write_queue_full());
         spool.finish_write(addresses[0]);
-        assert!(spool.check_input_queue(Duration::ZERO));
+        assert!(spool.has_input_queue_room(Duration::ZERO));
     }
 
     #[test]
-    fn suspend_inputs_for_longer_while_the_disk_stays_behind() {
-        let mut spool = Spool { byte_limit: u64::MAX, input_byte_limit: u64::MAX, ..Spool::new(100) };
-        write_block(&mut spool, 0);
-        for (start, expected_end) in [(1, 2), (2, 4), (4, 8), (60, 61)] {
-            assert!(!spool.check_input_queue(Duration::from_secs(start)));
-            assert_eq!(spool.suspended_until, Duration::from_secs(expected_end));
+    fn refuse_inputs_for_a_slow_disk_but_not_for_a_pause() {
+        for (finished_per_tick, expected) in [(0, true), (1, false), (20, true)] {
+            let mut spool = Spool { byte_limit: u64::MAX, input_byte_limit: u64::MAX, ..Spool::new(1000) };
+            let mut addresses: Vec<_> = (0..1000).map(|site| write_block(&mut spool, site)).collect();
+            for tick in 1..=20 {
+                addresses.drain(..finished_per_tick).for_each(|address| spool.finish_write(address));
+                spool.measure_speed(Duration::from_millis(100 * tick), 100.0);
+            }
+            assert_eq!(spool.is_keeping_up(), expected, "finished_per_tick={finished_per_tick}");
+            addresses.into_iter().for_each(|address| spool.finish_write(address));
+            (3..60).for_each(|second| spool.measure_speed(Duration::from_secs(second), 100.0));
+            assert!(spool.is_keeping_up());
         }
     }
 

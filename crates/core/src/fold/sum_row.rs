@@ -18,7 +18,7 @@ use crate::rebase::LaneMask;
 
 /// A row's buffers besides those of its steps: the totals, and the upstream block or the mean.
 pub(super) const ROW_BLOCK_COUNT: usize = 2;
-/// Masks and packed lanes are on the heap, so only the part of a block's budget that is meant for sockets covers them.
+/// Masks and packed lanes are on the heap, and in a socket on their way there.
 const HEAP_BYTES_FACTOR: usize = 2;
 
 /// Returns the memory for one masked resend by each of `site_count` sites.
@@ -117,7 +117,9 @@ impl<B: Clone> SumRow<B> {
             Some(Step::Add { .. } | Step::Divide { .. } | Step::Copy) if self.totals.is_some() => 0,
             _ => return true,
         };
-        let Some(reservation) = context.memory.try_reserve_blocks(required_count) else { return false };
+        let is_on_heap = matches!(self.steps.front(), Some(Step::PullLanes(_)));
+        let quota = if is_on_heap { &mut context.transit } else { &mut context.memory };
+        let Some(reservation) = quota.try_reserve_blocks(required_count) else { return false };
         match self.steps.pop_front().expect("the step was just seen") {
             Step::Add { segment, inputs, summary } => {
                 let job = self.build_job(Operation::Add, get_total_weight(&segment), reservation);
