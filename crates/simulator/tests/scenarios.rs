@@ -134,3 +134,12 @@ fn move_slices_away_from_a_link_that_degrades_during_the_round() {
     let ratio = measure_round_seconds(&mut simulation) / compute_lower_bound_seconds(&rates);
     assert!(ratio <= 1.3, "ratio {ratio}");
 }
+
+#[test]
+fn give_slices_back_to_an_aggregator_that_returns_early_in_the_round() {
+    let rates = vec![4 * INGRESS_RATE; 2];
+    let mut simulation = start_cluster(Config { slice_count: 16, ..build_config(0, rates.clone(), INGRESS_RATE) });
+    simulation.schedule_fault(SECOND, Fault::CrashAggregator { index: 1, damage: Damage::None, duration: 20 * SECOND });
+    let ratio = measure_round_seconds(&mut simulation) / compute_lower_bound_seconds(&rates);
+    assert!(ratio <= 1.4, "ratio {ratio}");
+}

@@ -87,7 +87,9 @@ pub(super) fn plan_load_shedding(
     round: &Round,
 ) -> Option<(Moves, f64)> {
     let undecided_count: u32 = live.undecided_groups.iter().map(|(_, site_count)| site_count).sum();
-    is_any_degraded(aggregators, round.members.len() + undecided_count as usize)?.then_some(())?;
+    // The owners that took over from an aggregator which has now returned may all be equally far behind.
+    let is_any_unused = aggregators.iterate_entries().any(|(_, entry)| entry.can_own() && entry.slices.is_empty());
+    (is_any_unused || is_any_degraded(aggregators, round.members.len() + undecided_count as usize)?).then_some(())?;
     // A report from before the last move still counts the moved work toward its previous owner.
     let is_outdated = |member: &Aggregator| {
         member
