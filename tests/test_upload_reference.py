@@ -35,15 +35,20 @@ class Federation:
         return self.cluster.start_submit(site, path, round_number, max_rate=rate, **options)
 
     def check_commit(self, round_number, submits):
-        """Returns each site's wire bytes over its payload bytes."""
+        """Returns each site's result."""
         results = {site: submit.wait_for_exit().expect_success() for site, submit in submits.items()}
         total = sum((self.updates[site] for site in sorted(submits)), np.zeros(ELEMENT_COUNT, np.float32))
         assert_same_bits(np.load(self.cluster.fetch_round(round_number)), total / np.float32(len(submits)))
-        return {site: result["wire_bytes"] / result["bytes_sent"] for site, result in results.items()}
+        return results
 
 
-def list_coded_sites(fractions):
-    return [site for site, fraction in fractions.items() if fraction < MAX_CODED_FRACTION]
+def assert_coded_sites(results, expected):
+    """`bytes_sent` includes resends, and the small blocks that were refused for their reference."""
+    for site, result in results.items():
+        if site in expected:
+            assert result["wire_bytes"] < MAX_CODED_FRACTION * result["bytes_sent"], site
+        else:
+            assert result["wire_bytes"] > MAX_CODED_FRACTION * result["update_bytes"], site
 
 
 def test_submit_uses_the_last_fetch_while_it_is_unchanged(start_cluster, tmp_path):
@@ -56,7 +61,7 @@ def test_submit_uses_the_last_fetch_while_it_is_unchanged(start_cluster, tmp_pat
     for base, expected in [(None, [1]), (None, []), (1, [1])]:
         round_number = cluster.open_round(base=base)
         submits = {site: federation.start_submit(site, round_number, base=base) for site in [1, 2, 3]}
-        assert list_coded_sites(federation.check_commit(round_number, submits)) == expected
+        assert_coded_sites(federation.check_commit(round_number, submits), expected)
 
 
 def test_wrong_references_cost_only_bytes(start_cluster, tmp_path):
@@ -79,7 +84,7 @@ def test_wrong_references_cost_only_bytes(start_cluster, tmp_path):
         site: federation.start_submit(site, round_number, reference=tmp_path / f"reference-{site}.npy")
         for site in federation.updates
     }
-    assert list_coded_sites(federation.check_commit(round_number, submits)) == [1]
+    assert_coded_sites(federation.check_commit(round_number, submits), [1])
 
 
 @pytest.mark.parametrize("fault", ["damaged", "deleted", "lost aggregator"])
@@ -103,4 +108,5 @@ def test_round_is_exact_when_aggregators_lose_the_reference(start_cluster, tmp_p
     if fault == "lost aggregator":
         submits[2].wait_for_bytes_sent(ELEMENT_COUNT)
         cluster.kill_nodes("aggregator-0")
-    assert all(fraction < 1 for fraction in federation.check_commit(round_number, submits).values())
+    for result in federation.check_commit(round_number, submits).values():
+        assert result["wire_bytes"] < result["bytes_sent"]
