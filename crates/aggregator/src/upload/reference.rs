@@ -2,12 +2,13 @@
 //!
 //! That reference is read through the page cache, so all sites share one disk read, and the kernel reclaims the memory.
 //! If a block's reference is unreadable or differs from the site's, the connection ends. The site dials again, gets the
-//! same credit, and is not offered the reference for the rest of the round.
+//! same credit, and is not offered the reference until a backoff has passed.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
 use shardfold_codec::{Codec, decode_block};
@@ -24,6 +25,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::buffer::{Buffer, BufferPool};
 use crate::store::{SumIndex, SumReader};
 
+/// Each further failure in the round doubles it.
+const MIN_BACKOFF: Duration = Duration::from_secs(30);
+
 /// The owned slices of the live round's reference that are on this disk.
 pub struct UploadReference {
     /// Each covers the buffer of a read that waits for the disk.
@@ -36,7 +40,8 @@ struct State {
     reference_round: RoundId,
     geometry: Geometry,
     slices: HashMap<SliceIndex, Arc<SliceFile>>,
-    refused_sites: HashSet<SiteId>,
+    /// The time of each site's last failure, and the backoff after it.
+    failures: HashMap<SiteId, (Instant, Duration)>,
 }
 
 struct SliceFile {
@@ -67,8 +72,8 @@ impl UploadReference {
         let (live_round, reference_round) = (assigned.shape.round, name.round);
         state.take_if(|state| (state.live_round, state.reference_round) != (live_round, reference_round));
         let state = state.get_or_insert_with(|| {
-            let (slices, refused_sites) = Default::default();
-            State { live_round, reference_round, geometry: geometry.clone(), slices, refused_sites }
+            let (slices, failures) = Default::default();
+            State { live_round, reference_round, geometry: geometry.clone(), slices, failures }
         });
         for &slice in &assigned.slices {
             // With `--output-dtype f32`, a result can be wider than an update.
@@ -111,7 +116,7 @@ impl<'a> UploadDecoder<'a> {
         let UploadCommand::Pull { slice, .. } = command else { return None };
         let is_usable = |state: &&State| {
             state.slices.contains_key(slice)
-                && !state.refused_sites.contains(&self.site)
+                && state.failures.get(&self.site).is_none_or(|(time, backoff)| time.elapsed() > *backoff)
                 && self.wait_budget.permits_wait()
         };
         let round = self.reference.state.read().as_ref().filter(is_usable).map(|state| state.reference_round);
@@ -131,7 +136,7 @@ impl<'a> UploadDecoder<'a> {
         let reference = match reference_checksum {
             Some(checksum) => {
                 let reading = self.read_reference(row, checksum, block_bytes, pool);
-                Some(reading.await.inspect_err(|error| self.refuse_site(error))?)
+                Some(reading.await.inspect_err(|error| self.record_failure(error))?)
             }
             None => None,
         };
@@ -167,8 +172,11 @@ impl<'a> UploadDecoder<'a> {
         Ok((buffer, permit))
     }
 
-    fn refuse_site(&self, error: &io::Error) {
+    fn record_failure(&self, error: &io::Error) {
         tracing::info!(site = %self.site, %error, "continuing an upload without the reference");
-        self.reference.state.write().iter_mut().for_each(|state| _ = state.refused_sites.insert(self.site));
+        if let Some(State { failures, .. }) = &mut *self.reference.state.write() {
+            let backoff = failures.get(&self.site).map_or(MIN_BACKOFF, |(_, backoff)| backoff.saturating_mul(2));
+            failures.insert(self.site, (Instant::now(), backoff));
+        }
     }
 }
