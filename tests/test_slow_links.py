@@ -19,6 +19,10 @@ def limit_ingress(cluster, nodes, megabits):
         cluster.network.limit_ingress(cluster.get_listen_ports(node), megabits)
 
 
+def read_coordinator_logs(cluster):
+    return "".join(path.read_text() for path in cluster.directory.glob("nodes/coordinator-*/log"))
+
+
 @pytest.mark.parametrize("slow_count", [1, 4])
 def test_aggregator_links_that_slow_down_drop_no_site(start_cluster, workload, slow_count):
     """The round would take 4 s. At a fifth of the rate it takes about 14 s, against a deadline of 5 s."""
@@ -30,6 +34,29 @@ def test_aggregator_links_that_slow_down_drop_no_site(start_cluster, workload, s
     submits[1].wait_for_bytes_sent(0.4 * workload.update_bytes)
     limit_ingress(cluster, aggregators[:slow_count], 15)
     workload.check_commit(cluster, round_number, submits)
+
+
+@pytest.mark.parametrize("last_site", [3, 4], ids=["others accepted", "one other connected"])
+def test_site_that_sends_alone_over_slow_aggregator_links_is_kept(start_cluster, workload, last_site):
+    """Its update takes over 18 s, against a deadline of 10 s."""
+    cluster = start_cluster(workload.model_path, range(1, last_site + 1), isolated=True, site_timeout="10s")
+    round_number = cluster.open_round(cutoff="10s", deadline="10s", pass_size=1)
+    submits = workload.start_submits(cluster, round_number, range(1, last_site))
+    for submit in submits.values():
+        submit.wait_for_bytes_sent(workload.update_bytes)
+    limit_ingress(cluster, cluster.list_nodes("aggregator"), 1.5)
+    submits[last_site] = workload.start_submit(cluster, last_site, round_number)
+    workload.check_commit(cluster, round_number, submits)
+
+
+def test_slow_link_that_all_aggregators_share_drops_no_site(start_cluster, workload):
+    """The round takes over 22 s, against a deadline of 6 s."""
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, site_timeout="10s")
+    ports = [port for node in cluster.list_nodes("aggregator") for port in cluster.get_listen_ports(node)]
+    cluster.network.limit_ingress(ports, 40)
+    round_number = cluster.open_round(cutoff="6s", deadline="6s")
+    workload.check_commit(cluster, round_number, workload.start_submits(cluster, round_number))
+    assert "a probe has ended: 0 late sites" in read_coordinator_logs(cluster)
 
 
 def test_connection_in_retransmission_backoff_is_replaced(start_cluster, workload):
@@ -81,6 +108,26 @@ def test_sites_with_slow_uplinks_are_dropped(start_cluster, workload):
     workload.check_commit(cluster, round_number, submits)
 
 
+def test_slow_uplink_of_the_only_uploading_site_is_found(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, [1, 2, 3], isolated=True, site_timeout="10s")
+    cluster.network.limit_uplink("site-3", 3)
+    round_number = cluster.open_round(cutoff="8s", deadline="8s", pass_size=1)
+    submits = workload.start_submits(cluster, round_number, [1, 2, 3])
+    assert submits.pop(3).wait_for_exit().expect_error(EXIT_REFUSED)["error"] == "dropped_slow"
+    workload.check_commit(cluster, round_number, submits)
+
+
+def test_equally_slow_uplinks_do_not_pass_the_deadline(start_cluster, workload):
+    sites = workload.sites[:4]
+    cluster = start_cluster(workload.model_path, sites, isolated=True, site_timeout="10s", aggregators=2)
+    for site in sites:
+        cluster.network.limit_uplink(f"site-{site}", 3)
+    round_number = cluster.open_round(cutoff="8s", deadline="8s", min_sites=3)
+    submits = workload.start_submits(cluster, round_number, sites)
+    cluster.run_command("round", "wait", round_number).expect_error(EXIT_ABORTED)
+    assert "dropped_slow" in [submit.wait_for_exit().last_line["error"] for submit in submits.values()]
+
+
 def test_equal_rate_limits_do_not_pass_the_deadline(start_cluster, workload):
     cluster = start_cluster(workload.model_path, workload.sites, aggregators=2)
     round_number = cluster.open_round(cutoff="4s", deadline="4s")
@@ -96,5 +143,4 @@ def test_slices_move_when_only_aggregators_cannot_dial_their_owner(start_cluster
     for peer in peers:
         cluster.network.cut_link(peer, cluster.get_listen_ports(owner))
     workload.run_round(cluster)
-    log = (cluster.directory / "nodes" / cluster.get_leader() / "log").read_text()
-    assert f"{owner} is unreachable for the rest of the round: 0 sites and" in log
+    assert f"{owner} is unreachable for the rest of the round: 0 sites and" in read_coordinator_logs(cluster)

@@ -1,28 +1,27 @@
-//! An aggregator's side of the progress leases: for how long each site has held up this aggregator.
+//! An aggregator's side of the progress leases: for how long it has waited for each site.
 //!
-//! A site is compared only with the other sites, never with an estimate of the ingress. A slow link, disk or CPU of
-//! the aggregator delays all sites alike, and so counts against none. `leader::leases` draws the conclusions.
+//! These times say that a site is late, and not whose fault that is. `leader::leases` decides that with a probe.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::ids::SiteId;
 use crate::protocol::data::PING_INTERVAL_MS;
+use crate::protocol::probe::ProbeReport;
 use crate::protocol::report::{LeaseReport, MIN_REPORTED_WAIT_MS, SiteWait};
 
 /// A working connection delivers a block or a pong within this time.
-const REPLY_TIMEOUT: Duration = Duration::from_millis(2 * PING_INTERVAL_MS);
-/// A site's rate covers about this much of the time for which it was awaited.
-const RATE_TIME_CONSTANT_SECONDS: f64 = 2.0;
-/// Waits are sampled at ticks, so a shorter one cannot be measured.
-const MIN_RATE_SECONDS: f64 = 0.05;
-/// A rate is slow below this fraction of the one that it is compared with.
-const SLOW_FRACTION: f64 = 0.5;
-/// A wait is a stall if it is longer than `MIN_STALL`, and than this many times the block's time at the site's rate.
-const STALL_FACTOR: f64 = 4.0;
-const MIN_STALL: Duration = Duration::from_secs(1);
-/// Silence that copies of sums may cause is divided by this. It still counts, so a long copy cannot block a drop.
-const CONGESTION_DIVISOR: u32 = 4;
+pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_millis(2 * PING_INTERVAL_MS);
+/// A silence that may have another cause than the site is divided by this. It still counts, which bounds the wait for
+/// sites that are gone.
+pub(crate) const COMMON_DELAY_FACTOR: u32 = 4;
+/// Outside a probe, a report lists the silent sites and this many of the slowest.
+const REPORTED_SLOW_SITE_COUNT: usize = 8;
+
+/// Returns whether an observer receives from at least half of the peers other than the one that it waits for.
+pub(crate) fn are_others_responsive(responsive_count: usize, expected_count: usize) -> bool {
+    2 * responsive_count + 1 >= expected_count
+}
 
 /// A site that is connected, or whose connection is needed.
 #[derive(Clone, Copy, Debug)]
@@ -33,42 +32,38 @@ pub struct Demand {
     pub is_overdue: bool,
 }
 
+/// The sum of the waits for a site's blocks.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct WaitTime {
+    pub total: Duration,
+    current: Duration,
+    longest: Duration,
+}
+
+impl WaitTime {
+    pub fn add_time(&mut self, elapsed: Duration) {
+        self.total += elapsed;
+        self.current += elapsed;
+        self.longest = self.longest.max(self.current);
+    }
+
+    pub fn finish_wait(&mut self) {
+        self.current = Duration::ZERO;
+    }
+
+    /// One pause says nothing about a rate.
+    pub fn get_total_without_longest(&self) -> Duration {
+        self.total - self.longest
+    }
+}
+
 #[derive(Default)]
 struct Lease {
     responded_at: Option<Duration>,
-    first_overdue_at: Option<Duration>,
-    /// When its last block arrived.
-    delivered_at: Option<Duration>,
     silence: Duration,
-    /// The overdue time since the last block, and the part of it that counts against the site.
-    wait: Duration,
-    charged_wait: Duration,
-    /// What all sites sent during `wait`.
-    wait_ingress_bytes: u64,
-    /// These three decay with the overdue time.
-    recent_bytes: f64,
-    recent_ingress_bytes: f64,
-    recent_seconds: f64,
-    peak_rate: f64,
-    lag: Duration,
-    stall: Duration,
+    wait: WaitTime,
+    lag: WaitTime,
     delivered_bytes: u64,
-}
-
-impl Lease {
-    fn get_rate(&self) -> f64 {
-        self.recent_bytes / (self.recent_seconds + self.wait.as_secs_f64()).max(MIN_RATE_SECONDS)
-    }
-
-    /// Returns the rate of all sites together, over the time that `get_rate` covers.
-    fn get_total_rate(&self) -> f64 {
-        self.get_rate() * (self.recent_ingress_bytes / self.recent_bytes).max(1.0)
-    }
-
-    /// Returns whether its blocks come much more slowly than its own earlier ones.
-    fn has_slowed(&self) -> bool {
-        self.recent_bytes < SLOW_FRACTION * self.peak_rate * self.recent_seconds
-    }
 }
 
 /// The leases of one round on one aggregator.
@@ -78,161 +73,87 @@ pub struct LeaseTable {
     received_at: Option<Duration>,
     /// When the last block of any site arrived.
     delivered_at: Option<Duration>,
-    /// A site that has finished stays, as a rate to compare the others with.
     leases: BTreeMap<SiteId, Lease>,
-    /// In ascending order.
-    overdue_sites: Vec<SiteId>,
-    /// Every site in `overdue_sites` is slow.
-    are_all_slow: bool,
-    /// What the overdue sites sent while that held, and for how long. Both decay with that time.
-    slow_bytes: f64,
-    slow_seconds: f64,
-    expected_count: u32,
-    responsive_count: u32,
+    demands: Vec<Demand>,
+    responsive_count: usize,
+    admitted_count: u64,
 }
 
 impl LeaseTable {
-    /// Records a pong.
+    /// Records a pong, or a block that the fold does not wait for.
     pub fn record_reply(&mut self, site: SiteId) {
-        self.leases.entry(site).or_default().responded_at = Some(self.now);
-    }
-
-    /// Returns for how long `site` has been overdue without sending a block.
-    pub fn get_silence(&self, site: SiteId) -> Duration {
-        self.leases.get(&site).map_or(Duration::ZERO, |lease| lease.silence)
+        let previous = self.leases.entry(site).or_default().responded_at.replace(self.now);
+        self.admitted_count += u64::from(previous.is_none_or(|time| self.now - time > REPLY_TIMEOUT));
     }
 
     pub fn record_block(&mut self, site: SiteId, byte_count: u64) {
-        if self.are_all_slow && self.overdue_sites.binary_search(&site).is_ok() {
-            self.slow_bytes += byte_count as f64;
-        }
         let lease = self.leases.entry(site).or_default();
-        let (wait, charged_wait) = (std::mem::take(&mut lease.wait), std::mem::take(&mut lease.charged_wait));
-        let expected_seconds = if lease.recent_bytes > 0.0 { byte_count as f64 / lease.get_rate() } else { 0.0 };
-        if wait > MIN_STALL && wait.as_secs_f64() > STALL_FACTOR * expected_seconds {
-            lease.stall += charged_wait;
-        } else {
-            lease.lag += charged_wait;
-            lease.delivered_bytes += byte_count;
-        }
-        if !wait.is_zero() {
-            let decay = (-wait.as_secs_f64() / RATE_TIME_CONSTANT_SECONDS).exp();
-            lease.recent_bytes *= decay;
-            lease.recent_ingress_bytes =
-                lease.recent_ingress_bytes * decay + std::mem::take(&mut lease.wait_ingress_bytes) as f64;
-            lease.recent_seconds = lease.recent_seconds * decay + wait.as_secs_f64();
-        }
-        lease.recent_bytes += byte_count as f64;
-        lease.peak_rate =
-            lease.peak_rate.max(lease.recent_bytes / lease.recent_seconds.max(RATE_TIME_CONSTANT_SECONDS));
-        (lease.delivered_at, self.delivered_at) = (Some(self.now), Some(self.now));
-        (lease.responded_at, lease.silence) = (Some(self.now), Duration::ZERO);
+        lease.wait.finish_wait();
+        lease.lag.finish_wait();
+        lease.delivered_bytes += byte_count;
+        (lease.responded_at, lease.silence, self.delivered_at) = (Some(self.now), Duration::ZERO, Some(self.now));
+    }
+
+    pub fn are_others_responsive(&self) -> bool {
+        are_others_responsive(self.responsive_count, self.demands.len())
     }
 
     /// `elapsed` leaves out the aggregator's own pauses. `ingress_bytes` arrived in it, unfinished blocks included.
-    /// `demands` is in ascending order. At most `connection_limit` sites are told to connect.
-    pub fn advance_time(&mut self, elapsed: Duration, ingress_bytes: u64, demands: &[Demand], connection_limit: usize) {
+    /// `is_busy` means that the ingress rate is near its peak.
+    pub fn advance_time(&mut self, elapsed: Duration, ingress_bytes: u64, demands: Vec<Demand>, is_busy: bool) {
         self.now += elapsed;
         let now = self.now;
         let is_recent = |time: Option<Duration>| time.is_some_and(|time| now - time <= REPLY_TIMEOUT);
         self.received_at = if ingress_bytes > 0 { Some(now) } else { self.received_at };
-        (self.expected_count, self.responsive_count) = (demands.len() as u32, 0);
-        let (mut idle_count, mut responsive_idle_count) = (0, 0);
-        for demand in demands {
-            let lease = self.leases.entry(demand.site).or_default();
-            self.responsive_count += u32::from(is_recent(lease.responded_at));
-            lease.first_overdue_at = lease.first_overdue_at.or(demand.is_overdue.then_some(now));
-            if demand.is_connected && !demand.is_overdue {
-                lease.silence = Duration::ZERO;
-                idle_count += 1;
-                responsive_idle_count += u32::from(is_recent(lease.responded_at));
-            }
-        }
-        // Bytes arrive, yet most connections complete nothing: they queue at this aggregator's ingress.
-        let connected_count = demands.iter().filter(|demand| demand.is_connected).count() as u32;
-        let is_congested = is_recent(self.received_at) && 2 * self.responsive_count + 1 < connected_count;
-        // Bytes arrive, yet no site completes a block: copies of sums may fill the ingress, which pongs still pass.
-        let may_be_congested = is_recent(self.received_at) && !is_recent(self.delivered_at);
-        let connected_silence = match () {
-            () if is_congested => Duration::ZERO,
-            () if may_be_congested => elapsed / CONGESTION_DIVISOR,
-            () => elapsed,
-        };
-
-        let overdue = || demands.iter().filter(|demand| demand.is_overdue);
-        self.overdue_sites = overdue().map(|demand| demand.site).collect();
-        self.are_all_slow =
-            2 * responsive_idle_count >= idle_count && self.check_only_slow_sites_overdue(connection_limit);
-        if self.are_all_slow {
-            let decay = (-elapsed.as_secs_f64() / RATE_TIME_CONSTANT_SECONDS).exp();
-            self.slow_bytes *= decay;
-            self.slow_seconds = self.slow_seconds * decay + elapsed.as_secs_f64();
-        }
-        let is_charged = self.are_all_slow && self.has_spare_ingress();
-        for demand in overdue() {
+        let is_responsive = |demand: &&Demand| is_recent(self.leases.entry(demand.site).or_default().responded_at);
+        self.responsive_count = demands.iter().filter(is_responsive).count();
+        let connected_count = demands.iter().filter(|demand| demand.is_connected).count();
+        // A block cannot be queuing at an ingress that is idle, or that the other sites' blocks and pongs pass.
+        let is_ingress_clear = !is_recent(self.received_at)
+            || (is_recent(self.delivered_at) && are_others_responsive(self.responsive_count, connected_count));
+        for demand in &demands {
             let lease = self.leases.get_mut(&demand.site).expect("each demand has a lease");
-            lease.wait += elapsed;
-            lease.wait_ingress_bytes += ingress_bytes;
-            // A first connection can be late because of the leader. Only the timeout judges that.
-            lease.charged_wait += if is_charged && lease.responded_at.is_some() { elapsed } else { Duration::ZERO };
-            lease.silence += if demand.is_connected { connected_silence } else { elapsed };
-        }
-    }
-
-    /// Returns `SLOW_FRACTION` of the median rate, or 0 if no site has one.
-    fn compute_slow_rate(&self, get_rate: fn(&Lease) -> f64) -> f64 {
-        let mut rates: Vec<f64> = self.leases.values().filter(|lease| lease.recent_bytes > 0.0).map(get_rate).collect();
-        let middle = rates.len() / 2;
-        if rates.is_empty() { 0.0 } else { SLOW_FRACTION * *rates.select_nth_unstable_by(middle, f64::total_cmp).1 }
-    }
-
-    /// Many sites that share a full ingress are each slower than a few that had it to themselves, and so are those at
-    /// the end of its queue. Returns whether the overdue sites are also slow together.
-    fn has_spare_ingress(&self) -> bool {
-        let overdue_rate: f64 = self.overdue_sites.iter().map(|site| self.leases[site].get_rate()).sum();
-        let delivered_rate = self.slow_bytes / self.slow_seconds.max(MIN_RATE_SECONDS);
-        overdue_rate.max(delivered_rate) < self.compute_slow_rate(Lease::get_total_rate)
-    }
-
-    /// Returns whether every overdue site is slow beside the median site.
-    fn check_only_slow_sites_overdue(&mut self, connection_limit: usize) -> bool {
-        if self.overdue_sites.is_empty() {
-            return false;
-        }
-        let slow_rate = self.compute_slow_rate(Lease::get_rate);
-        let overdue = || self.overdue_sites.iter().map(|site| &self.leases[site]);
-        if !overdue().all(|lease| lease.get_rate() < slow_rate) {
-            return false;
-        }
-        // Sites that slow down together have a common cause, and the rates from before it are no measure for them.
-        let slowed_count = overdue().filter(|lease| lease.has_slowed()).count();
-        // The same holds for sites without earlier rates, if they take most of the connections.
-        let is_majority = |count: usize, total_count: usize| count >= 2 && 2 * count > total_count;
-        let overdue_count = self.overdue_sites.len();
-        let has_common_cause = is_majority(slowed_count, overdue_count) || 2 * overdue_count > connection_limit;
-        // The ingress may have slowed down since the last block of a fast site, which explains sites that started later.
-        let fast_leases = self.leases.values().filter(|lease| lease.get_rate() >= slow_rate);
-        let fast_block_at = fast_leases.filter_map(|lease| lease.delivered_at).max();
-        let later_count = overdue().filter(|lease| lease.first_overdue_at > fast_block_at).count();
-        for (site, lease) in self.leases.iter_mut().filter(|_| has_common_cause) {
-            lease.peak_rate = 0.0;
-            if self.overdue_sites.binary_search(site).is_err() {
-                (lease.recent_bytes, lease.recent_ingress_bytes, lease.recent_seconds) = (0.0, 0.0, 0.0);
+            match (demand.is_connected, demand.is_overdue) {
+                (false, _) => lease.silence += elapsed,
+                (true, false) => lease.silence = Duration::ZERO,
+                (true, true) => {
+                    lease.silence += if is_ingress_clear { elapsed } else { elapsed / COMMON_DELAY_FACTOR };
+                    lease.wait.add_time(elapsed);
+                    lease.lag.add_time(if is_busy { Duration::ZERO } else { elapsed });
+                }
             }
         }
-        !has_common_cause && !is_majority(later_count, overdue_count)
+        self.demands = demands;
     }
 
-    pub fn build_report(&self) -> LeaseReport {
-        let build_wait = |&site: &SiteId| {
-            let lease = &self.leases[&site];
-            let [silent_ms, lag_ms, stall_ms] =
-                [lease.silence, lease.lag, lease.stall + lease.charged_wait].map(|time| time.as_millis() as u64);
-            let wait = SiteWait { site, silent_ms, lag_ms, stall_ms, delivered_bytes: lease.delivered_bytes };
-            (silent_ms.max(lag_ms + stall_ms) >= MIN_REPORTED_WAIT_MS).then_some(wait)
+    pub fn build_report(&self, probe: Option<ProbeReport>) -> LeaseReport {
+        let build_wait = |&Demand { site, .. }: &Demand| {
+            let Lease { silence, wait, lag, delivered_bytes, .. } = self.leases[&site];
+            let [silent_ms, wait_ms, lag_ms] =
+                [silence, wait.get_total_without_longest(), lag.get_total_without_longest()]
+                    .map(|time| time.as_millis() as u64);
+            let wait = SiteWait { site, silent_ms, wait_ms, lag_ms, delivered_bytes };
+            (silent_ms.max(wait_ms) >= MIN_REPORTED_WAIT_MS).then_some(wait)
         };
-        let waits = self.overdue_sites.iter().filter_map(build_wait).collect();
-        LeaseReport { expected_count: self.expected_count, heard_count: self.responsive_count, waits }
+        let demands = self.demands.iter().filter(|demand| demand.is_overdue || probe.is_some());
+        let (mut waits, mut slow_waits): (Vec<_>, Vec<_>) =
+            demands.filter_map(build_wait).partition(|wait| wait.silent_ms >= MIN_REPORTED_WAIT_MS || probe.is_some());
+        slow_waits.sort_by(|left, right| left.get_rate().total_cmp(&right.get_rate()));
+        waits.extend(slow_waits.into_iter().take(REPORTED_SLOW_SITE_COUNT));
+        LeaseReport {
+            expected_count: self.demands.len() as u32,
+            heard_count: self.responsive_count as u32,
+            admitted_count: self.admitted_count,
+            waits,
+            probe,
+        }
+    }
+}
+
+impl SiteWait {
+    /// Returns the site's bytes for each second of waiting.
+    pub(crate) fn get_rate(&self) -> f64 {
+        1000.0 * self.delivered_bytes.max(1) as f64 / self.wait_ms as f64
     }
 }
 
@@ -241,15 +162,13 @@ mod tests {
     use super::*;
 
     const TICK: Duration = Duration::from_millis(50);
-    const CONNECTION_LIMIT: usize = 16;
 
     /// Site `i` sends `block_bytes[i]` in each tick. It is silent for `Some(0)`, and only answers pings for `None`.
-    fn run_for(table: &mut LeaseTable, seconds: u32, block_bytes: &[Option<u64>]) {
+    fn run_for(table: &mut LeaseTable, seconds: u32, block_bytes: &[Option<u64>], copy_bytes: u64) {
         let sites = || (0..).map(SiteId).zip(block_bytes);
-        let demands: Vec<_> =
-            sites().map(|(site, bytes)| Demand { site, is_connected: true, is_overdue: bytes.is_some() }).collect();
         for _ in 0..seconds * 20 {
-            table.advance_time(TICK, block_bytes.iter().flatten().sum(), &demands, CONNECTION_LIMIT);
+            let demands = sites().map(|(site, bytes)| Demand { site, is_connected: true, is_overdue: bytes.is_some() });
+            table.advance_time(TICK, copy_bytes + block_bytes.iter().flatten().sum::<u64>(), demands.collect(), false);
             for (site, bytes) in sites() {
                 match bytes {
                     None => table.record_reply(site),
@@ -260,90 +179,38 @@ mod tests {
         }
     }
 
-    fn list_charges(table: &LeaseTable) -> Vec<(u64, u64, u64)> {
-        let round_seconds = |time_ms: u64| (time_ms + 500) / 1000;
-        let waits = table.build_report().waits.into_iter();
-        waits.map(|wait| (wait.site.0, round_seconds(wait.lag_ms), round_seconds(wait.stall_ms))).collect()
-    }
-
     #[test]
-    fn charge_slow_sites_only_while_no_other_is_awaited() {
+    fn report_only_the_slowest_sites_outside_a_probe() {
         let mut table = LeaseTable::default();
-        run_for(&mut table, 10, &[Some(10), Some(20), Some(100), Some(100), Some(100)]);
-        assert_eq!(list_charges(&table), []);
-        run_for(&mut table, 10, &[Some(10), Some(20), None, None, None]);
-        assert_eq!(list_charges(&table), [(0, 10, 0), (1, 10, 0)]);
+        run_for(&mut table, 10, &(1..=20).rev().map(Some).collect::<Vec<_>>(), 0);
+        let sites: Vec<_> = table.build_report(None).waits.iter().map(|wait| wait.site.0).collect();
+        assert_eq!(sites, [19, 18, 17, 16, 15, 14, 13, 12]);
+        assert_eq!(table.build_report(Some(ProbeReport::default())).waits.len(), 20);
     }
 
     #[test]
-    fn charge_nobody_when_the_ingress_slows_down() {
-        for finished_count in [0, 5] {
-            let mut table = LeaseTable::default();
-            run_for(&mut table, 5, &[Some(100); 8]);
-            let block_bytes: Vec<_> = (0..8).map(|index| (index >= finished_count).then_some(10)).collect();
-            run_for(&mut table, 60, &block_bytes);
-            assert_eq!(list_charges(&table), []);
-        }
-    }
-
-    #[test]
-    fn charge_nobody_when_more_sites_share_the_ingress() {
+    fn keep_a_pause_out_of_the_rate() {
         let mut table = LeaseTable::default();
-        for sender in 0..5 {
-            run_for(&mut table, 1, &(0..9).map(|index| (index == sender).then_some(100)).collect::<Vec<_>>());
-        }
-        run_for(&mut table, 60, &(0..9).map(|index| (index >= 5).then_some(25)).collect::<Vec<_>>());
-        assert_eq!(list_charges(&table), []);
+        run_for(&mut table, 5, &[Some(100); 3], 0);
+        run_for(&mut table, 12, &[Some(0), None, None], 0);
+        assert_eq!(table.build_report(None).waits[0].silent_ms, 12_000);
+        run_for(&mut table, 1, &[Some(100), None, None], 0);
+        assert_eq!(table.build_report(None).waits[0].wait_ms, 5950);
     }
 
     #[test]
-    fn charge_nobody_when_slow_sites_take_most_connections() {
-        for (slow_count, expected_count) in [(8, 8), (9, 0)] {
+    fn count_a_quarter_of_the_silence_while_bytes_arrive_that_may_delay_the_site() {
+        let cases: [(&[_], _, _); 5] = [
+            (&[Some(0), None, None], 0, 20_000),
+            (&[Some(0), Some(100), None], 100, 20_000),
+            (&[Some(0), None, None], 100, 5000),
+            (&[Some(0), Some(0), Some(0)], 100, 5000),
+            (&[Some(0), Some(0), Some(0), Some(100)], 0, 5000),
+        ];
+        for (block_bytes, copy_bytes, expected_ms) in cases {
             let mut table = LeaseTable::default();
-            run_for(&mut table, 1, &[vec![Some(100); 16], vec![Some(10); slow_count]].concat());
-            run_for(&mut table, 60, &[vec![None; 16], vec![Some(10); slow_count]].concat());
-            assert_eq!(list_charges(&table).len(), expected_count);
-        }
-    }
-
-    #[test]
-    fn charge_nobody_when_several_slow_sites_start_after_the_last_fast_block() {
-        for (slow_count, expected_count) in [(1, 1), (2, 0), (8, 0)] {
-            let mut table = LeaseTable::default();
-            run_for(&mut table, 1, &[Some(100); 16]);
-            run_for(&mut table, 60, &[vec![None; 16], vec![Some(10); slow_count]].concat());
-            assert_eq!(list_charges(&table).len(), expected_count);
-        }
-    }
-
-    #[test]
-    fn keep_a_pause_out_of_the_lag() {
-        let mut table = LeaseTable::default();
-        run_for(&mut table, 5, &[Some(100); 3]);
-        run_for(&mut table, 12, &[Some(0), None, None]);
-        assert_eq!(table.build_report().waits[0].silent_ms, 12_000);
-        run_for(&mut table, 1, &[Some(100); 3]);
-        assert_eq!(list_charges(&table), [(0, 0, 10)]);
-    }
-
-    #[test]
-    fn count_no_silence_while_all_connections_queue_at_the_ingress() {
-        let mut table = LeaseTable::default();
-        let demands = [0, 1, 2].map(|site| Demand { site: SiteId(site), is_connected: true, is_overdue: true });
-        (0..1000).for_each(|_| table.advance_time(TICK, 1, &demands, CONNECTION_LIMIT));
-        assert_eq!(table.build_report().waits, []);
-    }
-
-    #[test]
-    fn count_a_quarter_of_the_silence_while_only_copies_arrive() {
-        let demands = [0, 1, 2].map(|site| Demand { site: SiteId(site), is_connected: true, is_overdue: site == 0 });
-        for (copy_bytes, expected_seconds) in [(0, 20), (100, 5)] {
-            let mut table = LeaseTable::default();
-            for _ in 0..400 {
-                [1, 2].into_iter().for_each(|site| table.record_reply(SiteId(site)));
-                table.advance_time(TICK, copy_bytes, &demands, CONNECTION_LIMIT);
-            }
-            assert_eq!(table.get_silence(SiteId(0)), Duration::from_secs(expected_seconds));
+            run_for(&mut table, 20, block_bytes, copy_bytes);
+            assert!(table.build_report(None).waits[0].silent_ms.abs_diff(expected_ms) < 50, "{block_bytes:?}");
         }
     }
 }

@@ -4,8 +4,9 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use shardfold_core::chain::SumKey;
 use shardfold_core::identity::Identity;
-use shardfold_core::ids::DiskId;
+use shardfold_core::ids::{DiskId, RoundId};
 use shardfold_core::protocol::control::{Request, Response};
+use shardfold_core::protocol::view::SiteOutcome;
 
 use crate::Simulation;
 use crate::config::get_site_id;
@@ -17,6 +18,7 @@ pub(crate) const MAX_FAULT_DURATION: u64 = 16 * SECOND;
 pub(crate) const MAX_STALE_DURATION: u64 = 3 * SECOND;
 /// Twice the least time after which a single silent site is dropped.
 const MAX_OVERLOAD_DURATION: u64 = 10 * SECOND;
+const MAX_SLOW_UPLINK_DURATION: u64 = 90 * SECOND;
 /// An aggregator reports a disk that hangs for this long as failing.
 const DISK_HANG_TIMEOUT: u64 = 5 * SECOND;
 
@@ -250,7 +252,7 @@ impl Simulation {
         }
     }
 
-    fn slow_link(&mut self, process: Process, factor: u64, duration: u64) {
+    pub(crate) fn slow_link(&mut self, process: Process, factor: u64, duration: u64) {
         self.permit_process_failure_for(process, duration);
         // A transfer keeps the rate at which it started, so slowdowns that multiply would outlast the faults.
         if self.history.usual_rates.contains_key(&process) {
@@ -259,10 +261,28 @@ impl Simulation {
         let usual_rate = *self.get_link_rate(process);
         self.history.usual_rates.insert(process, usual_rate);
         *self.get_link_rate(process) = usual_rate.div_ceil(factor);
+        let (round, latest_end) = (self.history.get_last_round(), self.events.now + MAX_SLOW_UPLINK_DURATION);
         self.events.schedule(Process::Operator, duration, move |simulation| {
-            *simulation.get_link_rate(process) = usual_rate;
-            simulation.history.usual_rates.remove(&process);
+            simulation.restore_link(process, round, latest_end)
         });
+    }
+
+    /// An uplink stays slow while its site holds up `round` beyond the deadline, so that a probe can finish.
+    fn restore_link(&mut self, process: Process, round: RoundId, latest_end: u64) {
+        let options = &self.config.round_options;
+        if let Process::Site(index) = process
+            && self.events.now < latest_end
+            && options.deadline_ms * MILLISECOND < MAX_FAULT_DURATION
+            && self
+                .get_state()
+                .get_round(round)
+                .is_ok_and(|round| round.get_site_outcome(get_site_id(index)) == SiteOutcome::Uploading)
+        {
+            return self.events.schedule(Process::Operator, 10 * MILLISECOND, move |simulation| {
+                simulation.restore_link(process, round, latest_end)
+            });
+        }
+        *self.get_link_rate(process) = self.history.usual_rates.remove(&process).expect("the link is slow");
     }
 
     fn hang_disk(&mut self, index: usize, duration: u64) {

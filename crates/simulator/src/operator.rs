@@ -13,6 +13,7 @@ use shardfold_core::protocol::control::{Request, Response, RoundChange, RoundOpt
 use crate::Simulation;
 use crate::config::{get_aggregator_name, get_site_index};
 use crate::events::{MILLISECOND, Process, SECOND};
+use crate::faults::MAX_FAULT_DURATION;
 use crate::reference::Update;
 use crate::site::Submission;
 
@@ -99,6 +100,9 @@ impl Simulation {
             self.history.record_update(id, site, update.clone());
             if has_nan || corruption_probability > 0.0 {
                 self.history.permit_site_drop(site);
+            }
+            if self.config.has_extended_faults && self.draw_fault(0.25 / round.invited.len() as f64) {
+                self.slow_link(Process::Site(index), 100, MAX_FAULT_DURATION);
             }
             let identity = Identity::Site { site, generation: 0 };
             let conflicting_offer = Offer { weight: update.offer.weight ^ 2, ..update.offer };

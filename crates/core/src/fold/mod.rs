@@ -19,6 +19,7 @@ mod job;
 mod memory;
 mod passes;
 mod prefetch;
+mod probe;
 mod progress;
 mod rates;
 mod round;

@@ -5,8 +5,10 @@ use std::time::Duration;
 use super::intake::Intake;
 use super::job::Origin;
 use super::prefetch::find_unspooled_row;
+use super::probe::Probe;
 use super::rates::RateMeter;
 use super::scheduler::Snapshot;
+use super::sites::Request;
 use super::{Context, Slices, TICK_INTERVAL};
 use crate::ids::{SiteId, SliceIndex};
 use crate::lease::{Demand, LeaseTable};
@@ -22,6 +24,7 @@ const MIN_ASSUMED_CAPACITY: f64 = 10e6;
 #[derive(Default)]
 pub(super) struct ProgressMeter {
     pub leases: LeaseTable,
+    pub probe: Probe,
     pub masked_bytes: u64,
     ticked_at: Duration,
     received_bytes: u64,
@@ -47,6 +50,29 @@ impl ProgressMeter {
         self.resent_bytes += if is_resent { byte_count } else { 0 };
         self.resend_balance += if is_resent { byte_count as i64 } else { -(byte_count as i64) };
         self.leases.record_block(site, byte_count);
+        self.probe.record_payload(site, byte_count);
+    }
+
+    /// Takes the site's next reply if a probe requested it, and returns whether it did.
+    pub fn take_probe_block<B>(
+        &mut self,
+        context: &mut Context<B>,
+        slices: &Slices<B>,
+        site: SiteId,
+        byte_count: u64,
+    ) -> bool {
+        let state = context.sites.states.get_mut(&site);
+        let Some(state) = state.filter(|state| state.requests.front().is_some_and(Request::is_probe)) else {
+            return false;
+        };
+        let (request, _) = state.take_request(byte_count, context.now);
+        if state.is_awaited() {
+            self.leases.record_block(site, byte_count);
+        }
+        self.leases.record_reply(site);
+        self.probe.record_payload(site, byte_count);
+        self.probe.handle_reply(context, slices, site, request);
+        true
     }
 
     pub fn handle_tick<B: Clone>(
@@ -60,18 +86,20 @@ impl ProgressMeter {
     ) {
         let elapsed = (context.now - std::mem::replace(&mut self.ticked_at, context.now)).min(MAX_COUNTED_TICK);
         let demands = list_demands(context, slices, intake, snapshot);
-        self.leases.advance_time(elapsed, ingress_bytes, &demands, context.limits.upload_connection_limit);
-
         let limit = context.limits.max_ingress;
         let assumed_capacity = limit.map_or(MIN_ASSUMED_CAPACITY, |limit| MIN_ASSUMED_CAPACITY.min(limit as f64));
         let is_busy = meter.rate >= BUSY_FRACTION * meter.peak_rate.max(assumed_capacity);
         let is_any_overdue = demands.iter().any(|demand| demand.is_overdue);
+        self.leases.advance_time(elapsed, ingress_bytes, demands, is_busy);
+        self.probe.handle_tick(context, slices, (elapsed, ingress_bytes), self.leases.are_others_responsive());
+
         let disk_block_count: usize = context.disk_reservations.values().map(Vec::len).sum();
         let is_disk_slow = disk_block_count > context.memory.capacity / 4 || context.spool.is_write_queue_full();
         let disk_delay = context.spool.get_queue_delay(context.now);
         let times = &mut self.times;
         let bucket = match () {
             () if std::mem::take(&mut self.resend_balance) > 0 => &mut times.resend_ms,
+            () if self.probe.is_running() => &mut times.idle_ms,
             () if is_busy && is_any_overdue => &mut times.network_ms,
             () if is_disk_slow => &mut times.disk_ms,
             // While all credit is within its round trip, no link has a queue, and only more credit would raise the rate.
@@ -106,7 +134,7 @@ impl ProgressMeter {
             remaining_bytes: snapshot.remaining_bytes,
             passes: passes.collect(),
             slices: compute_done_fractions(context, slices, member_count),
-            leases: self.leases.build_report(),
+            leases: self.leases.build_report(self.probe.build_report(context.geometry.get_max_block_bytes())),
             faults: context
                 .sites
                 .states
@@ -140,6 +168,7 @@ fn list_demands<B: Clone>(
             let path_time = state.round_trip.unwrap_or_default().mul_f64(1.25) + Duration::from_millis(1);
             // A site below `target_sites` is told to disconnect, so it does not owe the credit that it still holds.
             let is_overdue = snapshot.target_sites.as_ref().is_some_and(|sites| site >= *sites.start())
+                && state.is_awaited()
                 && state.requests.front().is_some_and(|request| context.now - request.issued_at > path_time);
             demands.push(Demand { site, is_connected: state.is_connected, is_overdue });
         }

@@ -66,6 +66,8 @@ pub(super) enum RequestKind {
         mask: Arc<LaneMask>,
         byte_count: usize,
     },
+    /// A block that is only timed.
+    Probe,
 }
 
 impl SiteState {
@@ -85,6 +87,11 @@ impl SiteState {
 
     pub fn is_block_requested(&self, row: RowAddress) -> bool {
         self.requests.iter().any(|request| request.row == row && matches!(request.kind, RequestKind::Block { .. }))
+    }
+
+    /// Returns whether the fold, and not only a probe, waits for it.
+    pub fn is_awaited(&self) -> bool {
+        !self.requests.iter().all(Request::is_probe)
     }
 
     pub fn get_proven_digest(&self, slice: SliceIndex) -> Option<Digest> {
@@ -110,6 +117,9 @@ impl SiteState {
         let request = self.requests.pop_front().expect("the reply is expected");
         let RowAddress { slice, block } = request.row;
         self.replied_at = now;
+        if request.is_probe() {
+            return (request, Origin::Resend);
+        }
         let received_count = &mut self.slices.get_mut(&slice).expect("the slice was requested").received_count;
         if block < *received_count {
             return (request, Origin::Resend);
@@ -174,7 +184,7 @@ impl Sites {
 
     pub fn count_requested_blocks(&self, block_bytes: usize) -> usize {
         let count_bytes = |request: &Request| match request.kind {
-            RequestKind::Block { .. } => block_bytes,
+            RequestKind::Block { .. } | RequestKind::Probe => block_bytes,
             RequestKind::Lanes { byte_count, .. } => byte_count,
         };
         self.iterate_credit().map(count_bytes).sum::<usize>().div_ceil(block_bytes)

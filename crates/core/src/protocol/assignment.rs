@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::probe::ProbeStep;
 use crate::chain::{Member, RoundShape, SumKey, SumName};
 use crate::digest::Digest;
 use crate::geometry::{Geometry, VectorSpec};
@@ -77,6 +78,7 @@ pub struct RoundAssignment {
     pub runnable_group_count: u32,
     /// The groups in which sites can still offer, in ascending order, with the count of those sites.
     pub undecided_groups: Vec<(u32, u32)>,
+    pub probe: Option<ProbeStep>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::assignment::HeldSum;
+use super::probe::ProbeReport;
 use crate::chain::SumKey;
 use crate::ids::{Holder, NodeName, RoundId, RoundSet, SiteId, SliceIndex, Version};
 
@@ -122,8 +123,11 @@ pub struct LeaseReport {
     pub expected_count: u32,
     /// Those of them that have recently sent a block or a pong.
     pub heard_count: u32,
-    /// The sites that hold up a pass now.
+    /// How often a site has begun to respond, for the first time or after a silence.
+    pub admitted_count: u64,
+    /// The sites that are silent now, and the slowest that hold up a pass. During a probe, all expected sites.
     pub waits: Vec<SiteWait>,
+    pub probe: Option<ProbeReport>,
 }
 
 /// Durations count only while the aggregator runs and the site's credit or connection is overdue.
@@ -132,11 +136,10 @@ pub struct SiteWait {
     pub site: SiteId,
     /// The time since the site's last block.
     pub silent_ms: u64,
-    /// The time in this round for which the site was sending while the aggregator waited only for slow sites.
+    /// The waits for its blocks in this round, except the longest.
+    pub wait_ms: u64,
+    /// The same, only while the ingress was well below its peak rate.
     pub lag_ms: u64,
-    /// The same while it was stalled, the wait for its next block included.
-    pub stall_ms: u64,
-    /// Without the blocks that ended a stall.
     pub delivered_bytes: u64,
 }
 

@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Limits, SiteRecord, are_others_responsive, compute_charge_ms};
+use super::{FEW_SITES_DIVISOR, Limits, SiteRecord};
 use crate::ids::SiteId;
 use crate::leader::aggregators::{Aggregator, AggregatorIndex, Aggregators};
+use crate::lease::{COMMON_DELAY_FACTOR, are_others_responsive};
+use crate::protocol::control::LONG_POLL_MS;
 
 /// Failures to reach an aggregator must last this long while it is up, which outlasts a reconnection.
 const COLUMN_TIMEOUT_MS: u64 = 3000;
@@ -16,9 +18,8 @@ pub(super) struct Columns {
     /// The aggregators that will be excluded if they stay unreachable.
     expiring: BTreeSet<AggregatorIndex>,
     exchange_count: u32,
-    /// The most sites that each aggregator has heard from at once, and when. A rise is progress through a queue of
-    /// handshakes, which renews the leases of the sites that still wait in it.
-    admissions: BTreeMap<AggregatorIndex, (u32, u64)>,
+    /// Each aggregator's `admitted_count`, and when it last changed.
+    admissions: BTreeMap<AggregatorIndex, (u64, u64)>,
 }
 
 /// For how long each site and each peer has failed to reach one aggregator.
@@ -34,6 +35,10 @@ fn find_common_age_ms(ages_ms: &mut [u64], count: usize) -> Option<u64> {
     Some(*ages_ms.select_nth_unstable(index).1)
 }
 
+fn compute_charge_ms(age_ms: u64, has_evidence: bool) -> u64 {
+    if has_evidence { age_ms } else { age_ms / u64::from(COMMON_DELAY_FACTOR) }
+}
+
 fn collect_path_failures(
     records: &BTreeMap<SiteId, SiteRecord>,
     aggregators: &Aggregators,
@@ -45,10 +50,12 @@ fn collect_path_failures(
     let is_informative = |record: &SiteRecord| record.reachable_count > 0 || record.unreachable_since.len() == 1;
     for (&site, record) in records.iter().filter(|(_, record)| record.is_present(limits, now) && is_informative(record))
     {
+        // Between two heartbeats of a long poll, the site may have connected.
+        let confirmed_at = record.heartbeat_at.map_or(now, |at| now.min(at + LONG_POLL_MS));
         for (&index, since) in
             record.unreachable_since.iter().filter(|(index, _)| aggregators[**index].is_target_of(site))
         {
-            path_failures.entry(index).or_default().site_ages_ms.push(now - since);
+            path_failures.entry(index).or_default().site_ages_ms.push(confirmed_at - since);
         }
     }
     let working = aggregators.iterate_entries().filter(|(_, aggregator)| aggregator.is_up());
@@ -77,10 +84,10 @@ impl Columns {
         now: u64,
     ) {
         for (index, aggregator) in aggregators.iterate_entries() {
-            let site_count = aggregator.progress.as_ref().map_or(0, |progress| progress.leases.heard_count);
+            let admitted_count = aggregator.progress.as_ref().map_or(0, |progress| progress.leases.admitted_count);
             let admission = self.admissions.entry(index).or_default();
-            if site_count > admission.0 {
-                *admission = (site_count, now);
+            if admitted_count != admission.0 {
+                *admission = (admitted_count, now);
             }
         }
         let path_failures = collect_path_failures(records, aggregators, limits, now);
@@ -92,11 +99,15 @@ impl Columns {
             let aggregator = &aggregators[index];
             let leases = aggregator.progress.as_ref().map(|progress| &progress.leases);
             let is_reached = leases.is_none_or(|leases| leases.heard_count > 0 || leases.expected_count == 0);
+            let expected_count = leases.map_or(0, |leases| leases.expected_count as usize);
+            let are_sites_many = FEW_SITES_DIVISOR * site_ages_ms.len() > expected_count;
             let site_age_ms = find_common_age_ms(&mut site_ages_ms, if is_reached { 2 } else { 1 })
-                .map(|age_ms| age_ms.min(now - self.admissions[&index].1));
+                .map(|age_ms| compute_charge_ms(age_ms, are_sites_many));
             let Some(age_ms) = site_age_ms.max(find_common_age_ms(&mut peer_ages_ms, peer_count)) else { continue };
             let age_ms = age_ms.min(now - aggregator.responsive_since);
-            if compute_charge_ms(age_ms, are_others_reached) < COLUMN_TIMEOUT_MS {
+            // While it admits other sites, these dials may be waiting in its queue of handshakes.
+            let charged_ms = (now - self.admissions[&index].1).clamp(compute_charge_ms(age_ms, false), age_ms);
+            if compute_charge_ms(charged_ms, are_others_reached) < COLUMN_TIMEOUT_MS {
                 self.expiring.insert(index);
                 continue;
             }

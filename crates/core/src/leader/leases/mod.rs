@@ -1,27 +1,34 @@
 //! The progress leases, from which suspects, drops and unreachable aggregators follow.
 //!
-//! Each pair of a site and an aggregator has a lease that progress renews. There is one rule: **a delay counts only
-//! while its observer receives from the others**. A delay that most share has a common cause, and is charged at a fraction.
+//! Each pair of a site and an aggregator has a lease that progress renews. There is one rule: **a delay counts against a
+//! site only on evidence that its observer could have received more**. For a silence, the evidence is that the other
+//! sites are heard; without it the silence counts at a fraction. For a low rate, the evidence is a probe.
 //! An expired row drops the site, and an expired column moves the aggregator's slices.
 
 mod columns;
+mod probe;
 mod rows;
 
 use std::collections::BTreeMap;
 
 use self::columns::Columns;
-use self::rows::Row;
+use self::probe::{ProbeInputs, Prober, Verdict};
+use self::rows::{MIN_ABSENT_TIMEOUT_MS, Review, Row};
 use super::aggregators::{AggregatorIndex, Aggregators};
 use super::clock::Clock;
 use crate::cluster::{ClusterState, Round};
 use crate::error::{Error, ErrorCode};
 use crate::ids::{SiteId, UnixMillis};
+use crate::lease::{COMMON_DELAY_FACTOR, are_others_responsive};
 use crate::protocol::control::LONG_POLL_MS;
-use crate::protocol::report::SiteReport;
+use crate::protocol::probe::ProbeStep;
+use crate::protocol::report::{MIN_REPORTED_WAIT_MS, SiteReport};
 use crate::protocol::view::{SiteOutcome, Straggler};
 
-/// A lease lasts this many times longer while most of the others are delayed too.
-const COMMON_DELAY_FACTOR: u64 = 4;
+/// The failures of up to one in this many sites may be their own.
+const FEW_SITES_DIVISOR: usize = 4;
+/// Each this many further missing sites add one timeout to the leases.
+const SITES_PER_TIMEOUT: usize = 16;
 
 /// Each poll costs the leader about the same CPU time, so polls grow longer to stay at this rate,
 const POLLS_PER_SECOND: u64 = 1000;
@@ -36,14 +43,12 @@ pub fn compute_site_poll_ms(state: &ClusterState) -> u64 {
     poll_ms.min(state.settings.site_timeout_ms / MIN_POLLS_PER_TIMEOUT).clamp(LONG_POLL_MS, MAX_POLL_MS)
 }
 
-/// Returns whether an observer receives from at least half of the peers other than the one that it waits for.
-fn are_others_responsive(responsive_count: usize, expected_count: usize) -> bool {
-    2 * responsive_count + 1 >= expected_count
-}
-
-/// Returns the part of `elapsed_ms` that counts against a lease.
-fn compute_charge_ms(elapsed_ms: u64, are_others_responsive: bool) -> u64 {
-    if are_others_responsive { elapsed_ms } else { elapsed_ms / COMMON_DELAY_FACTOR }
+/// Returns how many times longer the leases of an observer last. The more sites are missing at once, the less probable
+/// it is that each has failed, and the longer their return takes.
+fn compute_delay_factor(responsive_count: usize, expected_count: usize, has_deadline_passed: bool) -> u64 {
+    let surplus_count = expected_count.saturating_sub(responsive_count + expected_count / FEW_SITES_DIVISOR);
+    let min_factor = if are_others_responsive(responsive_count, expected_count) { 1 } else { COMMON_DELAY_FACTOR };
+    u64::from(min_factor).max(if has_deadline_passed { 0 } else { (surplus_count / SITES_PER_TIMEOUT) as u64 })
 }
 
 pub(super) struct Limits {
@@ -76,10 +81,13 @@ struct SiteRecord {
     min_upload_ms: Option<u64>,
     /// Since when it has reported each aggregator as unreachable.
     unreachable_since: BTreeMap<AggregatorIndex, u64>,
-    /// The charged time without a heartbeat.
+    /// The charged time since its next heartbeat was due.
     absent_ms: u64,
     /// The charged time without progress. `None` while no aggregator waits for the site.
     silent_ms: Option<u64>,
+    /// The charged time with neither a heartbeat nor progress, and the sum of the earlier such times.
+    pause_ms: u64,
+    ended_pauses_ms: u64,
 }
 
 impl SiteRecord {
@@ -92,8 +100,9 @@ pub(super) struct SiteMonitor {
     reviewed_at: u64,
     records: BTreeMap<SiteId, SiteRecord>,
     columns: Columns,
-    /// As of the last review.
-    are_others_responsive: bool,
+    prober: Prober,
+    /// The leader's own, as of the last review.
+    delay_factor: u64,
     /// For how long each site has held up the round.
     lag_ms: BTreeMap<SiteId, u64>,
     /// The sites that hold up a pass now.
@@ -108,7 +117,8 @@ impl SiteMonitor {
             reviewed_at: now,
             records: round.iterate_uploading_sites().map(|site| (site, SiteRecord::default())).collect(),
             columns: Columns::default(),
-            are_others_responsive: false,
+            prober: Prober::default(),
+            delay_factor: COMMON_DELAY_FACTOR.into(),
             lag_ms: BTreeMap::new(),
             awaited_sites: Vec::new(),
             is_delay_common: false,
@@ -144,6 +154,11 @@ impl SiteMonitor {
         record.unreachable_since =
             indexes.map(|index| (index, *record.unreachable_since.get(&index).unwrap_or(&now))).collect();
         (record.heartbeat_at, record.absent_ms) = (Some(now), 0);
+        record.ended_pauses_ms += std::mem::take(&mut record.pause_ms);
+    }
+
+    pub fn build_probe_step(&self, index: AggregatorIndex) -> Option<ProbeStep> {
+        self.prober.build_step(index)
     }
 
     /// Returns the `count` sites that held up the round longest.
@@ -155,17 +170,54 @@ impl SiteMonitor {
     }
 
     /// The leader is an observer too: missed heartbeats count in full only while it receives from the other sites.
-    fn charge_absences(&mut self, limits: &Limits, now: u64, elapsed_ms: u64) {
-        let present_count = self.records.values().filter(|record| record.is_present(limits, now)).count();
-        let are_others_responsive = are_others_responsive(present_count, self.records.len());
+    fn charge_absences(&mut self, limits: &Limits, clock: &Clock, elapsed_ms: u64) {
+        let (now, has_deadline_passed) = (clock.get_now(), clock.get_wall_time() >= limits.deadline_at_ms);
+        let factor =
+            compute_delay_factor(self.count_present_sites(limits, now), self.records.len(), has_deadline_passed);
         // A common delay shows only once the others' heartbeats are overdue, and has been charged in full until then.
-        let has_common_delay_begun =
-            std::mem::replace(&mut self.are_others_responsive, are_others_responsive) && !are_others_responsive;
+        let has_common_delay_begun = std::mem::replace(&mut self.delay_factor, factor) == 1 && factor > 1;
         let refund_ms = if has_common_delay_begun { limits.poll_ms + LONG_POLL_MS } else { 0 };
-        for record in self.records.values_mut() {
-            record.absent_ms =
-                record.absent_ms.saturating_sub(refund_ms) + compute_charge_ms(elapsed_ms, are_others_responsive);
+        // While the leader holds a site's poll, no heartbeat is due.
+        let is_due = |record: &&mut SiteRecord| record.heartbeat_at.is_none_or(|at| now - at > limits.poll_ms);
+        for record in self.records.values_mut().filter(is_due) {
+            record.absent_ms = record.absent_ms.saturating_sub(refund_ms) + elapsed_ms / factor;
         }
+    }
+
+    fn count_present_sites(&self, limits: &Limits, now: u64) -> usize {
+        self.records.values().filter(|record| record.is_present(limits, now)).count()
+    }
+
+    fn describe_evidence(&self, review: &Review, site: SiteId, row: &Row, drop_count: usize) -> String {
+        let (record, now) = (&self.records[&site], review.clock.get_now());
+        let heartbeat_age_ms = record.heartbeat_at.map_or("none".into(), |at| (now - at).to_string());
+        format!(
+            "dropping site {site} and {} more: heartbeat_age_ms={heartbeat_age_ms} charged_absence_ms={} silence_ms={} \
+             charged_silence_ms={} present_sites={}/{}",
+            drop_count - 1,
+            record.absent_ms,
+            row.observed_silent_ms,
+            row.silent_ms,
+            self.count_present_sites(review.limits, now),
+            self.records.len(),
+        )
+    }
+
+    /// Returns the verdicts of a probe that has just ended.
+    fn advance_probe(&mut self, review: &Review, rows: &BTreeMap<SiteId, Row>) -> Option<Vec<(SiteId, Verdict)>> {
+        // The timeout judges a site that has paused.
+        let sending = rows.iter().filter(|(site, _)| self.records[site].pause_ms == 0);
+        let mut late_sites: Vec<_> = sending.filter_map(|(&site, row)| Some((row.late_upload_ms?, site))).collect();
+        late_sites.sort_unstable();
+        self.prober.advance_probe(&ProbeInputs {
+            aggregators: review.aggregators,
+            late_sites: late_sites.into_iter().rev().map(|(_, site)| site).collect(),
+            present_count: self.count_present_sites(review.limits, review.clock.get_now()),
+            get_limit_ms: &|site| self.records.get(&site).map(|record| review.get_limit_ms(record)),
+            timeout_ms: review.get_timeout_ms(),
+            deadline_at_ms: review.limits.deadline_at_ms,
+            now_ms: review.clock.get_wall_time(),
+        })
     }
 
     /// Charges the time since the last call, excludes the aggregators of expired columns and judges the rows.
@@ -184,7 +236,7 @@ impl SiteMonitor {
         if !limits.can_accept {
             self.renew_leases();
         }
-        self.charge_absences(limits, now, elapsed_ms);
+        self.charge_absences(limits, clock, elapsed_ms);
         self.columns.exclude_expired_aggregators(&self.records, aggregators, limits, now);
 
         let reports = || aggregators.iterate_entries().filter_map(|(_, aggregator)| aggregator.get_active_progress());
@@ -197,16 +249,24 @@ impl SiteMonitor {
         let delayed_count = reports().filter(|progress| !progress.leases.are_others_responsive()).count();
         self.is_delay_common = 2 * delayed_count > reports().count();
 
-        let review = rows::Review { round, aggregators, limits, clock, elapsed_ms };
-        let rows: BTreeMap<SiteId, Row> = review.collect_rows(&self.records, &self.columns);
-        self.awaited_sites = rows.keys().copied().collect();
+        let review = Review { round, aggregators, limits, clock, elapsed_ms, leader_delay_factor: self.delay_factor };
+        let mut rows: BTreeMap<SiteId, Row> = review.collect_rows(&self.records, &self.columns);
+        self.awaited_sites.clear();
         self.records.values_mut().for_each(|record| record.silent_ms = None);
         let mut decisions = SiteDecisions::default();
         for (&site, row) in &rows {
             let record = self.records.get_mut(&site).expect("each row has a record");
             record.silent_ms = Some(row.silent_ms);
-            let lag_ms = self.lag_ms.entry(site).or_default();
-            *lag_ms = row.lag_ms.max(*lag_ms);
+            record.pause_ms = if record.absent_ms < MIN_ABSENT_TIMEOUT_MS {
+                0
+            } else {
+                row.silent_ms.min(record.absent_ms + limits.poll_ms)
+            };
+            if row.lag_ms.max(row.observed_silent_ms) >= MIN_REPORTED_WAIT_MS {
+                self.awaited_sites.push(site);
+                let lag_ms = self.lag_ms.entry(site).or_default();
+                *lag_ms = row.lag_ms.max(*lag_ms);
+            }
             if let Some(cause) = review.find_expiry(record, row) {
                 drops.entry(site).or_insert(cause);
             }
@@ -214,13 +274,28 @@ impl SiteMonitor {
                 decisions.suspects.push(site);
             }
         }
-        let blocked_indexes: Vec<_> = rows
-            .iter()
-            .filter(|(site, _)| !drops.contains_key(site))
-            .filter_map(|(_, row)| row.blocked_index)
-            .collect();
-        for index in blocked_indexes {
+        let expired = rows.iter().find(|(site, _)| drops.contains_key(site));
+        let drop_message = expired.map(|(&site, row)| self.describe_evidence(&review, site, row, drops.len()));
+        rows.retain(|site, _| !drops.contains_key(site));
+        let step_id = self.prober.get_step_id();
+        let verdicts = self.advance_probe(&review, &rows);
+        let mut slow_indexes = Vec::new();
+        for &(site, verdict) in verdicts.iter().flatten() {
+            match verdict {
+                Verdict::SlowSite => _ = drops.insert(site, review.describe_slow_drop(&self.records[&site])),
+                Verdict::SlowPath(index) if review.get_overtime_ms().is_some() => slow_indexes.push(index),
+                Verdict::SlowPath(_) => {}
+            }
+        }
+        for index in slow_indexes {
             aggregators.mark_unreachable(index, "a site that is slow only on the path to it has missed the deadline");
+        }
+        aggregators.log_messages.extend(drop_message);
+        aggregators.log_messages.extend(verdicts.map(|verdicts| {
+            format!("a probe has ended: {} late sites are limited by their own paths", verdicts.len())
+        }));
+        if self.prober.get_step_id() != step_id {
+            aggregators.mark_all_assignments_changed();
         }
         for (site, (code, cause)) in drops {
             let message = format!("site {site} was dropped from round {}: {cause}", round.shape.round);

@@ -1,18 +1,19 @@
-//! One site's leases with all aggregators: whether it is a suspect, silent or too slow.
+//! One site's leases with all aggregators: whether it is a suspect, silent or late.
 
 use std::collections::BTreeMap;
 
 use super::columns::Columns;
-use super::{Limits, SiteRecord, are_others_responsive, compute_charge_ms};
+use super::{Limits, SiteRecord, compute_delay_factor};
 use crate::cluster::Round;
 use crate::error::ErrorCode;
 use crate::ids::SiteId;
 use crate::leader::aggregators::{AggregatorIndex, Aggregators};
 use crate::leader::clock::Clock;
+use crate::lease::{COMMON_DELAY_FACTOR, are_others_responsive};
 use crate::protocol::report::{LeaseReport, MIN_REPORTED_WAIT_MS, SiteWait};
 
 /// The least `site_timeout` for a site without heartbeats. A healthy site loses a few seconds to each lost poll.
-const MIN_ABSENT_TIMEOUT_MS: u64 = 5000;
+pub(super) const MIN_ABSENT_TIMEOUT_MS: u64 = 5000;
 /// The least one for a site whose heartbeat arrives, so that it can report an unreachable aggregator first, and for a
 /// site that has yet to find this leader.
 const MIN_PRESENT_TIMEOUT_MS: u64 = 10_000;
@@ -22,8 +23,8 @@ const MIN_ABSENT_SILENCE_MS: u64 = 2000;
 const SUSPECT_DIVISOR: u64 = 4;
 /// Before the deadline, a site is too slow only if it needs this many times the time that it has.
 const SLOW_MARGIN: f64 = 1.5;
-/// An aggregator needs this long to notice that its sites have slowed down together.
-const MIN_LAG_MS: u64 = 2000;
+/// A shorter wait gives no rate. Every site has at least this long for its update.
+const MIN_WAIT_MS: u64 = 2000;
 /// Older waits describe an aggregator that may have stopped.
 const MAX_REPORT_AGE_MS: u64 = 1000;
 
@@ -40,13 +41,11 @@ pub(super) struct Row {
     pub silent_ms: u64,
     waiter: Option<AggregatorIndex>,
     /// The longest silence, charged or not.
-    observed_silent_ms: u64,
+    pub observed_silent_ms: u64,
     /// The longest time for which it has held up an aggregator.
     pub lag_ms: u64,
-    /// At how many aggregators it misses the deadline.
-    late_count: usize,
-    /// One of those that still waits a whole `site_timeout` after the deadline.
-    pub blocked_index: Option<AggregatorIndex>,
+    /// The longest time for its update, at the rates of the aggregators at which it would miss the deadline.
+    pub late_upload_ms: Option<u64>,
 }
 
 pub(super) struct Review<'a> {
@@ -56,6 +55,7 @@ pub(super) struct Review<'a> {
     pub clock: &'a Clock,
     /// Since the previous review.
     pub elapsed_ms: u64,
+    pub leader_delay_factor: u64,
 }
 
 impl Review<'_> {
@@ -68,18 +68,26 @@ impl Review<'_> {
             let leases = &progress.leases;
             // Dropping most sites for a broken network would abort a round that can still meet its deadline.
             let is_cut_off = leases.expected_count > (2 * leases.heard_count).max(1) && overtime_ms.is_none();
+            let delay_factor = compute_delay_factor(
+                leases.heard_count as usize,
+                leases.expected_count as usize,
+                overtime_ms.is_some(),
+            );
             for wait in leases.waits.iter().filter(|wait| aggregator.is_target_of(wait.site)) {
                 let Some(record) = records.get(&wait.site) else { continue };
                 let mut silent_ms = wait.silent_ms.min(now - aggregator.responsive_since);
                 let elapsed_ms = if record.silent_ms.is_some() { self.elapsed_ms } else { MIN_REPORTED_WAIT_MS };
+                // A site that does not reach the leader does not learn its targets.
+                let is_present = record.is_present(self.limits, now);
+                let delay_factor = delay_factor.max(if is_present { 1 } else { self.leader_delay_factor });
                 let charge_ms = if !record.unreachable_since.contains_key(&index) {
                     // A site with a slow uplink or CPU can be busy with the other aggregators.
                     silent_ms = silent_ms.min(now - record.progressed_at);
-                    compute_charge_ms(elapsed_ms, leases.are_others_responsive())
-                } else if record.is_present(self.limits, now) && (is_cut_off || columns.is_expiring(index)) {
+                    elapsed_ms / delay_factor
+                } else if is_present && (is_cut_off || columns.is_expiring(index)) {
                     0
                 } else {
-                    compute_charge_ms(elapsed_ms, leases.are_others_responsive() && leases.heard_count > 0)
+                    elapsed_ms / delay_factor.max(if leases.heard_count > 0 { 1 } else { COMMON_DELAY_FACTOR.into() })
                 };
 
                 let row = rows.entry(wait.site).or_default();
@@ -88,12 +96,9 @@ impl Review<'_> {
                 if silent_ms >= row.silent_ms {
                     (row.silent_ms, row.waiter) = (silent_ms, Some(index));
                 }
-                row.lag_ms = row.lag_ms.max(wait.lag_ms + wait.stall_ms).max(silent_ms);
-                if self.is_missing_deadline(record, wait, progress.share_bytes) && self.limits.can_accept {
-                    row.late_count += 1;
-                    let is_blocked = overtime_ms.is_some_and(|time| time.min(wait.lag_ms) >= self.get_timeout_ms());
-                    row.blocked_index = row.blocked_index.or(is_blocked.then_some(index));
-                }
+                row.lag_ms = row.lag_ms.max(wait.lag_ms).max(silent_ms);
+                row.late_upload_ms =
+                    row.late_upload_ms.max(self.find_late_upload_ms(record, wait, progress.share_bytes));
             }
         }
         // Sites that all limit their own rate hold up no aggregator more than the others do.
@@ -104,7 +109,7 @@ impl Review<'_> {
     }
 
     /// Returns the time since the deadline.
-    fn get_overtime_ms(&self) -> Option<u64> {
+    pub fn get_overtime_ms(&self) -> Option<u64> {
         self.clock.get_wall_time().checked_sub(self.limits.deadline_at_ms)
     }
 
@@ -113,26 +118,35 @@ impl Review<'_> {
         self.limits.deadline_at_ms.saturating_sub(record.offered_at_ms.unwrap_or(self.round.opened_at_ms))
     }
 
-    fn get_timeout_ms(&self) -> u64 {
+    pub fn get_timeout_ms(&self) -> u64 {
         self.limits.site_timeout_ms.max(MIN_PRESENT_TIMEOUT_MS)
     }
 
-    fn is_limited_beyond_deadline(&self, record: &SiteRecord) -> bool {
-        self.get_overtime_ms().is_some() && record.min_upload_ms > Some(self.get_available_ms(record))
+    /// Returns the longest time that the site's update may take at its own rate.
+    pub fn get_limit_ms(&self, record: &SiteRecord) -> f64 {
+        let margin = if self.get_overtime_ms().is_some() { 1.0 } else { SLOW_MARGIN };
+        margin * self.get_available_ms(record).max(MIN_WAIT_MS) as f64
     }
 
-    /// Compares the time that the site takes by its own fault with the time that it has.
-    fn is_missing_deadline(&self, record: &SiteRecord, wait: &SiteWait, share_bytes: u64) -> bool {
+    /// The site's rate limit and the pauses of its process are its own time, so they need no probe.
+    fn is_limited_beyond_deadline(&self, record: &SiteRecord) -> bool {
+        let Some(overtime_ms) = self.get_overtime_ms() else { return false };
+        // A site that was sending at the deadline is late because of the cluster, and may still pause for a timeout.
+        let allowance_ms = if record.pause_ms > overtime_ms { 0 } else { self.get_timeout_ms() };
+        let paused_ms = (record.ended_pauses_ms + record.pause_ms).saturating_sub(allowance_ms);
+        record.min_upload_ms.unwrap_or(0).saturating_add(paused_ms) > self.get_available_ms(record)
+    }
+
+    /// Returns the time for the whole update at the rate of `wait`, if that misses the deadline.
+    fn find_late_upload_ms(&self, record: &SiteRecord, wait: &SiteWait, share_bytes: u64) -> Option<u64> {
         let timeout_ms = self.limits.site_timeout_ms;
-        let available_ms = self.get_available_ms(record).max(MIN_LAG_MS);
-        let needed_ms = wait.lag_ms as f64 * share_bytes as f64 / wait.delivered_bytes.max(1) as f64;
-        let Some(overtime_ms) = self.get_overtime_ms() else {
-            return wait.lag_ms >= timeout_ms && needed_ms > SLOW_MARGIN * available_ms as f64;
+        // A probe stops the fold, so before the deadline only time in which the ingress was not busy justifies one.
+        let is_measured = match self.get_overtime_ms() {
+            None => wait.lag_ms >= timeout_ms,
+            Some(_) => wait.wait_ms >= timeout_ms.min(self.get_available_ms(record) / 2).max(MIN_WAIT_MS),
         };
-        // A site that was sending at the deadline is late because of the cluster, and may still stall for a timeout.
-        let allowance_ms = if wait.silent_ms > overtime_ms { 0 } else { timeout_ms };
-        (wait.lag_ms >= timeout_ms.min(available_ms / 2).max(MIN_LAG_MS) && needed_ms > available_ms as f64)
-            || wait.lag_ms + wait.stall_ms > available_ms.saturating_add(allowance_ms)
+        let upload_ms = 1000.0 * share_bytes as f64 / wait.get_rate();
+        (is_measured && self.limits.can_accept && upload_ms > self.get_limit_ms(record)).then_some(upload_ms as u64)
     }
 
     pub fn is_suspect(&self, record: &SiteRecord, row: &Row) -> bool {
@@ -162,13 +176,14 @@ impl Review<'_> {
                 },
             );
         }
-        let count_owners = || self.aggregators.iterate_entries().filter(|(_, entry)| !entry.slices.is_empty()).count();
-        let is_late = row.late_count > 0 && 2 * row.late_count > count_owners();
-        (is_late || self.is_limited_beyond_deadline(record)).then(|| {
-            let available_ms = self.get_available_ms(record);
-            let cause =
-                format!("at its own rate it needs more than the {available_ms} ms from its offer to the deadline");
-            (ErrorCode::DroppedSlow, cause)
-        })
+        let is_limited =
+            row.late_upload_ms.and(record.min_upload_ms).is_some_and(|time| time as f64 > self.get_limit_ms(record));
+        (is_limited || self.is_limited_beyond_deadline(record)).then(|| self.describe_slow_drop(record))
+    }
+
+    pub fn describe_slow_drop(&self, record: &SiteRecord) -> (ErrorCode, String) {
+        let available_ms = self.get_available_ms(record);
+        let cause = format!("at its own rate it needs more than the {available_ms} ms from its offer to the deadline");
+        (ErrorCode::DroppedSlow, cause)
     }
 }

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::leader::Topic;
+use crate::protocol::probe::{ProbeReport, SenderReport};
 use crate::protocol::report::{LeaseReport, SiteWait};
 
 impl Harness {
@@ -14,17 +15,49 @@ impl Harness {
     }
 
     fn set_wait(&mut self, index: usize, sites: &[u64], silent_ms: u64, lag_ms: u64, delivered_bytes: u64) {
-        let build_wait =
-            |&site| SiteWait { site: SiteId(site), silent_ms, lag_ms, stall_ms: silent_ms, delivered_bytes };
+        let build_wait = |&site| SiteWait { site: SiteId(site), silent_ms, lag_ms, wait_ms: lag_ms, delivered_bytes };
         let expected_count = self.fixture.state.sites.len() as u32;
         let heard_count = expected_count - if silent_ms > 0 { sites.len() as u32 } else { 0 };
-        self.scripts[index].progress.leases =
-            LeaseReport { expected_count, heard_count, waits: sites.iter().map(build_wait).collect() };
+        self.scripts[index].progress.leases = LeaseReport {
+            expected_count,
+            heard_count,
+            waits: sites.iter().map(build_wait).collect(),
+            ..LeaseReport::default()
+        };
         self.scripts[index].progress.share_bytes = 1_000_000_000;
     }
 
     fn set_waits(&mut self, sites: &[u64], silent_ms: u64, lag_ms: u64, delivered_bytes: u64) {
         (0..self.scripts.len()).for_each(|index| self.set_wait(index, sites, silent_ms, lag_ms, delivered_bytes));
+    }
+
+    /// Site 2 delivers `late_rate` bytes per second to each aggregator. In a probe, `get_rate` takes the second, the
+    /// aggregator, a site and the number of senders.
+    fn run_with_late_site(&mut self, seconds: u64, late_rate: u64, get_rate: impl Fn(u64, usize, u64, u64) -> u64) {
+        self.run_scripted(seconds, |harness, elapsed_ms| {
+            harness.send_heartbeats(1..=3);
+            harness.set_waits(&[2], 0, elapsed_ms, late_rate * elapsed_ms / 1000);
+            for index in 0..harness.scripts.len() {
+                let Some(step) = harness.get_assignment(index).round.and_then(|round| round.probe) else { continue };
+                let (second, elapsed_ms) = (elapsed_ms / 1000, harness.fixture.now_ms - step.id);
+                let sites: Vec<_> = (1..=3).map(SiteId).filter(|&site| step.has_sender(site)).collect();
+                let describe_sender = |&site: &SiteId| SenderReport {
+                    site,
+                    backlog_ms: elapsed_ms,
+                    max_rate: get_rate(second, index, site.0, sites.len() as u64),
+                };
+                let senders: Vec<_> = sites.iter().map(describe_sender).collect();
+                let block_bytes = senders.iter().map(|sender| sender.max_rate * elapsed_ms / 1000).sum();
+                harness.scripts[index].progress.leases.probe = Some(ProbeReport {
+                    step_id: step.id,
+                    elapsed_ms,
+                    ingress_bytes: block_bytes,
+                    block_bytes,
+                    block_count: 100,
+                    senders,
+                });
+            }
+        });
     }
 
     fn send_heartbeats(&mut self, sites: impl IntoIterator<Item = u64>) {
@@ -102,32 +135,48 @@ fn restart_timers_and_extend_deadline_after_time_without_a_leader() {
 #[test]
 fn drop_only_the_site_whose_own_rate_misses_the_deadline() {
     // The round's 600 s need 1.67 MB a second.
-    for (bytes_per_second, expected) in [(2_000_000, vec![]), (1_000_000, vec![(2, ErrorCode::DroppedSlow)])] {
+    let cases = [(2_000_000, 60, false), (1_000_000, 70, true), (1_500_000, 599, false), (1_500_000, 640, true)];
+    for (rate, seconds, is_dropped) in cases {
         let mut harness = start_harness();
-        harness.run_scripted(40, |harness, elapsed_ms| {
-            harness.set_waits(&[2], 0, elapsed_ms, bytes_per_second * elapsed_ms / 1000);
-        });
-        assert_eq!(harness.list_drops(), expected);
+        harness.run_with_late_site(seconds, rate, |_, _, site, _| if site == 2 { rate } else { 50_000_000 });
+        assert_eq!(harness.list_drops(), Vec::from_iter(is_dropped.then_some((2, ErrorCode::DroppedSlow))));
     }
 }
 
 #[test]
-fn drop_a_slow_site_with_a_small_share_by_the_deadline() {
-    for (bytes_per_second, seconds, expected) in [(2000, 499, vec![]), (1000, 601, vec![(2, ErrorCode::DroppedSlow)])] {
+fn drop_a_slow_site_among_equally_slow_ones() {
+    let mut harness = start_harness();
+    harness.run_with_late_site(70, 1000, |_, _, _, _| 1000);
+    assert_eq!(harness.list_drops(), [(2, ErrorCode::DroppedSlow)]);
+}
+
+#[test]
+fn keep_a_late_site_whenever_the_ingress_slows_down() {
+    for slow_seconds in (30..40).flat_map(|start| [start..start + 16, start..80]) {
         let mut harness = start_harness();
-        harness.run_scripted(seconds, |harness, elapsed_ms| {
-            harness.set_waits(&[2], 0, elapsed_ms, bytes_per_second * elapsed_ms / 1000);
-            harness.scripts.iter_mut().for_each(|script| script.progress.share_bytes = 1_000_000);
-        });
-        assert_eq!(harness.list_drops(), expected);
+        let get_capacity = |second| if slow_seconds.contains(&second) { 3000 } else { 30_000 };
+        harness.run_with_late_site(80, 1000, |second, _, _, sender_count| get_capacity(second) / sender_count);
+        assert_eq!((harness.list_drops(), harness.has_logged("a probe has ended")), (vec![], true), "{slow_seconds:?}");
     }
 }
 
 #[test]
 fn move_slices_instead_of_dropping_a_site_that_is_slow_at_one_aggregator() {
     let mut harness = start_harness();
-    harness.run_scripted(640, |harness, elapsed_ms| harness.set_wait(0, &[2], 0, elapsed_ms, elapsed_ms));
+    harness.run_with_late_site(640, 1000, |_, index, site, _| if (index, site) == (0, 2) { 1000 } else { 50_000_000 });
     assert_eq!((harness.list_drops(), harness.count_slices()[0]), (vec![], 0));
+}
+
+#[test]
+fn keep_sites_that_an_overloaded_leader_does_not_hear_until_the_deadline() {
+    let mut harness = Harness::new(1000, 2, 2);
+    harness.start_round(None);
+    harness.run_scripted(720, |harness, elapsed_ms| {
+        assert!(elapsed_ms > 600_000 || harness.list_drops().is_empty(), "{elapsed_ms} ms");
+        harness.send_heartbeats(2..=64);
+        harness.set_wait(0, &[1], elapsed_ms, 0, 0);
+    });
+    assert_eq!(harness.list_drops(), [(1, ErrorCode::DroppedSilent)]);
 }
 
 #[test]
@@ -204,7 +253,7 @@ fn keep_slices_of_aggregator_while_it_admits_more_sites() {
     let mut harness = start_harness();
     for is_admitting in [true, false] {
         harness.run_scripted(8, |harness, _| {
-            harness.scripts[1].progress.leases.heard_count += u32::from(is_admitting);
+            harness.scripts[1].progress.leases.admitted_count += u64::from(is_admitting);
             for site in 1..=3 {
                 harness.poll_site(site, build_unreachable_report(if site < 3 { &[1] } else { &[] }));
             }
