@@ -33,7 +33,7 @@ GLOO_PEERS = [
 SLOW_PEERS = {
     "NVIDIA FLARE": Peer("flare", 1),
     "Flower": Peer("flower", 1),
-    "Hivemind": Peer("hivemind", 0, {"part_bytes": 2**19}, has_barrier=True),
+    "Hivemind": Peer("hivemind", 0, {"part_bytes": 2**19}, has_barrier=True, is_best_effort=True),
 }
 PCCL_PEER = Peer("pccl", 0, has_barrier=True)
 AGGREGATOR_COUNTS = [2, 4, 7]
@@ -152,18 +152,18 @@ def describe_peer_round(
     round_seconds: float,
     server_cpu_seconds: float,
     server_memory_bytes: float,
-    server_page_fault_count: float | None = None,
+    server_page_fault_count: float,
+    wrong_site_count: float,
 ) -> dict[str, float]:
     total_gb = PEER_SITE_COUNT * PEER_UPDATE_BYTES / 1e9
-    metrics = {
+    return {
         "seconds": round_seconds,
         "GB/s": total_gb / round_seconds,
         "GB/CPU-s": total_gb / server_cpu_seconds,
         "memory, GB": server_memory_bytes / 1e9,
+        "page faults, millions": server_page_fault_count / 1e6,
+        "sites with a wrong mean": wrong_site_count,
     }
-    if server_page_fault_count is not None:
-        metrics["page faults, millions"] = server_page_fault_count / 1e6
-    return metrics
 
 
 SUITES: dict[str, Callable[[Comparison, int], Iterator[Sample]]] = {

@@ -45,6 +45,8 @@ class Peer:
     has_barrier: bool = False
     # A process with this command-line argument is a server that cannot register itself.
     daemon_argument: str | None = None
+    # Whether the system may leave a slow site's part out of the mean. Such rounds are reported, not refused.
+    is_best_effort: bool = False
 
 
 class Driver:
@@ -106,13 +108,15 @@ def time_rounds(driver: Driver, peer: Peer, site_count: int, round_count: int) -
             cpu_after, faults_after = read_usage(processes)
             memory_bytes = sum(process.memory_full_info().pss for process in processes)
         with driver.hold_event("verified", site_count) as errors:
-            if not all(error < MAX_ERROR for error in errors.values()):
+            wrong_count = sum(not error < MAX_ERROR for error in errors.values())
+            if wrong_count and not peer.is_best_effort:
                 raise RuntimeError(f"the mean differs from the reference by {list(errors.values())}")
         yield {
             "round_seconds": max(end_times.values()) - started_at,
             "server_cpu_seconds": cpu_after - cpu_before,
             "server_page_fault_count": faults_after - faults_before,
             "server_memory_bytes": memory_bytes,
+            "wrong_site_count": wrong_count,
         }
 
 
@@ -146,7 +150,7 @@ def measure_peer(
         try:
             return list(time_rounds(Driver(process, listener), peer, site_count, round_count))
         except RuntimeError as error:
-            raise RuntimeError(f"{peer.name}: {error}\n{log_path.read_text()[-4000:]}") from error
+            raise RuntimeError(f"{log_path.read_text()[-4000:]}\n{peer.name}: {error}") from error
         finally:
             # The first process of a PID namespace exits last, and `unshare` after it.
             for child in psutil.Process(process.pid).children() if process.poll() is None else []:
