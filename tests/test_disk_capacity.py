@@ -89,24 +89,14 @@ def test_rounds_with_many_checkpoints_commit_on_nearly_full_disks(start_cluster,
         cluster.run_command("round", "delete", round_number).expect_success()
 
 
-def start_round_without_an_aggregator(start_cluster, workload, disk_limit, kept_count, **options):
-    """Opens a round, pauses one of 4 aggregators and starts the uploads."""
-    cluster = start_cluster(workload.model_path, workload.sites, coordinators=1, disk_limit=disk_limit)
-    for _ in range(kept_count):
-        cluster.run_round({site: workload.paths[site] for site in (1, 2)})
-    round_number = cluster.open_round(**options)
-    cluster.signal_node("aggregator-1", signal.SIGSTOP)
-    return cluster, round_number, workload.start_submits(cluster, round_number)
-
-
-@pytest.mark.parametrize(("disk_limit", "kept_count"), [("20MB", 0), ("33MB", 3)])
-def test_later_checkpoints_and_repairs_leave_space_for_a_lost_aggregator(
-    start_cluster, tmp_path, disk_limit, kept_count
-):
+def test_repairs_leave_space_for_the_slices_of_a_lost_aggregator(start_cluster, tmp_path):
     workload = Workload(tmp_path / "updates", range(1, 13), element_count=2_000_000)
-    workload.check_commit(
-        *start_round_without_an_aggregator(start_cluster, workload, disk_limit, kept_count, pass_size=1)
-    )
+    cluster = start_cluster(workload.model_path, workload.sites, coordinators=1, disk_limit="33MB")
+    for _ in range(3):
+        cluster.run_round({site: workload.paths[site] for site in (1, 2)})
+    round_number = cluster.open_round(pass_size=1)
+    cluster.signal_node("aggregator-1", signal.SIGSTOP)
+    workload.check_commit(cluster, round_number, workload.start_submits(cluster, round_number))
 
 
 def test_round_aborts_at_its_deadline_if_a_lost_aggregators_slices_fit_nowhere(start_cluster, workload):

@@ -6,7 +6,7 @@ use super::aggregators::{Aggregator, AggregatorIndex, Aggregators, SumCopy, get_
 use super::capacity::SliceCosts;
 use super::live::LiveState;
 use super::{Leader, TICK_INTERVAL_MS};
-use crate::chain::{Pass, SumKey};
+use crate::chain::{Pass, SumKey, SumName};
 use crate::cluster::{Acceptance, ClusterState};
 use crate::digest::Digest;
 use crate::ids::{RoundId, SliceIndex};
@@ -46,6 +46,8 @@ pub(super) struct Replication {
     copied_at: BTreeMap<AggregatorIndex, u64>,
     /// The slices of kept rounds that lack a copy, or may.
     pub repair_keys: BTreeSet<SumKey>,
+    /// The sealed sums of the live round that lack a copy, or may. While one slice lags, many others have theirs.
+    pending_keys: BTreeSet<SumKey>,
     last_checked_round: RoundId,
     next_plan_at: u64,
 }
@@ -88,6 +90,7 @@ struct Planner<'a> {
     now: u64,
     previous: &'a BTreeMap<SumKey, Transfer>,
     copied_at: &'a mut BTreeMap<AggregatorIndex, u64>,
+    pending_keys: &'a mut BTreeSet<SumKey>,
     transfers: BTreeMap<SumKey, Transfer>,
     orders: BTreeMap<AggregatorIndex, Vec<CopyOrder>>,
     /// The sources whose copies keep timing out.
@@ -224,7 +227,13 @@ impl Planner<'_> {
             if self.transfers.len() >= MAX_CHECKPOINT_TRANSFER_COUNT {
                 break;
             }
-            aggregators.iterate_reported_keys(pass.name).for_each(|key| self.plan_checkpoint(key, earlier_count));
+            self.plan_pending_slices(pass.name, earlier_count);
+        }
+    }
+
+    fn plan_pending_slices(&mut self, name: SumName, earlier_count: usize) {
+        for key in self.pending_keys.range(get_key_range(name)).copied().collect::<Vec<_>>() {
+            self.plan_checkpoint(key, earlier_count);
         }
     }
 
@@ -232,6 +241,9 @@ impl Planner<'_> {
     fn plan_checkpoint(&mut self, key: SumKey, earlier_count: usize) {
         let (aggregators, owner) = (self.aggregators, self.get_owner(key.slice));
         let Some(copy) = aggregators.iterate_copies(key).min_by_key(|copy| Some(copy.holder) != owner) else { return };
+        if aggregators.is_replicated(key, copy.digest) {
+            self.pending_keys.remove(&key);
+        }
         let has_space = |replica: &Aggregator| {
             let sum_count = (earlier_count * replica.replica_count) as u64;
             aggregators.can_hold_all_checkpoints(replica)
@@ -248,7 +260,7 @@ impl Planner<'_> {
 }
 
 impl Leader {
-    /// Reduces `repair_keys` to exactly the slices of kept rounds that lack a copy.
+    /// Reduces `repair_keys` to exactly the slices of kept rounds that lack a copy, and updates `pending_keys`.
     pub(super) fn update_repair_keys(&mut self, state: &ClusterState) {
         let Self { aggregators, replication, .. } = self;
         // A holder can fail between the proposal of a commit and its application, so each new result is checked.
@@ -258,7 +270,17 @@ impl Leader {
             replication.repair_keys.extend(iterate_digests(manifest).map(|(key, _)| key));
             replication.last_checked_round = replication.last_checked_round.max(round.shape.round);
         }
-        replication.repair_keys.append(&mut aggregators.degraded_keys);
+        let is_live = |key: &&SumKey| state.get_live_round().is_some_and(|round| round.shape.round == key.name.round);
+        if replication.pending_keys.first().filter(is_live).is_none() {
+            replication.pending_keys.clear();
+        }
+        for &key in aggregators.changed_keys.iter().filter(is_live) {
+            match aggregators.iterate_copies(key).next() {
+                Some(_) => replication.pending_keys.insert(key),
+                None => replication.pending_keys.remove(&key),
+            };
+        }
+        replication.repair_keys.append(&mut aggregators.changed_keys);
         replication
             .repair_keys
             .retain(|&key| find_kept_digest(state, key).is_some_and(|digest| !aggregators.is_replicated(key, digest)));
@@ -282,16 +304,14 @@ impl Leader {
             now: self.clock.get_now(),
             previous: &replication.transfers,
             copied_at: &mut replication.copied_at,
+            pending_keys: &mut replication.pending_keys,
             transfers: BTreeMap::new(),
             orders: BTreeMap::new(),
             unreachable_sources: BTreeSet::new(),
         };
         if let (Some(live), Some(round)) = (&self.live, state.get_live_round()) {
             live.iterate_inputs(round).for_each(|input| planner.plan_input_copies(input));
-            let outputs = round.list_due_step_outputs().into_iter();
-            outputs
-                .flat_map(|name| aggregators.iterate_reported_keys(name))
-                .for_each(|key| planner.plan_checkpoint(key, 0));
+            round.list_due_step_outputs().into_iter().for_each(|name| planner.plan_pending_slices(name, 0));
             planner.plan_checkpoints(live);
         }
         let unreachable_sources = std::mem::take(&mut planner.unreachable_sources);

@@ -12,7 +12,7 @@ use crate::chain::{Pass, SumKey, SumName, build_chain};
 use crate::cluster::{Acceptance, ClusterState, Round, SliceCopies};
 use crate::failure_domain::find_independent_pair;
 use crate::geometry::Geometry;
-use crate::ids::{RoundId, SiteId, UnixMillis, Version};
+use crate::ids::{RoundId, SiteId, SliceIndex, UnixMillis, Version};
 use crate::protocol::view::RoundState;
 
 /// The time without an offer after which passes run past absent sites. It doubles when an offer invalidates them.
@@ -174,8 +174,20 @@ impl LiveState {
                 ..build(result)?
             });
         }
-        let decided = self.checkpoints.iter().filter(|pass| pass.group_index < self.decided_group_count);
-        decided.rev().find_map(|pass| self.build_acceptance(pass.name, pass.changed_at, aggregators))
+        let is_replicated = |pass: &Pass, key| find_matching_copies(aggregators, key, pass.changed_at).is_some();
+        let pass = &self.checkpoints[self.find_last_complete_index(is_replicated)?];
+        self.build_acceptance(pass.name, pass.changed_at, aggregators)
+    }
+
+    /// Returns the index in `checkpoints` of the last decided one for all of whose slices `is_complete` holds.
+    fn find_last_complete_index(&self, is_complete: impl Fn(&Pass, SumKey) -> bool) -> Option<usize> {
+        // A slice that lags is missing from many checkpoints, so each search starts where the last one failed.
+        let mut start = 0;
+        self.checkpoints.iter().rposition(|pass| {
+            let mut slices = (start..self.geometry.slice_count).chain(0..start).inspect(|&slice| start = slice);
+            pass.group_index < self.decided_group_count
+                && slices.all(|slice| is_complete(pass, SumKey { name: pass.name, slice: SliceIndex(slice) }))
+        })
     }
 
     fn build_acceptance(&self, name: SumName, changed_at: Version, aggregators: &Aggregators) -> Option<Acceptance> {
@@ -197,12 +209,7 @@ impl LiveState {
     /// Returns the index in `checkpoints` of the last decided one whose slices are all sealed, or 0. Its acceptance
     /// would make those before it needless.
     pub fn find_last_sealed_index(&self, aggregators: &Aggregators) -> usize {
-        let is_sealed = |pass: &Pass| {
-            let mut keys = self.geometry.iterate_slices().map(|slice| SumKey { name: pass.name, slice });
-            pass.group_index < self.decided_group_count
-                && keys.all(|key| aggregators.iterate_copies(key).next().is_some())
-        };
-        self.checkpoints.iter().rposition(is_sealed).unwrap_or(0)
+        self.find_last_complete_index(|_, key| aggregators.iterate_copies(key).next().is_some()).unwrap_or(0)
     }
 
     /// Returns the name of the final pass, if the chain has one.

@@ -180,8 +180,8 @@ pub(super) struct Aggregators {
     pub owners: Vec<Option<AggregatorIndex>>,
     pub replica_plan: ReplicaPlan,
     inventory: BTreeMap<SumKey, Vec<SumCopy>>,
-    /// The sums that lost a usable copy since repair last looked.
-    pub degraded_keys: BTreeSet<SumKey>,
+    /// The sums whose usable copies have changed since the copies were last planned.
+    pub changed_keys: BTreeSet<SumKey>,
     is_inventory_changed: bool,
     pub report_timeout_ms: u64,
     /// The decisions about aggregators since the last tick, with their causes.
@@ -211,7 +211,7 @@ impl Aggregators {
             owners: Vec::new(),
             replica_plan: ReplicaPlan::default(),
             inventory: BTreeMap::new(),
-            degraded_keys: BTreeSet::new(),
+            changed_keys: BTreeSet::new(),
             is_inventory_changed: true,
             report_timeout_ms: MIN_REPORT_TIMEOUT_MS,
             log_messages: Vec::new(),
@@ -243,11 +243,6 @@ impl Aggregators {
         self.inventory.get(&key).into_iter().flatten().copied().filter(|copy| self[copy.holder].is_up())
     }
 
-    /// Returns the slices of `name` that any aggregator has reported.
-    pub fn iterate_reported_keys(&self, name: SumName) -> impl Iterator<Item = SumKey> {
-        self.inventory.range(get_key_range(name)).map(|(&key, _)| key)
-    }
-
     /// Returns the aggregator that `holder` names, if that is its current incarnation.
     pub fn find_current(&self, holder: &Holder) -> Result<AggregatorIndex> {
         let Holder { node, incarnation, .. } = holder;
@@ -275,7 +270,7 @@ impl Aggregators {
             self[index].spec = state.apply_gateway(&node.spec);
             if self[index].is_draining != node.is_draining {
                 self[index].is_draining = node.is_draining;
-                self.mark_degraded(index);
+                self.mark_sums_changed(index);
             }
             let holder = node.get_holder();
             if self[index].holder != holder {
@@ -313,8 +308,8 @@ impl Aggregators {
         self.replica_plan.is_outdated = true;
     }
 
-    fn mark_degraded(&mut self, index: AggregatorIndex) {
-        self.degraded_keys.extend(&self.entries[index.0].sums);
+    fn mark_sums_changed(&mut self, index: AggregatorIndex) {
+        self.changed_keys.extend(&self.entries[index.0].sums);
         self.is_inventory_changed = true;
     }
 

@@ -71,7 +71,7 @@ impl Aggregators {
         self.is_inventory_changed |= entry.applied_version != report.applied_version;
         entry.applied_version = report.applied_version;
         if previous != (entry.liveness, entry.can_store()) {
-            self.mark_degraded(index);
+            self.mark_sums_changed(index);
         }
         if self[index].has_complete_inventory {
             self.apply_sum_changes(index, &report.sums);
@@ -94,13 +94,14 @@ impl Aggregators {
                 if copies.is_empty() {
                     self.inventory.remove(&key);
                 }
-                self.degraded_keys.insert(key);
+                self.changed_keys.insert(key);
                 self.is_inventory_changed = true;
             }
         }
         for &HeldSum { key, digest, byte_count } in &changes.added {
             if sums.insert(key) {
                 self.inventory.entry(key).or_default().push(SumCopy { holder: index, digest, byte_count });
+                self.changed_keys.insert(key);
                 self.is_inventory_changed = true;
             }
         }
@@ -119,7 +120,7 @@ impl Aggregators {
                 self[index].liveness = Liveness::Down;
                 let (name, timeout_ms) = (&self[index].spec.name, self.report_timeout_ms);
                 self.log_messages.push(format!("{name} is down: it has not reported for {timeout_ms} ms"));
-                self.mark_degraded(index);
+                self.mark_sums_changed(index);
             }
         }
     }
