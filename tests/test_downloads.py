@@ -114,7 +114,7 @@ def test_overtaken_site_receives_no_block_twice(start_published_cluster):
     late = cluster.start_command("fetch", cluster.get_output_path(), "--no-compression", **options)
     wait_until(lambda: get_received_bytes(late) > RESULT_BYTES / 2, "half of the late site's bytes")
     cluster.fetch_round(2, site=1)
-    assert late.wait_for_exit().expect_success()["wire_bytes"] < 1.05 * RESULT_BYTES
+    assert late.wait_for_exit().expect_success()["wire_bytes"] == RESULT_BYTES
 
 
 def test_site_that_downloads_again_does_not_starve_a_late_one(start_published_cluster):

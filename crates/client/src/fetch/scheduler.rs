@@ -100,9 +100,9 @@ impl Scheduler {
     }
 
     pub fn remove_stream(&mut self, id: StreamId) {
+        self.truncate_requests(id, 0);
         let stream = self.streams.remove(&id).expect("a stream is removed once");
         self.holders.entries[stream.holder].stream_count -= 1;
-        stream.requested.into_iter().rev().for_each(|piece| self.slices.return_piece(piece));
     }
 
     pub fn count_streams(&self) -> usize {
@@ -130,6 +130,12 @@ impl Scheduler {
     pub fn finish_request(&mut self, id: StreamId, missing: impl DoubleEndedIterator<Item = Piece>) {
         self.get_stream(id).requested.pop_front();
         missing.rev().for_each(|piece| self.slices.return_piece(piece));
+    }
+
+    /// Makes the stream's requests after the first `kept_count` pending again.
+    pub fn truncate_requests(&mut self, id: StreamId, kept_count: usize) {
+        let removed = self.get_stream(id).requested.split_off(kept_count);
+        removed.into_iter().rev().for_each(|piece| self.slices.return_piece(piece));
     }
 
     /// Starts or ends the time in which the stream's holder must send a block.

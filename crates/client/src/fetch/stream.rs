@@ -44,6 +44,8 @@ pub(super) struct Stream {
     in_flight_count: u32,
     recent_bytes: RecentBytes,
     has_received: bool,
+    /// The holder has requests beyond `requested`, so the connection closes after those.
+    is_truncated: bool,
     received: ReceivedBlocks,
     encoded: Vec<u8>,
     /// The reference's bytes for the oldest request, once a block needs them.
@@ -93,6 +95,7 @@ pub(super) async fn run_stream(transfer: Arc<Transfer>, id: StreamId, holder: Ho
         in_flight_count: 0,
         recent_bytes: RecentBytes::new(),
         has_received: false,
+        is_truncated: false,
         received: ReceivedBlocks::default(),
         encoded: Vec::new(),
         reference: Vec::new(),
@@ -164,7 +167,19 @@ impl Stream {
                 if transfer.sink.is_blocking() { MAX_BLOCKING_PIECE_BLOCK_COUNT } else { MAX_PIECE_BLOCK_COUNT };
             let max_count = max_count.min(MAX_TOTAL_PIECE_BLOCK_COUNT / scheduler.count_streams() as u32);
             let piece_count = (window_count / 4).min(max_count).max(1);
-            while self.in_flight_count + piece_count <= window_count
+            // After packet loss, a flow that was fast would need many seconds for its requests, and finish alone.
+            if scheduler.slices.get_pending_block_count() == 0 && self.in_flight_count > 2 * window_count {
+                while let Some(newest) =
+                    self.requested.iter().skip(1).next_back().map(|piece| piece.blocks.len() as u32)
+                    && self.in_flight_count > window_count
+                {
+                    self.requested.pop_back();
+                    (self.in_flight_count, self.is_truncated) = (self.in_flight_count - newest, true);
+                }
+                scheduler.truncate_requests(self.id, self.requested.len());
+            }
+            while !self.is_truncated
+                && self.in_flight_count + piece_count <= window_count
                 && self.requested.len() < MAX_REQUEST_COUNT
                 && let Some(piece) = scheduler.take_piece(self.id, piece_count)
             {
