@@ -57,14 +57,19 @@ pub fn read_tcp_settings(socket: &TcpStream) -> TcpSettings {
 }
 
 /// Lets the receive window hold several segments. With an MTU near 64 KiB the kernel's initial window holds one, and its
-/// tuning can stay there. A passing low-water mark grows the buffer and, unlike `SO_RCVBUF`, leaves the tuning on.
+/// tuning can stay there.
 pub(crate) fn widen_initial_window(socket: &TcpStream) -> io::Result<()> {
     const MIN_SEGMENT_COUNT: u32 = 4;
     let info = read_tcp_info(socket)?;
     if Duration::from_micros(info.tcpi_min_rtt.into()) < Duration::from_millis(1) {
         return Ok(());
     }
-    for byte_count in [MIN_SEGMENT_COUNT * info.tcpi_advmss, 1] {
+    grow_receive_buffer(socket, MIN_SEGMENT_COUNT * info.tcpi_advmss)
+}
+
+/// A passing low-water mark grows the buffer and, unlike `SO_RCVBUF`, leaves the kernel's tuning on.
+pub(crate) fn grow_receive_buffer(socket: &TcpStream, min_bytes: u32) -> io::Result<()> {
+    for byte_count in [min_bytes, 1] {
         let (value, length) = ((&raw const byte_count).cast(), size_of_val(&byte_count) as libc::socklen_t);
         // SAFETY: the kernel reads `length` bytes at `value`.
         if unsafe { libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_RCVLOWAT, value, length) } != 0 {

@@ -8,6 +8,7 @@ use std::io;
 use std::sync::{Arc, Once};
 use std::task::{Context, Poll, ready};
 
+use futures::FutureExt;
 use futures::future::select_all;
 use socket2::SockRef;
 use tokio::sync::mpsc;
@@ -15,12 +16,15 @@ use tokio::task::JoinSet;
 use tokio::task::coop::unconstrained;
 
 use crate::frame::{FrameReader, FrameWriter};
-use crate::socket::wait_until_writable;
+use crate::socket::{grow_receive_buffer, wait_until_writable};
 use crate::stream::StreamReader;
 
 const HEADER_BYTES: usize = size_of::<u64>() + size_of::<u32>();
 /// Two TLS records. A segment behind a slow stripe's unsent bytes delays the whole stream, so both are small.
 const SEGMENT_BYTES: usize = 32 << 10;
+const UNSENT_BYTES: u32 = 4 << 10;
+/// The kernel sizes a receive buffer by the reads, which wait for the slowest stripe. The credit bounds what all hold.
+const RECEIVE_BYTES: u32 = 3 << 20;
 
 pub(crate) struct StripeWriter {
     offset: u64,
@@ -65,6 +69,13 @@ async fn flush_stripes(stripes: &mut [FrameWriter], has_segment: bool) -> io::Re
     result.map(|()| index)
 }
 
+impl FrameWriter {
+    /// Makes the socket take bytes only when it has sent the earlier ones, as a stripe's must.
+    pub fn limit_unsent_bytes(&self) -> io::Result<()> {
+        SockRef::from(self.get_socket()).set_tcp_notsent_lowat(UNSENT_BYTES)
+    }
+}
+
 impl StripeWriter {
     pub fn new() -> Self {
         let ((sender, segments), (arrivals, stripes)) = (mpsc::channel(8), mpsc::unbounded_channel());
@@ -74,14 +85,20 @@ impl StripeWriter {
 
     pub fn add_stripe(&mut self, dialer: impl Future<Output = io::Result<FrameWriter>> + Send + 'static) {
         let (arrivals, first_join) = (self.arrivals.clone(), self.first_join.clone());
-        self.tasks.spawn(async move {
+        let mut joining = Box::pin(async move {
             // A stripe that never joins has taken no segment.
-            let Ok(writer) = dialer.await else { return Ok(()) };
-            SockRef::from(writer.get_socket()).set_tcp_notsent_lowat(2 * SEGMENT_BYTES as u32)?;
-            arrivals.send(writer).map_err(|_| io::ErrorKind::BrokenPipe)?;
-            first_join.call_once(|| ());
+            if let Ok(writer) = dialer.await
+                && writer.limit_unsent_bytes().is_ok()
+                && arrivals.send(writer).is_ok()
+            {
+                first_join.call_once(|| ());
+            }
             Ok(())
         });
+        // After a stripe that is ready, no byte travels on the primary connection.
+        if (&mut joining).now_or_never().is_none() {
+            self.tasks.spawn(joining);
+        }
     }
 
     /// Takes a prefix of `parts` and returns its length. A completed `flush` must precede it.
@@ -172,6 +189,7 @@ impl StripeReader {
 
     fn find_segment(&mut self, context: &mut Context) -> io::Result<Option<(usize, usize)>> {
         while let Poll::Ready(Some(reader)) = self.arrivals.poll_recv(context) {
+            grow_receive_buffer(reader.get_socket(), RECEIVE_BYTES)?;
             self.stripes.push(Stripe { stream: reader.into_stream(), header: [0; HEADER_BYTES], filled_count: 0 });
         }
         for (index, stripe) in self.stripes.iter_mut().enumerate() {
