@@ -27,6 +27,13 @@ const MAX_STRIPE_COUNT: u64 = 32;
 pub(crate) const MIN_STRIPED_ROUND_TRIP: Duration = Duration::from_millis(3);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(8);
 
+pub(crate) struct StripedStream {
+    pub reader: FrameReader,
+    pub writer: FrameWriter,
+    /// Its bytes leave through the site's ranks, each of which applies its own rate limit.
+    pub is_relayed: bool,
+}
+
 /// Returns how many flows reliably carry `rate` bytes per second.
 pub(crate) fn count_needed_flows(rate: f64, round_trip: Duration) -> u64 {
     (rate * round_trip.as_secs_f64() / RELIABLE_WINDOW_BYTES).ceil() as u64
@@ -54,27 +61,40 @@ impl Client {
         target_count: usize,
         byte_count: u64,
         max_rate: Option<u64>,
-    ) -> io::Result<Result<(FrameReader, FrameWriter)>> {
+    ) -> io::Result<Result<StripedStream>> {
         let (mut reader, mut writer) = self.connect_aggregator(endpoint).await?;
         let round_trip = writer.get_round_trip()?;
-        let count = choose_stripe_count(round_trip, target_count.max(1) as u64, byte_count, max_rate);
+        let (is_distant, target_count) = (round_trip >= MIN_STRIPED_ROUND_TRIP, target_count.max(1));
+        // On an unlimited local network the CPU is the limit, and a relay only adds work.
+        let group = self.ranks.as_ref().filter(|_| is_distant || max_rate.is_some());
+        let sharing_count = group.map_or(1, |group| group.count_sharing_ranks(target_count));
+        let count =
+            if is_distant { choose_stripe_count(round_trip, target_count as u64, byte_count, max_rate) } else { 1 };
+        let count = count.max(1).next_multiple_of(sharing_count as u32).min(MAX_STRIPE_COUNT as u32);
         let stream = rand::random();
-        let is_striped = count > 1 && round_trip >= MIN_STRIPED_ROUND_TRIP;
-        if is_striped {
+        if count > 1 {
             writer.queue_message(&DataRequest::Stripe { stream, count })?;
         }
         writer.send_message(request).await?;
-        if is_striped {
-            match read_reply(&mut reader).await? {
-                Ok(granted_count) => (0..granted_count.min(count.into()))
-                    .for_each(|_| writer.add_stripe(self.clone().dial_stripe(endpoint.clone(), stream))),
-                Err(error) => return Ok(Err(error)),
-            }
+        let mut grant = if count > 1 { read_reply(&mut reader).await? } else { Ok(0) };
+        if grant.is_ok() {
+            grant = read_reply(&mut reader).await?.and(grant);
         }
-        Ok(read_reply(&mut reader).await?.map(|_| (reader, writer)))
+        let granted_count = match grant {
+            Ok(granted_count) => granted_count.min(count.into()) as usize,
+            Err(error) => return Ok(Err(error)),
+        };
+        let Some(group) = group.filter(|_| sharing_count > 1) else {
+            (0..granted_count).for_each(|_| writer.add_stripe(self.clone().dial_stripe(endpoint.clone(), stream)));
+            return Ok(Ok(StripedStream { reader, writer, is_relayed: false }));
+        };
+        let relays = group.dial_relays(endpoint, stream, granted_count, sharing_count, round_trip).await;
+        let is_relayed = !relays.is_empty();
+        relays.into_iter().for_each(|relay| writer.add_stripe(async { Ok(relay) }));
+        Ok(Ok(StripedStream { reader, writer, is_relayed }))
     }
 
-    async fn dial_stripe(self, endpoint: Endpoint, stream: u64) -> io::Result<FrameWriter> {
+    pub(crate) async fn dial_stripe(self, endpoint: Endpoint, stream: u64) -> io::Result<FrameWriter> {
         let (mut reader, mut writer) = self.connect_aggregator(&endpoint).await?;
         writer.send_message(&DataRequest::Join { stream }).await?;
         read_reply(&mut reader).await?.map_err(io::Error::other)?;

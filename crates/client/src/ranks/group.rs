@@ -15,7 +15,8 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::build_rank_error;
-use super::remote::{Channel, Peer};
+use super::relay::RelayRequest;
+use super::remote::{Arrivals, Channel, Peer};
 use super::upload::UploadState;
 
 const PING_INTERVAL: Duration = Duration::from_secs(1);
@@ -46,6 +47,8 @@ pub(crate) struct RankGroup {
     pub(super) rank: usize,
     pub(super) rank_count: usize,
     pub(super) upload: UploadState,
+    pub(super) peers: Vec<Arc<Peer>>,
+    pub(super) relay_requests: Mutex<mpsc::UnboundedReceiver<RelayRequest>>,
     /// Rank 0 has one for each other rank, in order. The others have one to rank 0.
     links: Vec<Link>,
     outcome: SetOnce<Result<()>>,
@@ -56,7 +59,7 @@ impl RankGroup {
     pub(super) async fn connect(
         rank: usize,
         peers: &[Arc<Peer>],
-        mut joins: mpsc::UnboundedReceiver<(usize, Channel)>,
+        Arrivals { mut joins, relay_requests }: Arrivals,
         silence_timeout: Duration,
     ) -> Result<(Arc<Self>, JoinSet<()>)> {
         let (rank_count, silence_timeout) = (peers.len(), silence_timeout.max(MIN_SILENCE_TIMEOUT));
@@ -75,7 +78,8 @@ impl RankGroup {
             links.push(Link { sender, gathered: Mutex::new(gathered) });
             ends.push((peer, channel, outgoing, incoming));
         }
-        let group = Arc::new(Self { rank, rank_count, upload: UploadState::new(), links, outcome: SetOnce::new() });
+        let (upload, peers, relay_requests) = (UploadState::new(), peers.to_vec(), Mutex::new(relay_requests));
+        let group = Arc::new(Self { rank, rank_count, upload, peers, relay_requests, links, outcome: SetOnce::new() });
         let mut tasks = JoinSet::new();
         for (peer, channel, mut outgoing, incoming) in ends {
             let group = group.clone();

@@ -6,6 +6,7 @@
 
 mod group;
 mod parts;
+mod relay;
 mod remote;
 mod upload;
 
@@ -60,8 +61,8 @@ impl Client {
         rank: Rank,
         call: impl FnOnce(Client, Vec<WritableTensor>) -> Call,
     ) -> Result<T> {
-        let (peers, joins, _server) = remote::start_server(&rank)?;
-        let (group, _links) = RankGroup::connect(rank.index, &peers, joins, self.timeout).await?;
+        let (peers, arrivals, _server) = remote::start_server(&rank)?;
+        let (group, _links) = RankGroup::connect(rank.index, &peers, arrivals, self.timeout).await?;
         let work = async {
             let tensors = parts::join_tensors(&group, &peers, &rank.parts).await?;
             let mut client = self.clone();

@@ -7,27 +7,36 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shardfold_core::error::{Error, Result};
+use shardfold_core::protocol::view::Endpoint;
 use shardfold_transport::{ExpectedPeer, FrameReader, FrameWriter, TlsContext};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use super::relay::RelayRequest;
 use super::{RANK_NODE_NAME, Rank, WritableTensor, build_rank_error};
 use crate::source::{RangeSink, RangeSource};
 
 /// A connection holds this much while it serves a request, and nothing while it is idle.
 const CHUNK_BYTES: usize = 64 << 10;
-const MAX_REQUEST_BYTES: usize = 256;
+const MAX_REQUEST_BYTES: usize = 2048;
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 
 pub(super) type Channel = (FrameReader, FrameWriter);
-type Joins = mpsc::UnboundedReceiver<(usize, Channel)>;
+
+/// The connections that the server passes on.
+pub(super) struct Arrivals {
+    pub joins: mpsc::UnboundedReceiver<(usize, Channel)>,
+    pub relay_requests: mpsc::UnboundedReceiver<RelayRequest>,
+}
 
 #[derive(Serialize, Deserialize)]
 enum Request {
     /// Makes the connection the link between this rank and rank 0.
     Join { rank: usize },
+    /// The reply is `()` once this rank has joined `stream`. The bytes of a stripe follow.
+    Relay { endpoint: Endpoint, stream: u64 },
     /// The reply is the bytes.
     Read { part_index: usize, offset: u64, byte_count: usize },
     /// The bytes follow, and the reply is `()`.
@@ -43,10 +52,11 @@ struct Server {
     tls: TlsContext,
     parts: Vec<WritableTensor>,
     joins: mpsc::UnboundedSender<(usize, Channel)>,
+    relay_requests: mpsc::UnboundedSender<RelayRequest>,
 }
 
-/// Returns all ranks as peers, and the connections that join this one. Dropping the guard ends all transfers.
-pub(super) fn start_server(rank: &Rank) -> Result<(Vec<Arc<Peer>>, Joins, DropGuard)> {
+/// Returns all ranks as peers. Dropping the guard ends all transfers.
+pub(super) fn start_server(rank: &Rank) -> Result<(Vec<Arc<Peer>>, Arrivals, DropGuard)> {
     let (tls, cancellation) = (TlsContext::new(&rank.credentials)?, CancellationToken::new());
     let listener = rank.listener.set_nonblocking(true).and_then(|()| TcpListener::from_std(rank.listener.try_clone()?));
     let listener = listener.map_err(|error| build_rank_error(rank.index, error))?;
@@ -56,7 +66,9 @@ pub(super) fn start_server(rank: &Rank) -> Result<(Vec<Arc<Peer>>, Joins, DropGu
     });
     let (peers, (sender, joins)) = (peers.collect(), mpsc::unbounded_channel());
     let parts = rank.parts.iter().map(|(part, _)| part.clone()).collect();
-    let (server, token) = (Arc::new(Server { tls, parts, joins: sender }), cancellation.clone());
+    let (relay_sender, relay_requests) = mpsc::unbounded_channel();
+    let server = Arc::new(Server { tls, parts, joins: sender, relay_requests: relay_sender });
+    let token = cancellation.clone();
     tokio::spawn(cancellation.clone().run_until_cancelled_owned(async move {
         loop {
             match listener.accept().await {
@@ -70,7 +82,7 @@ pub(super) fn start_server(rank: &Rank) -> Result<(Vec<Arc<Peer>>, Joins, DropGu
             }
         }
     }));
-    Ok((peers, joins, cancellation.drop_guard()))
+    Ok((peers, Arrivals { joins, relay_requests }, cancellation.drop_guard()))
 }
 
 impl Server {
@@ -85,6 +97,12 @@ impl Server {
         loop {
             match reader.read_message(MAX_REQUEST_BYTES).await? {
                 Request::Join { rank } => return self.joins.send((rank, (reader, writer))).or(Ok(())),
+                Request::Relay { endpoint, stream } => {
+                    return self
+                        .relay_requests
+                        .send(RelayRequest { endpoint, stream, channel: (reader, writer) })
+                        .or(Ok(()));
+                }
                 Request::Read { part_index, offset, byte_count } => {
                     for (offset, mut chunk) in iterate_chunks(offset, byte_count) {
                         get_part(part_index)?.0.bytes.read_range(offset, &mut chunk).map_err(io::Error::other)?;
@@ -121,6 +139,12 @@ impl Peer {
         let mut channel = self.open_channel().await.map_err(|error| self.build_error(error))?;
         channel.1.send_message(&Request::Join { rank }).await.map_err(|error| self.build_error(error))?;
         Ok(channel)
+    }
+
+    pub async fn open_relay(&self, endpoint: Endpoint, stream: u64) -> io::Result<FrameWriter> {
+        let (mut reader, mut writer) = self.open_channel().await?;
+        writer.send_message(&Request::Relay { endpoint, stream }).await?;
+        reader.read_message(MAX_REQUEST_BYTES).await.map(|()| writer)
     }
 
     fn build_error(&self, error: io::Error) -> Error {

@@ -16,7 +16,7 @@ use shardfold_core::protocol::data::{DataRequest, PING_INTERVAL_MS, UploadComman
 use shardfold_core::protocol::view::Endpoint;
 use shardfold_core::rebase::LaneMask;
 use shardfold_transport::{
-    CODEC_BYTES_PER_SECOND, FrameReader, FrameWriter, ThrottleDetector, is_link_slower_than_codec,
+    CODEC_BYTES_PER_SECOND, FrameReader, FrameWriter, RateLimiter, ThrottleDetector, is_link_slower_than_codec,
 };
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
@@ -26,6 +26,7 @@ use super::session::Session;
 use crate::client::{MAX_DATA_MESSAGE_BYTES, choose_chunk_bytes, sleep_with_jitter};
 use crate::parallel::run_blocking;
 use crate::reference::UploadEncoder;
+use crate::stripes::StripedStream;
 
 /// A connection holds this much plaintext while it sends, and none while it is idle.
 const CHUNK_BYTES: u64 = 128 << 10;
@@ -119,7 +120,7 @@ pub(super) async fn serve_target(session: Arc<Session>, endpoint: Endpoint, live
     }
 }
 
-async fn open_upload(session: &Session, endpoint: &Endpoint) -> ConnectionResult<(FrameReader, FrameWriter)> {
+async fn open_upload(session: &Session, endpoint: &Endpoint) -> ConnectionResult<StripedStream> {
     let (request, target_count) =
         (DataRequest::Upload { round: session.round }, session.target_count.load(Ordering::Relaxed));
     let (byte_count, max_rate) = (count_update_bytes(&session.update.geometry), session.limiter.get_rate());
@@ -142,7 +143,7 @@ async fn serve_connection(
     let mut opening = Box::pin(open_upload(session, endpoint));
     let opened = timeout(MAX_PERMIT_DURATION, &mut opening).await;
     drop(permit);
-    let (mut reader, mut writer) = match opened {
+    let StripedStream { mut reader, mut writer, is_relayed } = match opened {
         Ok(result) => result?,
         Err(_) => opening.await?,
     };
@@ -151,10 +152,11 @@ async fn serve_connection(
     let (sender, receiver) = mpsc::unbounded_channel();
     let block_bytes = session.update.geometry.get_max_block_bytes() as u64;
     let reading = read_commands(&mut reader, sender, liveness, detector, block_bytes);
+    let limiter = &if is_relayed { RateLimiter::new(None) } else { session.limiter.clone() };
     tokio::pin!(reading);
     tokio::select! {
         result = &mut reading => result,
-        result = handle_commands(session, &mut writer, receiver) => match result {
+        result = handle_commands(session, limiter, &mut writer, receiver) => match result {
             // A write fails when the aggregator has closed the connection, and its reason may still be unread.
             // It also fails at the TLS key's record limit, and the aggregator's pings then keep `reading` alive.
             Err(Disconnect::Network(error)) => timeout(CLOSE_REASON_TIMEOUT, reading).await.unwrap_or(Err(error.into())),
@@ -189,6 +191,7 @@ async fn read_commands(
 
 async fn handle_commands(
     session: &Session,
+    limiter: &RateLimiter,
     writer: &mut FrameWriter,
     mut commands: mpsc::UnboundedReceiver<UploadCommand>,
 ) -> ConnectionResult<Infallible> {
@@ -206,16 +209,16 @@ async fn handle_commands(
                 let end = first_block + block_count;
                 for block in first_block..end {
                     if is_compression_due(session, writer, compression) {
-                        send_encoded_block(session, writer, &mut encoder, slice, block).await?;
+                        send_encoded_block(session, limiter, writer, &mut encoder, slice, block).await?;
                     } else {
-                        send_block(session, writer, slice, block, block + 1 == end).await?;
+                        send_block(session, limiter, writer, slice, block, block + 1 == end).await?;
                     }
                 }
             }
             UploadCommand::PullLanes { slice, block, mask }
                 if slice.0 < geometry.slice_count && block < geometry.get_block_count(slice) =>
             {
-                send_lanes(session, writer, slice, block, &mask, &mut queued_bytes).await?
+                send_lanes(session, limiter, writer, slice, block, &mask, &mut queued_bytes).await?
             }
             UploadCommand::Prove { slice } if slice.0 < geometry.slice_count => {
                 let proof = session.update.tree.build_proof(slice.0);
@@ -230,21 +233,22 @@ async fn handle_commands(
             }
         }
         if commands.is_empty() {
-            charge_queued_bytes(session, &mut queued_bytes).await;
+            charge_queued_bytes(limiter, &mut queued_bytes).await;
             writer.flush().await?;
         }
     }
     Err(io::Error::from(io::ErrorKind::UnexpectedEof).into())
 }
 
-async fn charge_queued_bytes(session: &Session, queued_bytes: &mut u64) {
+async fn charge_queued_bytes(limiter: &RateLimiter, queued_bytes: &mut u64) {
     if *queued_bytes > 0 {
-        session.limiter.acquire(std::mem::take(queued_bytes)).await;
+        limiter.acquire(std::mem::take(queued_bytes)).await;
     }
 }
 
 async fn send_block(
     session: &Session,
+    limiter: &RateLimiter,
     writer: &mut FrameWriter,
     slice: SliceIndex,
     block: u32,
@@ -252,15 +256,15 @@ async fn send_block(
 ) -> ConnectionResult<()> {
     let geometry = &session.update.geometry;
     let range = geometry.get_input_range(geometry.get_block_lanes(slice, block));
-    let chunk_bytes = choose_chunk_bytes(&session.limiter, CHUNK_BYTES);
+    let chunk_bytes = choose_chunk_bytes(limiter, CHUNK_BYTES);
     writer.queue_message(&UploadReply::Block { slice, block })?;
     for offset in range.clone().step_by(chunk_bytes as usize) {
         let length = get_length(&(offset..range.end.min(offset + chunk_bytes)));
-        session.limiter.acquire(length as u64).await;
+        limiter.acquire(length as u64).await;
         let buffer = read_chunk(session, offset, length).await?;
         session.record_payload(length as u64, length as u64);
         let has_more = !is_last || offset + chunk_bytes < range.end;
-        writer.write_payload_part(&buffer, has_more && session.limiter.get_rate().is_none()).await?;
+        writer.write_payload_part(&buffer, has_more && limiter.get_rate().is_none()).await?;
         SPARE_CHUNK.set(buffer);
     }
     Ok(())
@@ -270,6 +274,7 @@ async fn send_block(
 /// Replies are queued until they fill a chunk. Otherwise each would cost a packet and a turn at the rate limiter.
 async fn send_lanes(
     session: &Session,
+    limiter: &RateLimiter,
     writer: &mut FrameWriter,
     slice: SliceIndex,
     block: u32,
@@ -284,9 +289,9 @@ async fn send_lanes(
     let packed = mask.pack_lanes(geometry, lanes, &buffer);
     SPARE_CHUNK.set(buffer);
     let byte_count = packed.len() as u64;
-    if *queued_bytes + byte_count >= choose_chunk_bytes(&session.limiter, CHUNK_BYTES) {
-        charge_queued_bytes(session, queued_bytes).await;
-        return send_payload(session, writer, &packed, packed.len()).await;
+    if *queued_bytes + byte_count >= choose_chunk_bytes(limiter, CHUNK_BYTES) {
+        charge_queued_bytes(limiter, queued_bytes).await;
+        return send_payload(session, limiter, writer, &packed, packed.len()).await;
     }
     *queued_bytes += byte_count;
     session.record_payload(byte_count, byte_count);
@@ -308,6 +313,7 @@ fn is_compression_due(session: &Session, writer: &FrameWriter, compression: Uplo
 
 async fn send_encoded_block(
     session: &Session,
+    limiter: &RateLimiter,
     writer: &mut FrameWriter,
     encoder: &mut UploadEncoder,
     slice: SliceIndex,
@@ -332,19 +338,20 @@ async fn send_encoded_block(
             reference,
         })?;
     }
-    send_payload(session, writer, &payload, get_length(&range)).await
+    send_payload(session, limiter, writer, &payload, get_length(&range)).await
 }
 
 /// Sends `bytes`, which decode to `payload_bytes`, within the rate limit.
 async fn send_payload(
     session: &Session,
+    limiter: &RateLimiter,
     writer: &mut FrameWriter,
     bytes: &[u8],
     payload_bytes: usize,
 ) -> ConnectionResult<()> {
     let (mut sent_count, count_payload) = (0, |wire_count| (wire_count * payload_bytes / bytes.len()) as u64);
-    for chunk in bytes.chunks(choose_chunk_bytes(&session.limiter, CHUNK_BYTES) as usize) {
-        session.limiter.acquire(chunk.len() as u64).await;
+    for chunk in bytes.chunks(choose_chunk_bytes(limiter, CHUNK_BYTES) as usize) {
+        limiter.acquire(chunk.len() as u64).await;
         session.record_payload(count_payload(sent_count + chunk.len()) - count_payload(sent_count), chunk.len() as u64);
         sent_count += chunk.len();
         writer.write_payload(chunk).await?;

@@ -84,6 +84,7 @@ pub(super) async fn run_session(
         outcome = follow_outcome(&session, first_view, &targets, &failure_sender) => outcome?,
         Some(error) = failures.recv() => return Err(error),
         never = count_silence(&targets) => match never {},
+        never = client.serve_relays(&session.limiter) => match never {},
     };
     options.progress.set_phase(Phase::Finished);
     Ok(Receipt {
