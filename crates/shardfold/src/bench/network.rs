@@ -25,6 +25,8 @@ use crate::output::CommandResult;
 const DEVICE_PREFIX: &str = "delay";
 /// The largest packet with segmentation offload, and its offload header.
 const MAX_PACKET_BYTES: usize = 65_536 + 64;
+/// One thread passes about 200 MB/s of the small packets of many flows, and TCP takes its backlog for congestion.
+const QUEUE_COUNT: usize = 8;
 const TCP_BUFFER_LIMITS: [(&str, &str); 2] = [("tcp_rmem", "4096 131072 6291456"), ("tcp_wmem", "4096 16384 4194304")];
 
 /// The path between a process and the cluster.
@@ -95,24 +97,27 @@ impl Link {
         // A process ID has at most 22 bits.
         let (name, address) =
             (format!("{DEVICE_PREFIX}{}", std::process::id()), Ipv4Addr::from_bits(10 << 24 | std::process::id()));
-        let cluster_device = self.create_device(&name)?;
+        let cluster_queues = self.create_device(&name)?;
         run_ip(&format!("route add {address} dev {name} congctl cubic"))?;
         create_network_namespace()?;
-        let site_device = self.create_device(&name)?;
+        let site_queues = self.create_device(&name)?;
         run_ip(&format!("address add {address} dev {name}"))?;
         run_ip(&format!("route add 127.0.0.0/8 dev {name} congctl cubic"))?;
-        self.start_forwarding(cluster_device.clone(), site_device.clone());
-        self.start_forwarding(site_device, cluster_device);
+        for (cluster_queue, site_queue) in cluster_queues.into_iter().zip(site_queues) {
+            self.start_forwarding(cluster_queue.clone(), site_queue.clone());
+            self.start_forwarding(site_queue, cluster_queue);
+        }
         Ok(())
     }
 
-    /// The device exists until its file is closed.
-    fn create_device(self, name: &str) -> io::Result<Arc<File>> {
+    /// The device exists until all its queues are closed. The kernel keeps each flow on one queue.
+    fn open_queue(name: &str) -> io::Result<Arc<File>> {
         let device = File::options().read(true).write(true).open("/dev/net/tun")?;
         // SAFETY: `ifreq` is plain data, for which zero bytes are valid.
         let mut request: libc::ifreq = unsafe { std::mem::zeroed() };
         request.ifr_name.iter_mut().zip(name.bytes()).for_each(|(target, byte)| *target = byte as libc::c_char);
-        request.ifr_ifru.ifru_flags = (libc::IFF_TUN | libc::IFF_NO_PI | libc::IFF_VNET_HDR) as libc::c_short;
+        request.ifr_ifru.ifru_flags =
+            (libc::IFF_TUN | libc::IFF_NO_PI | libc::IFF_VNET_HDR | libc::IFF_MULTI_QUEUE) as libc::c_short;
         let offloads = libc::c_ulong::from(libc::TUN_F_CSUM | libc::TUN_F_TSO4);
         // SAFETY: TUNSETIFF takes a pointer to an `ifreq`, and TUNSETOFFLOAD takes an integer.
         let has_failed = unsafe {
@@ -122,11 +127,16 @@ impl Link {
         if has_failed {
             return Err(io::Error::last_os_error());
         }
+        Ok(Arc::new(device))
+    }
+
+    fn create_device(self, name: &str) -> io::Result<Vec<Arc<File>>> {
+        let queues = (0..QUEUE_COUNT).map(|_| Self::open_queue(name)).collect::<io::Result<_>>()?;
         // Offload passes a burst of segments as one packet, as a network card takes them. A loss must hit one segment.
         let segment_count = if self.packet_loss > 0.0 { 1 } else { 64 };
         std::fs::write(format!("/proc/sys/net/ipv4/conf/{name}/route_localnet"), "1")?;
         run_ip(&format!("link set {name} mtu 1500 txqueuelen 30000 gso_max_segs {segment_count} up"))?;
-        Ok(Arc::new(device))
+        Ok(queues)
     }
 
     fn start_forwarding(self, source: Arc<File>, destination: Arc<File>) {
