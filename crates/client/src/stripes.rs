@@ -16,10 +16,10 @@ pub(crate) const TARGET_FLOW_COUNT: u64 = 32;
 const RELIABLE_WINDOW_BYTES: f64 = 32_000.0;
 /// A flow with fewer bytes to move does not repay its handshake.
 pub(crate) const MIN_FLOW_BYTES: u64 = 1 << 20;
-/// The same for flows beyond `TARGET_FLOW_COUNT`.
-pub(crate) const MIN_EXTRA_FLOW_BYTES: u64 = 8 * MIN_FLOW_BYTES;
 /// What a flow keeps in flight without loss, under a stock kernel's buffer limits.
 const STOCK_WINDOW_BYTES: f64 = 2.5e6;
+/// A flow with fewer bytes ends soon after it has reached that window.
+const MIN_FULL_FLOW_BYTES: u64 = 32 * MIN_FLOW_BYTES;
 /// The bytes per second that an upload without a rate limit has flows for: 10 Gbit/s.
 const DEFAULT_UPLOAD_RATE: u64 = 1_250_000_000;
 const MAX_STRIPE_COUNT: u64 = 32;
@@ -44,7 +44,7 @@ fn choose_stripe_count(round_trip: Duration, target_count: u64, byte_count: u64,
     let needed_count = max_rate.map_or(u64::MAX, |rate| count_needed_flows(rate as f64, round_trip));
     let lossy_count = needed_count.min(byte_count / MIN_FLOW_BYTES).min(TARGET_FLOW_COUNT);
     let in_flight_bytes = max_rate.unwrap_or(DEFAULT_UPLOAD_RATE) as f64 * round_trip.as_secs_f64();
-    let window_count = ((in_flight_bytes / STOCK_WINDOW_BYTES) as u64).min(byte_count / MIN_EXTRA_FLOW_BYTES);
+    let window_count = ((in_flight_bytes / STOCK_WINDOW_BYTES) as u64).min(byte_count / MIN_FULL_FLOW_BYTES);
     (lossy_count / target_count).max(window_count.div_ceil(target_count)).min(MAX_STRIPE_COUNT) as u32
 }
 

@@ -13,9 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::holders::Holders;
 use super::slices::{HolderIndex, Piece, Slices};
-use crate::stripes::{
-    MIN_EXTRA_FLOW_BYTES, MIN_FLOW_BYTES, MIN_STRIPED_ROUND_TRIP, TARGET_FLOW_COUNT, count_needed_flows,
-};
+use crate::stripes::{MIN_FLOW_BYTES, MIN_STRIPED_ROUND_TRIP, TARGET_FLOW_COUNT, count_needed_flows};
 
 /// A download that waits for its turn among many keeps only these.
 const MIN_STREAM_COUNT: u64 = 8;
@@ -24,6 +22,8 @@ const MAX_STREAM_COUNT: u64 = 8 * TARGET_FLOW_COUNT;
 const MAX_STREAMS_PER_HOLDER: usize = 32;
 /// A download reads from one more holder for each this many bytes per second.
 const RATE_PER_HOLDER: f64 = 1e6;
+/// Beyond `TARGET_FLOW_COUNT`, streams are added only if each has this much left to read.
+const MIN_EXTRA_FLOW_BYTES: u64 = 8 * MIN_FLOW_BYTES;
 /// A stream without a block for this long, besides its round trips, is overdue. The delay doubles whenever its holder's
 /// streams are cancelled, so that a block crosses even the slowest link.
 const OVERDUE_DELAY: Duration = Duration::from_millis(3 * WAITING_INTERVAL_MS / 2);
