@@ -5,6 +5,7 @@ import os
 import resource
 import signal
 import tempfile
+import time
 from concurrent.futures import ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
 
@@ -279,3 +280,20 @@ def measure_added_memory(operator):
 def test_rank_adds_less_memory_than_its_100_mb_shard(start_ranks):
     with shardfold.LocalCluster({"matrix": torch.empty(100, 1_000_000)}, [1], coordinators=1) as cluster:
         assert max(wait_for_results(start_ranks(4, measure_added_memory, cluster.connect_operator()))) < 100e6
+
+
+def publish_with_rate_limit(operator, values, max_rate):
+    tensor = distribute_tensor(values, init_device_mesh("cpu", (3,)), [Shard(0)], src_data_rank=None)
+    started_at = time.monotonic()
+    operator.publish({"values": tensor}, max_rate=f"{max_rate}B/s")
+    return time.monotonic() - started_at
+
+
+def test_relayed_upload_keeps_its_bits_and_each_rank_its_rate_limit(start_ranks):
+    """Three ranks share two aggregators. No codec shrinks the 23 random bits of each value."""
+    values, max_rate = 1 + torch.rand(1_000_003), 500_000
+    with shardfold.LocalCluster({"values": values}, [1], aggregators=2, coordinators=1) as cluster:
+        operator = cluster.connect_operator()
+        seconds = max(wait_for_results(start_ranks(3, publish_with_rate_limit, operator, values, max_rate)))
+        assert seconds > 2.75 * len(values) / (3 * max_rate)
+        assert_same_tensors(operator.fetch_state_dict()[1], {"values": values})
