@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from tests.support.command import run_shardfold, wait_until
+from tests.support.command import BINARY, EXIT_UNAVAILABLE, Process, run_shardfold, wait_until
 from tests.support.connections import create_tls_context, get_node_address, open_connection
 from tests.support.memory import MemoryMonitor
 from tests.support.resources import list_descriptors
@@ -106,3 +106,9 @@ def test_readers_that_never_read_block_neither_uploads_nor_other_readers(cluster
         wait_until(fetch.get_lines, "start of the download", lambda lines: len(lines) > 1)
         fetch.send_signal(signal.SIGSTOP)
     workload.run_round(cluster)
+
+
+def test_process_that_cannot_start_a_thread_reports_a_reason_code():
+    # No address space holds a stack of this size.
+    result = Process([BINARY, "status", "--json"], {"RUST_MIN_STACK": str(2**60)}).wait_for_exit()
+    assert result.expect_error(EXIT_UNAVAILABLE, "cannot start the worker threads")["error"] == "overloaded"

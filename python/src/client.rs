@@ -14,7 +14,7 @@ use shardfold_config::{parse_duration, parse_rate};
 use shardfold_core::error::Result;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{RoundId, SiteId};
-use tokio::runtime::Runtime;
+use tokio::runtime::{Builder, Runtime};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::calls::{describe_tensors, run_call};
@@ -109,7 +109,7 @@ impl Client {
     #[new]
     fn new(profile_path: PathBuf, connect_timeout: Option<&str>) -> PyResult<Self> {
         shardfold::raise_descriptor_limit();
-        let runtime = Runtime::new()?;
+        let runtime = shardfold::start_runtime(&mut Builder::new_multi_thread()).map_err(convert_error)?;
         let build_client = || {
             let _context = runtime.enter();
             let client = shardfold_client::Client::load_profile(&profile_path)?;

@@ -6,6 +6,7 @@ mod context;
 pub mod deploy;
 pub mod output;
 mod progress;
+mod runtime;
 
 use std::ffi::OsString;
 use std::path::PathBuf;
@@ -21,6 +22,7 @@ pub use crate::commands::round::resolve_round_times;
 use crate::commands::{archive, backup, records, recover, round, server, settings, status, transfer};
 pub use crate::context::{Context, build_self_command, set_self_command};
 use crate::output::{CommandResult, Output};
+pub use crate::runtime::start_runtime;
 
 const GLOBAL_HEADING: &str = "Global options";
 
@@ -140,7 +142,7 @@ fn run_until_signal(command_line: CommandLine) -> CommandResult {
         Command::BenchLink(arguments) => arguments.enter_network()?,
         _ => {}
     }
-    let runtime = builder.enable_all().build().expect("the runtime starts");
+    let runtime = start_runtime(&mut builder)?;
     let outcome = runtime.block_on(async {
         tokio::select! {
             biased;
