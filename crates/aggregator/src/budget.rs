@@ -18,6 +18,8 @@ const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
 
 pub const MIN_MEMORY_LIMIT: u64 = 64_000_000;
+/// For each runtime. A blocking thread's stack counts toward the memory limit.
+pub const BLOCKING_THREAD_LIMIT: usize = 32;
 /// One disk operation moves at most this much. It is a multiple of every block size.
 pub const DISK_CHUNK_BYTES: usize = 1 << 20;
 /// The source of a copy reads this much at a time from its disk.
@@ -32,7 +34,7 @@ pub const ARCHIVE_SEND_BYTES: usize = 400 << 10;
 
 /// The program's code, the round's metadata and allocator slack.
 const BASE_BYTES: u64 = 16 * MIB;
-/// A worker's stack, TLS read buffer and allocator arena.
+/// The stacks, TLS buffers and allocator arenas of one worker and one upload thread.
 const THREAD_BYTES: u64 = MIB;
 /// An upload connection's ciphers, task and socket. A partly received record counts toward its block.
 const CONNECTION_BYTES: u64 = 14 * KIB;

@@ -119,6 +119,11 @@ fn start_action(
     }
 }
 
+/// The action's result may start additions, so it is handled on the upload threads.
+fn spawn_action<F: Future<Output = ()> + Send + 'static>(node: Arc<Node>, create_future: impl FnOnce(Arc<Node>) -> F) {
+    node.uploads.threads.spawn_task(create_future(node.clone())).detach();
+}
+
 fn start_write(
     node: Arc<Node>,
     round: &mut LiveRound,
@@ -132,7 +137,7 @@ fn start_write(
         Arc::new(node.copies.forwarding.create_task_writer(&node, task.key, byte_count, is_checkpoint))
     };
     let writer = round.writers.entry(task).or_insert_with(create_writer).clone();
-    tokio::spawn(async move {
+    spawn_action(node, |node| async move {
         let is_written = writer.append_blocks(&node, blocks).await.is_ok();
         drop(reservations);
         update_fold(&node, task.key.name.round, |fold| fold.handle_written(task, is_written));
@@ -166,7 +171,7 @@ fn start_upstream_read(
     let length = get_length(&round.fold.get_geometry().get_block_lanes(task.key.slice, block)) * 4;
     let (mut buffer, offset) =
         (node.uploads.block_pool.take_buffer(length), u64::from(block) * node.get_block_bytes() as u64);
-    tokio::spawn(async move {
+    spawn_action(node, |node| async move {
         let read = node.run_disk_operation(move |_| {
             match (writer, stored) {
                 (Some(writer), _) => writer.read_at(&mut buffer, offset)?,
@@ -191,7 +196,7 @@ fn start_spool_write(
     let create_file = || Arc::new(EncryptedFile::new(&node.directory, round.fold.get_geometry(), address.file));
     let file = round.spool_files.entry(address.file).or_insert_with(create_file).clone();
     let (round, staging_pool) = (round.fold.get_round(), node.uploads.spool_staging_pool.clone());
-    tokio::spawn(async move {
+    spawn_action(node, |node| async move {
         let write =
             run_blocking(&node.uploads.spool_permits, move || file.write_entry(address.row, buffers, &staging_pool));
         let is_written =
@@ -204,7 +209,7 @@ fn start_spool_write(
 fn start_spool_read(node: Arc<Node>, round: &LiveRound, address: SpoolAddress, lengths: Vec<usize>) {
     let (file, round) = (round.spool_files.get(&address.file).cloned(), round.fold.get_round());
     let (block_pool, staging_pool) = (node.uploads.block_pool.clone(), node.uploads.spool_staging_pool.clone());
-    tokio::spawn(async move {
+    spawn_action(node, |node| async move {
         let read = run_blocking(&node.uploads.spool_permits, move || {
             let mut buffers: Vec<_> = lengths.into_iter().map(|length| block_pool.take_buffer(length)).collect();
             file.ok_or(io::ErrorKind::NotFound)?.read_entry(address.row, &mut buffers, &staging_pool)?;

@@ -24,12 +24,13 @@ mod sum_sink;
 mod sum_source;
 mod upload;
 mod upload_state;
+mod upload_threads;
 
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
-pub use budget::{Budget, MIN_MEMORY_LIMIT, choose_thread_count, reserve_host_memory};
+pub use budget::{BLOCKING_THREAD_LIMIT, Budget, MIN_MEMORY_LIMIT, choose_thread_count, reserve_host_memory};
 use shardfold_config::AggregatorConfig;
 use shardfold_transport::ca_chain::CaChain;
 use shardfold_transport::renewal::Renewer;

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use shardfold_config::AggregatorConfig;
 use shardfold_core::collect::Retention;
+use shardfold_core::error::{Error, ErrorCode};
 use shardfold_core::geometry::VectorSpec;
 use shardfold_core::identity::Revocations;
 use shardfold_core::ids::TimelineId;
@@ -23,6 +24,7 @@ use crate::download::Downloads;
 use crate::resources::Usage;
 use crate::store::{DataDirectory, DiskLimitError, StoredSum, SumIndex};
 use crate::upload_state::{LiveRound, Uploads};
+use crate::upload_threads::UploadThreads;
 
 /// How long a failed write or sync marks the disk as failing.
 const DISK_FAILURE_DURATION: Duration = Duration::from_secs(10);
@@ -81,12 +83,19 @@ impl Node {
         directory: DataDirectory,
     ) -> anyhow::Result<Self> {
         let block_bytes = vector.block_lane_count as usize * 4;
-        let budget = Budget::new(config.memory_limit, choose_thread_count(&config), block_bytes)?;
+        let thread_count = choose_thread_count(&config);
+        let budget = Budget::new(config.memory_limit, thread_count, block_bytes)?;
+        let threads = UploadThreads::start(thread_count).map_err(|error| {
+            Error::new(
+                ErrorCode::Overloaded,
+                format!("cannot start thread_count={thread_count} upload threads: {error}"),
+            )
+        })?;
         tracing::info!(?budget, block_bytes, disk = %directory.disk, "starting");
         let (egress, directory) = (RateLimiter::new(config.max_egress), Arc::new(directory));
         let disk_chunk_pool = BufferPool::new(DISK_CHUNK_BYTES, budget.slab_bytes);
         Ok(Self {
-            uploads: Uploads::new(&config, &budget, block_bytes),
+            uploads: Uploads::new(&config, &budget, block_bytes, threads),
             downloads: Downloads::start(&budget, egress.clone(), directory.clone()),
             copies: Copies::new(&budget, &tls, egress, disk_chunk_pool.clone()),
             disk_chunk_pool,

@@ -90,11 +90,17 @@ impl Server {
             _stripes =
                 self.stripes.register_stream((identity.clone(), stream), count, &mut reader, &mut writer).await?;
         }
+        let threads = &self.node.uploads.threads;
         if let DataRequest::Upload { round } = request {
-            // Boxed, so that the tasks of readers do not reserve the memory of this future.
-            return Box::pin(upload::serve_upload(&self.node, identity, round, reader, writer, waiting_permit)).await;
+            let (node, (reader, writer)) = (self.node.clone(), reader.move_to_runtime(writer, threads.get_runtime())?);
+            return threads
+                .spawn_task(async move {
+                    upload::serve_upload(&node, identity, round, reader, writer, waiting_permit).await
+                })
+                .await;
         }
         if let DataRequest::Stage { key } = request {
+            // Boxed, so that the tasks of other requests do not reserve the memory of this future.
             return Box::pin(self.node.copies.staging.serve_stage(&self.node, identity, key, reader, writer)).await;
         }
         if let DataRequest::GetBootId = request {
@@ -115,6 +121,7 @@ impl Server {
             }
             DataRequest::Archive => Box::pin(node.copies.archives.serve_part(node, &identity, reader, writer)).await,
             DataRequest::Join { stream } => {
+                let (reader, writer) = reader.move_to_runtime(writer, threads.get_runtime())?;
                 Box::pin(self.stripes.join_stream((identity, stream), reader, writer)).await
             }
             DataRequest::Scrub { key } => {

@@ -24,11 +24,13 @@ use crate::copy::TaskWriter;
 use crate::spool::{EncryptedFile, MAX_ENTRY_BLOCK_COUNT};
 use crate::store::SumIndex;
 use crate::upload::reference::UploadReference;
+use crate::upload_threads::UploadThreads;
 
 /// Each owned slice has a replica here on average, and the loss of half of the aggregators doubles both.
 const HELD_SLICES_PER_OWNED_SLICE: usize = 4;
 
 pub struct Uploads {
+    pub threads: UploadThreads,
     pub block_pool: BufferPool,
     pub spool_staging_pool: BufferPool,
     pub spool_permits: Arc<Semaphore>,
@@ -73,8 +75,9 @@ impl UploadHandle {
 }
 
 impl Uploads {
-    pub fn new(config: &AggregatorConfig, budget: &Budget, block_bytes: usize) -> Self {
+    pub fn new(config: &AggregatorConfig, budget: &Budget, block_bytes: usize, threads: UploadThreads) -> Self {
         Self {
+            threads,
             block_pool: BufferPool::new(block_bytes, budget.slab_bytes),
             spool_staging_pool: BufferPool::new(MAX_ENTRY_BLOCK_COUNT * block_bytes, 0),
             spool_permits: Arc::new(Semaphore::new(budget.disk_operation_count)),
@@ -109,7 +112,7 @@ impl Uploads {
 
     pub fn choose_compression(&self) -> UploadCompression {
         match self.ingress.get_rate() {
-            _ if !self.governor.permits_compression() => UploadCompression::Never,
+            _ if !self.governor.permits_compression_on(|| self.threads.get_busy_time()) => UploadCompression::Never,
             Some(..CODEC_BYTES_PER_SECOND) => UploadCompression::Always,
             _ => UploadCompression::OnSlowLink,
         }

@@ -39,12 +39,16 @@ struct Sample {
 impl CpuGovernor {
     /// Returns whether the next block may be compressed.
     pub fn permits_compression(&self) -> bool {
-        let measure_busy_time = || {
+        self.permits_compression_on(|| {
             let metrics = tokio::runtime::Handle::current().metrics();
             let threads = 0..metrics.num_workers();
             threads.clone().map(|index| metrics.worker_total_busy_duration(index)).sum::<Duration>()
                 / threads.len() as u32
-        };
+        })
+    }
+
+    /// The same for threads other than the runtime's workers. `measure_busy_time` returns their mean since their start.
+    pub fn permits_compression_on(&self, measure_busy_time: impl Fn() -> Duration) -> bool {
         let (mut sample, now) = (self.0.lock(), Instant::now());
         let sample = sample.get_or_insert_with(|| Sample {
             taken_at: now,

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use shardfold_core::protocol::hello::Hello;
 use tokio::sync::mpsc;
 
-use crate::stream::{StreamReader, StreamWriter};
+use crate::stream::{StreamReader, StreamWriter, register_socket};
 use crate::stripe::{StripeReader, StripeWriter};
 
 const HEADER_BYTES: usize = size_of::<u32>();
@@ -110,6 +110,17 @@ impl FrameReader {
     /// Returns the socket, for its options.
     pub fn get_socket(&self) -> &tokio::net::TcpStream {
         self.input.stream.get_socket()
+    }
+
+    /// Makes `runtime` drive the connection, whose other half is `writer`.
+    pub fn move_to_runtime(
+        mut self,
+        mut writer: FrameWriter,
+        runtime: &tokio::runtime::Handle,
+    ) -> io::Result<(Self, FrameWriter)> {
+        let _context = runtime.enter();
+        (self.input.stream, writer.stream) = register_socket(self.input.stream, writer.stream)?;
+        Ok((self, writer))
     }
 
     pub(crate) fn into_stream(self) -> StreamReader {

@@ -64,6 +64,13 @@ fn process_tls_bytes(session: &mut rustls::Connection, mut bytes: &[u8]) -> io::
     Ok(())
 }
 
+/// Registers the socket with the current runtime instead of its own.
+pub(crate) fn register_socket(reader: StreamReader, writer: StreamWriter) -> io::Result<(StreamReader, StreamWriter)> {
+    let socket = reader.socket.reunite(writer.socket).map_err(io::Error::other)?;
+    let (read_half, write_half) = TcpStream::from_std(socket.into_std()?)?.into_split();
+    Ok((StreamReader { socket: read_half, ..reader }, StreamWriter { socket: write_half, ..writer }))
+}
+
 /// Bytes that wait in a connection. A small backlog reuses its allocation, and a large one frees it.
 #[derive(Default)]
 struct Backlog {

@@ -11,8 +11,6 @@ use tracing_subscriber::EnvFilter;
 use crate::context::Context;
 use crate::output::CommandResult;
 
-/// Each blocking thread's stack counts toward an aggregator's memory limit.
-const AGGREGATOR_BLOCKING_THREAD_LIMIT: usize = 32;
 const DEFAULT_LOG_FILTER: &str = "info,openraft=off";
 
 #[derive(Args)]
@@ -35,7 +33,7 @@ pub struct AggregatorArguments {
 
 impl AggregatorArguments {
     pub fn configure_runtime(&self, builder: &mut tokio::runtime::Builder) -> Result<()> {
-        builder.max_blocking_threads(AGGREGATOR_BLOCKING_THREAD_LIMIT);
+        builder.max_blocking_threads(shardfold_aggregator::BLOCKING_THREAD_LIMIT);
         builder.worker_threads(shardfold_aggregator::choose_thread_count(&AggregatorConfig::load(&self.config)?));
         Ok(())
     }
