@@ -18,7 +18,8 @@ use shardfold_core::protocol::download::{
     WAITING_INTERVAL_MS,
 };
 use shardfold_transport::{
-    FrameReader, FrameWriter, is_link_slower_than_codec, read_send_memory, read_tcp_settings, wait_until_writable,
+    FrameReader, FrameWriter, is_link_slower_than_codec, read_send_memory, read_tcp_info, read_tcp_settings,
+    wait_until_writable,
 };
 use socket2::SockRef;
 use tokio::sync::Notify;
@@ -133,6 +134,7 @@ impl<'a, S: SumSource> ReaderConnection<'a, S> {
                 }
                 () = self.write_signal.notified(), if !has_socket_bytes => {}
                 () = &mut poll_timer, if has_socket_bytes => {
+                    self.slot.record_retransmissions(read_tcp_info(reader.get_socket())?.tcpi_bytes_retrans);
                     let stalled_for = self.slot.set_socket_bytes(read_send_memory(reader.get_socket())?);
                     let is_evicted = stalled_for > CONTENDED_WRITE_TIMEOUT && self.downloads.queue.is_out_of_memory();
                     if is_evicted || stalled_for > WRITE_TIMEOUT {

@@ -46,6 +46,8 @@ struct State {
     waiters: BTreeMap<(Priority, u64), (u64, oneshot::Sender<()>)>,
     used_bytes: u64,
     granted_bytes: u64,
+    /// In this interval.
+    retransmitted_bytes: u64,
     pacer: Pacer,
     pacing_limiter: Option<RateLimiter>,
     /// The longest among the connections that sent in this interval.
@@ -69,6 +71,7 @@ struct SlotState {
     /// What is charged once the wait is over, until the block is in the socket.
     block_bytes: u64,
     socket_bytes: u64,
+    retransmitted_bytes: u64,
     /// When the socket was last empty, or last released memory.
     drained_at: Instant,
 }
@@ -131,7 +134,14 @@ impl SendQueue {
         let (key, displacement) = (state.take_key(priority), CancellationToken::new());
         state.connections.insert(key, displacement.clone());
         *state.connection_counts.entry(identity.clone()).or_default() += 1;
-        let state = SlotState { waiter_key: key, block_bytes: 0, socket_bytes: 0, drained_at: Instant::now() }.into();
+        let state = SlotState {
+            waiter_key: key,
+            block_bytes: 0,
+            socket_bytes: 0,
+            retransmitted_bytes: 0,
+            drained_at: Instant::now(),
+        }
+        .into();
         Some(Slot { queue: self, identity: identity.clone(), key, round_trip, displacement, state })
     }
 
@@ -165,7 +175,9 @@ impl SendQueue {
             let queued_bytes = state.used_bytes.saturating_sub(used_bytes);
             let byte_count = (state.granted_bytes - granted_bytes).saturating_sub(queued_bytes);
             let rate = byte_count as f64 / started_at.elapsed().as_secs_f64();
-            let sample = RateSample { rate, reader_count: state.connection_counts.len(), waiting_fraction };
+            let loss_fraction = std::mem::take(&mut state.retransmitted_bytes) as f64 / byte_count.max(1) as f64;
+            let sample =
+                RateSample { rate, reader_count: state.connection_counts.len(), waiting_fraction, loss_fraction };
             state.pacer.handle_sample(sample);
             let pacing_rate = state.pacer.get_pacing_rate().map(|rate| rate as u64);
             if pacing_rate != state.pacing_limiter.as_ref().and_then(RateLimiter::get_rate) {
@@ -237,6 +249,14 @@ impl Slot<'_> {
         }
         self.queue.replace_charge(std::mem::replace(&mut slot.socket_bytes, socket_bytes), socket_bytes);
         slot.drained_at.elapsed()
+    }
+
+    /// `total_bytes` is the socket's count since it was opened.
+    pub fn record_retransmissions(&self, total_bytes: u64) {
+        let previous_bytes = std::mem::replace(&mut self.state.lock().retransmitted_bytes, total_bytes);
+        if total_bytes > previous_bytes {
+            self.queue.state.lock().retransmitted_bytes += total_bytes - previous_bytes;
+        }
     }
 
     pub fn has_socket_bytes(&self) -> bool {
