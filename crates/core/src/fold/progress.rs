@@ -92,6 +92,10 @@ impl ProgressMeter {
         let is_any_overdue = demands.iter().any(|demand| demand.is_overdue);
         self.leases.advance_time(elapsed, ingress_bytes, demands, is_busy);
         self.probe.handle_tick(context, slices, (elapsed, ingress_bytes), self.leases.are_others_responsive());
+        // Placement must see neither an idle aggregator nor a slow one.
+        if self.probe.is_running() {
+            return;
+        }
 
         let disk_block_count: usize = context.disk_reservations.values().map(Vec::len).sum();
         let is_disk_slow = disk_block_count > context.memory.capacity / 4 || context.spool.is_write_queue_full();
@@ -99,7 +103,6 @@ impl ProgressMeter {
         let times = &mut self.times;
         let bucket = match () {
             () if std::mem::take(&mut self.resend_balance) > 0 => &mut times.resend_ms,
-            () if self.probe.is_running() => &mut times.idle_ms,
             () if is_busy && is_any_overdue => &mut times.network_ms,
             () if is_disk_slow => &mut times.disk_ms,
             // While all credit is within its round trip, no link has a queue, and only more credit would raise the rate.

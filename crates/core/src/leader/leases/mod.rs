@@ -157,6 +157,10 @@ impl SiteMonitor {
         record.ended_pauses_ms += std::mem::take(&mut record.pause_ms);
     }
 
+    pub fn is_probing(&self) -> bool {
+        self.prober.get_step_id().is_some()
+    }
+
     pub fn build_probe_step(&self, index: AggregatorIndex) -> Option<ProbeStep> {
         self.prober.build_step(index)
     }

@@ -4,6 +4,9 @@
 //! connected site sends as fast as it can. In the *test* step only the suspects do. A suspect fails if its rate then
 //! misses the deadline, although the aggregators receive much less than they just did. A link that slows down between
 //! the two steps looks the same, so a probe needs two failed trials in a row.
+//!
+//! A site that is alone has no others to show the capacity. Its test step comes first, and in the reference step it
+//! sends only to the aggregators that it was slowest to. They receive more then, unless their own links are the limit.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -44,17 +47,28 @@ pub(super) struct ProbeInputs<'a> {
     pub now_ms: u64,
 }
 
+/// The bytes per second that aggregators received in a reference step.
+type Rates = BTreeMap<AggregatorIndex, f64>;
+
+enum Stage {
+    Reference,
+    Test(Rates),
+    LoneTest,
+    /// The blocks that the other aggregators requested in the test step, whose samples these are, leave the site.
+    LoneDrain(Vec<Sample>),
+    LoneReference(Vec<Sample>),
+}
+
 struct Trial {
-    /// Its ID is the time at which it began.
-    step: ProbeStep,
-    /// The aggregators that receive in the reference step.
+    stage: Stage,
+    /// Also the ID of the stage's step.
+    started_at_ms: u64,
+    /// The aggregators that request blocks.
     receivers: BTreeSet<AggregatorIndex>,
-    /// The other aggregators, until the blocks that they had requested have left the site.
-    draining: Vec<AggregatorIndex>,
-    /// The receivers' bytes per second in the reference step. `None` while it runs.
-    reference_rates: Option<BTreeMap<AggregatorIndex, f64>>,
-    /// The sites that failed the first trial, if this is the second.
-    failed_sites: Option<Vec<SiteId>>,
+    /// In ascending order.
+    suspects: Vec<SiteId>,
+    /// The suspects have failed one trial.
+    is_repeated: bool,
 }
 
 #[derive(Default)]
@@ -66,10 +80,11 @@ pub(super) struct Prober {
 }
 
 /// One aggregator's measurement of the current step.
-struct Sample<'a> {
+#[derive(Clone)]
+struct Sample {
     index: AggregatorIndex,
     share_bytes: f64,
-    report: &'a ProbeReport,
+    report: ProbeReport,
 }
 
 impl ProbeReport {
@@ -91,65 +106,90 @@ impl ProbeInputs<'_> {
         reports.map(|progress| progress.leases.expected_count as usize).max().unwrap_or(0).min(self.present_count)
     }
 
-    fn list_samples(&self, step: &ProbeStep) -> Vec<Sample<'_>> {
+    /// Returns the slowest late sites, in ascending order. At least half of the senders remain to be compared with.
+    fn choose_suspects(&self) -> Vec<SiteId> {
+        let mut suspects: Vec<_> = self.late_sites.iter().copied().take((self.count_senders() / 2).max(1)).collect();
+        suspects.sort_unstable();
+        suspects
+    }
+
+    fn list_samples(&self, step_id: u64) -> Vec<Sample> {
         let samples = self.aggregators.iterate_entries().filter_map(|(index, aggregator)| {
             let progress = aggregator.get_active_progress()?;
-            Some(Sample { index, share_bytes: progress.share_bytes as f64, report: progress.leases.probe.as_ref()? })
+            let is_usable = |report: &&ProbeReport| report.step_id == step_id && report.elapsed_ms >= MIN_STEP_MS;
+            let report = progress.leases.probe.as_ref().filter(is_usable)?.clone();
+            Some(Sample { index, share_bytes: progress.share_bytes as f64, report })
         });
-        samples.filter(|sample| sample.report.step_id == step.id && sample.report.elapsed_ms >= MIN_STEP_MS).collect()
+        samples.collect()
+    }
+}
+
+impl Sample {
+    /// Copies may use another link, and a block may have begun before the step, so both counts can be too high.
+    fn compute_rate(&self) -> f64 {
+        1000.0 * self.report.ingress_bytes.min(self.report.block_bytes) as f64 / self.report.elapsed_ms as f64
     }
 }
 
 impl Trial {
-    /// A site that is alone sends more to a few aggregators than to each of all, if its own link is the limit.
     fn new(inputs: &ProbeInputs, failed_sites: Option<Vec<SiteId>>) -> Self {
-        let mut receivers = inputs.list_owners();
-        let draining =
-            if inputs.count_senders() <= 1 { receivers.split_off(receivers.len().div_ceil(4)) } else { Vec::new() };
-        let step = ProbeStep { id: inputs.now_ms, senders: None };
-        Self { step, receivers: receivers.into_iter().collect(), draining, reference_rates: None, failed_sites }
+        Self {
+            stage: if inputs.count_senders() > 1 { Stage::Reference } else { Stage::LoneTest },
+            started_at_ms: inputs.now_ms,
+            receivers: inputs.list_owners().into_iter().collect(),
+            is_repeated: failed_sites.is_some(),
+            suspects: failed_sites.unwrap_or_else(|| inputs.choose_suspects()),
+        }
     }
 
     /// Returns the verdicts once the trial has ended.
-    fn advance_step(&mut self, inputs: &ProbeInputs) -> Option<Vec<(SiteId, Verdict)>> {
-        if inputs.now_ms.saturating_sub(self.step.id) > MAX_STEP_TIMEOUT_COUNT.saturating_mul(inputs.timeout_ms) {
+    fn advance_stage(&mut self, inputs: &ProbeInputs) -> Option<Vec<(SiteId, Verdict)>> {
+        if inputs.now_ms.saturating_sub(self.started_at_ms) > MAX_STEP_TIMEOUT_COUNT.saturating_mul(inputs.timeout_ms) {
             return Some(Vec::new());
         }
-        let samples = inputs.list_samples(&self.step);
-        if !self.draining.is_empty() {
-            if self.draining.iter().all(|&index| samples.iter().any(|sample| sample.index == index)) {
-                (self.step.id, self.draining) = (inputs.now_ms, Vec::new());
-            }
-            return None;
-        }
-        let received = || samples.iter().filter(|sample| self.receivers.contains(&sample.index));
+        let (mut samples, drained): (Vec<_>, Vec<_>) = inputs
+            .list_samples(self.started_at_ms)
+            .into_iter()
+            .partition(|sample| self.receivers.contains(&sample.index));
         let holds_for_most = |predicate: &dyn Fn(&ProbeReport) -> bool| {
-            2 * received().filter(|sample| predicate(sample.report)).count() > self.receivers.len()
+            2 * samples.iter().filter(|sample| predicate(&sample.report)).count() > self.receivers.len()
         };
         let is_measured = holds_for_most(&|report| report.is_precise() || report.elapsed_ms >= inputs.timeout_ms);
-        let Some((reference_rates, suspects)) = self.reference_rates.as_ref().zip(self.step.senders.as_ref()) else {
-            is_measured.then_some(())?;
-            // Copies may use another link, and a block may have begun before the step.
-            let compute_rate = |&Sample { index, report, .. }: &Sample| {
-                (index, 1000.0 * report.ingress_bytes.min(report.block_bytes) as f64 / report.elapsed_ms as f64)
-            };
-            self.reference_rates = Some(received().map(compute_rate).collect());
-            let slowest = inputs.late_sites.iter().copied().take((inputs.count_senders() / 2).max(1));
-            let mut suspects = self.failed_sites.clone().unwrap_or_else(|| slowest.collect());
-            suspects.sort_unstable();
-            let has_ended = suspects.is_empty();
-            self.step = ProbeStep { id: inputs.now_ms, senders: Some(suspects) };
-            return has_ended.then(Vec::new);
+        // TCP can take many round trips to use the capacity that other connections have left.
+        let has_settled = holds_for_most(&|report| 2 * report.elapsed_ms >= inputs.timeout_ms);
+        let rates: Rates = samples.iter().map(|sample| (sample.index, sample.compute_rate())).collect();
+        let judge_suspects = |samples: &[Sample], rates: &Rates| -> Vec<_> {
+            self.suspects.iter().filter_map(|&site| Some((site, judge_site(inputs, samples, rates, site)?))).collect()
         };
-        let judge_suspect = |&site: &SiteId| Some((site, judge_site(inputs, &samples, reference_rates, site)?));
-        let verdicts: Vec<_> = suspects.iter().filter_map(judge_suspect).collect();
-        // TCP can take many round trips to use the capacity that the other sites have left.
-        let has_ended = if verdicts.is_empty() {
-            is_measured
-        } else {
-            holds_for_most(&|report| 2 * report.elapsed_ms >= inputs.timeout_ms)
+        let conclude_trial =
+            |verdicts: Vec<_>| if verdicts.is_empty() { is_measured } else { has_settled }.then_some(verdicts);
+        self.stage = match &self.stage {
+            Stage::Reference => {
+                is_measured.then_some(())?;
+                // Only during a probe do the aggregators report all late sites.
+                if !self.is_repeated {
+                    self.suspects = inputs.choose_suspects();
+                }
+                Stage::Test(rates)
+            }
+            Stage::Test(reference_rates) => return conclude_trial(judge_suspects(&samples, reference_rates)),
+            Stage::LoneTest => {
+                let unlimited_rates = rates.keys().map(|&index| (index, f64::INFINITY)).collect();
+                self.suspects = conclude_trial(judge_suspects(&samples, &unlimited_rates))?
+                    .into_iter()
+                    .map(|(site, _)| site)
+                    .collect();
+                samples.retain(|sample| !sample.report.senders.is_empty());
+                samples.sort_by(|left, right| left.compute_rate().total_cmp(&right.compute_rate()));
+                self.receivers = samples.iter().take(samples.len().div_ceil(4)).map(|sample| sample.index).collect();
+                Stage::LoneDrain(samples)
+            }
+            Stage::LoneDrain(tested) => (samples.len() + drained.len() >= inputs.list_owners().len())
+                .then(|| Stage::LoneReference(tested.clone()))?,
+            Stage::LoneReference(tested) => return is_measured.then(|| judge_suspects(tested, &rates)),
         };
-        has_ended.then_some(verdicts)
+        self.started_at_ms = inputs.now_ms;
+        self.suspects.is_empty().then(Vec::new)
     }
 }
 
@@ -163,13 +203,8 @@ struct Path {
     has_spare_ingress: Option<bool>,
 }
 
-fn judge_site(
-    inputs: &ProbeInputs,
-    samples: &[Sample],
-    reference_rates: &BTreeMap<AggregatorIndex, f64>,
-    site: SiteId,
-) -> Option<Verdict> {
-    let describe_path = |&Sample { index, share_bytes, report }: &Sample| {
+fn judge_site(inputs: &ProbeInputs, samples: &[Sample], reference_rates: &Rates, site: SiteId) -> Option<Verdict> {
+    let describe_path = |&Sample { index, share_bytes, ref report }: &Sample| {
         let sender = report.senders[report.senders.binary_search_by_key(&site, |sender| sender.site).ok()?];
         let rate = if 2 * sender.backlog_ms > report.elapsed_ms { sender.max_rate as f64 } else { f64::INFINITY };
         let ingress_rate = 1000.0 * report.ingress_bytes as f64 / sender.backlog_ms as f64;
@@ -193,13 +228,17 @@ fn judge_site(
 
 impl Prober {
     pub fn get_step_id(&self) -> Option<u64> {
-        self.trial.as_ref().map(|trial| trial.step.id)
+        self.trial.as_ref().map(|trial| trial.started_at_ms)
     }
 
     pub fn build_step(&self, index: AggregatorIndex) -> Option<ProbeStep> {
-        let Trial { step, receivers, .. } = self.trial.as_ref()?;
-        let senders = step.senders.clone().or_else(|| (!receivers.contains(&index)).then(Vec::new));
-        Some(ProbeStep { id: step.id, senders })
+        let Trial { stage, started_at_ms, receivers, suspects, .. } = self.trial.as_ref()?;
+        let senders = match stage {
+            Stage::Reference => None,
+            _ if receivers.contains(&index) => Some(suspects.clone()),
+            _ => Some(Vec::new()),
+        };
+        Some(ProbeStep { id: *started_at_ms, senders })
     }
 
     /// Starts, continues or ends a probe. Returns the verdicts of one that has ended.
@@ -209,8 +248,8 @@ impl Prober {
             self.trial = is_due.then(|| Trial::new(inputs, None));
             return None;
         };
-        let verdicts = trial.advance_step(inputs)?;
-        if !verdicts.is_empty() && trial.failed_sites.is_none() {
+        let verdicts = trial.advance_stage(inputs)?;
+        if !verdicts.is_empty() && !trial.is_repeated {
             *trial = Trial::new(inputs, Some(verdicts.into_iter().map(|(site, _)| site).collect()));
             return None;
         }

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::leader::Topic;
+use crate::protocol::control::RoundOptions;
 use crate::protocol::probe::{ProbeReport, SenderReport};
 use crate::protocol::report::{LeaseReport, SiteWait};
 
@@ -32,19 +33,27 @@ impl Harness {
     }
 
     /// Site 2 delivers `late_rate` bytes per second to each aggregator. In a probe, `get_rate` takes the second, the
-    /// aggregator, a site and the number of senders.
-    fn run_with_late_site(&mut self, seconds: u64, late_rate: u64, get_rate: impl Fn(u64, usize, u64, u64) -> u64) {
+    /// aggregator, a site, and the numbers of senders and receivers.
+    fn run_with_late_site(
+        &mut self,
+        seconds: u64,
+        late_rate: u64,
+        get_rate: impl Fn(u64, usize, u64, (u64, u64)) -> u64,
+    ) {
         self.run_scripted(seconds, |harness, elapsed_ms| {
-            harness.send_heartbeats(1..=3);
+            let uploading: Vec<_> = harness.fixture.get_round().iterate_uploading_sites().collect();
+            harness.send_heartbeats(uploading.iter().map(|site| site.0));
             harness.set_waits(&[2], 0, elapsed_ms, late_rate * elapsed_ms / 1000);
-            for index in 0..harness.scripts.len() {
-                let Some(step) = harness.get_assignment(index).round.and_then(|round| round.probe) else { continue };
+            let get_step = |index| Some((index, harness.get_assignment(index).round?.probe?));
+            let steps: Vec<_> = (0..4).filter_map(get_step).collect();
+            let receiver_count = steps.iter().filter(|(_, step)| step.has_sender(SiteId(2))).count() as u64;
+            for (index, step) in steps {
                 let (second, elapsed_ms) = (elapsed_ms / 1000, harness.fixture.now_ms - step.id);
-                let sites: Vec<_> = (1..=3).map(SiteId).filter(|&site| step.has_sender(site)).collect();
+                let sites: Vec<_> = uploading.iter().copied().filter(|&site| step.has_sender(site)).collect();
                 let describe_sender = |&site: &SiteId| SenderReport {
                     site,
                     backlog_ms: elapsed_ms,
-                    max_rate: get_rate(second, index, site.0, sites.len() as u64),
+                    max_rate: get_rate(second, index, site.0, (sites.len() as u64, receiver_count)),
                 };
                 let senders: Vec<_> = sites.iter().map(describe_sender).collect();
                 let block_bytes = senders.iter().map(|sender| sender.max_rate * elapsed_ms / 1000).sum();
@@ -151,11 +160,25 @@ fn drop_a_slow_site_among_equally_slow_ones() {
 }
 
 #[test]
+fn drop_the_only_site_for_its_uplink_but_not_for_slow_links_of_most_aggregators() {
+    for (uplink_rate, link_rate, is_dropped) in [(4000, u64::MAX, true), (9_000_000, 1_000_000, false)] {
+        let mut harness = Harness::new(2, 4, 4);
+        harness.fixture.open_round(RoundOptions { min_sites: 1, ..build_options(None) });
+        harness.fixture.offer_updates([2]);
+        harness.run_with_late_site(700, 1000, |_, index, _, (_, receiver_count)| match index {
+            0 => uplink_rate - (receiver_count - 1) * link_rate.min(uplink_rate / receiver_count),
+            _ => link_rate.min(uplink_rate / receiver_count),
+        });
+        assert_eq!(harness.list_drops().contains(&(2, ErrorCode::DroppedSlow)), is_dropped);
+    }
+}
+
+#[test]
 fn keep_a_late_site_whenever_the_ingress_slows_down() {
     for slow_seconds in (30..40).flat_map(|start| [start..start + 16, start..80]) {
         let mut harness = start_harness();
         let get_capacity = |second| if slow_seconds.contains(&second) { 3000 } else { 30_000 };
-        harness.run_with_late_site(80, 1000, |second, _, _, sender_count| get_capacity(second) / sender_count);
+        harness.run_with_late_site(80, 1000, |second, _, _, (sender_count, _)| get_capacity(second) / sender_count);
         assert_eq!((harness.list_drops(), harness.has_logged("a probe has ended")), (vec![], true), "{slow_seconds:?}");
     }
 }
