@@ -1,9 +1,12 @@
+use std::time::Duration;
+
 use futures::FutureExt;
 use rand::rngs::StdRng;
 use rand::{Rng, RngCore, SeedableRng};
 use shardfold_core::error::{Error, ErrorCode};
 use shardfold_core::protocol::hello::Hello;
 use shardfold_transport::{FrameDecoder, FrameReader, FrameWriter};
+use tokio::sync::mpsc::UnboundedSender;
 
 use super::*;
 
@@ -106,6 +109,48 @@ fn allocate_for_received_bytes_not_the_declared_length() {
     assert!(decoder.get_unfilled(usize::MAX).unwrap().len() <= 4096);
 }
 
+/// Returns the unused writer of the receiving end.
+async fn add_stripe(writer: &mut FrameWriter, arrivals: &UnboundedSender<FrameReader>) -> FrameWriter {
+    let [(_, mut stripe_writer), (mut stripe_reader, reverse_writer)] = connect_pair().await;
+    stripe_writer.send_message(&()).await.unwrap();
+    stripe_reader.read_message::<()>(8).await.unwrap();
+    arrivals.send(stripe_reader).unwrap();
+    writer.add_stripe(async { Ok(stripe_writer) });
+    reverse_writer
+}
+
+fn count_received_bytes(reverse_writer: &FrameWriter) -> u64 {
+    shardfold_transport::read_tcp_info(reverse_writer.get_socket()).unwrap().tcpi_bytes_received
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn use_later_stripes_only_when_earlier_ones_are_full() {
+    let [(_, mut writer), (mut reader, _)] = connect_pair().await;
+    let (arrivals, mut stripes) = (reader.accept_stripes(), Vec::new());
+    for _ in 0..4 {
+        stripes.push(add_stripe(&mut writer, &arrivals).await);
+    }
+    let initial_counts: Vec<_> = stripes.iter().map(count_received_bytes).collect();
+    let count_stream_bytes = |index: usize| count_received_bytes(&stripes[index]) - initial_counts[index];
+    for index in 0..8usize {
+        writer.send_message(&index).await.unwrap();
+        assert_eq!(reader.read_message::<usize>(8).await.unwrap(), index);
+    }
+    assert_eq!([0, 1, 2, 3].map(|index| count_stream_bytes(index) > 0), [true, false, false, false]);
+
+    let expected: Vec<u8> = (0..16_000_000u32).flat_map(u32::to_le_bytes).collect();
+    let mut payload = vec![0; expected.len()];
+    let receiving = async {
+        while (0..4).any(|index| count_stream_bytes(index) < 30_000) {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        reader.read_payload(&mut payload).await
+    };
+    let transfer = async { tokio::try_join!(writer.write_payload(&expected), receiving) };
+    tokio::time::timeout(Duration::from_secs(120), transfer).await.unwrap().unwrap();
+    assert!(payload == expected);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn keep_the_order_while_stripes_join() {
     let [(_, mut writer), (mut reader, _)] = connect_pair().await;
@@ -115,12 +160,7 @@ async fn keep_the_order_while_stripes_join() {
         let mut reverse_writers = Vec::new();
         for (index, payload) in generate_payloads(3).enumerate() {
             if index % 200 == 100 {
-                let [(_, mut stripe_writer), (mut stripe_reader, reverse_writer)] = connect_pair().await;
-                stripe_writer.send_message(&()).await.unwrap();
-                stripe_reader.read_message::<()>(8).await.unwrap();
-                arrivals.send(stripe_reader).unwrap();
-                writer.add_stripe(async { Ok(stripe_writer) });
-                reverse_writers.push(reverse_writer);
+                reverse_writers.push(add_stripe(&mut writer, &arrivals).await);
             }
             writer.queue_message(&index).unwrap();
             writer.write_payload(&payload).await.unwrap();
@@ -136,9 +176,7 @@ async fn keep_the_order_while_stripes_join() {
         }
     };
     let (reverse_writers, ()) = tokio::join!(sending, receiving);
-    for stripe in reverse_writers {
-        assert!(shardfold_transport::read_tcp_info(stripe.get_socket()).unwrap().tcpi_bytes_received > 100_000);
-    }
+    assert!(reverse_writers.iter().map(count_received_bytes).sum::<u64>() > 100_000 * reverse_writers.len() as u64);
 }
 
 #[tokio::test]
