@@ -76,6 +76,13 @@ impl FrameWriter {
     }
 }
 
+impl FrameReader {
+    /// Makes the socket hold only a few segments, so that their sender notices when a relay falls behind.
+    pub fn limit_unread_bytes(&self) -> io::Result<()> {
+        SockRef::from(self.get_socket()).set_recv_buffer_size(4 * SEGMENT_BYTES)
+    }
+}
+
 impl StripeWriter {
     pub fn new() -> Self {
         let ((sender, segments), (arrivals, stripes)) = (mpsc::channel(8), mpsc::unbounded_channel());

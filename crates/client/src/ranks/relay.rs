@@ -79,6 +79,7 @@ impl Client {
         let RelayRequest { endpoint, stream, channel: (mut reader, mut writer) } = request;
         let mut stripe = self.dial_stripe(endpoint, stream).await?;
         stripe.limit_unsent_bytes()?;
+        reader.limit_unread_bytes()?;
         writer.send_message(&()).await?;
         let mut chunk = vec![0; choose_chunk_bytes(&limiter, CHUNK_BYTES) as usize];
         loop {
