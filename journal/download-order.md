@@ -41,3 +41,22 @@ timed under equal conditions.
 
 Pacing only on evidence of a full link matters too. Three slow readers look like a full link, so a limit is lifted when more
 readers arrive, unless a probe has failed while most connections were waiting.
+
+## Loss as a signal
+
+With 1,800 readers behind a link of 92.8 MB/s and a short queue, aggregators sent 100 to 116 MB/s, retransmissions included. The delivered rate is
+the same whether or not the queue overflows, and 2% of headroom never drained what a probe had added. The lost packets included the uploads' credit and
+the reports: the ingress fell to a tenth, and a healthy aggregator was excluded. The one aggregator that sent only 55 MB/s received at the link's rate.
+
+Each interval in which over 2% of the bytes are retransmitted now takes 6% off the pace. In the model of the pacer's tests, whose samples err by 10%:
+
+| Recovery in each interval | Link used | Intervals with an overflow |
+|---|---|---|
+| No backoff | 100% | 100% |
+| 2% | 96% | 23% |
+| 1% | 96% | 14% |
+| 0.5% | 92% | 7% |
+| **0.3% times the intervals since the last loss** | 96% | 17% |
+
+On separate machines the version with 1% kept the ingress full during the download, but took 35 s to recover from the first, unpaced burst. That run
+also changed the workload and BBR to CUBIC, so the gain is not isolated. A deep queue that delays packets without dropping them is not detected.
