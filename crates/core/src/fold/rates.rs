@@ -90,8 +90,8 @@ pub(super) struct RateMeter {
     /// The ingress rate of the last interval, and the highest sustained one of this round.
     pub rate: f64,
     pub peak_rate: f64,
-    /// The mean of the last interval.
-    pub prefetched_count: f64,
+    /// Twice the last interval's prefetched sites, or half of them if the disk left most without credit.
+    pub next_prefetch_count: f64,
     initial_sender_count: f64,
     /// The mean fall of the rate from one interval to the next, as a fraction. A rate that senders set is steady.
     noise: f64,
@@ -114,7 +114,7 @@ impl RateMeter {
 
     /// Sites that were prefetched before any segment could send have filled the ingress, unless the disk limited them.
     pub fn guess_sender_count(&mut self, site_count: usize, is_disk_keeping_up: bool) {
-        let prefetched_count = self.initial_sender_count.max(self.prefetched_count);
+        let prefetched_count = self.initial_sender_count.max(self.next_prefetch_count / 2.0);
         self.initial_sender_count =
             (INITIAL_SENDER_FRACTION * site_count as f64).max(f64::from(is_disk_keeping_up) * prefetched_count);
     }
@@ -162,7 +162,8 @@ impl RateMeter {
         let decay = if has_enough_senders { CAPACITY_DECAY.powf(seconds) } else { 1.0 };
         self.peak_rate = rate.min(previous_rate).max(decay * self.peak_rate);
         self.rates.capacity = self.peak_rate.max(decay * self.rates.capacity);
-        self.prefetched_count = senders.prefetched;
+        self.next_prefetch_count =
+            senders.prefetched * if 2.0 * senders.credited < senders.prefetched { 0.5 } else { 2.0 };
         self.raise_sender_rate(senders);
         self.advance_phase(previous);
         if has_enough_senders && rate > 0.0 && previous_rate > 0.0 {

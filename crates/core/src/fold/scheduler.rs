@@ -14,8 +14,8 @@ use crate::settings::SpoolPolicy;
 
 /// A pass is urgent once it needs this fraction of the time that the ingress needs for all remaining rows.
 const URGENT_TIME_FRACTION: f64 = 0.7;
-/// An urgent pass should lead a later one by this fraction of its rows for each ingress's worth of senders in between.
-const LEAD_FRACTION: f64 = 0.08;
+/// A row's rebase takes this many round trips for each segment.
+const REBASE_ROUND_TRIP_COUNT: f64 = 1.25;
 /// Below this masked fraction, a segment's summary is better than its spooled inputs, and better than waiting.
 const CHEAP_MASKED_FRACTION: f64 = 0.1;
 /// Below this mean masked fraction, the other blocked segments keep their turn too, and run ahead.
@@ -25,7 +25,7 @@ const PROVISIONAL_DROP_COUNT: f64 = 0.5;
 /// The fractions of the transit memory that rebases may take beside a full ingress, and beside an idle one.
 const MIN_REBASE_FRACTION: f64 = 0.3;
 const MAX_REBASE_FRACTION: f64 = 0.9;
-/// While the disk keeps up, the prefetched sites double in each interval of the rate meter, up to this count.
+/// The prefetched sites may exceed the sender limit up to this count.
 const MAX_DOUBLED_PREFETCH_COUNT: f64 = 700.0;
 /// Inputs are spooled where at least this fraction of them is expected to be needed again.
 const SPOOLED_RESEND_FRACTION: f64 = 0.18;
@@ -97,7 +97,7 @@ struct Assessment<'a> {
     blocked_time: Option<Duration>,
     /// That time is long enough to justify a rebase.
     is_rebase_justified: bool,
-    /// Its missing rows, plus the lead that it should have over the last pass.
+    /// Its missing rows, plus the rows that it could send while its last one is rebased through the later passes.
     due_row_count: usize,
     /// It would otherwise finish after all other work.
     is_urgent: bool,
@@ -183,7 +183,10 @@ impl CreditScheduler {
             () => CONNECTION_DELAY.max(compute_rebase_latency(snapshot)),
         };
         let previous_times = std::mem::take(&mut self.blocked_since);
-        let mut later_site_count = count_sites(&snapshot.segments);
+        let row_rate =
+            self.meter.rates.sender_rate * count_missing_blocks(&snapshot.segments) / snapshot.remaining_bytes as f64;
+        let is_any_ahead = snapshot.segments.iter().any(|segment| segment.lead_row_count > 0);
+        let mut later_round_trips = add_round_trips(&snapshot.segments);
         // The rows that the previous pass cannot supply for now.
         let mut withheld_row_count = snapshot.missing_checkpoint_row_count;
         let (mut preceding_update_count, mut follows_barrier, mut follows_rebase) = (0.0, false, false);
@@ -207,10 +210,10 @@ impl CreditScheduler {
             withheld_row_count =
                 if follows_barrier { snapshot.row_count } else { usize::from(is_blocked) * unstarted_count };
 
-            later_site_count -= count_sites(segments);
+            later_round_trips -= add_round_trips(segments);
             let missing_row_count = segments.iter().map(|segment| segment.missing_row_count).max().unwrap_or(0);
-            let lead_fraction = LEAD_FRACTION * (later_site_count as f64 / saturating_count).min(2.0);
-            let due_row_count = missing_row_count + (lead_fraction * snapshot.row_count as f64) as usize;
+            let rebase_seconds = f64::from(is_any_ahead) * REBASE_ROUND_TRIP_COUNT * later_round_trips.as_secs_f64();
+            let due_row_count = missing_row_count + (rebase_seconds * row_rate) as usize;
             let blocked_time = blocked_since.map(|time| now - time);
             passes.push(Assessment {
                 status,
@@ -340,12 +343,11 @@ impl CreditScheduler {
         grants: &mut Grants,
     ) {
         let is_delayed = self.is_long_round || passes.iter().any(|pass| pass.blocked_time >= Some(BLOCKED_DELAY));
-        // Summaries make better use of a slow disk, unless their masks are large.
-        if (is_delayed && (snapshot.is_disk_keeping_up || !self.is_rebase_cheap))
-            || self.spool_policy == SpoolPolicy::All
-        {
-            let doubled_count = MAX_DOUBLED_PREFETCH_COUNT.min(2.0 * self.meter.prefetched_count);
-            let site_count = self.meter.get_sender_limit().max(f64::from(snapshot.is_disk_keeping_up) * doubled_count);
+        // Once segments send, their summaries make better use of a slow disk, unless the masks are large.
+        let has_disk_time = snapshot.is_disk_keeping_up || self.granted_count == 0.0;
+        if (is_delayed && (has_disk_time || !self.is_rebase_cheap)) || self.spool_policy == SpoolPolicy::All {
+            let doubled_count = MAX_DOUBLED_PREFETCH_COUNT.min(self.meter.next_prefetch_count);
+            let site_count = self.meter.get_sender_limit().max(doubled_count);
             grants.prefetch_site_count = (idle_fraction * site_count).ceil() as usize;
         }
         for pass in passes {
@@ -374,8 +376,8 @@ fn compute_rebase_latency(snapshot: &Snapshot) -> Duration {
     latency.mul_f64(exposed_fraction)
 }
 
-fn count_sites(segments: &[SegmentStatus]) -> usize {
-    segments.iter().map(|segment| segment.site_count).sum()
+fn add_round_trips(segments: &[SegmentStatus]) -> Duration {
+    segments.iter().map(|segment| segment.round_trip).sum()
 }
 
 fn count_missing_blocks(segments: &[SegmentStatus]) -> f64 {
