@@ -43,7 +43,7 @@ pub(super) struct Admission {
     even_window: usize,
     /// The passes of groups below this index may rebase.
     rebasing_group_count: u32,
-    /// The transit memory that the rows which are being rebased will need, by group and in all.
+    /// The memory that the rows which are being rebased will need, by group and in all.
     rebase_windows: BTreeMap<Option<u32>, Quota>,
     /// The part of the transit memory that they may take.
     rebase_fraction: f64,
@@ -87,8 +87,7 @@ impl Admission {
         self.even_window = ((INPUT_MEMORY_FRACTION * context.memory.capacity as f64 / meter.get_saturating_count())
             as usize)
             .clamp(1, max_window);
-        self.prefetcher.choose_sites(context, slices, intake, &grants, meter);
-        self.prefetcher.windows.values_mut().for_each(|window| *window = max_window.min(*window));
+        self.prefetcher.choose_sites(context, slices, intake, &grants, meter, max_window);
         (self.is_credit_due, self.has_segment_finished) = (true, false);
         for grant in &grants.segments {
             let window = &mut intake.get_segment(context.chain.segments[grant.index].id).window;
@@ -125,13 +124,16 @@ impl Admission {
         let pass = chain.find_pass(group_index).filter(|_| group_index < chain.runnable_group_count)?;
         let row = RowAddress { slice, block: fold.get_next_block(chain, group_index) };
         (row.block < fold.block_count && fold.is_upstream_complete(context, pass, row.block)).then_some(())?;
-        let mut is_rebased = false;
+        let (mut is_rebased, mut waiting_input_count) = (false, 0);
         for segment in chain.get_segments(group_index) {
             // Inputs would stay in memory for the round trips of the rebases before them.
             if is_rebased && intake.is_evicted(segment.id, row) {
                 return None;
             }
-            is_rebased |= intake.find_source(context, segment.id, row)? == Source::Summary;
+            match intake.find_source(context, segment.id, row)? {
+                Source::Summary => is_rebased = true,
+                Source::Memory => waiting_input_count += usize::from(is_rebased) * segment.sites.len(),
+            }
         }
 
         // A sum that a drop will probably discard is not worth its write.
@@ -143,8 +145,11 @@ impl Admission {
         if is_rebased && (group_index >= self.rebasing_group_count || !sums.blocked_rows.is_empty()) {
             return Some(false);
         }
-        let permits =
-            if is_rebased { self.reserve_rebase_windows(context, intake, group_index) } else { Some(Vec::new()) };
+        let permits = if is_rebased {
+            self.reserve_rebase_windows(context, intake, group_index, waiting_input_count)
+        } else {
+            Some(Vec::new())
+        };
         let Some(permits) = permits else { return Some(false) };
         if !context.memory.check_capacity(if is_rebased { context.get_headroom() } else { ROW_BLOCK_COUNT }) {
             return Some(false);
@@ -163,6 +168,7 @@ impl Admission {
         context: &Context<B>,
         intake: &Intake<B>,
         group_index: u32,
+        waiting_input_count: usize,
     ) -> Option<Vec<Reservation>> {
         if self.rebase_windows[&None].is_exhausted || context.spool.is_summary_queue_full() {
             return None;
@@ -170,7 +176,8 @@ impl Admission {
         let (segments, block_bytes) = (context.chain.get_segments(group_index), context.geometry.get_max_block_bytes());
         let segment = &segments[segments.len() / 2];
         let transferred_bytes = (intake.mask_model.predict_fraction(segment) + MASK_FRACTION) * block_bytes as f64;
-        let block_count = count_lane_blocks(segment.sites.len(), transferred_bytes.ceil() as usize, block_bytes);
+        let block_count = waiting_input_count
+            + count_lane_blocks(segment.sites.len(), transferred_bytes.ceil() as usize, block_bytes);
         let segment_fraction = SEGMENT_REBASE_FRACTION.max(self.rebase_fraction / context.chain.segments.len() as f64);
         let windows = [(Some(group_index), segment_fraction * segments.len() as f64), (None, self.rebase_fraction)];
         let reserve_window = |(key, fraction): (_, f64)| {
@@ -206,7 +213,7 @@ impl Admission {
         context: &mut Context<B>,
         slices: &Slices<B>,
         intake: &mut Intake<B>,
-        SegmentGrant { index, runs_ahead, may_resend }: SegmentGrant,
+        SegmentGrant { index, runs_ahead, may_resend, is_spool_only }: SegmentGrant,
         max_window: usize,
     ) -> bool {
         let segment = &context.chain.segments[index];
@@ -234,8 +241,9 @@ impl Admission {
             for (&site, state) in context.sites.iterate_states(&segment) {
                 let is_spooled = context.spool.contains_row(SpoolFile::Inputs(site), row);
                 let is_readable = is_spooled && !context.spool.is_read_queue_full();
-                is_available &=
-                    state.fault.is_none() && (is_readable || (state.is_connected && (!is_spooled || prefers_network)));
+                is_available &= state.fault.is_none()
+                    && (is_readable
+                        || (state.is_connected && if is_spooled { prefers_network } else { !is_spool_only }));
             }
             if !is_available {
                 break;

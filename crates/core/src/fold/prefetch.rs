@@ -1,6 +1,6 @@
 //! Uses idle ingress to fetch single sites' blocks into the spool, before their segments ask for them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use super::action::{RowAddress, SpoolFile};
 use super::intake::Intake;
@@ -19,7 +19,9 @@ const PREFETCH_STEP_COUNT: u64 = 64;
 #[derive(Default)]
 pub(super) struct Prefetcher {
     /// The sites that send into the spool, with their windows.
-    pub windows: BTreeMap<SiteId, usize>,
+    pub windows: BTreeMap<SiteId, (usize, PrefetchKind)>,
+    /// Those whose windows may have room. They take turns, so that scarce memory starves none.
+    queue: VecDeque<SiteId>,
     stalled_segments: Vec<SegmentId>,
     /// For each site of those, no row before this one is worth sending again.
     backup_cursors: BTreeMap<SiteId, RowAddress>,
@@ -34,6 +36,7 @@ impl Prefetcher {
         intake: &Intake<B>,
         grants: &Grants,
         meter: &RateMeter,
+        max_window: usize,
     ) {
         self.windows.clear();
         self.stalled_segments.clear();
@@ -41,18 +44,26 @@ impl Prefetcher {
         for &(index, kind) in &grants.prefetches {
             let segment = context.chain.segments[index].clone();
             self.stalled_segments.extend((kind == PrefetchKind::Backup).then_some(segment.id));
+            let min_bytes =
+                context.sites.iterate_states(&segment).map(|(_, state)| state.uploaded_bytes).min().unwrap_or(0);
+            let next_row = intake.segments[&segment.id]
+                .iterate_missing_rows(context, slices, &segment, RowAddress::default())
+                .next();
+            let step_bytes = (context.share_bytes / PREFETCH_STEP_COUNT).max(1);
             for site in segment.iterate_sites() {
                 let state = &context.sites.states[&site];
-                let step = state.uploaded_bytes * PREFETCH_STEP_COUNT / context.share_bytes.max(1);
+                let step = state.uploaded_bytes / step_bytes;
                 if state.is_connected
+                    && (kind != PrefetchKind::Lagging
+                        || state.uploaded_bytes <= min_bytes + step_bytes
+                        || next_row.is_some_and(|row| !context.spool.contains_row(SpoolFile::Inputs(site), row)))
                     && state.get_silence(context.now)
                         <= compute_stall_timeout(context.latency_seconds, state.round_trip)
                     && self.find_next_row(context, slices, intake, &segment, site).is_some()
                 {
                     match kind {
                         PrefetchKind::Opportunistic => candidates.push((step, site)),
-                        PrefetchKind::Due => _ = self.windows.insert(site, MIN_WINDOW as usize),
-                        PrefetchKind::Backup => sites.push(site),
+                        _ => sites.push((site, kind)),
                     }
                 }
             }
@@ -60,17 +71,24 @@ impl Prefetcher {
         let is_stalled = |segment: &Segment| self.stalled_segments.contains(&segment.id);
         self.backup_cursors.retain(|&site, _| context.chain.find_segment(site).is_some_and(is_stalled));
         candidates.sort_unstable();
-        sites.extend(candidates.into_iter().take(grants.prefetch_site_count).map(|(_, site)| site));
+        sites.extend(
+            candidates
+                .into_iter()
+                .take(grants.prefetch_site_count)
+                .map(|(_, site)| (site, PrefetchKind::Opportunistic)),
+        );
         let site_rate = meter.rates.capacity / meter.get_saturating_count().max(sites.len() as f64);
         let block_rate = site_rate / context.geometry.get_max_block_bytes() as f64;
-        for site in sites {
+        sites.sort_by_key(|(site, _)| context.sites.states[site].requests.len());
+        self.queue = sites.iter().map(|(site, _)| *site).collect();
+        for (site, kind) in sites {
             let round_trip_seconds = context.sites.states[&site].round_trip.unwrap_or_default().as_secs_f64();
             let window = MIN_WINDOW + WINDOW_ROUND_TRIP_COUNT * round_trip_seconds * block_rate;
-            self.windows.insert(site, window as usize);
+            self.windows.entry(site).or_insert((max_window.min(window as usize), kind));
         }
     }
 
-    /// Tops up the credit of one prefetched site, or of all.
+    /// Tops up the prefetched sites' credit. `site` has just sent a block.
     pub fn request_blocks<B: Clone>(
         &mut self,
         context: &mut Context<B>,
@@ -78,21 +96,27 @@ impl Prefetcher {
         intake: &Intake<B>,
         site: Option<SiteId>,
     ) {
-        let windows = self.windows.range(site.unwrap_or(SiteId(0))..=site.unwrap_or(SiteId(u64::MAX)));
-        for (site, window) in windows.map(|(site, window)| (*site, *window)).collect::<Vec<_>>() {
+        self.queue.extend(site.filter(|site| self.windows.contains_key(site)));
+        let has_room = |context: &Context<B>, block_count: usize| {
+            [&context.memory, &context.transit].iter().all(|quota| quota.has_room(block_count + context.get_headroom()))
+        };
+        while has_room(context, 1)
+            && context.spool.has_input_queue_room(context.now)
+            && let Some(site) = self.queue.pop_front()
+        {
             let Some(segment) = context.chain.find_segment(site).cloned() else { continue };
-            while context.sites.states[&site].is_connected && context.sites.states[&site].requests.len() < window {
-                let required_count = 1 + context.get_headroom();
-                if !(context.memory.has_room(required_count)
-                    && context.transit.has_room(required_count)
-                    && context.spool.has_input_queue_room(context.now))
-                {
-                    return;
-                }
-                let Some(row) = self.find_next_row(context, slices, intake, &segment, site) else { break };
+            let (state, (window, kind)) = (&context.sites.states[&site], self.windows[&site]);
+            // Single blocks would otherwise take all the memory that is freed, and no segment's row would fit.
+            let may_send = kind != PrefetchKind::Opportunistic || has_room(context, 1 + context.chain.max_segment_size);
+            if may_send
+                && state.is_connected
+                && state.requests.len() < window
+                && let Some(row) = self.find_next_row(context, slices, intake, &segment, site)
+            {
                 let (kind, reservation) =
                     (RequestKind::Block { is_prefetched: true }, context.reserve_requested_block());
                 context.sites.send_request(site, Request { row, kind, issued_at: context.now, reservation });
+                self.queue.push_back(site);
             }
         }
     }

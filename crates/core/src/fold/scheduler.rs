@@ -25,8 +25,8 @@ const PROVISIONAL_DROP_COUNT: f64 = 0.5;
 /// The fractions of the transit memory that rebases may take beside a full ingress, and beside an idle one.
 const MIN_REBASE_FRACTION: f64 = 0.3;
 const MAX_REBASE_FRACTION: f64 = 0.9;
-/// The prefetched sites may exceed the sender limit up to this count.
-const MAX_DOUBLED_PREFETCH_COUNT: f64 = 700.0;
+/// The memory has this many blocks for each site that an idle ingress prefetches.
+const BLOCKS_PER_PREFETCHED_SITE: f64 = 3.0;
 /// Inputs are spooled where at least this fraction of them is expected to be needed again.
 const SPOOLED_RESEND_FRACTION: f64 = 0.18;
 /// Below this many expected drops in a round, nothing is kept against dropouts.
@@ -63,6 +63,8 @@ pub(super) struct SegmentGrant {
     pub runs_ahead: bool,
     /// It asks the sites for spooled blocks where they answer sooner than the disk.
     pub may_resend: bool,
+    /// It takes only rows that are spooled whole. The other sites' blocks would wait in memory for the slowest site's.
+    pub is_spool_only: bool,
 }
 
 /// Why the sites of a segment that uses no credit send into the spool.
@@ -72,6 +74,8 @@ pub(super) enum PrefetchKind {
     Opportunistic,
     /// It is the segment's turn, but its rows could not be used yet.
     Due,
+    /// It is the segment's turn, and its slowest sites catch up with what the others have spooled.
+    Lagging,
     /// One site is stalled, and the others send what its drop would make them send again.
     Backup,
 }
@@ -322,8 +326,12 @@ impl CreditScheduler {
                     if !is_admitted && segment.sender_count > 0 {
                         continue;
                     }
-                    grants.segments.push(SegmentGrant { index, runs_ahead, may_resend: is_admitted });
-                    if (runs_ahead || !pass.follows_rebase || segment.has_rows_in_flight) && !segment.is_stalled {
+                    let is_spool_only = segment.is_staggered && snapshot.can_spool;
+                    grants.segments.push(SegmentGrant { index, runs_ahead, may_resend: is_admitted, is_spool_only });
+                    if (runs_ahead || !pass.follows_rebase || segment.has_rows_in_flight)
+                        && !segment.is_stalled
+                        && !is_spool_only
+                    {
                         let is_resending = is_admitted && !snapshot.can_spool;
                         sender_counts[index] = if is_resending { segment.site_count } else { segment.sender_count };
                         self.granted_count += sender_counts[index] as f64;
@@ -346,14 +354,17 @@ impl CreditScheduler {
         // Once segments send, their summaries make better use of a slow disk, unless the masks are large.
         let has_disk_time = snapshot.is_disk_keeping_up || self.granted_count == 0.0;
         if (is_delayed && (has_disk_time || !self.is_rebase_cheap)) || self.spool_policy == SpoolPolicy::All {
-            let doubled_count = MAX_DOUBLED_PREFETCH_COUNT.min(self.meter.next_prefetch_count);
-            let site_count = self.meter.get_sender_limit().max(doubled_count);
+            let max_count = snapshot.memory_block_count as f64 / BLOCKS_PER_PREFETCHED_SITE;
+            let site_count = self.meter.get_sender_limit().max(self.meter.next_prefetch_count).min(max_count);
             grants.prefetch_site_count = (idle_fraction * site_count).ceil() as usize;
         }
         for pass in passes {
             for index in pass.status.segments.clone().filter(|&index| sender_counts[index] == 0) {
-                let SegmentStatus { is_stalled, missing_row_count, .. } = snapshot.segments[index];
-                let is_due = pass.is_admitted && snapshot.can_spool && (pass.is_urgent || !is_stalled);
+                let SegmentStatus { is_stalled, is_staggered, missing_row_count, .. } = snapshot.segments[index];
+                if is_staggered && pass.is_admitted && snapshot.can_spool {
+                    grants.prefetches.push((index, PrefetchKind::Lagging));
+                }
+                let is_due = pass.is_admitted && !is_staggered && snapshot.can_spool && (pass.is_urgent || !is_stalled);
                 let kind = match (self.is_long_round, idle_fraction > 0.0) {
                     (true, true) if is_stalled && pass.has_no_slack => PrefetchKind::Backup,
                     _ if missing_row_count == 0 => continue,

@@ -11,6 +11,8 @@ use super::sites::RequestKind;
 use super::{Context, Slices};
 use crate::ids::{SiteId, SliceIndex};
 
+/// A site leads another one by much from its share divided by this.
+const STAGGER_DIVISOR: u64 = 20;
 /// A segment's latency until its first row arrives.
 const INITIAL_LATENCY_SECONDS: f64 = 0.25;
 
@@ -26,6 +28,7 @@ pub(super) struct Snapshot {
     /// This round's drops over the updates received in it.
     pub drop_rate: f64,
     pub member_count: usize,
+    pub memory_block_count: usize,
     /// The time from a request to its block.
     pub latency_seconds: f64,
     /// The sites that hold credit and are not stalled. One that sends only masked lanes counts in proportion.
@@ -55,6 +58,8 @@ pub(super) struct SegmentStatus {
     pub site_count: usize,
     /// The sites whose next block is not spooled.
     pub sender_count: usize,
+    /// Most of its sites have spooled much more than the slowest one has sent.
+    pub is_staggered: bool,
     pub missing_row_count: usize,
     /// The slice of the first missing row.
     pub next_slice: Option<SliceIndex>,
@@ -147,6 +152,7 @@ pub(super) fn take_snapshot<B: Clone>(
     snapshot.remaining_bytes = (block_count as f64 / snapshot.row_count as f64 * context.share_bytes as f64) as u64;
     snapshot.first_undecided_group = chain.first_undecided_group;
     snapshot.is_disk_keeping_up = context.spool.is_keeping_up();
+    snapshot.memory_block_count = context.memory.capacity;
     snapshot.latency_seconds = context.latency_seconds;
     snapshot.can_spool = context.spool.has_input_space() && snapshot.is_disk_keeping_up;
 
@@ -189,6 +195,7 @@ fn describe_segment<B: Clone>(
     let mut status = SegmentStatus {
         site_count: segment.sites.len(),
         sender_count: 0,
+        is_staggered: false,
         missing_row_count: 0,
         next_slice: next_row.map(|row| row.slice),
         lead_row_count: summarized_count - duplicate_count,
@@ -214,6 +221,12 @@ fn describe_segment<B: Clone>(
         status.is_available &= state.fault.is_none() && (state.is_connected || !is_sender);
         status.round_trip = status.round_trip.max(state.round_trip.unwrap_or_default());
         status.is_stalled |= state.get_silence(context.now) > compute_stall_timeout(latency_seconds, state.round_trip);
+    }
+    let uploads = || context.sites.iterate_states(segment).map(|(_, state)| state.uploaded_bytes);
+    if 2 * status.sender_count <= status.site_count && next_row.is_some() {
+        let leading_bytes = uploads().min().unwrap_or(0) + context.share_bytes / STAGGER_DIVISOR;
+        status.is_staggered =
+            2 * uploads().filter(|&byte_count| byte_count > leading_bytes).count() > status.site_count;
     }
     // A site that waits for the rest of its row counts too, because the segment sends at one rate.
     let is_in_lockstep = status.has_rows_in_flight && credited_count > 0 && !status.is_stalled;
