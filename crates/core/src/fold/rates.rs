@@ -127,6 +127,10 @@ impl RateMeter {
         }
     }
 
+    pub fn is_draining(&self) -> bool {
+        matches!(self.phase, Phase::Draining { .. })
+    }
+
     /// Returns how many sites should send at once.
     pub fn get_sender_limit(&self) -> f64 {
         let gain = match self.phase {

@@ -129,9 +129,9 @@ impl<B: Clone> RoundFold<B> {
         self.context.memory.get_used_count()
     }
 
-    /// Returns the credit that connected sites hold, in blocks.
+    /// Returns the credit that connected sites hold for whole blocks. Masked lanes need no buffer.
     pub fn count_requested_blocks(&self) -> usize {
-        self.context.sites.count_requested_blocks(self.context.geometry.get_max_block_bytes())
+        self.context.sites.count_requested_blocks()
     }
 
     pub fn get_carryover(&self) -> Carryover {

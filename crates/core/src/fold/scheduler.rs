@@ -318,8 +318,11 @@ impl CreditScheduler {
         let (sender_limit, mut sender_counts) = (self.meter.get_sender_limit().min(max_count), vec![0; modes.len()]);
         for tier in [&[Mode::Following, Mode::Ahead][..], &[Mode::LastResort]] {
             for pass in &mut passes {
-                let is_admitted =
-                    (self.granted_count < sender_limit && pass.status.are_sites_targeted) || is_first(pass);
+                // Passes are admitted whole. Rounding their count up would keep the ingress full during a drain.
+                let site_count: usize =
+                    snapshot.segments[pass.status.segments.clone()].iter().map(|segment| segment.site_count).sum();
+                let rounded_count = self.granted_count + f64::from(self.meter.is_draining()) * site_count as f64 / 2.0;
+                let is_admitted = (rounded_count < sender_limit && pass.status.are_sites_targeted) || is_first(pass);
                 pass.is_admitted |= is_admitted;
                 for index in pass.status.segments.clone().filter(|&index| tier.contains(&modes[index])) {
                     let (segment, runs_ahead) = (&snapshot.segments[index], modes[index] != Mode::Following);

@@ -182,12 +182,8 @@ impl Sites {
         self.iterate_credit().next().is_some()
     }
 
-    pub fn count_requested_blocks(&self, block_bytes: usize) -> usize {
-        let count_bytes = |request: &Request| match request.kind {
-            RequestKind::Block { .. } | RequestKind::Probe => block_bytes,
-            RequestKind::Lanes { byte_count, .. } => byte_count,
-        };
-        self.iterate_credit().map(count_bytes).sum::<usize>().div_ceil(block_bytes)
+    pub fn count_requested_blocks(&self) -> usize {
+        self.iterate_credit().filter(|request| !matches!(request.kind, RequestKind::Lanes { .. })).count()
     }
 
     /// The new connection gets the credit of the previous one.
