@@ -243,7 +243,8 @@ impl Admission {
                 let is_readable = is_spooled && !context.spool.is_read_queue_full();
                 is_available &= state.fault.is_none()
                     && (is_readable
-                        || (state.is_connected && if is_spooled { prefers_network } else { !is_spool_only }));
+                        || (state.is_connected
+                            && if is_spooled { prefers_network } else { !is_spool_only || state.requests.is_empty() }));
             }
             if !is_available {
                 break;

@@ -155,8 +155,14 @@ pub(super) fn find_unspooled_row<B: Clone>(
     site: SiteId,
 ) -> Option<RowAddress> {
     let state = &context.sites.states[&site];
+    // Each offer resets the cursor, so the spooled rows are skipped a word at a time.
+    let first_gap = slices.range(state.prefetch_cursor.slice..).find_map(|(&slice, fold)| {
+        let rows = context.spool.get_rows(SpoolFile::Inputs(site), slice);
+        let block = rows.map_or(0, |rows| rows.zeroes().next().unwrap_or(rows.len())) as u32;
+        (block < fold.block_count).then_some(RowAddress { slice, block })
+    });
     let row = intake.segments[&segment.id]
-        .iterate_missing_rows(context, slices, segment, state.prefetch_cursor)
+        .iterate_missing_rows(context, slices, segment, first_gap.unwrap_or(RowAddress::END).max(state.prefetch_cursor))
         .find(|&row| !context.spool.contains_row(SpoolFile::Inputs(site), row) && !state.is_block_requested(row));
     context.sites.states.get_mut(&site).expect("the site is pending").prefetch_cursor = row.unwrap_or(RowAddress::END);
     row

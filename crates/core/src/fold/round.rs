@@ -322,7 +322,8 @@ impl<B: Clone> RoundFold<B> {
             return Err(Error::new(ErrorCode::Unavailable, message));
         };
         sites.connect_site(site);
-        self.is_schedule_due |= sites.iterate_states(segment).all(|(_, state)| state.is_connected);
+        let may_send = segment.is_decided || segment.group_index < chain.runnable_group_count;
+        self.is_schedule_due |= may_send && sites.iterate_states(segment).all(|(_, state)| state.is_connected);
         Ok(())
     }
 

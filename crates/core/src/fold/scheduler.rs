@@ -63,7 +63,7 @@ pub(super) struct SegmentGrant {
     pub runs_ahead: bool,
     /// It asks the sites for spooled blocks where they answer sooner than the disk.
     pub may_resend: bool,
-    /// It takes only rows that are spooled whole. The other sites' blocks would wait in memory for the slowest site's.
+    /// Its rows wait for running prefetches. The spooled blocks would otherwise wait in memory for the slowest site's.
     pub is_spool_only: bool,
 }
 
