@@ -98,7 +98,7 @@ fn validate_memory_limit(memory_limit: u64) -> anyhow::Result<()> {
 /// Returns the configured worker count, or one for each core that the memory limit can keep busy.
 pub fn choose_thread_count(config: &AggregatorConfig) -> usize {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    config.thread_count.unwrap_or(core_count.min((config.memory_limit / 32_000_000) as usize)).max(1)
+    config.thread_count.unwrap_or(core_count.min((config.memory_limit / 64_000_000).max(2) as usize)).max(1)
 }
 
 /// Returns how many blocks a round gives up for `slice_count` owned and replicated slices. Pooled buffers are never
