@@ -31,6 +31,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 pub use budget::{BLOCKING_THREAD_LIMIT, Budget, MIN_MEMORY_LIMIT, choose_thread_count, reserve_host_memory};
+use futures::future::BoxFuture;
 use shardfold_config::AggregatorConfig;
 use shardfold_transport::ca_chain::CaChain;
 use shardfold_transport::renewal::Renewer;
@@ -41,7 +42,18 @@ use crate::store::DataDirectory;
 
 /// Runs until the aggregator is removed from the cluster or cannot start. Needs a multi-threaded Tokio runtime with
 /// `choose_thread_count` workers. Renewed certificates are saved to `config_path`.
-pub async fn run_aggregator(config: AggregatorConfig, config_path: PathBuf) -> anyhow::Result<()> {
+///
+/// An unboxed future is compiled into the crate that polls it. This one stays here, because the kernel maps code in large
+/// runs, and the code of other commands beside it would count toward the memory limit.
+#[inline(never)]
+pub fn run_aggregator(config: AggregatorConfig, config_path: PathBuf) -> BoxFuture<'static, anyhow::Result<()>> {
+    Box::pin(run_node(config, config_path))
+}
+
+async fn run_node(config: AggregatorConfig, config_path: PathBuf) -> anyhow::Result<()> {
+    if let Err(error) = resources::release_code_pages() {
+        tracing::warn!(%error, "cannot release the code pages of the start-up");
+    }
     let tls = TlsContext::new(&config.credentials)?;
     let first_ca = CaChain::parse(&config.credentials.ca_certificate)?.encode_first_ca();
     let mut directory = DataDirectory::open(&config.data_directory, &first_ca)?;

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::atomic::Ordering;
 
-use procfs::process::Process;
+use procfs::process::{MMPermissions, MMapPath, Process};
 use shardfold_core::protocol::report::Resources;
 
 use crate::node::{Node, State};
@@ -80,4 +80,21 @@ pub fn describe_resources(node: &Node, state: &State) -> Resources {
         ingress_capacity,
         egress_capacity: node.downloads.estimate_capacity(),
     }
+}
+
+/// Unmaps the pages of this function's executable file, most of which only the command line's parser has used. The kernel
+/// maps those again that the aggregator runs.
+pub fn release_code_pages() -> io::Result<()> {
+    let own_address = release_code_pages as *const () as u64;
+    for map in Process::myself().and_then(|process| process.maps()).map_err(io::Error::other)? {
+        let (start, end) = map.address;
+        let is_file_code = matches!(map.pathname, MMapPath::Path(_)) && !map.perms.contains(MMPermissions::WRITE);
+        if is_file_code && (start..end).contains(&own_address) {
+            // SAFETY: code is never modified, so the next access reads the same bytes from the file.
+            if unsafe { libc::madvise(start as *mut _, (end - start) as usize, libc::MADV_DONTNEED) } != 0 {
+                return Err(io::Error::last_os_error());
+            }
+        }
+    }
+    Ok(())
 }

@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use consensus::{Peers, Replica};
+use futures::future::BoxFuture;
 use monitor::Metrics;
 pub use service::compute_site_connection_limit;
 use service::{Keys, Service, serve_connections};
@@ -34,11 +35,17 @@ pub fn format_coordinator(config: &CoordinatorConfig, genesis: &Genesis) -> anyh
 ///
 /// Renewed certificates and a new CA are saved to `config_path`.
 /// `trust_disk` overrides the restart gate. It can lose committed rounds if the data directory is an old copy.
-pub async fn run_coordinator(
+#[inline(never)]
+pub fn run_coordinator(
     config: CoordinatorConfig,
     config_path: Option<PathBuf>,
     trust_disk: bool,
-) -> anyhow::Result<()> {
+) -> BoxFuture<'static, anyhow::Result<()>> {
+    // Boxed, so that the caller's crate does not compile this crate's generic code again.
+    Box::pin(run_node(config, config_path, trust_disk))
+}
+
+async fn run_node(config: CoordinatorConfig, config_path: Option<PathBuf>, trust_disk: bool) -> anyhow::Result<()> {
     let tls = TlsContext::new(&config.credentials)?;
     let identity = tls.get_identity();
     ensure!(

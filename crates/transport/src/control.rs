@@ -6,6 +6,7 @@ use std::io;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use shardfold_config::Profile;
 use shardfold_core::error::{Error, ErrorCode, Result};
@@ -303,18 +304,27 @@ impl ControlClient {
     }
 
     /// `timeout` applies to each fragment of the response, so that a large one can cross a slow link.
-    async fn read_response(&self, reader: &mut FrameReader, timeout: Duration) -> io::Result<Response> {
+    ///
+    /// Boxed, so that the large decoder of `Response` is compiled once, not into each calling crate.
+    #[inline(never)]
+    fn read_response<'a>(
+        &'a self,
+        reader: &'a mut FrameReader,
+        timeout: Duration,
+    ) -> BoxFuture<'a, io::Result<Response>> {
         let timeout = timeout + self.state.lock().added_poll_time;
-        loop {
-            let reading = reader.read_fragment(MAX_CONTROL_MESSAGE_BYTES);
-            match run_with_timeout(timeout, "the response", reading).await? {
-                None => {}
-                Some(Response::PollTime(poll_ms)) => {
-                    self.state.lock().added_poll_time = Duration::from_millis(poll_ms.saturating_sub(LONG_POLL_MS));
+        Box::pin(async move {
+            loop {
+                let reading = reader.read_fragment(MAX_CONTROL_MESSAGE_BYTES);
+                match run_with_timeout(timeout, "the response", reading).await? {
+                    None => {}
+                    Some(Response::PollTime(poll_ms)) => {
+                        self.state.lock().added_poll_time = Duration::from_millis(poll_ms.saturating_sub(LONG_POLL_MS));
+                    }
+                    Some(response) => return Ok(response),
                 }
-                Some(response) => return Ok(response),
             }
-        }
+        })
     }
 
     fn finish_call(
