@@ -23,3 +23,25 @@ On one core of a loaded machine, float32 planes encoded at 0.4 to 1.6 GB/s and d
   for the connection's delivery rate, and each end watches its own threads' utilization.
 
 The fuzzers ran for a minute each without a finding: 965,767 inputs for the codecs, and 40,215 TLS sessions.
+
+## Twice the speed, and a codec for deltas
+
+A profile had the serial loop that packs a difference's bits at 6 cycles a value to decode and 10 to encode, against 2 and 4 for zstd.
+Deltas passed through zstd three times. These are GB/s of payload for blocks in cache, on a loaded Zen 5 where repeats differ by 25%:
+
+| Encode / decode, 256 KiB blocks | Before | Two fields in each serial step | Eight lanes in AVX2 | The same at 16 KiB, and before |
+|---|---|---|---|---|
+| Difference, pretraining | 1.1 / 1.9 | 1.2 / 1.8 | 2.4 / 4.2 | 2.0 / 3.3, and 0.9 / 1.6 |
+| Difference, BF16 | 0.6 / 1.0 | 0.7 / 1.1 | 1.0 / 1.8 | 0.8 / 1.4, and 0.5 / 0.7 |
+| Deltas, fine-tuning, 50 | 1.0 / 2.2 | 1.2 / 1.8 | 1.7 / 2.9 | 1.7 / 2.4, and 0.6 / 1.4 |
+
+- **Pairs of fields** needed no intrinsics, and were expected to halve the loop. They gained little: the loop waits for loads and stores at
+  computed addresses, not for arithmetic.
+- **Lanes.** Eight lanes share one sequence of words, and a table-driven permutation moves the words of the lanes that need one. The encoder runs
+  backward, so that both ends agree on the order without offsets. It costs 32 bytes a block. Without AVX-512 for the loops around it, it is about 15% slower.
+- **Deltas** became one symbol, of the exponent and the count of trailing zeros, and one field. Their sizes fell from 0.773, 0.636 and 0.535 to
+  0.757, 0.610 and 0.490. Coding them with the base would give 0.741, 0.575 and 0.455, which did not seem worth a second read at both ends.
+- **Planes** that are not compressed are now extracted into the output, not copied there. Encoding rose from 1.2 to between 2.0 and 2.7 GB/s.
+  Decoding stays at 5.5 to 6.4, most of it zstd's.
+
+The fuzzer then ran 523,912 inputs without a finding.
