@@ -1,6 +1,5 @@
 //! The upload connection to one aggregator: it reconnects, and answers commands in their order.
 
-use std::cell::Cell;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -43,11 +42,6 @@ const MIN_BACKOFF: Duration = Duration::from_millis(4);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
 /// Another process of this site has the connection. Taking it back at once would starve both.
 const CONFLICT_BACKOFF: Duration = Duration::from_secs(6);
-
-thread_local! {
-    /// The chunk buffer that this thread used last, which is still in its cache.
-    static SPARE_CHUNK: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
-}
 
 /// Whether an aggregator answers.
 #[derive(Default)]
@@ -265,7 +259,6 @@ async fn send_block(
         session.record_payload(length as u64, length as u64);
         let has_more = !is_last || offset + chunk_bytes < range.end;
         writer.write_payload_part(&buffer, has_more && limiter.get_rate().is_none()).await?;
-        SPARE_CHUNK.set(buffer);
     }
     Ok(())
 }
@@ -287,7 +280,6 @@ async fn send_lanes(
     let buffer = read_chunk(session, range.start, get_length(&range)).await?;
     writer.queue_message(&UploadReply::Lanes { slice, block, checksum: SliceChecksum::from_block(block, &buffer) })?;
     let packed = mask.pack_lanes(geometry, lanes, &buffer);
-    SPARE_CHUNK.set(buffer);
     let byte_count = packed.len() as u64;
     if *queued_bytes + byte_count >= choose_chunk_bytes(limiter, CHUNK_BYTES) {
         charge_queued_bytes(limiter, queued_bytes).await;
@@ -329,7 +321,7 @@ async fn send_encoded_block(
     if codec == Codec::Raw {
         writer.queue_message(&UploadReply::Block { slice, block })?;
     } else {
-        SPARE_CHUNK.set(std::mem::replace(&mut payload, encoded));
+        payload = encoded;
         writer.queue_message(&UploadReply::EncodedBlock {
             slice,
             block,
@@ -359,10 +351,8 @@ async fn send_payload(
     Ok(writer.flush().await?)
 }
 
-/// The caller returns the buffer to `SPARE_CHUNK`.
 async fn read_chunk(session: &Session, offset: u64, length: usize) -> ConnectionResult<Vec<u8>> {
-    let (source, mut buffer) = (&session.update.source, SPARE_CHUNK.take());
-    buffer.resize(length, 0);
+    let (source, mut buffer) = (&session.update.source, vec![0; length]);
     if source.try_read_range(offset, &mut buffer).map_err(Disconnect::Fatal)? {
         return Ok(buffer);
     }
