@@ -36,6 +36,7 @@ def measure_round(arguments: argparse.Namespace, directory: Path, round_number: 
     subprocess.run(open_round, check=True, stdout=subprocess.DEVNULL)
     submit = [arguments.binary, "--json", "submit", directory / "update.f32", "--round", str(round_number)]
     submit += ["--no-compression"] if arguments.no_compression else []
+    submit += ["--max-rate", arguments.max_rate] if arguments.max_rate else []
     cpu_seconds_before, started_at = read_cpu_seconds(cluster), time.monotonic()
     sites = [
         subprocess.Popen([*submit, "--profile", profile], stdout=subprocess.PIPE, text=True)
@@ -63,6 +64,7 @@ def main() -> None:
     parser.add_argument("--site-count", type=int, default=64)
     parser.add_argument("--update-mb", type=int, default=256)
     parser.add_argument("--round-count", type=int, default=3)
+    parser.add_argument("--max-rate", help="the limit of each site, such as 45MB/s")
     parser.add_argument("--no-compression", action="store_true")
     arguments, cluster_options = parser.parse_known_args()
     with tempfile.TemporaryDirectory(dir=arguments.directory) as name:

@@ -87,7 +87,7 @@ machine are that design today.
 ## Default settings with real sites
 
 `bench/aggregator_cpu.py` runs 64 `submit` processes against two unpinned aggregators. The figures are from an idle 32-core EPYC
-without AVX-512, where the sinks gave 4.56 (kernel), 2.93 (tuned) and 1.59 (untuned) GB per CPU-second. No change came of it.
+without AVX-512, where the sinks gave 4.56 (kernel), 2.93 (tuned) and 1.59 (untuned) GB per CPU-second. [upload-threads.md](upload-threads.md) has what came of it.
 
 **The profile**, on the busy Zen 5: the kernel 38%, AES-GCM 23%, additions 7.5%, `memmove` 3.9%, XXH3 2.7%, and no function of the
 fold's bookkeeping above 0.5%. The guess that `core`'s overflow checks stop the float32 addition from vectorizing was wrong: it runs at
