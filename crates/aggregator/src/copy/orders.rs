@@ -20,6 +20,14 @@ use crate::sum_sink::SumSink;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
+/// The received part of a sum.
+type Prefix = Option<Arc<SumWriter>>;
+
+struct Failures {
+    count: usize,
+    prefix: Prefix,
+}
+
 #[derive(Clone)]
 pub(super) struct OrderExecutor<S> {
     pub sink: S,
@@ -34,7 +42,7 @@ impl<S: SumSink> OrderExecutor<S> {
     pub async fn run_orders(self, mut assignments: watch::Receiver<Vec<CopyOrder>>, copy_count: usize) {
         let mut tasks = JoinSet::new();
         let mut running: HashMap<HeldSum, (AbortHandle, CopyOrder)> = HashMap::new();
-        let mut failure_counts: HashMap<HeldSum, usize> = HashMap::new();
+        let mut failures: HashMap<HeldSum, Failures> = HashMap::new();
         let (mut queue, mut is_queue_outdated) = (VecDeque::new(), true);
         loop {
             if is_queue_outdated || (queue.is_empty() && running.is_empty()) {
@@ -42,7 +50,7 @@ impl<S: SumSink> OrderExecutor<S> {
                 self.staging.discard_unneeded_sums(&self.sink);
                 orders.retain(|order| !order.sources.is_empty() && self.sink.is_sum_missing(&order.sum));
                 let sources: HashMap<_, _> = orders.iter().map(|order| (order.sum, &order.sources)).collect();
-                failure_counts.retain(|sum, _| sources.contains_key(sum));
+                failures.retain(|sum, _| sources.contains_key(sum));
                 running.retain(|sum, (task, started)| {
                     // A source that the leader no longer lists is down, so waiting for its timeout would only lose time.
                     let is_ordered = sources.get(sum).is_some_and(|sources| sources.contains(&started.sources[0]));
@@ -54,7 +62,7 @@ impl<S: SumSink> OrderExecutor<S> {
                 orders.retain(|order| !running.contains_key(&order.sum));
                 // An order that keeps failing does not hold up the others, and a staged sum usually needs only its seal.
                 orders.sort_by_cached_key(|order| {
-                    (failure_counts.get(&order.sum).copied(), !self.staging.has_sum(&order.sum.key))
+                    (failures.get(&order.sum).map(|entry| entry.count), !self.staging.has_sum(&order.sum.key))
                 });
                 queue = orders.into();
             }
@@ -62,9 +70,11 @@ impl<S: SumSink> OrderExecutor<S> {
                 && let Some(mut order) = queue.pop_front()
             {
                 if self.sink.is_sum_missing(&order.sum) {
-                    let source_index = failure_counts.get(&order.sum).map_or(0, |count| count % order.sources.len());
+                    let (failure_count, prefix) =
+                        failures.get_mut(&order.sum).map_or((0, None), |entry| (entry.count, entry.prefix.take()));
+                    let source_index = failure_count % order.sources.len();
                     order.sources.swap(0, source_index);
-                    running.insert(order.sum, (tasks.spawn(self.clone().attempt_copy(order.clone())), order));
+                    running.insert(order.sum, (tasks.spawn(self.clone().attempt_copy(order.clone(), prefix)), order));
                 }
             }
             if running.is_empty() {
@@ -72,38 +82,40 @@ impl<S: SumSink> OrderExecutor<S> {
             }
             is_queue_outdated = tokio::select! {
                 _ = assignments.changed() => true,
-                Some(finished) = tasks.join_next_with_id() => finished.map_or(true, |(id, (sum, is_copied))| {
+                Some(finished) = tasks.join_next_with_id() => finished.map_or(true, |(id, (sum, result))| {
                     // A task that finished just before its abort may already have a successor.
                     running.retain(|_, (task, _)| task.id() != id);
-                    if !is_copied {
-                        *failure_counts.entry(sum).or_default() += 1;
-                    }
-                    !is_copied
+                    let count = 1 + failures.get(&sum).map_or(0, |entry| entry.count);
+                    result.map_err(|prefix| failures.insert(sum, Failures { count, prefix })).is_err()
                 }),
             };
         }
     }
 
-    /// Copies from the order's first source, and returns whether that worked.
-    async fn attempt_copy(self, order: CopyOrder) -> (HeldSum, bool) {
-        let result = self.copy_sum(&order).await;
+    /// Copies from the order's first source. The error has the bytes that the next attempt can continue.
+    async fn attempt_copy(self, order: CopyOrder, mut prefix: Prefix) -> (HeldSum, Result<(), Prefix>) {
+        let result = self.copy_sum(&order, &mut prefix).await;
         if let Err(error) = &result {
             tracing::info!(key = ?order.sum.key, source = order.sources[0].0, %error, "cannot copy a sum");
             tokio::time::sleep(RETRY_DELAY).await;
         }
-        (order.sum, result.is_ok())
+        (order.sum, result.map_err(|_| prefix))
     }
 
-    /// Continues the sum's staged prefix, if there is one. An attempt that fails discards it.
-    async fn copy_sum(&self, order: &CopyOrder) -> io::Result<()> {
+    /// Continues `prefix` or the sum's staged bytes. Only a connection that fails leaves a new `prefix`.
+    async fn copy_sum(&self, order: &CopyOrder, prefix: &mut Prefix) -> io::Result<()> {
         let HeldSum { key, byte_count, .. } = order.sum;
-        let file =
-            self.staging.take_prefix(order).await.unwrap_or_else(|| self.sink.create_sum_writer(key, byte_count));
-        let staged_bytes = file.get_missing_range().start;
-        if staged_bytes < byte_count {
-            self.fetch_content(order, &file).await?;
-            // A staged prefix may be from a discarded attempt, which says nothing about the source's file.
-            if staged_bytes == 0 && file.describe_sum() != order.sum {
+        let staged = self.staging.take_prefix(order).await;
+        let staged_bytes = staged.as_ref().map_or(0, |file| file.get_missing_range().start);
+        let file = staged.or(prefix.take()).unwrap_or_else(|| self.sink.create_sum_writer(key, byte_count));
+        let offset = file.get_missing_range().start;
+        if offset < byte_count {
+            let result = self.fetch_content(order, &file).await;
+            let is_resumable = matches!(result, Err(ReceiveError::Connection(_))) && file.get_missing_range().start > 0;
+            *prefix = is_resumable.then(|| file.clone());
+            result?;
+            // Earlier bytes may be from a discarded task or another source, which says nothing about this source's file.
+            if offset == 0 && file.describe_sum() != order.sum {
                 self.peers.request_scrub(order).await?;
             }
         }
@@ -116,11 +128,11 @@ impl<S: SumSink> OrderExecutor<S> {
     }
 
     /// Completes `file`. A connection that is closed after some progress, as at its TLS key's record limit, is dialed again.
-    async fn fetch_content(&self, order: &CopyOrder, file: &Arc<SumWriter>) -> io::Result<()> {
+    async fn fetch_content(&self, order: &CopyOrder, file: &Arc<SumWriter>) -> Result<(), ReceiveError> {
         let cancellation = CancellationToken::new();
         loop {
             let offset = file.get_missing_range().start;
-            let mut receiver = self.peers.request_content(order, offset).await?;
+            let mut receiver = self.peers.request_content(order, offset).await.map_err(ReceiveError::Connection)?;
             match self.buffers.receive_content(&self.sink, &mut receiver, file, STALL_TIMEOUT, &cancellation).await {
                 Ok(()) => {
                     self.peers.release_connection(order, receiver).await;
@@ -128,7 +140,7 @@ impl<S: SumSink> OrderExecutor<S> {
                 }
                 Err(ReceiveError::Connection(error))
                     if error.kind() != io::ErrorKind::TimedOut && file.get_missing_range().start > offset => {}
-                Err(error) => return Err(error.into()),
+                Err(error) => return Err(error),
             }
         }
     }
