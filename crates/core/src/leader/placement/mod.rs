@@ -24,7 +24,8 @@ use crate::protocol::view::RoundState;
 const MAJORITY_REPORT_TIMEOUT_MS: u64 = 6000;
 /// A silent aggregator that has not exited may only be late. It keeps its slices for this long, unless that delays the round.
 const LATE_REPORT_TIMEOUT_MS: u64 = 15_000;
-/// Where sites are the limit, a rate follows the share, so rates must settle after moves.
+/// Where sites are the limit, a rate follows the share, so rates must settle after moves. The interval doubles
+/// each time, so that moves cannot keep a round from finishing.
 const SHEDDING_INTERVAL_MS: u64 = 5000;
 
 type Moves = Vec<(SliceIndex, AggregatorIndex)>;
@@ -33,6 +34,7 @@ type Moves = Vec<(SliceIndex, AggregatorIndex)>;
 #[derive(Default)]
 pub(super) struct PlacementTimers {
     next_shedding_at: u64,
+    shedding_count: u32,
     /// The disk space that a slice needs in the next round, while none is live.
     expected_costs: Option<SliceCosts>,
     /// No disk has space for a slice of a lost aggregator.
@@ -85,7 +87,9 @@ impl Leader {
             live.filter(|(live, _)| !live.sites.is_delay_common && now >= self.placement_timers.next_shedding_at)
             && let Some((moves, gain_seconds)) = degraded::plan_load_shedding(&self.aggregators, shares, live, round)
         {
-            self.placement_timers.next_shedding_at = now + SHEDDING_INTERVAL_MS;
+            self.placement_timers.next_shedding_at =
+                now + (SHEDDING_INTERVAL_MS << self.placement_timers.shedding_count);
+            self.placement_timers.shedding_count += 1;
             for (slice, _) in &moves {
                 let donor = self.aggregators.owners[slice.0 as usize].expect("a degraded aggregator owns the slice");
                 self.aggregators[donor].rate_meter.mark_degraded();
@@ -140,7 +144,12 @@ fn list_lost_slices(aggregators: &Aggregators, is_round_live: bool, late_timeout
     let is_lost = |owner: &Aggregator| match owner.liveness {
         _ if owner.is_draining => true,
         Liveness::Down => {
-            let timeout_ms = if owner.has_exited() { timeout_ms } else { timeout_ms.max(late_timeout_ms) };
+            let timeout_ms = timeout_ms.max(match () {
+                // It has lost most of its slices in this round and kept working, so it is probably only late.
+                () if owner.moved_slice_count >= owner.slices.len() => LATE_REPORT_TIMEOUT_MS,
+                () if owner.has_exited() => 0,
+                () => late_timeout_ms,
+            });
             is_round_live && now - owner.reported_at.max(observed_since) >= timeout_ms
         }
         Liveness::Up => !owner.can_own(),

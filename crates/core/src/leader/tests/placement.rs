@@ -322,6 +322,20 @@ fn stop_waiting_for_a_late_aggregator_once_another_is_idle() {
 }
 
 #[test]
+fn keep_the_slices_of_a_returned_aggregator_that_is_late_again() {
+    let mut harness = start_timed_round([1.0; 4]);
+    for is_first_time in [true, false] {
+        harness.scripts[0].is_silent = true;
+        harness.leader.set_connected_aggregators(|name| *name != get_name(0));
+        advance_timed_round(&mut harness, 4);
+        assert_eq!(harness.count_slices()[0] == 0, is_first_time);
+        harness.scripts[0].is_silent = false;
+        harness.leader.set_connected_aggregators(|_| true);
+        advance_timed_round(&mut harness, 4);
+    }
+}
+
+#[test]
 fn wait_for_a_late_aggregator_but_not_for_a_disconnected_one() {
     let mut harness = start_timed_round([1.0; 4]);
     harness.scripts[0].is_silent = true;
