@@ -72,6 +72,8 @@ pub struct State {
     pub reported_at: Option<Instant>,
     pub has_unreadable_sum: bool,
     disk_failed_at: Option<Instant>,
+    /// The last failure was for lack of space.
+    pub was_disk_full: bool,
 }
 
 impl Node {
@@ -161,6 +163,7 @@ impl Node {
         }
         if error.kind() != io::ErrorKind::StorageFull || !has_spool {
             state.disk_failed_at = Some(Instant::now());
+            state.was_disk_full = error.kind() == io::ErrorKind::StorageFull;
         }
     }
 }

@@ -62,6 +62,8 @@ pub struct Resources {
     pub is_spooling: bool,
     /// A write or fsync failed recently. The aggregator gets no slices or copies while this is set.
     pub is_disk_failing: bool,
+    /// That failure was for lack of space.
+    pub is_disk_full: bool,
     /// The inventory lacks a file that could not be read. The next start tries it again.
     pub has_unreadable_sum: bool,
     /// The sources of copy orders that do not answer a dial, and for how many milliseconds.

@@ -1,6 +1,5 @@
 //! Aborts a round for which the working aggregators have no disk space or memory, once its deadline has passed.
 
-use super::Shares;
 use crate::cluster::{ClusterState, Command};
 use crate::failure_domain::has_independent_pair;
 use crate::ids::UnixMillis;
@@ -23,14 +22,12 @@ impl Leader {
         if self.aggregators.can_replicate() {
             return self.aggregators.replica_plan.is_incomplete || self.placement_timers.is_evacuation_blocked;
         }
-        // A full disk fails its writes too. One that fails with enough space only delays the round.
-        let is_running = |entry: &Aggregator| entry.is_up() && !entry.is_draining;
-        let running = self.aggregators.iterate_entries().filter(|(_, entry)| is_running(entry));
-        has_independent_pair(running.map(|(_, entry)| &entry.spec))
-            && self.aggregators.replica_plan.costs.is_some_and(|costs| {
-                let shares = Shares::new(&self.aggregators, costs, is_running);
-                shares.balance_durations(self.aggregators.owners.len()).and_then(Shares::fit_replicas).is_none()
-            })
+        // A disk that fails for another reason only delays the round.
+        let is_full = |entry: &Aggregator| {
+            entry.is_up() && entry.resources.as_ref().is_some_and(|resources| resources.is_disk_full)
+        };
+        let running = self.aggregators.iterate_entries().filter(|(_, entry)| entry.can_store() || is_full(entry));
+        self.live.is_some() && has_independent_pair(running.map(|(_, entry)| &entry.spec))
     }
 
     pub(super) fn review_storage_wait(&mut self, state: &ClusterState) {

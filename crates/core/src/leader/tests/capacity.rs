@@ -98,18 +98,22 @@ fn wait_for_disk_space_when_the_slices_of_a_lost_aggregator_fit_nowhere() {
 
 #[test]
 fn abort_at_the_deadline_while_the_disks_have_no_space() {
-    for (is_disk_failing, slot_count) in [(false, 4), (true, 4), (true, 8)] {
+    for (slot_count, is_disk_failing, is_disk_full) in [(4, false, false), (8, true, true), (8, true, false)] {
         let mut harness = Harness::new(2, 4, 8);
         let slot_bytes = compute_costs(&harness, None).owner_bytes;
         set_available_bytes(&mut harness, [slot_count * slot_bytes; 4]);
         harness.start_round(None);
         harness.scripts[0].is_silent = true;
         harness.scripts[1].resources.is_disk_failing = is_disk_failing;
+        harness.scripts[1].resources.is_disk_full = is_disk_full;
         harness.run_for(harness.fixture.get_round().deadline_at_ms - harness.fixture.now_ms - 1000);
         assert!(harness.fixture.get_round().is_live());
         harness.run_for(2000);
         let reason = harness.fixture.get_round().abort_reason.as_ref();
-        assert_eq!(reason.map(|reason| reason.contains("disk space")), (slot_count == 4).then_some(true));
+        assert_eq!(
+            reason.map(|reason| reason.contains("disk space")),
+            (slot_count == 4 || is_disk_full).then_some(true)
+        );
     }
 }
 
