@@ -161,7 +161,7 @@ impl Review<'_> {
         let min_absent_ms = if record.heartbeat_at.is_some() { MIN_ABSENT_TIMEOUT_MS } else { MIN_PRESENT_TIMEOUT_MS };
         // The lease of a site that was lost before its turn has run since its last heartbeat.
         let is_absence_expired =
-            record.absent_ms >= timeout_ms.max(min_absent_ms) && row.observed_silent_ms >= MIN_ABSENT_SILENCE_MS;
+            record.absent_ms >= timeout_ms.max(min_absent_ms) && row.silent_ms >= MIN_ABSENT_SILENCE_MS;
         if is_absence_expired || row.silent_ms >= self.get_timeout_ms() {
             return Some(
                 match row.waiter.filter(|index| !is_absence_expired && record.unreachable_since.contains_key(index)) {

@@ -122,6 +122,20 @@ fn drop_a_site_that_was_lost_before_its_turn_soon_after_it() {
 }
 
 #[test]
+fn keep_an_absent_site_while_hundreds_of_others_wait_for_their_handshakes() {
+    let mut harness = start_harness();
+    for (heard_count, expected) in [(100, vec![]), (499, vec![(2, ErrorCode::DroppedSilent)])] {
+        harness.run_scripted(32, |harness, elapsed_ms| {
+            harness.send_heartbeats([1, 3]);
+            harness.set_wait(0, &[2], elapsed_ms, 0, 0);
+            let leases = &mut harness.scripts[0].progress.leases;
+            (leases.heard_count, leases.expected_count) = (heard_count, 600);
+        });
+        assert_eq!(harness.list_drops(), expected);
+    }
+}
+
+#[test]
 fn keep_site_without_heartbeat_that_nobody_waits_for() {
     let mut harness = start_harness();
     harness.run_for(100_000);
