@@ -170,7 +170,7 @@ impl Admission {
         group_index: u32,
         waiting_input_count: usize,
     ) -> Option<Vec<Reservation>> {
-        if self.rebase_windows[&None].is_exhausted || context.spool.is_summary_queue_full() {
+        if self.rebase_windows[&None].is_exhausted || context.spool.is_summary_queue_full(context.now) {
             return None;
         }
         let (segments, block_bytes) = (context.chain.get_segments(group_index), context.geometry.get_max_block_bytes());

@@ -7,6 +7,10 @@ use crate::half_float::{narrow_to_bf16, widen_bf16};
 
 const SAMPLED_LANE_COUNT: usize = 64;
 const MASK_SAMPLE_DECAY: f64 = 0.999;
+/// A sample counts with its segment's weight fraction, up to this.
+const MAX_MASK_SAMPLE_WEIGHT: f64 = 0.1;
+/// The weight of the initial factor of 1.
+const MASK_PRIOR_WEIGHT: f64 = 4.0;
 
 pub(super) fn sample_lanes<T: Copy>(lanes: &[T]) -> Vec<T> {
     lanes.iter().copied().step_by(lanes.len() / SAMPLED_LANE_COUNT + 1).collect()
@@ -96,9 +100,9 @@ impl RowMean {
 /// the weight so far, with a factor of about 1.5 for model weights and of 10 or more for noise.
 #[derive(Default)]
 pub(super) struct MaskModel {
-    /// Both sums decay.
+    /// Both sums decay. A late segment's sample has little weight, because errors of the guessed binades dominate it.
     masked_sum: f64,
-    sample_count: f64,
+    sample_weight_sum: f64,
 }
 
 fn get_weight_fraction(segment: &Segment) -> f64 {
@@ -107,11 +111,15 @@ fn get_weight_fraction(segment: &Segment) -> f64 {
 
 impl MaskModel {
     pub fn record_sample(&mut self, segment: &Segment, masked_fraction: f64) {
-        self.masked_sum = MASK_SAMPLE_DECAY * self.masked_sum + masked_fraction / get_weight_fraction(segment);
-        self.sample_count = MASK_SAMPLE_DECAY * self.sample_count + 1.0;
+        let weight_fraction = get_weight_fraction(segment);
+        let sample_weight = weight_fraction.min(MAX_MASK_SAMPLE_WEIGHT);
+        self.masked_sum = MASK_SAMPLE_DECAY * self.masked_sum + sample_weight * masked_fraction / weight_fraction;
+        self.sample_weight_sum = MASK_SAMPLE_DECAY * self.sample_weight_sum + sample_weight;
     }
 
     pub fn predict_fraction(&self, segment: &Segment) -> f64 {
-        ((self.masked_sum + 1.0) / (self.sample_count + 1.0) * get_weight_fraction(segment)).min(1.0)
+        ((self.masked_sum + MASK_PRIOR_WEIGHT) / (self.sample_weight_sum + MASK_PRIOR_WEIGHT)
+            * get_weight_fraction(segment))
+        .min(1.0)
     }
 }

@@ -15,6 +15,8 @@ use crate::ids::SiteId;
 
 /// Sites take turns at prefetching in this many steps of their share.
 const PREFETCH_STEP_COUNT: u64 = 64;
+/// Sites whose turn it is get memory before the segments' rows if there are this many blocks for each of them.
+const BLOCKS_PER_DUE_SITE: usize = 5;
 
 #[derive(Default)]
 pub(super) struct Prefetcher {
@@ -22,6 +24,7 @@ pub(super) struct Prefetcher {
     pub windows: BTreeMap<SiteId, (usize, PrefetchKind)>,
     /// Those whose windows may have room. They take turns, so that scarce memory starves none.
     queue: VecDeque<SiteId>,
+    are_due_sites_few: bool,
     stalled_segments: Vec<SegmentId>,
     /// For each site of those, no row before this one is worth sending again.
     backup_cursors: BTreeMap<SiteId, RowAddress>,
@@ -70,6 +73,7 @@ impl Prefetcher {
         }
         let is_stalled = |segment: &Segment| self.stalled_segments.contains(&segment.id);
         self.backup_cursors.retain(|&site, _| context.chain.find_segment(site).is_some_and(is_stalled));
+        self.are_due_sites_few = sites.len() * BLOCKS_PER_DUE_SITE <= context.memory.capacity;
         candidates.sort_unstable();
         sites.extend(
             candidates
@@ -83,7 +87,9 @@ impl Prefetcher {
         self.queue = sites.iter().map(|(site, _)| *site).collect();
         for (site, kind) in sites {
             let round_trip_seconds = context.sites.states[&site].round_trip.unwrap_or_default().as_secs_f64();
-            let window = MIN_WINDOW + WINDOW_ROUND_TRIP_COUNT * round_trip_seconds * block_rate;
+            // The blocks of a site that the round waits for queue behind the opportunistic ones.
+            let min_window = if kind == PrefetchKind::Lagging { 2.0 * MIN_WINDOW } else { MIN_WINDOW };
+            let window = min_window + WINDOW_ROUND_TRIP_COUNT * round_trip_seconds * block_rate;
             self.windows.entry(site).or_insert((max_window.min(window as usize), kind));
         }
     }
@@ -107,7 +113,8 @@ impl Prefetcher {
             let Some(segment) = context.chain.find_segment(site).cloned() else { continue };
             let (state, (window, kind)) = (&context.sites.states[&site], self.windows[&site]);
             // Single blocks would otherwise take all the memory that is freed, and no segment's row would fit.
-            let may_send = kind != PrefetchKind::Opportunistic || has_room(context, 1 + context.chain.max_segment_size);
+            let may_send = (kind != PrefetchKind::Opportunistic && self.are_due_sites_few)
+                || has_room(context, 1 + context.chain.max_segment_size);
             if may_send
                 && state.is_connected
                 && state.requests.len() < window

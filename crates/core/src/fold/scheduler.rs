@@ -31,6 +31,8 @@ const BLOCKS_PER_PREFETCHED_SITE: f64 = 3.0;
 const SPOOLED_RESEND_FRACTION: f64 = 0.18;
 /// Below this many expected drops in a round, nothing is kept against dropouts.
 const MIN_EXPECTED_DROP_COUNT: f64 = 0.5;
+/// Fewer sites spool too little to keep a disk busy, so a long queue is only a pause, and not worth a resend.
+const MIN_RESENDING_SITE_COUNT: usize = 32;
 /// A round is long if the ingress needs more than this for it. A short one is not worth keeping on disk.
 const LONG_ROUND_SECONDS: f64 = 10.0;
 /// Passes wait this long for a blockage to end before they work around it.
@@ -250,7 +252,9 @@ impl CreditScheduler {
             && (segment.is_decided || pass.status.is_runnable)
             && (is_summary_cheap(segment) || !snapshot.can_spool);
         let is_ahead_better = has_long_lead(segment)
-            || (is_summary_cheap(segment) && pass.follows_rebase)
+            || (is_summary_cheap(segment)
+                && pass.follows_rebase
+                && (snapshot.drop_rate > 0.0 || snapshot.is_disk_keeping_up))
             || (self.is_rebase_cheap && (pass.is_provisional || pass.is_rebase_justified));
         match pass.blocked_time {
             _ if can_run_ahead && is_ahead_better => Mode::Ahead,
@@ -264,6 +268,11 @@ impl CreditScheduler {
         }
     }
 
+    fn expects_drops(&self, snapshot: &Snapshot) -> bool {
+        let drop_rate = snapshot.drop_rate.max(self.meter.rates.drop_rate);
+        self.is_long_round && drop_rate * snapshot.member_count as f64 >= MIN_EXPECTED_DROP_COUNT
+    }
+
     fn choose_retention(
         &self,
         snapshot: &Snapshot,
@@ -272,7 +281,7 @@ impl CreditScheduler {
         mode: Mode,
     ) -> Retention {
         let drop_rate = snapshot.drop_rate.max(self.meter.rates.drop_rate);
-        let expects_drops = self.is_long_round && drop_rate * snapshot.member_count as f64 >= MIN_EXPECTED_DROP_COUNT;
+        let expects_drops = self.expects_drops(snapshot);
         let expects_offers = snapshot.first_undecided_group.is_some_and(|index| index <= pass.status.group_index);
         let keeps_summaries = ((expects_drops && pass.is_at_risk) || (expects_offers && self.is_long_round))
             && segment.masked_fraction < 1.0;
@@ -312,10 +321,7 @@ impl CreditScheduler {
         let is_first = |pass: &Assessment| first_index.is_some_and(|index| pass.status.segments.contains(&index));
         let mut passes: Vec<_> = passes.iter_mut().collect();
         passes.sort_by_key(|pass| Reverse((is_first(pass), pass.is_urgent.then_some(pass.due_row_count))));
-        // Without a spool or cheap summaries, a drop discards what the surplus senders have sent.
-        let is_surplus_wasted = snapshot.drop_rate > 0.0 && !self.is_rebase_cheap && !snapshot.can_spool;
-        let max_count = if is_surplus_wasted { self.meter.get_saturating_count() } else { f64::INFINITY };
-        let (sender_limit, mut sender_counts) = (self.meter.get_sender_limit().min(max_count), vec![0; modes.len()]);
+        let (sender_limit, mut sender_counts) = (self.meter.get_sender_limit(), vec![0; modes.len()]);
         for tier in [&[Mode::Following, Mode::Ahead][..], &[Mode::LastResort]] {
             for pass in &mut passes {
                 // Passes are admitted whole. Rounding their count up would keep the ingress full during a drain.
@@ -329,13 +335,15 @@ impl CreditScheduler {
                     if !is_admitted && segment.sender_count > 0 {
                         continue;
                     }
+                    let may_resend =
+                        is_admitted && self.is_long_round && snapshot.member_count >= MIN_RESENDING_SITE_COUNT;
                     let is_spool_only = segment.is_staggered && snapshot.can_spool;
-                    grants.segments.push(SegmentGrant { index, runs_ahead, may_resend: is_admitted, is_spool_only });
+                    grants.segments.push(SegmentGrant { index, runs_ahead, may_resend, is_spool_only });
                     if (runs_ahead || !pass.follows_rebase || segment.has_rows_in_flight)
                         && !segment.is_stalled
                         && !is_spool_only
                     {
-                        let is_resending = is_admitted && !snapshot.can_spool;
+                        let is_resending = may_resend && !snapshot.can_spool;
                         sender_counts[index] = if is_resending { segment.site_count } else { segment.sender_count };
                         self.granted_count += sender_counts[index] as f64;
                     }
@@ -363,15 +371,21 @@ impl CreditScheduler {
         }
         for pass in passes {
             for index in pass.status.segments.clone().filter(|&index| sender_counts[index] == 0) {
-                let SegmentStatus { is_stalled, is_staggered, missing_row_count, .. } = snapshot.segments[index];
+                let segment @ &SegmentStatus { is_stalled, is_staggered, missing_row_count, .. } =
+                    &snapshot.segments[index];
                 if is_staggered && pass.is_admitted && snapshot.can_spool {
                     grants.prefetches.push((index, PrefetchKind::Lagging));
                 }
-                let is_due = pass.is_admitted && !is_staggered && snapshot.can_spool && (pass.is_urgent || !is_stalled);
+                // A segment with large masks cannot run ahead instead, and all later sums wait for it.
+                let is_turn_lost =
+                    if is_summary_cheap(segment) { idle_fraction == 0.0 && !is_staggered } else { segment.is_decided };
+                let is_due = is_turn_lost && pass.is_admitted && snapshot.can_spool && (pass.is_urgent || !is_stalled);
                 let kind = match (self.is_long_round, idle_fraction > 0.0) {
-                    (true, true) if is_stalled && pass.has_no_slack => PrefetchKind::Backup,
+                    (true, true) if is_stalled && pass.has_no_slack && self.expects_drops(snapshot) => {
+                        PrefetchKind::Backup
+                    }
                     _ if missing_row_count == 0 => continue,
-                    (true, false) if is_due => PrefetchKind::Due,
+                    (true, _) if is_due => PrefetchKind::Due,
                     _ if grants.prefetch_site_count > 0 => PrefetchKind::Opportunistic,
                     _ => continue,
                 };

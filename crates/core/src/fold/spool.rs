@@ -25,6 +25,8 @@ const SPEED_SECONDS: f64 = 1.0;
 const SPEED_RECOVERY_SECONDS: f64 = 30.0;
 /// An input takes a write and a read.
 const OPERATIONS_PER_INPUT: f64 = 2.0;
+/// No rebase starts while the oldest operation has waited for longer than this.
+const MAX_REBASE_QUEUE_SECONDS: f64 = 0.1;
 /// The queue limit over the summaries that may wait to be read.
 const SUMMARY_QUEUE_DIVISOR: usize = 8;
 /// The input space divided by this is left to the sites of stalled segments.
@@ -157,8 +159,9 @@ impl<B> Spool<B> {
     }
 
     /// A longer queue would only hold memory, and delay the writes.
-    pub fn is_summary_queue_full(&self) -> bool {
+    pub fn is_summary_queue_full(&self, now: Duration) -> bool {
         SUMMARY_QUEUE_DIVISOR * self.reads.len() >= self.queue_limit
+            || self.get_queue_delay(now).as_secs_f64() > MAX_REBASE_QUEUE_SECONDS
     }
 
     /// Reads yield to writes, so that a recomputation does not make the write queue overflow.
