@@ -33,6 +33,8 @@ struct Measurement {
 pub(super) struct Probe {
     step: Option<ProbeStep>,
     measurement: Measurement,
+    /// For how long the ingress has been idle.
+    idle_time: Duration,
     /// The most credit for one sender.
     max_request_count: usize,
     /// How many blocks all probes have requested from each site.
@@ -93,6 +95,7 @@ impl Probe {
         (elapsed, ingress_bytes): (Duration, u64),
         are_others_responsive: bool,
     ) {
+        self.idle_time = if ingress_bytes > 0 { Duration::ZERO } else { self.idle_time + elapsed };
         self.release_abandoned_credit(context);
         let Some(step) = &self.step else { return };
         self.measurement.elapsed += elapsed;
@@ -118,13 +121,14 @@ impl Probe {
     }
 
     /// No lease covers a probe's credit, so a site that has stopped would keep its memory for the rest of the round.
+    /// While bytes arrive, its blocks may only be queuing.
     fn release_abandoned_credit<B>(&self, context: &mut Context<B>) {
         for site in self.request_counts.keys() {
             let Some(state) = context.sites.states.get_mut(site) else { continue };
             let is_abandoned = !state.is_connected
                 || (self.step.is_none()
                     && state.requests.front().is_some_and(Request::is_probe)
-                    && state.get_silence(context.now) > REPLY_TIMEOUT);
+                    && state.get_silence(context.now).min(self.idle_time) > REPLY_TIMEOUT);
             if is_abandoned {
                 state.requests.retain(|request| !request.is_probe());
                 context.sites.close_connection(*site, "the probe has ended");

@@ -22,7 +22,7 @@ use crate::ids::{SiteId, UnixMillis};
 use crate::lease::{COMMON_DELAY_FACTOR, are_others_responsive};
 use crate::protocol::control::LONG_POLL_MS;
 use crate::protocol::probe::ProbeStep;
-use crate::protocol::report::{MIN_REPORTED_WAIT_MS, SiteReport};
+use crate::protocol::report::{MIN_REPORTED_WAIT_MS, RoundProgress, SiteReport};
 use crate::protocol::view::{SiteOutcome, Straggler};
 
 /// The failures of up to one in this many sites may be their own.
@@ -101,7 +101,7 @@ pub(super) struct SiteMonitor {
     records: BTreeMap<SiteId, SiteRecord>,
     columns: Columns,
     prober: Prober,
-    /// The leader's own, as of the last review.
+    /// That of missed heartbeats, as of the last review.
     delay_factor: u64,
     /// For how long each site has held up the round.
     lag_ms: BTreeMap<SiteId, u64>,
@@ -173,11 +173,16 @@ impl SiteMonitor {
         stragglers
     }
 
-    /// The leader is an observer too: missed heartbeats count in full only while it receives from the other sites.
-    fn charge_absences(&mut self, limits: &Limits, clock: &Clock, elapsed_ms: u64) {
+    /// Missed heartbeats count in full only while the leader and the median aggregator receive from the other sites.
+    fn charge_absences(&mut self, aggregators: &Aggregators, limits: &Limits, clock: &Clock, elapsed_ms: u64) {
         let (now, has_deadline_passed) = (clock.get_now(), clock.get_wall_time() >= limits.deadline_at_ms);
-        let factor =
-            compute_delay_factor(self.count_present_sites(limits, now), self.records.len(), has_deadline_passed);
+        let compute_factor =
+            |heard_count, expected_count| compute_delay_factor(heard_count, expected_count, has_deadline_passed);
+        let median_factor = aggregators.compute_median(|_, RoundProgress { leases, .. }| {
+            Some(compute_factor(leases.heard_count as usize, leases.expected_count as usize) as f64)
+        });
+        let leader_factor = compute_factor(self.count_present_sites(limits, now), self.records.len());
+        let factor = leader_factor.max(median_factor.unwrap_or(1.0) as u64);
         // A common delay shows only once the others' heartbeats are overdue, and has been charged in full until then.
         let has_common_delay_begun = std::mem::replace(&mut self.delay_factor, factor) == 1 && factor > 1;
         let refund_ms = if has_common_delay_begun { limits.poll_ms + LONG_POLL_MS } else { 0 };
@@ -240,7 +245,7 @@ impl SiteMonitor {
         if !limits.can_accept {
             self.renew_leases();
         }
-        self.charge_absences(limits, clock, elapsed_ms);
+        self.charge_absences(aggregators, limits, clock, elapsed_ms);
         self.columns.exclude_expired_aggregators(&self.records, aggregators, limits, now);
 
         let reports = || aggregators.iterate_entries().filter_map(|(_, aggregator)| aggregator.get_active_progress());
