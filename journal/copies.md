@@ -58,3 +58,8 @@ name until an order's digest matches it. Whatever is missing or wrong is read fr
 
 Repairs, moved bases and streams that ended early still read the disk, so the read-ahead is kept too, with chunks of 512 KiB.
 At a limit of 120 MB, where nothing is forwarded, it takes 4 sites x 2 GB from 4.14, 4.39, 4.38 s to 4.01, 3.71, 3.72 s.
+
+## Congested links
+
+With three aggregators at 3 Mbit/s and a 40 MB model, a round did not commit in 200 s: copies stalled for 5 s, and each failed attempt discarded its
+bytes. The next attempt now continues them. That round then took 117 s, but no copy timed out in it, so the gain of this change alone is not measured.

@@ -44,3 +44,23 @@ deleting a copy of a kept round, which no message can do, so it was left out.
 passes of 1 or 2 on disks of 22 and 24 MB, they filled it before the next checkpoint was complete, and the round stalled. The
 copies now get at most half of the spare space, the fold is told so, and nothing is forwarded to a replica that cannot hold every
 checkpoint. Twelve combinations of limit, domains and pass size then ran until `disk_full`, and no data directory passed its limit.
+
+## Space for a failover
+
+**Problem.** One of 4 aggregators was paused halfway through a round, with nine combinations of disk limit, kept rounds and pass size. Four
+rounds had not ended after 35 s. Later checkpoints and the repairs of the lost copies had taken the spare space.
+Every disk then failed its writes, and the slices moved from one to the next every 10 s.
+
+| Option | Verdict |
+|---|---|
+| Delete later checkpoints when space is short | An acceptance that counts on them may be in flight |
+| Start no repair until the slices have moved | Leaves the checkpoints |
+| **Keep as much free as the round reserves** | Eight of the nine commit. Production gives up about 7 of 240 GB |
+
+The ninth needs 58 MB on disks of 45 MB, and now aborts at its deadline. An earlier abort would gain nothing, because no next round could open.
+
+**What failed.** The first abort counted every failing disk, and 3 of 1,500 simulator seeds aborted over a disk that only hung. Reports now say
+whether the failure was for lack of space.
+
+**Limits.** A disk with less than twice the reservation keeps no summaries and takes no repairs during a round. Repairs between rounds can fill a disk
+completely, which shows as `disk_failing` for a while.

@@ -57,3 +57,16 @@ The last step is 11 kB a slice. The earlier ones are 17 and 29 kB, and probably 
 **Choice.** A slice counts 12 kB, and slices get at most a quarter of the memory above 56 MB. A fixed reservation would cost every
 cluster credit, so only a round with many slices gives up blocks. A third was tried first: at 256 MB it needs 3,005 of 2,344 blocks.
 A round keeps at least 130 blocks, so with large blocks a part of the charge rests on the slack in the budget's other terms.
+
+## One lagging slice
+
+While one slice lags, as after the loss of an aggregator, the others' checkpoints pile up unaccepted. The suspect was `find_last_sealed_index`,
+but the copy plan cost more: it examined every sealed sum on each tick. It now keeps the set of those that lack a copy. The two searches for a
+complete checkpoint start at the slice that failed last.
+
+Scripted reports of 128 aggregators, 4,096 slices and 1,800 sites, with all sums of all slices but one replicated. Best of 10 calls on a busy machine, in ms:
+
+| Lagging slice | `find_last_sealed_index` | `find_acceptance` | The whole tick |
+|---|---|---|---|
+| The first | 0.01 to 0.004 | 0.01 to 0.004 | 150 to 0.1 |
+| The last | 37 to 0.5 | 58 to 0.8 | 234 to 1.6 |

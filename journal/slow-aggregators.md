@@ -89,3 +89,40 @@ gave some a lead, and then each rate followed its share. The required loss of 5 
 
 **Limits.** With fewer than 9 aggregators, or slices at the size limit, a lost aggregator's slices can still divide unevenly. Links that
 really vary by 40% still cause moves. The timeouts for a silent aggregator were not part of these runs.
+
+## Fourth design: an accrued lag
+
+**Problem.** On separate machines, a replica of production with slow sites made over 130 moves. For its first 36 s, 13 of 16 equal aggregators
+received at a third of their link or less, and later single ones stalled for 10 to 15 s. The scheduler set those rates, and the leader extrapolated them.
+
+**Choice.** An aggregator must be 8% of the round behind the median one. Even then its slices stay until another is idle, since waiting costs no
+throughput before that, or until its peak rate over a quarter of the round shows that it cannot be fast enough. The third design is at eab3fad.
+
+The simulation and the cells are those of the third design, with blocks three times as large, shortly before f148456:
+
+| Aggregators | Third design | No moves in a round | Only when another is idle | Only by the peak rate | **Both** |
+|---|---|---|---|---|---|
+| Six start at 7 to 35% for 15 s | 1.28, 1.31; 109 | 1.26, 1.26; 2 | 1.26, 1.26; 2 | 1.26, 1.26; 2 | 1.26, 1.26; 2 |
+| A random one at 12%, every 8 s | 1.37, 1.41; 80 | 1.44, 1.45; 6 | 1.36, 1.28; 16 | 1.47, 1.50; 14 | 1.34, 1.32; 40 |
+| Each redrawn within 40% every 10 s | 1.10, 1.16; 30 | 1.10, 1.24; 3 | 1.07, 1.13; 6 | 1.13, 1.27; 10 | 1.07, 1.16; 17 |
+| Equal, sites are the limit | 1.67, 1.52; 9 | 1.67, 1.53; 1 | 1.67, 1.51; 1 | 1.67, 1.53; 1 | 1.67, 1.51; 1 |
+| 85% to 115% | 1.19, 1.10; 2 | 1.19, 1.10; 2 | 1.10, 1.10; 2 | 1.11, 1.10; 4 | 1.11, 1.10; 4 |
+| 70% to 170% | 1.11, 1.10; 10 | 1.66, 1.10; 8 | 1.14, 1.10; 9 | 1.13, 1.10; 9 | 1.13, 1.10; 9 |
+| One at 40% | 1.08, 1.07; 6 | 2.36, 1.07; 5 | 1.07, 1.07; 5 | 1.11, 1.07; 5 | 1.11, 1.07; 5 |
+| One falls to 20% after 20 s | 1.07, 1.18; 10 | 3.32, 1.16; 7 | 1.15, 1.04; 7 | 3.32, 1.16; 7 | 1.15, 1.04; 7 |
+
+The peak rate wins nothing here. It stays for 16 aggregators at 70 to 170%, where little is accepted before the first is idle, so that late moves
+discard much: 1.10 with it and 1.16 without. A real degradation costs 0.02 to 0.08 more in its first round than before.
+
+| Variant | Result |
+|---|---|
+| No interval between moves | 48 moves instead of 38 under start-up noise, before the quarter of a round was required |
+| Any recipient, not only a less loaded one | 18 moves instead of 10 with one of 16 at 40% |
+| No least gain of 10% | No difference in five workloads. It stays for the second design's result on real machines |
+| A lag of 16 or 20% suffices alone | 1.13 and 1.17 for 70 to 170%, and 20 moves with one at 40% |
+| The recipient must be less loaded even after the move | With one at 40%, the moves come at the end instead, and are more: 25 in two rounds |
+| An owner that lags only by a ninth slice is not degraded | 5 moves, but 1.12 where the late moves give 1.04 to 1.09 |
+
+**Congested links.** With three aggregators at 0.6 Mbit/s, reports came up to 10 s late. All slices left an aggregator and came back every 30 s.
+The interval between moves now doubles, and an aggregator that has returned once keeps its slices for 15 s. That round makes 7 sets of moves instead of 25,
+and still does not commit within 200 s, where its links allow 75 s: one peer's slow dial excludes an aggregator while the third is late.
