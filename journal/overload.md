@@ -40,8 +40,8 @@ jobs, so the times do not measure any change by itself.
 | **Only the first begun checkpoint keeps its orders**; 8 aggregators instead of 16 | Acceptance follows the fold by 1,000 to 2,500 sites. One round dropped 3,121 healthy sites; the next verified in 270 s |
 | A timeout also lengthens the next call's timeout | With a killed leader: one round dropped 1,114 healthy sites once a test suite began on the same cores, and the next verified in 219 s. Without: 187 s |
 
-**Not solved.** The dropped sites had "sent nothing for site_timeout". The likely cause is that starved site processes missed their heartbeats
-too, and only silence with heartbeats counts as overload. This was not confirmed, and the last change is not shown to help. Polls from sites outside every
+The dropped sites had "sent nothing for site_timeout". They had not reached the busy leader, and so did not know their targets
+([progress-leases.md](progress-leases.md#starved-machines)). The last change is not shown to help. Polls from sites outside every
 window are 95% of the sites' requests; a longer poll for them would cut that load, and was not tried.
 
 ## Choice

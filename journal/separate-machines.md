@@ -80,7 +80,7 @@ One round each, seed 0, on a fresh cluster. docs/performance.md has the method. 
 - **The opening handshakes excluded three healthy aggregators.** With all 1,500 sites connecting at once, 4 to 53 of them took over 3 s to
   reach one aggregator, and the leader moved its slices for the rest of the round. The simulator's handshakes cost no CPU time, so it never did that.
 - **Slices moved on start-up noise** in the replica, at least 60 of them in 15 s, and many moved again 5 s later.
-- **One healthy site was dropped as silent**, with a site timeout of 7.5 s. The cause was not found.
+- **One healthy site was dropped as silent**, with a site timeout of 7.5 s. [Starved local runs](progress-leases.md#starved-machines) later showed the same symptom.
 - **Seven site machines are too few.** Each sent about 128 MB/s with either fold, where 212 were needed, and its tunnel process used 60 to 80%
   of a core. That this is the limit is inferred: plain TCP was not measured, and should have been first. Use three machines for each round trip.
 
