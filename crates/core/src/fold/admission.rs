@@ -225,6 +225,16 @@ impl Admission {
             return true;
         }
         let (segment, mut rows, mut has_resources) = (segment.clone(), Vec::new(), true);
+        // A following row is of no use until the pass's later segments have theirs. The first grant does not wait
+        // for that much memory, because the others may be holding it.
+        let is_first_pass = context.chain.segments[self.segments[0].index].group_index == segment.group_index;
+        let last_index = if runs_ahead || is_first_pass {
+            index
+        } else {
+            context.chain.get_segment_range(segment.group_index).end - 1
+        };
+        let site_count: usize =
+            context.chain.segments[index..=last_index].iter().map(|segment| segment.sites.len()).sum();
         let prefers_network =
             may_resend && context.spool.get_queue_delay(context.now).as_secs_f64() > context.latency_seconds;
         while rows.len() < free_count {
@@ -232,7 +242,7 @@ impl Admission {
             if !runs_ahead && !intake.is_row_due(context, slices, index, row) {
                 break;
             }
-            has_resources = context.check_request_capacity((rows.len() + 1) * segment.sites.len())
+            has_resources = context.check_request_capacity((rows.len() + 1) * site_count)
                 && !(runs_ahead && context.spool.is_write_queue_full());
             if !has_resources {
                 break;
