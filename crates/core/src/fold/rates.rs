@@ -10,7 +10,6 @@ const INITIAL_SENDER_COUNT: f64 = 21.0;
 const INITIAL_SENDER_FRACTION: f64 = 0.1;
 /// The sender limit over the count that fills the ingress, in each `Phase`.
 const STEADY_GAIN: f64 = 1.5;
-const GROWING_GAIN: f64 = 3.0;
 const DRAINING_GAIN: f64 = 0.7;
 /// A drain follows this many intervals with a full ingress, and each later one this many times as many.
 const DRAIN_INTERVAL_COUNT: f64 = 6.0;
@@ -69,8 +68,6 @@ enum Phase {
     /// The surplus of senders fills in for stalls, and shows more capacity.
     #[default]
     Steady,
-    /// The capacity has just grown with the sender count.
-    Growing,
     /// Too few sites send to fill the ingress. This ends after two intervals in which they send no faster than expected.
     Draining { is_second_interval: bool },
 }
@@ -133,12 +130,7 @@ impl RateMeter {
 
     /// Returns how many sites should send at once.
     pub fn get_sender_limit(&self) -> f64 {
-        let gain = match self.phase {
-            Phase::Steady => STEADY_GAIN,
-            Phase::Growing => GROWING_GAIN,
-            Phase::Draining { .. } => DRAINING_GAIN,
-        };
-        gain * self.get_saturating_count()
+        self.get_saturating_count() * if self.is_draining() { DRAINING_GAIN } else { STEADY_GAIN }
     }
 
     /// `byte_count` arrived since the last tick. `latency_seconds` is the time from a request to its block.
@@ -193,22 +185,21 @@ impl RateMeter {
     fn advance_phase(&mut self, previous: Rates) {
         self.full_interval_count +=
             f64::from(GROWTH_FACTOR * self.rate >= self.rates.capacity && self.granted_rate > 0.0);
+        if self.rate > GROWTH_FACTOR * previous.capacity || self.is_draining() {
+            self.full_interval_count = 0.0;
+        }
         self.phase = match self.phase {
             _ if self.rates.sender_rate == 0.0 => Phase::Steady,
             Phase::Draining { .. } if self.granted_rate > GROWTH_FACTOR * previous.sender_rate => {
                 Phase::Draining { is_second_interval: false }
             }
             Phase::Draining { is_second_interval: false } => Phase::Draining { is_second_interval: true },
-            _ if self.rate > GROWTH_FACTOR * previous.capacity => Phase::Growing,
             _ if self.full_interval_count >= DRAIN_INTERVAL_COUNT.powi(1 + self.drain_count) => {
                 self.drain_count += 1;
                 Phase::Draining { is_second_interval: false }
             }
             _ => Phase::Steady,
         };
-        if !matches!(self.phase, Phase::Steady) {
-            self.full_interval_count = 0.0;
-        }
     }
 
     fn lower_sender_rate(&mut self, now: Duration, previous_rate: f64, credited_count: f64) {

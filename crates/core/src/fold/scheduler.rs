@@ -8,8 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::rates::{DROP_RATE_UPDATE_COUNT, RateMeter, Rates};
-pub(super) use super::snapshot::Snapshot;
-use super::snapshot::{PassStatus, SegmentStatus};
+use super::snapshot::{PassStatus, SegmentStatus, Snapshot};
 use crate::settings::SpoolPolicy;
 
 /// A pass is urgent once it needs this fraction of the time that the ingress needs for all remaining rows.
@@ -191,7 +190,9 @@ impl CreditScheduler {
         let previous_times = std::mem::take(&mut self.blocked_since);
         let row_rate =
             self.meter.rates.sender_rate * count_missing_blocks(&snapshot.segments) / snapshot.remaining_bytes as f64;
-        let is_any_ahead = snapshot.segments.iter().any(|segment| segment.lead_row_count > 0);
+        // On a slow disk, the lead also spreads the copies of the last checkpoints.
+        let needs_lead =
+            !snapshot.is_disk_keeping_up || snapshot.segments.iter().any(|segment| segment.lead_row_count > 0);
         let mut later_round_trips = add_round_trips(&snapshot.segments);
         // The rows that the previous pass cannot supply for now.
         let mut withheld_row_count = snapshot.missing_checkpoint_row_count;
@@ -218,7 +219,7 @@ impl CreditScheduler {
 
             later_round_trips -= add_round_trips(segments);
             let missing_row_count = segments.iter().map(|segment| segment.missing_row_count).max().unwrap_or(0);
-            let rebase_seconds = f64::from(is_any_ahead) * REBASE_ROUND_TRIP_COUNT * later_round_trips.as_secs_f64();
+            let rebase_seconds = f64::from(needs_lead) * REBASE_ROUND_TRIP_COUNT * later_round_trips.as_secs_f64();
             let due_row_count = missing_row_count + (rebase_seconds * row_rate) as usize;
             let blocked_time = blocked_since.map(|time| now - time);
             passes.push(Assessment {
