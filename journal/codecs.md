@@ -45,3 +45,21 @@ Deltas passed through zstd three times. These are GB/s of payload for blocks in 
   Decoding stays at 5.5 to 6.4, most of it zstd's.
 
 The fuzzer then ran 523,912 inputs without a finding.
+
+## Backing off
+
+One busy sample halves the compressed fraction, and recovery takes five samples, so aggregators with spare time still receive raw blocks. An integral
+controller was tried: each sample adds 20 times the threads' idle seconds beyond 15%. These are 64 sites x 128 MB on two aggregators, on a
+noisy Zen 3, as medians of three alternating runs:
+
+| | Halving | Integral |
+|---|---|---|
+| Weights at 50 MB/s each, aggregators on 4 cores: seconds, and wire fraction | 2.96, 0.93 | 2.68, 0.86 |
+| Deltas at 35 MB/s, the same | 3.43, 0.71 | 2.96, 0.66 |
+| Time over `--no-compression`: aggregators on 2 cores | 1.01 (0.95 to 1.06) | 1.03 (1.01 to 1.05) |
+| The same on 4 cores, with `--uplink 200MB/s` | 1.07 (1.04 to 1.14) | 1.06 (1.02 to 1.11) |
+| Sites on 2 cores, with `--uplink 200MB/s` | 1.14 (1.06 to 1.33) | 0.99 (0.83 to 1.04) |
+| Nothing pinned or limited | 1.01 (0.98 to 1.03) | 1.11 (0.87 to 1.17) |
+
+It wins where links are the limit. Where CPU is, these runs cannot show that it stays within 3%, so halving remains. Both start by compressing
+every block, and take a rate limit for a slow link even if the limit is never reached. That is probably the loss in the rows with `--uplink 200MB/s`.
