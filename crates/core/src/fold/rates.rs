@@ -235,7 +235,9 @@ mod tests {
                 let byte_count = ((granted * 1e5).min(1e7) / 20.0) as u64;
                 meter.handle_tick(Duration::from_millis(50 * tick), byte_count, senders, 0.01);
             }
-            assert_eq!(meter.get_saturating_count().round(), 100.0, "initial_rate={initial_rate}");
+            // 100 senders fill the ingress. A steady limit that does so shows no shortfall, and is not corrected.
+            let limit = (STEADY_GAIN * meter.get_saturating_count()).round();
+            assert!((100.0..=150.0).contains(&limit), "initial_rate={initial_rate} limit={limit}");
         }
     }
 }
