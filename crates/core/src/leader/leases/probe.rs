@@ -217,8 +217,12 @@ fn judge_site(inputs: &ProbeInputs, samples: &[Sample], reference_rates: &Rates,
     let rate: f64 = paths.iter().map(|path| path.rate.min(MAX_PATH_RATE_FACTOR * median_rate)).sum();
     let is_late = paths.iter().map(|path| path.share_bytes).sum::<f64>() > rate * limit_seconds;
     let count_paths = |is_spare| paths.iter().filter(|path| path.has_spare_ingress == Some(is_spare)).count();
-    if is_late && count_paths(true) > count_paths(false) && 2 * paths.len() > inputs.list_owners().len() {
-        return Some(Verdict::SlowSite);
+    if 2 * paths.len() > inputs.list_owners().len() {
+        if is_late {
+            return (count_paths(true) > count_paths(false)).then_some(Verdict::SlowSite);
+        }
+        // From a few blocks, the upper bound of a rate does not show that the other paths are fast.
+        samples.iter().find(|sample| sample.index == paths[paths.len() / 2].index && sample.report.is_precise())?;
     }
     let is_slow = |path: &&Path| {
         path.has_spare_ingress == Some(true) && path.share_bytes > MAX_PATH_RATE_FACTOR * path.rate * limit_seconds
