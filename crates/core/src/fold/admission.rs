@@ -294,7 +294,8 @@ impl Admission {
         for pass in snapshot.passes.iter().filter(|pass| pass.unwritten_row_count > 0).skip(1) {
             for segment in &context.chain.segments[pass.segments.clone()] {
                 intake.evict_rows(segment.id, |_| context.memory.is_exhausted);
-                if !pass.are_sites_targeted {
+                // No lease covers a disconnected site of a pass that cannot run, so its row may never be complete.
+                if !pass.are_sites_targeted || (!pass.is_runnable && context.memory.is_exhausted) {
                     sums.is_rewind_due |= !std::mem::take(&mut intake.get_segment(segment.id).rows).is_empty();
                     let states = context.sites.states.range_mut(segment.id.first_site..).take(segment.sites.len());
                     states.for_each(|(_, state)| state.requests.clear());
