@@ -108,6 +108,7 @@ def test_sites_with_slow_uplinks_are_dropped(start_cluster, workload):
     workload.check_commit(cluster, round_number, submits)
 
 
+@pytest.mark.large
 def test_slow_uplink_of_the_only_uploading_site_is_found(start_cluster, workload):
     cluster = start_cluster(workload.model_path, [1, 2, 3], isolated=True, site_timeout="10s")
     cluster.network.limit_uplink("site-3", 3)

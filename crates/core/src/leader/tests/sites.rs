@@ -25,7 +25,9 @@ impl Harness {
             waits: sites.iter().map(build_wait).collect(),
             ..LeaseReport::default()
         };
-        self.scripts[index].progress.share_bytes = 1_000_000_000;
+        if self.scripts[index].progress.share_bytes == 0 {
+            self.scripts[index].progress.share_bytes = 1_000_000_000;
+        }
     }
 
     fn set_waits(&mut self, sites: &[u64], silent_ms: u64, lag_ms: u64, delivered_bytes: u64) {
@@ -163,6 +165,16 @@ fn drop_only_the_site_whose_own_rate_misses_the_deadline() {
         let mut harness = start_harness();
         harness.run_with_late_site(seconds, rate, |_, _, site, _| if site == 2 { rate } else { 50_000_000 });
         assert_eq!(harness.list_drops(), Vec::from_iter(is_dropped.then_some((2, ErrorCode::DroppedSlow))));
+    }
+}
+
+#[test]
+fn drop_a_slow_site_with_a_small_share_by_the_deadline() {
+    for (rate, seconds, expected) in [(2000, 499, vec![]), (1000, 601, vec![(2, ErrorCode::DroppedSlow)])] {
+        let mut harness = start_harness();
+        harness.scripts.iter_mut().for_each(|script| script.progress.share_bytes = 1_000_000);
+        harness.run_with_late_site(seconds, rate, |_, _, site, _| if site == 2 { rate } else { 50_000_000 });
+        assert_eq!(harness.list_drops(), expected);
     }
 }
 
