@@ -23,6 +23,7 @@ holder, in any order, still give the manifest's digest. That replaced the rules 
 
 A request that is overdue goes to another holder too. At first that also happened when all holders were overdue, as they are for
 a reader that is overtaken, and a download from two aggregators took 25% more bytes. Now the other holder must be idle.
+A busy holder still answered, which cost 0.5% of the bytes in `regions`. The overdue stream is therefore closed first, and no block arrives twice.
 
 The cost is that a write to the output no longer ends on a page boundary. For 1 GB to a disk on a loaded machine, the client's CPU
 time rose from 0.85 to 1.05 s, and the wall time fell from 0.71 to 0.62 s. 900 sites x 4 MB without rate limits took 3.8 s against 3.2 s, once each.
@@ -36,7 +37,7 @@ With 4 aggregators an upload had 4 flows, and at 0.1% loss CUBIC gives each abou
 privileges on a stock kernel. Several upload connections would have made the fold accept blocks out of order, so the transport
 stripes one ordered stream instead: 100 MB took 47 s before and 6.3 s after, with the new fold. Without loss, 1 GB went from 16.7 to 10.4 s
 by striping alone, and to 7.9 s with the new fold's credit. That is 1.36 times plain TCP, against a target of 1.25. The checksum, the
-control calls before the first credit and the commit are all in that time, and were not measured apart.
+control calls before the first credit and the commit are all in that time. [upload-stripes.md](upload-stripes.md) continues from here.
 
 ## Compression
 
@@ -54,3 +55,31 @@ its copy first. Each block carries a checksum of its reference block, and after 
 On separate machines `doctor` showed half of the connections at 1.5 MB/s and the rest at 50. That is one 60,000-byte segment in each
 round trip. With the same MTU on one machine at 100 ms, 11 of 12 flows stayed at or below 1 MB/s. A plain Python transfer did not stall, so the
 exact trigger in the kernel's receive tuning is unknown. Growing the buffer once to four segments, through `SO_RCVLOWAT`, gave 26 to 40 MB/s on all 12.
+
+## The last stream
+
+Behind a queue that drops packets, the download of `regions` on 2 aggregators ended with 5 to 8 s at about 1 MB/s. A distant flow had requested
+megabytes while it was fast, and had then fallen to a window of 40 to 90 packets. Once no block is pending, a stream with twice its window in flight now gives the
+excess to the others, and closes after the rest. That tail took 1.5 s, in one run.
+
+The whole download still took 1.22 to 1.24 times its bound in three later runs, against 1.08 in one run of eab3fad. The links carried about 175 of 195 MB/s throughout.
+The likely cause, not isolated, is the pacer's [backoff after loss](download-order.md#loss-as-a-signal). The machine's load average was also 170 to 225 instead of 23.
+
+## Many slow readers
+
+1,500 sites of 156 to 780 kB/s, at 20 to 240 ms, downloaded 4 MB each from 2 aggregators of 75 MB/s.
+
+| Version | Over the bound |
+|---|---|
+| 853 connections for each aggregator | 1.32, 1.33 |
+| **Connections are charged to the sockets' pool, which allows about 2,500** | 1.32, 1.33 |
+| The same with a memory limit of 768 MB | 1.11 |
+
+The guess that the connection limit was the cause was wrong. The change stays because it removes a term of the budget.
+**Open:** memory is the limit, probably because a slow reader's socket holds 48 to 112 KiB that are not sent yet. A lower `TCP_NOTSENT_LOWAT` for slow
+sockets is the next thing to try.
+
+## Copies at 70 ms
+
+With two aggregators of 256 MB that are 70 ms apart, a publish of 200 MB took 31.3, 34.1 and 32.5 s at 2cfa670. Alternating with those, it took 4.0, 5.4
+and 5.9 s without the pinned buffers.

@@ -33,6 +33,21 @@ first two rows ran on 2 cores, with compressed downloads; the others came before
 | `max_rate` 12.5 MB/s | 126 MB | 6 | 10.2 s | 3.5-3.6 s | 10.1 s | 2.5-2.6 s |
 | None | 1 GB | 4 | 0.5-1.1 s | 1.2-1.9 s | 0.4-0.5 s | 0.4-0.5 s |
 
-Two limits show. The upload gains A / ceil(A / R) for A aggregators and R ranks, which matters only in small clusters.
+Two limits showed. The upload gained A / ceil(A / R) for A aggregators and R ranks, which relays have since fixed.
 And an upload connection waits one round trip for each remote chunk, so with 4 connections and no rate limit, ranks are
 slower than one process. Reading ahead is the next thing to try.
+
+## Relays
+
+An aggregator takes one ordered stream from a site, but that stream may have stripes. Where whole aggregators would load one rank 10% above
+the mean, each upload is striped over R / gcd(A, R) ranks, which forward the bytes under their own rate limits. The cluster is unchanged. The price is one more
+crossing of the site's network, so a site on an unlimited local network does not relay. One connection for each rank would avoid that, but needs
+credit by connection in the fold.
+
+These are three alternating runs with 126 MB at 6 MB/s for each rank, on a build with little optimization and at a load average above 100.
+
+| Aggregators | Submit, 1 rank | 4 ranks |
+|---|---|---|
+| 2 | 17.7-18.7 s | 5.4-6.0 s |
+| 4, which needs no relay | 17.8-19.1 s | 5.9-6.2 s |
+| 6 | 17.8-17.9 s | 5.4-5.8 s |
