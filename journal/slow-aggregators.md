@@ -124,5 +124,5 @@ discard much: 1.10 with it and 1.16 without. A real degradation costs 0.02 to 0.
 | An owner that lags only by a ninth slice is not degraded | 5 moves, but 1.12 where the late moves give 1.04 to 1.09 |
 
 **Congested links.** With three aggregators at 0.6 Mbit/s, reports came up to 10 s late. All slices left an aggregator and came back every 30 s.
-The interval between moves now doubles, and an aggregator that has returned once keeps its slices for 15 s. That round makes 7 sets of moves instead of 25,
+The interval between moves now doubles, and an aggregator that has returned once keeps its slices for 15 s. That round logs 7 sets of moves instead of 23,
 and still does not commit within 200 s, where its links allow 75 s: one peer's slow dial excludes an aggregator while the third is late.

@@ -1,0 +1,52 @@
+# What a lost aggregator or leader costs
+
+**Problem.** The reference rounds with faults missed their targets, and the leader's recovery was a suspect: a silent aggregator keeps its slices for
+15 s, and with slow sites nothing is accepted until late, so those slices restart from nothing.
+
+**Ideal.** One of n aggregators is lost halfway. The others take over between half of its share and all of it, which adds 0.033 to 0.067 times
+the lower bound for 16 aggregators, and 0.07 to 0.14 for 8.
+
+## Measurements
+
+Round time over the lower bound at 1bae993, with one node fault and no site fault. `plan --no-compression`, median and worst of 3 seeds:
+
+| Workload | No fault | `--lose-aggregator` | `--kill-leader-at 0.25` |
+|---|---|---|---|
+| `many-slow` | 1.03, 1.03 | 1.09, 1.10 | 1.03, 1.03 |
+| Replica of `production-fast` | 1.19, 1.25 | 1.22, 1.23 | 1.20, 1.24 |
+| Replica of `production-slow` | 1.06, 1.07 | 1.13, 1.14 | 1.07, 1.07 |
+
+Real processes, one run each: 256 sites x 10 MB and 8 aggregators of 5 MB/s with 56 slices, on loopback without delay and on tmpfs. Uplinks and disk
+limits are in each workload's proportions. The machine was overloaded, so a difference of 0.05 may be noise.
+
+| Like | No fault | Lost aggregator | Killed leader |
+|---|---|---|---|
+| `many-slow` | 1.11 | 1.21 | 1.17 |
+| `production-fast` | 1.03 | 1.15 | 1.04 |
+| `production-slow` | 1.11 | 1.19 | 1.13 |
+
+The commit followed the last byte within 0.7 s in all nine. The suspicion was wrong. At 224f51a and seed 0, the site faults alone gave 1.71, 1.62
+and 1.41 in `plan`, and both node faults added 0.07, 0.07 and 0.04.
+
+**Open.** At that commit the fast replica went from 1.05 to 1.20 by the loss, with any detection time. The new slice made the running passes run
+ahead, all later ones stayed ahead, and their summaries saturated the disk.
+
+## When a silent aggregator's slices move
+
+Simulator, 128 sites, 8 aggregators, rounds of a minute, means of three seeds.
+
+| Rule | Lost at 60% of the round | Lost at 90% |
+|---|---|---|
+| At the report timeout | 1.21 | Not run |
+| After 15 s | 1.19 | 1.34 |
+| After a tenth of the expected round time (eab3fad) | 1.19 | 1.18 |
+| **After 15 s, or once another owner is idle** | 1.19 | 1.15 |
+
+The wait is free while the others have work. Idleness counts only in a closed round, because owners also idle while they wait for offers.
+
+## Not changed
+
+- **Checkpoint spacing.** One for 64, 128 and 256 sites gave 1.87, 1.82 and 1.85 for the fast replica with faults (means of 3 seeds at 0d2c086, each
+  spread over 0.18 or more).
+- **Restarting a moved slice from forwarded blocks.** A replica that becomes the owner already uses its sealed copies. Keeping all of the lost
+  work would gain 0.033 at most with 16 aggregators, and needs sums that no digest verifies.
