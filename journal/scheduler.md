@@ -5,7 +5,87 @@
 Every site that sends at the time of a dropout may have to resend, so few should send at once. Too few leave the ingress
 idle. Neither the ingress capacity nor the uplinks are configured.
 
+## Memory by priority
+
+### Where the time went
+
+At eab3fad the model missed all five reference targets, and `many-slow` had risen from 1.04 (8d5057c) to 1.36. The simulator's links and disks had not
+changed between the two; the policy had. A trace of one aggregator (ingress rate, sender limit, memory by use, each segment's progress) showed four causes.
+The commits in between were not bisected.
+
+- **Memory is the limit.** 256 MB leave about 2,400 blocks of 16 KiB, or 0.4 s of the replica's ingress. Every segment has a site at 240 ms, so a row lives for
+  0.3 s at least. Twice the blocks alone took seed 0 from 1.22, 2.40, 1.93, 1.79 and 2.35 to 1.07, 2.04, 1.72, 1.38 and 2.11. Rebases and the disk queue often held two thirds of them.
+- **The sender rate was stuck.** It could not rise while the ingress was full, so `production-fast` admitted 1,000 sites for 300, and all rebases and drops came at the end.
+  It fell only after a shortfall of 50%, so `many-slow` ran at half its ingress for 40 s.
+- **The delay before a rebase** was meant for small rounds, but came to 6.5 s in the replicas.
+- **One pause of a real disk suspended the spool**, and the backoff kept it off. Only separate machines showed this.
+
+### What an ideal scheduler would reach
+
+On paper, for the `production-fast` replica, in units of the lower bound:
+
+| Cost | Size | Reason |
+|---|---|---|
+| Start | 0.10 | A segment needs consecutive sites, and hardly any pass is complete before the last offer. The disk takes a sixth of the ingress |
+| Resends | 0.08 | 18 dropouts x 15 sites x half an update |
+| Masked lanes | 0.06 | Segment `k` masks about 1.5 / `k` of its lanes |
+| Lost aggregator | 0.05 | One of 16; 0.02 for one of 128 |
+| Checkpoint copies | 0.02 | |
+| Last dropout | 0.15 | A site timeout and a resend at the slowest uplink, with the ingress mostly idle |
+
+That is about 1.47, so **1.30 is out of reach for segments of consecutive sites on this disk**. The disk also needs about 1.4 bounds for summaries, sums and copies, and is
+idle while early passes are blocked. `production-slow` could reach about 1.15. It loses most to the last rebase, which takes a round trip for each of 112 segments in turn: 28 s of
+a replica whose bound is 144 s.
+
+### Result
+
+The simulator ran the replicas with weights, through a driver that draws the same kind of workload as `plan`. At 54fce20 its ticks were 200 ms apart, to save CPU time.
+
+| Workload | Target | eab3fad, seed 0 | 54fce20, 3 seeds | Sent | Written |
+|---|---|---|---|---|---|
+| `many-slow` | 1.10 | 1.22 | 1.03, 1.04, 1.04 | 1.00 | 0.29 |
+| `many-slow`, faults | 1.8 | 2.40 | 1.80, 1.85, 1.81 | 1.17 | 0.45 |
+| `production-fast`, faults | 1.30 | 1.93 | 1.68, 1.59, 1.64 | 1.17 | 0.16 |
+| `production-slow`, faults | 1.20 | 1.79 | 1.35, 1.30, 1.36 | 1.08 | 1.15 |
+| `production-fast`, 8% dropouts | 2.0 | 2.35 | 2.17, 2.27, 2.17 | 1.54 | 0.21 |
+
+Deltas and noise were not run on these workloads.
+
+### Ablations of this policy
+
+A run takes 1 to 2 CPU-minutes, so few rules have three seeds, and the rows come from different stages of the work. Where the last dropout falls moves one seed by about 3%.
+
+| Rule | Workload, seeds | With | Without | Decision |
+|---|---|---|---|---|
+| Segments with small masks stay ahead behind a rebase | Fast, 3 | 1.62 | 1.65 | Kept |
+| A long lead stays ahead, and urgency passes upstream (together) | Fast, 3 | 1.64 | 1.69 | Kept |
+| The slowest sites catch up in the spool, with prefetches in turns | Slow period, 1 | 2.22 | 2.70 | Kept |
+| Early segments prefetch in their turn, and late segments' mask samples count less (together) | Slow, worst seed | 1.36 | 1.90 | Kept |
+| Large masks run ahead on idle bandwidth | 256 sites, noise, 8% dropouts, no spool, 3 | 2.23 | 3.76 | Kept |
+| A disk is fast from 1.3 times the ingress rate instead of 1.1 (now 1.4) | 256 sites, late offers, disk at 1.2, 1 | 1.23 | 1.73 | Kept |
+| Drains round the admitted passes down | One slow aggregator: slice moves, 1 | 10 | 17 | Kept |
+| The limit triples while the capacity grows | Many slow, 1; three of 256 sites, 3 | 1.03 | 1.03 | Deleted; in 224f51a |
+| No headroom where a drop discards it | 256 sites, noise, no spool, 3: 8% and 1% dropouts | 2.23, 1.43 | 2.14, 1.46 | Deleted; in 224f51a |
+| The first 15% of the segments get full windows first | Slow, 2 | 1.38 | 1.33 | Not kept |
+| A quarter more buffers, taken from the sockets' memory | Fast and slow, 1 | 1.52, 1.32 | 1.55, 1.36 | Not kept: the pool never shrinks, and a later round's slices may need that memory |
+| Segments of 21 sites | Fast, 2 | 1.58, 1.22 sent | 1.65, 1.19 sent | Not kept: over 1.20 sent |
+| A checkpoint for 128 sites | Fast, 1 | 1.62 | 1.60 | Not kept |
+
+Three rules of eab3fad were deleted without a new ablation. Near segments never yielded in `regions`, where every segment mixes all round trips. Segments of 8 doubled the summaries, which
+then did not fit a small disk. The spool's backoff gave way to a measured disk speed.
+
+**Not ablated singly:** drains, even windows, the rebases' share and queue limits, backups for a stalled segment, discarding finished segments' inputs, and the lead of early passes.
+
+### Open
+
+- Without faults the `production-fast` replica takes 1.08 to 1.11 (2 seeds), where 224f51a took 1.05 (1 seed).
+- 256 sites with noise, 8% dropouts and no spool still wait a timeout for each drop, which the speculative chain of 2cfa670 did not.
+- Lanes for all segments of a pass could be requested at once, by keeping a lane masked once it is. That shortens the last rebase fourfold, for 2.5 times its bytes.
+- A pass could redo a stalled segment before the drop is logged, which saves a site timeout in every round with dropouts.
+
 ## Mechanism apart from policy
+
+This section describes the policy up to eab3fad.
 
 In 2cfa670, nine files implemented `Engine` over one set of fields. Now `SliceFold` orders, verifies and seals without a clock, reservations
 are RAII values, and `CreditScheduler` turns a snapshot into grants. [Rebasing](rebasing.md) made three parts of that commit's `core/fold` unnecessary:
@@ -55,8 +135,7 @@ Real rounds on the machines of docs/scheduling.md, median of 3 seeds, as 2cfa670
 | Round trips of 10 to 300 ms | 1.04 / 1.05 | 1.04 / 1.06 |
 | All round trips 300 ms | 1.03 / 1.34 | 1.04 / 1.29 |
 
-**Open:** `adaptive` with 8% dropouts and noise takes 1.15 in the model. A guess, not tested: a starved tmpfs overflows the write queue, and each overflow leaves a second's blocks
-unspooled. With round trips of 300 ms the model has 1.06.
+At 54fce20, `adaptive` with 8% dropouts measured 1.17.
 
 ### What failed
 
