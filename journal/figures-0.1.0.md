@@ -323,3 +323,71 @@ aggregators of 64 MB. It ran on tmpfs and loopback, on 4 cores of a shared machi
 
 Without a spool, later sites wait at each barrier until its site has finished or is dropped. That ends the resends, but in a
 round this short it costs more time than they did.
+
+## CPU time on one machine
+
+Medians and ranges of three runs of `bench/run`, on an idle 32-core Zen 3 over loopback.
+
+### Pinned cores
+
+Two aggregators on 2 cores, without a spool. The sinks take 64 connections on one core and discard the bytes. The untuned one is
+a blocking rustls stream over a buffered socket, with 256 KiB reads and default socket buffers. The tuned one requests 2 MiB
+from each connection in turn and decrypts in its read buffer, with shardfold's cipher. The baseline is the commit in
+[baseline.md](baseline.md).
+
+| GB per CPU-second | Now | Baseline |
+|---|---|---|
+| Tuned sink | 2.36 (2.22 to 2.49) | |
+| Untuned sink | 1.27 (0.93 to 1.47) | |
+| 64 sites x 256 MB | 1.81 (1.45 to 1.87) | 0.98 (0.83 to 1.00) |
+| 1,800 sites x 16 MB | 1.44 (1.26 to 1.60) | 0.74 (0.74 to 0.75) |
+| 64 x 256 MB with the default spool | 1.80 (1.77 to 2.03) | 1.02 (0.96 to 1.07) |
+| 64 x 128 MB of BF16 | 1.65 (1.56 to 1.70) | 0.88 (0.79 to 0.93) |
+| 64 x 128 MB of F16 | 1.30 (1.25 to 1.39) | 0.72 (0.72 to 0.76) |
+| 8 x 1 GB | 1.44 (1.42 to 1.47) | 0.83 (0.80 to 0.85) |
+
+With AVX-512, decryption costs half as much and the untuned sink uses the same cipher, so the ratios are lower. On a busy Zen 5,
+commit f655aad reached 54% of the tuned sink and 0.7x the untuned one at 64 sites, and 43% and 0.6x at 1,800.
+
+### Roofline
+
+CPU-seconds for each accepted GB of float32 at 64 sites, from each operation's own rate on a block in cache:
+
+| Operation | CPU-seconds |
+|---|---|
+| Kernel receive: the tuned sink without decryption | 0.246 |
+| AES-128-GCM | 0.140 |
+| XXH3 checksum | 0.022 |
+| Range check and addition | 0.021 |
+| Sums, over 64: three writes, one TLS transfer, the division, and two each of XXH3 and BLAKE3 | 0.026 |
+| Total, which is 2.20 GB per CPU-second | 0.455 |
+
+shardfold reaches 82% of that limit. A sink does only the first two rows, so no aggregator that verifies, adds and stores exceeds
+85% of it. The rest of the gap is credit messages, and blocks that leave the cache while they wait for a lower site. A site does
+about the same work again: a checksum, a range check, encryption and a kernel copy. At the production target's 1.4 GB/s, an
+aggregator needs about one core.
+
+### Cores
+
+One aggregator takes 64 sites, timed until the last byte.
+
+| Cores | 1 | 2 | 4 | 8 |
+|---|---|---|---|---|
+| GB/s | 1.87 (1.86 to 1.98) | 3.07 (2.83 to 3.14) | 4.56 (4.10 to 4.59) | 5.99 (5.85 to 6.01) |
+| Efficiency | 100% | 82% | 61% | 40% |
+
+A row's blocks arrive on different cores and are added on one, and the window that the cap allows keeps only 6 of the 8 cores
+busy. The machine has its own limit: 8 sinks that share nothing reach 65 to 75%, and so do 8 aggregators with one thread
+each. Beyond about 25 Gbit/s, run several aggregators on a machine, and give them the same failure domain.
+
+### Latency
+
+A round of 8 x 1 MB takes 43 ms (40 to 47, over 15 rounds).
+
+| | Now | Baseline |
+|---|---|---|
+| Last byte to commit, 64 x 256 MB | 20 ms (14 to 21) | 52 ms (51 to 71) |
+| Last byte to commit, 8 x 1 GB | 50 ms (12 to 64) | 250 ms (201 to 287) |
+
+A sum reaches its replica during the fold, so the time after the last byte does not grow with the slice size. With a memory
+limit below 128 MB, or a replica that cannot keep up, it includes copying the rest of the slice.

@@ -41,8 +41,8 @@ Both designs had a run queue and a buffer pool for each thread, and a thread cou
 | By segment, with up to 1, 2, 4 and 8 threads | 1.16 at 2.51, 0.93 at 3.65, 0.84 at 5.21, 0.68 at 5.12 |
 | By segment, with sum writes started on the same threads | 0.73 at 5.66 |
 
-The guess was wrong: at equal throughput, neither beats Tokio's pool. Every step slowed by about the same factor as threads were added, AES-GCM on a
-thread's own buffer too, which points to virtual cores that share physical ones. Handing sum writes to another pool probably explains the loss on one thread.
+The guess was wrong: at equal throughput, neither beats Tokio's pool. Every step slowed as threads were added, even AES-GCM on a
+thread's own buffer (by 30 to 40%), which points to virtual cores that share physical ones. Handing sum writes to another pool probably explains the loss on one thread.
 
 ## Kept
 
@@ -56,6 +56,18 @@ count, so `async-task` runs the tasks, and a single-threaded runtime drives thei
 | One thread for each 64 MB, not 32 ([data-path.md](data-path.md)) | Unlimited | 0.70 at 6.04 | 0.86 at 5.31 |
 
 Unlimited loopback sites keep any number of threads busy, so there only the lower maximum saves CPU time, and it costs throughput.
+
+Medians of three alternating runs with 256 MB updates (128 MB for limited sites). The later commit also has changes to the scheduler, the codec and the client.
+
+| Sites | Cap | eab3fad | 54fce20 |
+|---|---|---|---|
+| Unlimited | 256 MB | 0.69 at 5.79 | 0.96 at 5.52 |
+| Unlimited | 8 GB | 0.70 at 5.96, with 7% resent | 0.84 at 4.58 (3.95 to 5.70) |
+| 45 MB/s | 256 MB | 0.73 at 2.59 | 0.99 at 2.46 |
+| 45 MB/s | 8 GB | 0.84 at 2.57 | 1.00 at 2.36 |
+
+**Open:** the last three rows lose throughput, and the cause was not isolated. The threads alone lost none with limited sites under 256 MB, and were not
+timed alone under 8 GB. There a task with a large window may keep thread 0 from polling the sockets.
 
 ## Other trials
 
@@ -77,7 +89,7 @@ CPU-seconds per GB with it, 2.40 and 2.37 without), so it was removed.
 A round of 8 x 1 MB was 9 to 20 ms slower than in 0.1.0. The leader reports a commit only once an aggregator has stored its metadata, which took 6 to 7 ms:
 1.3 to create the record's file, 0.3 to fetch it, 1.6 to sync and rename it, and 3 to replace the head. Overwriting a head of one sector, and creating the
 file in advance, took the median of 11 rounds from 59.3 and 62.6 ms to 55.9 and 59.8. On another machine the result is 48.9 and 50.9 ms, against 42.4 and 43.3 for 0.1.0.
-About 5 ms of that gap now precede the last byte, and their cause was not found.
+About 5 ms of that gap now precede the last byte, and their cause was not found. A third machine showed no gain: 49 ms at eab3fad, and 51 at 54fce20.
 
 Most of such a round is its 32 slices, each with four syncs and a copy's handshake: `--slices 4` took 46 and 49 ms against 67 and 75. The default stays,
 because only models of a few megabytes would gain.
