@@ -40,12 +40,14 @@ def test_aggregator_links_that_slow_down_drop_no_site(start_cluster, workload, s
 def test_site_that_sends_alone_over_slow_aggregator_links_is_kept(start_cluster, workload, last_site):
     """Its update takes over 18 s, against a deadline of 10 s."""
     cluster = start_cluster(workload.model_path, range(1, last_site + 1), isolated=True, site_timeout="10s")
+    # This lets it offer together with the others, and still send after them.
+    cluster.network.limit_uplink(f"site-{last_site}", 1)
     round_number = cluster.open_round(cutoff="10s", deadline="10s", pass_size=1)
-    submits = workload.start_submits(cluster, round_number, range(1, last_site))
-    for submit in submits.values():
-        submit.wait_for_bytes_sent(workload.update_bytes)
+    submits = workload.start_submits(cluster, round_number, range(1, last_site + 1))
+    for site in range(1, last_site):
+        submits[site].wait_for_bytes_sent(workload.update_bytes)
     limit_ingress(cluster, cluster.list_nodes("aggregator"), 1.5)
-    submits[last_site] = workload.start_submit(cluster, last_site, round_number)
+    cluster.network.limit_uplink(f"site-{last_site}", None)
     workload.check_commit(cluster, round_number, submits)
 
 
