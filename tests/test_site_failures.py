@@ -34,13 +34,15 @@ def check_drop(cluster, workload, round_number, submits, dropped_site):
 def test_restarted_site_resumes_and_nobody_else_resends(start_cluster, workload, signal_number, spool_limit):
     cluster = start_cluster(workload.model_path, workload.sites, spool_limit=spool_limit, slices=4)
     round_number = cluster.open_round()
-    first_attempt = workload.start_submit(cluster, 2, round_number, max_rate=workload.get_rate(6))
+    offering = workload.start_submit(cluster, 2, round_number, max_rate=workload.get_rate(300))
     submits = workload.start_submits(cluster, round_number, [3, 4, 5], progress_interval="5ms")
     # A late offer discards speculative work, so only the last site to offer is certain not to resend.
     cluster.wait_for_offers(round_number, [2, 3, 4, 5])
     submits[1] = workload.start_submit(cluster, 1, round_number, progress_interval="5ms")
-    submits[1].wait_for_bytes_sent(1)
-    first_attempt.wait_for_bytes_sent(first_attempt.get_bytes_sent() + 0.6 * workload.update_bytes)
+    cluster.wait_for_offers(round_number, [1])
+    offering.kill()
+    first_attempt = workload.start_submit(cluster, 2, round_number, max_rate=workload.get_rate(6))
+    first_attempt.wait_for_bytes_sent(0.6 * workload.update_bytes)
     first_attempt.send_signal(signal_number)
     submits[2] = workload.start_submit(cluster, 2, round_number, progress_interval="5ms")
     workload.check_commit(cluster, round_number, submits)
