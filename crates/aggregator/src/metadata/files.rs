@@ -17,8 +17,6 @@ use crate::store::DataDirectory;
 const HEAD_FILE: &str = "head";
 const ROUND_PREFIX: &str = "round-";
 const TEMPORARY_PREFIX: &str = ".tmp";
-/// A disk writes one sector atomically.
-const SECTOR_BYTES: usize = 512;
 
 #[derive(Clone)]
 pub struct MetadataFiles {
@@ -74,19 +72,11 @@ impl MetadataFiles {
         fs::remove_file(path).map(|()| _ = self.directory.metadata_bytes.fetch_sub(byte_count, Ordering::Relaxed))
     }
 
-    /// Clients wait for this, so a head of one sector is overwritten instead of replaced by a new file.
     pub fn write_head(&self, head: &MetadataHead) -> io::Result<()> {
-        let (bytes, path) = (encode_head(head)?, self.path.join(HEAD_FILE));
-        if bytes.len() == SECTOR_BYTES && path.metadata().is_ok_and(|stored| stored.len() == SECTOR_BYTES as u64) {
-            let mut file = File::options().write(true).open(&path)?;
-            file.write_all(&bytes)?;
-            file.sync_data()?;
-            // An earlier write may have failed between its rename and this sync.
-            return File::open(&self.path)?.sync_all();
-        }
+        let body = rmp_serde::to_vec_named(head).map_err(io::Error::other)?;
         let mut file = self.create_file()?;
-        append_and_sync(&mut file, &bytes)?;
-        self.persist_file(file, &path)
+        append_and_sync(&mut file, &[&Digest::hash_parts(&[&body]).0, body.as_slice()].concat())?;
+        self.persist_file(file, &self.path.join(HEAD_FILE))
     }
 }
 
@@ -100,31 +90,7 @@ pub fn append_and_sync(file: &mut NamedTempFile, bytes: &[u8]) -> io::Result<()>
     file.as_file().sync_data()
 }
 
-/// Returns a digest and the body that it covers, which zeros extend to at least one sector.
-fn encode_head(head: &MetadataHead) -> io::Result<Vec<u8>> {
-    let mut body = rmp_serde::to_vec_named(head).map_err(io::Error::other)?;
-    body.resize(body.len().max(SECTOR_BYTES - size_of::<Digest>()), 0);
-    Ok([&Digest::hash_parts(&[&body]).0, body.as_slice()].concat())
-}
-
 fn decode_head(bytes: &[u8]) -> Option<MetadataHead> {
     let (_, body) = bytes.split_first_chunk().filter(|(digest, body)| Digest::hash_parts(&[body]).0 == **digest)?;
     rmp_serde::from_slice(body).ok()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn read_back_heads_that_fit_a_sector_and_longer_ones() {
-        let root = tempfile::tempdir().unwrap();
-        let files = MetadataFiles::new(&Arc::new(DataDirectory::open(root.path(), "cluster").unwrap()));
-        assert_eq!(files.open_directory().unwrap().0, None);
-        for address_length in [100, 10, 1000, 900, 20, 30] {
-            let head = MetadataHead { address: "a".repeat(address_length), ..Default::default() };
-            files.write_head(&head).unwrap();
-            assert_eq!(files.open_directory().unwrap().0, Some(head));
-        }
-    }
 }

@@ -15,7 +15,6 @@ use shardfold_core::ids::{RoundId, RoundSet, TimelineId};
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::metadata::{MetadataHead, MetadataPart, Position, Witness};
 use shardfold_transport::FrameWriter;
-use tempfile::NamedTempFile;
 use tokio::io::AsyncReadExt;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
@@ -41,14 +40,12 @@ struct Mirror {
     rounds: RoundSet,
     /// `None` at the start, so that a damaged file is replaced.
     configuration: Option<Position>,
-    /// The file for the next part, created while no client waits.
-    spare_file: Option<NamedTempFile>,
 }
 
 /// Sends to `timelines` each timeline whose leader has checked what this aggregator has seen.
 pub async fn mirror_metadata(node: Arc<Node>, timelines: watch::Sender<TimelineId>) -> anyhow::Result<Infallible> {
     let files = MetadataFiles::new(&node.directory);
-    let mut mirror = Mirror { node, files, head: None, rounds: RoundSet::new(), configuration: None, spare_file: None };
+    let mut mirror = Mirror { node, files, head: None, rounds: RoundSet::new(), configuration: None };
     (mirror.head, mirror.rounds) =
         mirror.run_blocking(MetadataFiles::open_directory).await.context("cannot read metadata/")?;
     loop {
@@ -116,7 +113,6 @@ impl Mirror {
                 sleep(BACKFILL_INTERVAL).await;
             }
         }
-        self.spare_file = self.take_file().await.ok();
         std::future::pending().await
     }
 
@@ -135,15 +131,8 @@ impl Mirror {
         Ok(())
     }
 
-    async fn take_file(&mut self) -> io::Result<NamedTempFile> {
-        match self.spare_file.take() {
-            Some(file) => Ok(file),
-            None => self.run_blocking(MetadataFiles::create_file).await,
-        }
-    }
-
-    async fn fetch_part(&mut self, part: MetadataPart, position: Position) -> anyhow::Result<()> {
-        let mut file = self.take_file().await?;
+    async fn fetch_part(&self, part: MetadataPart, position: Position) -> anyhow::Result<()> {
+        let mut file = self.run_blocking(MetadataFiles::create_file).await?;
         let (mut offset, mut checksum, mut is_complete) = (0, None, false);
         while !is_complete {
             let request = Request::ReadMetadata { part, position, offset };
