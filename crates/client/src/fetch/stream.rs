@@ -144,6 +144,9 @@ impl Stream {
         let cancellation = transfer.scheduler.lock().get_cancellation(self.id);
         self.send_requests(&mut channel, 0).await?;
         while let Some(piece) = self.requested.front().cloned() {
+            // A stream that is cancelled already never polls `receive_piece`.
+            self.received.length = get_length(&transfer.locate_blocks(piece.slice, piece.blocks.clone()));
+            self.received.hashes.clear();
             let outcome = cancellation.run_until_cancelled(self.receive_piece(&mut channel, &piece)).await;
             // An unfinished piece is kept, so that every connection advances however early it ends.
             self.finish_piece(piece).await.map_err(StreamError::Fatal)?;
@@ -204,9 +207,6 @@ impl Stream {
 
     async fn receive_piece(&mut self, channel: &mut Channel, piece: &Piece) -> StreamResult<()> {
         let transfer = self.transfer.clone();
-        let range = transfer.locate_blocks(piece.slice, piece.blocks.clone());
-        self.received.length = get_length(&range);
-        self.received.hashes.clear();
         self.reference.clear();
         while self.received.hashes.len() < piece.blocks.len() {
             let reply = channel.read_reply().await?;
