@@ -32,13 +32,14 @@ def test_later_passes_finish_before_a_dropout_and_are_rebased(start_cluster, wor
     def explain_round():
         return cluster.run_command("round", "explain", round_number).expect_success()
 
-    frozen = workload.start_submit(cluster, 2, round_number, max_rate=workload.get_rate(300))
-    cluster.wait_for_offers(round_number, [2])
+    # A late offer discards speculative work, so all offers are logged before a block is complete.
+    offering = workload.start_submits(cluster, round_number, max_rate=workload.get_rate(300))
+    cluster.wait_for_offers(round_number, offering)
+    frozen = offering.pop(2)
     frozen.send_signal(signal.SIGSTOP)
-    submits = {}
-    for site in [1, *range(3, 9)]:
-        submits[site] = workload.start_submit(cluster, site, round_number)
-        cluster.wait_for_offers(round_number, [site])
+    for submit in offering.values():
+        submit.kill()
+    submits = workload.start_submits(cluster, round_number, offering)
     wait_until(
         explain_round,
         "the updates of sites 3 to 8",
