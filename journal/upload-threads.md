@@ -89,6 +89,7 @@ CPU-seconds per GB with it, 2.40 and 2.37 without), so it was removed.
 A round of 8 x 1 MB was 9 to 20 ms slower than in 0.1.0. The leader reports a commit only once an aggregator has stored its metadata, which took 6 to 7 ms:
 1.3 to create the record's file, 0.3 to fetch it, 1.6 to sync and rename it, and 3 to replace the head. Overwriting a head of one sector, and creating the
 file in advance, took the median of 11 rounds from 59.3 and 62.6 ms to 55.9 and 59.8. On another machine the result is 48.9 and 50.9 ms, against 42.4 and 43.3 for 0.1.0.
+That change (6934317) was **reverted**: alternating runs showed no gain, and the fault tests found its file left on disk between rounds.
 About 5 ms of that gap now precede the last byte, and their cause was not found. A third machine showed no gain: 49 ms at eab3fad, and 51 at 54fce20.
 
 Most of such a round is its 32 slices, each with four syncs and a copy's handshake: `--slices 4` took 46 and 49 ms against 67 and 75. The default stays,
