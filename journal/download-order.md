@@ -60,3 +60,14 @@ Each interval in which over 2% of the bytes are retransmitted now takes 6% off t
 
 On separate machines the version with 1% kept the ingress full during the download, but took 35 s to recover from the first, unpaced burst. That run
 also changed the workload and BBR to CUBIC, so the gain is not isolated. A deep queue that delays packets without dropping them is not detected.
+
+## 1,800 sites on one machine
+
+The `production-fast` replica without faults, cut to 2 aggregators, 8 MB and 5 to 20 Mbit/s, ran once at a load average above 250. Its bound is 81 s.
+
+| Round | Download | First offer to commit | Period |
+|---|---|---|---|
+| First | 100 s | 136 s | 143 s |
+| Second | 72 s | 107 s | 112 s |
+
+The directions overlap from the first seconds. During the download, the ingress ran at about 55% of its rate in the first round, and at 85% in the second.

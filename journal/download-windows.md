@@ -61,6 +61,7 @@ exact trigger in the kernel's receive tuning is unknown. Growing the buffer once
 Behind a queue that drops packets, the download of `regions` on 2 aggregators ended with 5 to 8 s at about 1 MB/s. A distant flow had requested
 megabytes while it was fast, and had then fallen to a window of 40 to 90 packets. Once no block is pending, a stream with twice its window in flight now gives the
 excess to the others, and closes after the rest. That tail took 1.5 s, in one run.
+The rule may have a price: one site's 1 GB at 200 ms took 8.5, 8.0 and 7.7 s afterwards, against 7.8, 6.9 and 6.8 s at eab3fad. The cause was not isolated.
 
 The whole download still took 1.22 to 1.24 times its bound in three later runs, against 1.08 in one run of eab3fad. The links carried about 175 of 195 MB/s throughout.
 The likely cause, not isolated, is the pacer's [backoff after loss](download-order.md#loss-as-a-signal). The machine's load average was also 170 to 225 instead of 23.

@@ -36,7 +36,8 @@ a download peaked at 2.2 to 2.6 GB/s instead of 1.0.
 
 A submit waited for 13 in series: TCP, TLS, the model, the certificate check, the round, the offer, the first heartbeat, then TCP, TLS and
 the request for the first connection, and the same for its stripes. A redirect to the leader adds 3. The model now travels with the round, and
-the heartbeat with the offer, on the same connection. Two options were rejected on paper:
+the heartbeat with the offer, on the same connection. In three alternating runs, 1 GB at 200 ms took 7.8, 9.1 and 8.4 s with all changes of this
+file, and 9.4, 8.7 and 9.3 s at eab3fad. Two options were rejected on paper:
 
 - **Dialing stripes before their grant.** An aggregator of 256 MB grants 64, and 1,500 sites would cost it thousands of useless handshakes.
 - **Connecting during the checksum.** That takes a minute for 120 GB, and only the offer decides whether the site may connect.
