@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::action::SpoolFile;
 use super::intake::Intake;
 use super::job::Origin;
 use super::prefetch::find_unspooled_row;
@@ -135,6 +136,7 @@ impl ProgressMeter {
         RoundProgress {
             share_bytes: context.share_bytes,
             remaining_bytes: snapshot.remaining_bytes,
+            prefetched_bytes: count_prefetched_bytes(context, slices, snapshot),
             passes: passes.collect(),
             slices: compute_done_fractions(context, slices, member_count),
             leases: self.leases.build_report(self.probe.build_report(context.geometry.get_max_block_bytes())),
@@ -181,6 +183,22 @@ fn list_demands<B: Clone>(
     }
     demands.retain(|demand| demand.is_connected || demand.is_overdue);
     demands
+}
+
+/// Returns the spooled inputs of the rows that are still missing.
+fn count_prefetched_bytes<B: Clone>(context: &Context<B>, slices: &Slices<B>, snapshot: &Snapshot) -> u64 {
+    let mut block_count = 0;
+    for (segment, status) in context.chain.segments.iter().zip(&snapshot.segments) {
+        for site in segment.iterate_sites().filter(|_| status.missing_row_count > 0) {
+            let untaken_counts = context.spool.iterate_rows(SpoolFile::Inputs(site)).filter_map(|(slice, rows)| {
+                let next_block = slices.get(slice)?.get_next_block(&context.chain, segment.group_index);
+                Some(rows.count_ones((next_block as usize).min(rows.len())..))
+            });
+            block_count +=
+                untaken_counts.sum::<usize>().saturating_sub(status.lead_row_count).min(status.missing_row_count);
+        }
+    }
+    (block_count as f64 / snapshot.row_count as f64 * context.share_bytes as f64) as u64
 }
 
 /// A summarized row counts as done, because a new owner of the slice would have to collect it again.

@@ -32,7 +32,9 @@ struct Backlog {
 impl Backlog {
     fn new(aggregator: &Aggregator, rate: f64) -> Self {
         let progress = aggregator.get_active_progress();
-        let bytes = progress.map_or(0.0, |progress| progress.remaining_bytes as f64);
+        // `rate` is that of the network, which spooled inputs do not need.
+        let bytes =
+            progress.map_or(0.0, |progress| progress.remaining_bytes.saturating_sub(progress.prefetched_bytes) as f64);
         let slices = progress.map_or(&[][..], |progress| &progress.slices);
         let total_fraction: f32 = slices.iter().map(|(_, done_fraction)| 1.0 - done_fraction).sum();
         let mut movable_slices: Vec<_> = (slices.iter())
