@@ -93,3 +93,41 @@ dropped. In the first, the leader excluded three aggregators that were only work
 that lease, and `52664aa` took 1.34 on a faster link. `production-slow` took 2.3 with 21 site machines, so too few of them is probably not the
 whole cause; where its time goes is not known. Of two `many-slow` rounds with faults, one was unfinished at 550 s. The other had committed by then,
 but the machines were released before it reported its time.
+
+## Where the time of those rounds went
+
+Each run below is one round or period of seed 0, with the leader's status sampled every second and each machine's counters every two. Plain TCP filled
+the links. They used BBR, except the last.
+
+**`production-slow` with faults at `eab3fad`: 331 s, where `plan` gave 239.**
+
+| Seconds | What happened | Why the simulator missed it |
+|---|---|---|
+| 0 to 40 | 13 of 16 aggregators took 6 to 30 of 93 MB/s. The spool suspended itself within 6 s and mostly stayed off, on a disk that was 13% busy | Its disk has no latency spikes, and its handshakes cost nothing |
+| 22 to 165 | The leader took those rates for degraded machines, and moved over 130 slices. Nothing was accepted before 211 s, so each restarted from nothing | It keeps 2 aggregators, which do not diverge |
+| 215 to 331 | Under 15 MB/s for most of it, but 23,000 packets a second: a rebase cost one packet in each direction for each row of each site | Packets are free in it |
+
+Masked lanes now travel in batches: a request waits up to 10 ms for others, and the site answers all that it has with one write. With that and an early
+form of the present scheduler, `production-fast` with faults went from 2.46 to 1.72 times its bound. The two changes were not timed singly.
+Two aggregators then showed a state that the simulator had not: prefetched blocks kept a slow disk full, the granted segments waited behind them, and
+the low rate raised the prefetch. Prefetch now stops on a long disk queue.
+
+**A `production-slow` period** had folded 24% after 137 s. The download overflowed the egress and lost the uploads' credit
+([download-order.md](download-order.md#loss-as-a-signal)). No group was complete for 90 s, and prefetch, which alone could use the ingress, kept stopping.
+
+**A `production-fast` period** took 232 s. During the download almost nothing was compressed: the tunnel took half of each 3-core aggregator,
+whose threads waited for a core 1.7 times as long as they ran, so the codec backed off. Periods need larger machines.
+
+**Wrong guesses.** Too few site machines: 21 were half idle, and 14 do as well. The synthetic sites' own work is under half a core on each.
+The reference of uploads being unused at scale: it was the backoff above.
+
+**`regions` with BBR** retransmitted about 30% of its segments into the links' short queues, and its upload took 1.45 times the bound.
+
+## 1,000 nodes with faults and the download
+
+docs/performance.md has the figures. Three things went wrong.
+
+- **One of 869 downloads failed** after 98 s: every attempt to reach both holders of one slice had timed out, although they served the other sites. The
+  site's machine was 85% busy. The cause was not found. A synthetic site does not retry, and `bench` sets no cutoff, so the round waited for the operator.
+- **The new leader moved 236 of 4,096 slices** 19 s after the old one was killed, for rates that the download and the late offers had set.
+- **The download used 69 of 97 MB/s for its first 30 s**, while the pacer recovered from its first burst, and 88 afterwards.
