@@ -71,3 +71,6 @@ The `production-fast` replica without faults, cut to 2 aggregators, 8 MB and 5 t
 | Second | 72 s | 107 s | 112 s |
 
 The directions overlap from the first seconds. During the download, the ingress ran at about 55% of its rate in the first round, and at 85% in the second.
+
+The final version took 64 to 88 of 92.8 MB/s in the `production-fast` periods. The download of `regions` took 1.40 times its bound with it and CUBIC,
+and 1.18 without it and with BBR. How much of that the backoff costs was not isolated. Where no upload is running, it protects only the reports.

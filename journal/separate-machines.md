@@ -131,3 +131,16 @@ docs/performance.md has the figures. Three things went wrong.
   site's machine was 85% busy. The cause was not found. A synthetic site does not retry, and `bench` sets no cutoff, so the round waited for the operator.
 - **The new leader moved 236 of 4,096 slices** 19 s after the old one was killed, for rates that the download and the late offers had set.
 - **The download used 69 of 97 MB/s for its first 30 s**, while the pacer recovered from its first burst, and 88 afterwards.
+
+## What remains at `54fce20`
+
+| Workload | Where the time above the bound goes |
+|---|---|
+| `production-fast` period | 45 s until enough groups are complete, and a tail of 30 s in which the last dropouts' segments resend |
+| `production-slow` with faults | The spool took about 3,000 writes of 16 KiB a second for 30 s, and then mostly stopped, with the disk a third busy. The last 100 s are resends at the slowest uplinks |
+| Its period | The spool peaked at 5,600 writes a second on a disk that was under half busy, and the ingress stayed near 60% for two minutes |
+| `many-slow` | The ingress stays at 80 to 92%. The busiest aggregator of one round waited 123 s for memory |
+| `regions` | The ingress stays at 78% with CUBIC too, with 4,000 retransmissions a second |
+
+The likely limit of the spool is its 8 concurrent writes of one block, each on a blocking thread; that is inferred. Writing several rows of a site at once
+was not tried. The simulator needs a cost for each disk operation and packet loss before it can guide that work.
