@@ -14,12 +14,19 @@ use crate::protocol::report::RoundProgress;
 
 /// An aggregator is degraded once it is behind the median one by this fraction of the round.
 const MIN_LAG_FRACTION: f64 = 0.08;
+/// A shorter lag only shows which aggregators a returning site has reached first.
+const MIN_LAG_DURATION_MS: u64 = 2000;
 /// Its peak rate shows its limit once it has been busy for this fraction of the round.
 const MIN_OBSERVED_FRACTION: f64 = 0.25;
 /// Moves must shorten the rest of the round by both this many seconds and this fraction, plus the time that all
 /// aggregators together need for the discarded work, which is lost if the sites or a shared link are the limit.
 const MIN_GAIN_SECONDS: f64 = 2.0;
 const MIN_GAIN_FRACTION: f64 = 0.1;
+
+/// The rates are those of the network, which spooled inputs do not need.
+fn count_unreceived_bytes(progress: &RoundProgress) -> f64 {
+    progress.remaining_bytes.saturating_sub(progress.prefetched_bytes) as f64
+}
 
 /// An aggregator's remaining work after the planned moves.
 struct Backlog {
@@ -32,9 +39,7 @@ struct Backlog {
 impl Backlog {
     fn new(aggregator: &Aggregator, rate: f64) -> Self {
         let progress = aggregator.get_active_progress();
-        // `rate` is that of the network, which spooled inputs do not need.
-        let bytes =
-            progress.map_or(0.0, |progress| progress.remaining_bytes.saturating_sub(progress.prefetched_bytes) as f64);
+        let bytes = progress.map_or(0.0, count_unreceived_bytes);
         let slices = progress.map_or(&[][..], |progress| &progress.slices);
         let total_fraction: f32 = slices.iter().map(|(_, done_fraction)| 1.0 - done_fraction).sum();
         let mut movable_slices: Vec<_> = (slices.iter())
@@ -52,11 +57,16 @@ impl Backlog {
 
 /// Returns whether an owner is behind the median one, and either has never been fast enough or keeps another idle.
 /// The lag is the time for which it was busy longer, plus that of its additional bytes at the median pace.
-fn is_any_degraded(aggregators: &Aggregators, site_count: usize) -> Option<bool> {
+fn is_any_degraded(
+    aggregators: &Aggregators,
+    site_count: usize,
+    lagging_since: &mut Option<u64>,
+    now: u64,
+) -> Option<bool> {
     let site_seconds = 1.0
         / aggregators.compute_median(|meter, progress| Some(meter.get_mean_rate()? / progress.share_bytes as f64))?;
     let get_total_seconds = |meter: &RateMeter, progress: &RoundProgress| {
-        let remaining_site_count = progress.remaining_bytes as f64 / progress.share_bytes.max(1) as f64;
+        let remaining_site_count = count_unreceived_bytes(progress) / progress.share_bytes.max(1) as f64;
         meter.busy_ms as f64 / 1000.0 + site_seconds * remaining_site_count
     };
     let get_peak_site_seconds =
@@ -66,11 +76,14 @@ fn is_any_degraded(aggregators: &Aggregators, site_count: usize) -> Option<bool>
     let median_seconds = -aggregators.compute_median(|meter, progress| Some(-get_total_seconds(meter, progress)))?;
     let max_total_seconds = median_seconds + MIN_LAG_FRACTION * round_seconds;
     let is_any_idle = aggregators.iterate_meters().any(|(meter, _)| meter.is_idle);
-    Some(aggregators.iterate_meters().any(|(meter, progress)| {
-        let is_too_slow = meter.busy_ms as f64 / 1000.0 >= MIN_OBSERVED_FRACTION * round_seconds
-            && get_peak_site_seconds(meter, progress) > Some((1.0 + MIN_LAG_FRACTION) * site_seconds);
-        get_total_seconds(meter, progress) > max_total_seconds && (is_any_idle || is_too_slow)
-    }))
+    let is_lagging = |&(meter, progress): &(_, _)| get_total_seconds(meter, progress) > max_total_seconds;
+    let mut lagging = aggregators.iterate_meters().filter(is_lagging).peekable();
+    *lagging_since = lagging.peek().map(|_| lagging_since.unwrap_or(now));
+    let is_too_slow = |(meter, progress): (&RateMeter, &RoundProgress)| {
+        meter.busy_ms as f64 / 1000.0 >= MIN_OBSERVED_FRACTION * round_seconds
+            && get_peak_site_seconds(meter, progress) > Some((1.0 + MIN_LAG_FRACTION) * site_seconds)
+    };
+    Some(now - (*lagging_since)? >= MIN_LAG_DURATION_MS && (is_any_idle || lagging.any(is_too_slow)))
 }
 
 /// Returns one backlog for each entry of `shares`.
@@ -87,11 +100,14 @@ pub(super) fn plan_load_shedding(
     mut shares: Shares,
     live: &LiveState,
     round: &Round,
+    lagging_since: &mut Option<u64>,
+    now: u64,
 ) -> Option<(Moves, f64)> {
     let undecided_count: u32 = live.undecided_groups.iter().map(|(_, site_count)| site_count).sum();
     // The owners that took over from an aggregator which has now returned may all be equally far behind.
     let is_any_unused = aggregators.iterate_entries().any(|(_, entry)| entry.can_own() && entry.slices.is_empty());
-    (is_any_unused || is_any_degraded(aggregators, round.members.len() + undecided_count as usize)?).then_some(())?;
+    let site_count = round.members.len() + undecided_count as usize;
+    (is_any_unused || is_any_degraded(aggregators, site_count, lagging_since, now)?).then_some(())?;
     // A report from before the last move still counts the moved work toward its previous owner.
     let is_outdated = |member: &Aggregator| {
         member

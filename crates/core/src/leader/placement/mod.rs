@@ -35,6 +35,8 @@ type Moves = Vec<(SliceIndex, AggregatorIndex)>;
 pub(super) struct PlacementTimers {
     next_shedding_at: u64,
     shedding_count: u32,
+    /// Since when some owner has been behind the median one.
+    lagging_since: Option<u64>,
     /// The disk space that a slice needs in the next round, while none is live.
     expected_costs: Option<SliceCosts>,
     /// No disk has space for a slice of a lost aggregator.
@@ -85,7 +87,14 @@ impl Leader {
             self.propose_planned_moves(state, moves, |owner| format!("its relative speed is {:.2}", owner.speed));
         } else if let Some((live, round)) =
             live.filter(|(live, _)| !live.sites.is_delay_common && now >= self.placement_timers.next_shedding_at)
-            && let Some((moves, gain_seconds)) = degraded::plan_load_shedding(&self.aggregators, shares, live, round)
+            && let Some((moves, gain_seconds)) = degraded::plan_load_shedding(
+                &self.aggregators,
+                shares,
+                live,
+                round,
+                &mut self.placement_timers.lagging_since,
+                now,
+            )
         {
             self.placement_timers.next_shedding_at =
                 now + (SHEDDING_INTERVAL_MS << self.placement_timers.shedding_count);

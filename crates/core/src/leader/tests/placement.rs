@@ -279,6 +279,20 @@ fn keep_the_slices_of_a_stalled_aggregator_until_another_is_idle() {
 }
 
 #[test]
+fn keep_the_slices_of_an_aggregator_that_a_returning_site_reaches_last() {
+    let mut harness = start_timed_round([1.0; 4]);
+    advance_timed_round(&mut harness, 29);
+    for script in &mut harness.scripts[1..] {
+        script.progress.remaining_bytes = 0;
+        script.progress.times.idle_ms += REPORT_INTERVAL_MS;
+    }
+    harness.run_for(1500);
+    assert_eq!(harness.count_slices(), [8; 4]);
+    harness.run_for(1500);
+    assert!(harness.count_slices()[0] < 8);
+}
+
+#[test]
 fn rebalance_small_differences_late_in_the_round_and_noise_never() {
     for (speeds, expected) in [([0.85, 1.0, 1.0, 1.15], [7, 8, 8, 9]), ([0.93, 1.0, 1.0, 1.07], [8; 4])] {
         let mut harness = start_timed_round(speeds);
