@@ -74,3 +74,7 @@ The directions overlap from the first seconds. During the download, the ingress 
 
 The final version took 64 to 88 of 92.8 MB/s in the `production-fast` periods. The download of `regions` took 1.40 times its bound with it and CUBIC,
 and 1.18 without it and with BBR. How much of that the backoff costs was not isolated. Where no upload is running, it protects only the reports.
+
+**The price.** `regions` on separate machines, whose bound is 46.1 s, downloaded in 49.7 and 54.2 s before the backoff (46.9 with compressed weights, and 240 with 0.1.0).
+With it, and with other changes to the streams, it takes 65 s. Behind a 50 ms queue on one machine the ratio went from 1.08 to 1.23. The backoff stays because
+a period needs the ingress during the download. Backing off only while uploads are running was not tried.

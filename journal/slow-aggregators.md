@@ -126,3 +126,7 @@ discard much: 1.10 with it and 1.16 without. A real degradation costs 0.02 to 0.
 **Congested links.** With three aggregators at 0.6 Mbit/s, reports came up to 10 s late. All slices left an aggregator and came back every 30 s.
 The interval between moves now doubles, and an aggregator that has returned once keeps its slices for 15 s. That round logs 7 sets of moves instead of 23,
 and still does not commit within 200 s, where its links allow 75 s: one peer's slow dial excludes an aggregator while the third is late.
+
+**A returning site.** After an outage of 1 to 3 s, a site reached some aggregators a moment before the others. Those became idle, and the rest had a recent
+rate near zero, by which the leader also divided their spooled inputs. It expected gains of up to 89 s from moving slices that were nearly finished,
+in 18 of 64 real rounds on a busy machine. Spooled inputs now count as received, and the lag must last 2 s: 0 of 64. The two changes were not tried singly.
