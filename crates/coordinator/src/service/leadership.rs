@@ -132,6 +132,10 @@ impl Leadership {
         loop {
             let handle = |decisions: &mut Decisions, state: &ClusterState, now_ms| {
                 let may_wait = tokio::time::Instant::now() < poll_deadline;
+                // An operator who reads `healthy` may replace the next coordinator at once.
+                if matches!(request, Request::GetStatus) {
+                    decisions.leader.set_coordinator_states(self.replica.get_coordinator_states(&self.raft));
+                }
                 let step = decisions.leader.handle_request(state, now_ms, identity, request, may_wait);
                 // Subscribing under the lock means that no tick can come between the decision and the wait.
                 let subscription = match &step {
