@@ -86,6 +86,12 @@ impl Aggregators {
         self.replica_plan = ReplicaPlan { costs: Some(costs), destinations, ring, is_outdated: false, is_incomplete };
     }
 
+    /// An incomplete plan for other aggregators or owners than the current ones proves nothing.
+    pub(super) fn lacks_replica_space(&self) -> bool {
+        let plan = &self.replica_plan;
+        plan.is_incomplete && !plan.is_outdated && plan.ring == self.build_ring()
+    }
+
     /// Returns the replicas to which `owner` may forward its sums before they are ordered.
     pub(in crate::leader) fn list_replicas(&self, owner: &Aggregator) -> Vec<Replica> {
         let describe_replica = |&slice: &SliceIndex| {

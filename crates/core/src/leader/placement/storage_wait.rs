@@ -20,7 +20,7 @@ impl Leader {
     /// Returns whether a slice of the live round has no disk with space for its owner or its replica.
     pub(in crate::leader) fn is_round_waiting_for_space(&self) -> bool {
         if self.aggregators.can_replicate() {
-            return self.aggregators.replica_plan.is_incomplete || self.placement_timers.is_evacuation_blocked;
+            return self.aggregators.lacks_replica_space() || self.placement_timers.is_evacuation_blocked;
         }
         // A disk that fails for another reason only delays the round.
         let is_full = |entry: &Aggregator| {
