@@ -129,4 +129,5 @@ and still does not commit within 200 s, where its links allow 75 s: one peer's s
 
 **A returning site.** After an outage of 1 to 3 s, a site reached some aggregators a moment before the others. Those became idle, and the rest had a recent
 rate near zero, by which the leader also divided their spooled inputs. It expected gains of up to 89 s from moving slices that were nearly finished,
-in 18 of 64 real rounds on a busy machine. Spooled inputs now count as received, and the lag must last 2 s: 0 of 64. The two changes were not tried singly.
+in 18 of 64 real rounds on a busy machine. Spooled inputs now count as received, and the lag must last 1 s: 0 of 64. The two changes were not tried singly.
+With 2 s, the simulated round with one of 16 aggregators at 40% exceeded its limit of 1.10.

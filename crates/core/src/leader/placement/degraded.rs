@@ -15,7 +15,7 @@ use crate::protocol::report::RoundProgress;
 /// An aggregator is degraded once it is behind the median one by this fraction of the round.
 const MIN_LAG_FRACTION: f64 = 0.08;
 /// A shorter lag only shows which aggregators a returning site has reached first.
-const MIN_LAG_DURATION_MS: u64 = 2000;
+const MIN_LAG_DURATION_MS: u64 = 1000;
 /// Its peak rate shows its limit once it has been busy for this fraction of the round.
 const MIN_OBSERVED_FRACTION: f64 = 0.25;
 /// Moves must shorten the rest of the round by both this many seconds and this fraction, plus the time that all

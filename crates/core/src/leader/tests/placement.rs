@@ -286,7 +286,7 @@ fn keep_the_slices_of_an_aggregator_that_a_returning_site_reaches_last() {
         script.progress.remaining_bytes = 0;
         script.progress.times.idle_ms += REPORT_INTERVAL_MS;
     }
-    harness.run_for(1500);
+    harness.run_for(900);
     assert_eq!(harness.count_slices(), [8; 4]);
     harness.run_for(1500);
     assert!(harness.count_slices()[0] < 8);
