@@ -9,7 +9,7 @@ use shardfold_core::identity::Identity;
 use shardfold_core::ids::{Holder, RoundId, TimelineId, Version};
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::metadata::{Position, Witness};
-use shardfold_core::protocol::report::{AggregatorReport, SumChanges};
+use shardfold_core::protocol::report::{AggregatorReport, Resources, SumChanges};
 
 use crate::Simulation;
 use crate::aggregator::Aggregator;
@@ -76,7 +76,7 @@ impl Simulation {
                 sequence: 1,
                 applied_version: Version(incarnation.0),
                 sums: SumChanges { is_complete: true, added, ..SumChanges::default() },
-                resources: Default::default(),
+                resources: Resources { disk_available_bytes: u64::MAX, ..Resources::default() },
                 progress: None,
             };
             simulation.call_leader(Process::Operator, identity, Request::Report(Box::new(report)), |_, _| {});
