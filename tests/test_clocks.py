@@ -13,6 +13,8 @@ STEP_SECONDS = 600
 @pytest.fixture
 def cluster(cluster):
     cluster.control_clocks(*cluster.list_nodes("coordinator"))
+    # An aggregator that is still reconnecting after that restart would extend the deadline.
+    cluster.wait_until_healthy()
     return cluster
 
 
