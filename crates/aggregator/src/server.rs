@@ -127,6 +127,10 @@ impl Server {
             DataRequest::Scrub { key } => {
                 send_reply(&mut writer, node.downloads.scrub_sum(node, &identity, key).await).await
             }
+            DataRequest::Probe if node.state.lock().cursor.version == Default::default() => {
+                let message = format!("{} has no assignment from a leader yet", node.config.name);
+                send_reply(&mut writer, Err(Error::new(ErrorCode::Unavailable, message))).await
+            }
             DataRequest::Probe => send_reply(&mut writer, Ok(0)).await,
             request => {
                 let error = Error::new(ErrorCode::InvalidArgument, format!("{request:?} cannot follow Stripe"));

@@ -6,9 +6,10 @@ use std::time::{Duration, Instant};
 use shardfold_config::{AggregatorConfig, CoordinatorConfig, Profile};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::protocol::control::{Request, Response};
+use shardfold_core::protocol::data::DataRequest;
 use shardfold_core::protocol::view::{ClusterStatus, NodeState};
 use shardfold_core::settings::NodeRole;
-use shardfold_transport::{ControlClient, ExpectedPeer, TlsContext};
+use shardfold_transport::{ControlClient, ExpectedPeer, MAX_CONTROL_MESSAGE_BYTES, TlsContext};
 
 use super::process::LocalNode;
 
@@ -38,7 +39,16 @@ impl LocalNode {
             NodeRole::Coordinator => ExpectedPeer::Coordinator(self.name.clone()),
             NodeRole::Aggregator => ExpectedPeer::Aggregator(self.name.clone()),
         };
-        Ok(matches!(tokio::time::timeout(PROBE_TIMEOUT, tls.connect(&address, expected)).await, Ok(Ok(_))))
+        let probe = async {
+            let (mut reader, mut writer) = tls.connect(&address, expected).await.ok()?.split();
+            // An aggregator accepts connections before it has registered.
+            if self.role == NodeRole::Aggregator {
+                writer.send_message(&DataRequest::Probe).await.ok()?;
+                reader.read_message::<Result<u64>>(MAX_CONTROL_MESSAGE_BYTES).await.ok()?.ok()?;
+            }
+            Some(())
+        };
+        Ok(matches!(tokio::time::timeout(PROBE_TIMEOUT, probe).await, Ok(Some(()))))
     }
 }
 
