@@ -127,10 +127,6 @@ impl Server {
             DataRequest::Scrub { key } => {
                 send_reply(&mut writer, node.downloads.scrub_sum(node, &identity, key).await).await
             }
-            DataRequest::Probe if node.state.lock().cursor.version == Default::default() => {
-                let message = format!("{} has no assignment from a leader yet", node.config.name);
-                send_reply(&mut writer, Err(Error::new(ErrorCode::Unavailable, message))).await
-            }
             DataRequest::Probe => send_reply(&mut writer, Ok(0)).await,
             request => {
                 let error = Error::new(ErrorCode::InvalidArgument, format!("{request:?} cannot follow Stripe"));
@@ -140,6 +136,12 @@ impl Server {
     }
 
     fn admit_identity(&self, identity: &Identity) -> Result<Option<OwnedSemaphorePermit>> {
+        // The first assignment has the revocations. Before it, a coordinator connects to check the registration.
+        let has_assignment = self.node.state.lock().cursor.version != Default::default();
+        if !has_assignment && !matches!(identity, Identity::Coordinator(_)) {
+            let message = format!("{} has no assignment from a leader yet", self.node.config.name);
+            return Err(Error::new(ErrorCode::Unavailable, message));
+        }
         self.node.check_revocation(identity)?;
         if !matches!(identity, Identity::Site { .. }) {
             return Ok(None);
