@@ -19,7 +19,7 @@ def get_node_address(cluster: Cluster, node: str) -> tuple[str, int]:
 def create_tls_context(profile_path: Path | None) -> ssl.SSLContext:
     """Returns a client context that presents the profile's certificate, or none."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.set_alpn_protocols(["shardfold/2"])
+    context.set_alpn_protocols(["shardfold/3"])
     context.check_hostname = False
     context.verify_mode = ssl.CERT_NONE
     if profile_path:

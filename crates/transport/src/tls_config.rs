@@ -18,7 +18,7 @@ use crate::pki::{self, build_credential_error};
 use crate::upgrade_notice::RETIRED_PROTOCOL_NAME;
 
 /// The ALPN name of the wire protocol version.
-const PROTOCOL_NAME: &[u8] = b"shardfold/2";
+const PROTOCOL_NAME: &[u8] = b"shardfold/3";
 
 type TlsResult<T> = std::result::Result<T, rustls::Error>;
 

@@ -22,7 +22,7 @@ async fn connect_rustls(suite: SupportedCipherSuite, early_bytes: &[u8]) -> (Rus
     provider.cipher_suites = vec![suite];
     let builder = ClientConfig::builder_with_provider(provider.into()).with_safe_default_protocol_versions().unwrap();
     let mut config = builder.with_root_certificates(roots).with_no_client_auth();
-    config.alpn_protocols = vec![b"shardfold/2".to_vec()];
+    config.alpn_protocols = vec![b"shardfold/3".to_vec()];
     let mut session =
         ClientConnection::new(Arc::new(config), "coordinator.shardfold.invalid".try_into().unwrap()).unwrap();
     session.writer().write_all(early_bytes).unwrap();
