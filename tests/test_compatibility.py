@@ -17,10 +17,18 @@ from tests.support.cluster import Cluster
 from tests.support.command import EXIT_ABORTED, EXIT_REFUSED, wait_until
 from tests.support.network import can_isolate_network
 from tests.support.optimizer import ReferenceRound
+from tests.support.recovery import recover_after_all_reports
 from tests.support.reference import assert_same_tensors, compute_model_mean
+from tests.test_backup import restore_backup
 
 FIXTURE_DIRECTORY = Path(__file__).with_name("fixtures")
-VERSIONS = ["0.1.0", "0.1.0-live", "0.2.0-live"]
+# The archives that also have model changes and `outputs/`.
+FULL_VERSIONS = [
+    path.name.removesuffix(".tar.xz")
+    for path in sorted(FIXTURE_DIRECTORY.glob("*[0-9].tar.xz"))
+    if path.name != "0.1.0.tar.xz"
+]
+VERSIONS = ["0.1.0", "0.1.0-live", "0.2.0-live", *FULL_VERSIONS]
 TEST_DURATION_SECONDS = 3600
 
 
@@ -115,6 +123,73 @@ def test_fetch_stored_rounds_and_commit_a_new_one(stored_cluster, tmp_path, cert
         cluster.submit_update(2, paths[2], round_number, base=base).expect_success()
         assert_same_tensors(load_file(cluster.fetch_round(round_number, ".safetensors")), expected.result)
 
+    if "inputs" in manifest:
+        actions = manifest["records"]["actions"]
+        assert (
+            select_stored_keys(cluster.run_command("audit", "actions").lines[: len(actions)], actions)
+            == actions
+        )
+        check_stored_outputs(cluster, manifest)
+        return
     weights, round_number = {1: 11, 2: 13, 3: 17}, manifest.get("live_round", 2) + (2 if base else 1)
     assert cluster.run_round(paths, weights) == round_number
     check_round(round_number, weights)
+
+
+def check_stored_outputs(cluster, manifest):
+    """Everything that the release produced is unchanged and verifies, and its optimizer state continues."""
+    directory, base = cluster.directory.parent, manifest["live_round"] - 1
+    paths = {site: directory / f"updates/site-{site}.safetensors" for site in (1, 2, 3)}
+    results = {
+        number: load_file(directory / f"outputs/round-{number}.safetensors") for number in range(1, base + 1)
+    }
+    for number, expected in results.items():
+        assert_same_tensors(load_file(cluster.fetch_round(number, ".safetensors", site=1)), expected)
+    for number, inputs in manifest["inputs"].items():
+        updates = (f"--update={site}={directory / path}" for site, path in inputs.items())
+        cluster.run_command("verify", number, *updates).expect_success()
+    records = cluster.run_command("audit", "rounds").lines[:base]
+    for stored, record in zip(manifest["records"]["rounds"], records, strict=True):
+        assert select_stored_keys(record, stored) == stored
+    cluster.run_command("receipt", "get", 1, directory / "receipt.json", site=1).expect_success()
+    for path in (directory / "outputs/receipt.json", directory / "receipt.json"):
+        cluster.run_command("receipt", "verify", path, update=paths[1], site=1).expect_success()
+
+    expected = ReferenceRound(results[2])
+    for site in paths:
+        if site == 2 and manifest["release"] == "0.2.0":
+            # That release took the gradient from the unrounded base.
+            expected.result |= expected.master_weights
+        expected = expected.apply_step({site: load_file(paths[site])}, {site: 1}, **STORED_OPTIMIZER)
+    round_number = cluster.open_round([3], min_sites=1, base=base, **STORED_OPTIMIZER)
+    cluster.submit_update(3, paths[3], round_number, base=base).expect_success()
+    assert_same_tensors(load_file(cluster.fetch_round(round_number, ".safetensors")), expected.result)
+
+    published = cluster.run_command("model", "publish", directory / "outputs/archive.safetensors")
+    output_path = cluster.fetch_round(published.expect_success()["round"], ".safetensors")
+    assert_same_tensors(load_file(output_path), results[base])
+    cluster.run_command("round", "delete", 3).expect_error(EXIT_REFUSED, "frozen tensors")
+    for number in (4, 3):
+        cluster.run_command("round", "delete", number).expect_success()
+
+
+def select_stored_keys(value, stored):
+    """Removes the keys that later releases have added to a record."""
+    if isinstance(stored, dict):
+        return {key: select_stored_keys(value[key], stored[key]) for key in stored}
+    if isinstance(stored, list):
+        return [select_stored_keys(*pair) for pair in zip(value, stored, strict=True)]
+    return value
+
+
+@pytest.mark.parametrize("stored_cluster", FULL_VERSIONS, indirect=True)
+def test_stored_backup_is_restored_and_recovered(stored_cluster, tmp_path):
+    cluster, manifest = stored_cluster, json.loads((tmp_path / "manifest.json").read_text())
+    if not are_certificates_valid(manifest):
+        renew_certificates(cluster)
+    for node in cluster.list_nodes("coordinator"):
+        restore_backup(cluster, tmp_path / "outputs/coordinators.backup", node, "--replace").expect_success()
+    cluster.spawn_nodes(cluster.list_nodes())
+    recover_after_all_reports(cluster)
+    cluster.wait_until_healthy()
+    check_stored_outputs(cluster, manifest)

@@ -9,7 +9,12 @@ from tests.support.command import EXIT_ABORTED, EXIT_REFUSED, EXIT_UNAVAILABLE, 
 from tests.support.disks import save_disk
 from tests.support.duplicates import start_duplicate
 from tests.support.models import save_models
-from tests.support.recovery import restore_coordinators, save_coordinators, wait_for_warning
+from tests.support.recovery import (
+    recover_after_all_reports,
+    restore_coordinators,
+    save_coordinators,
+    wait_for_warning,
+)
 from tests.support.reference import generate_vector
 from tests.support.workload import Workload
 
@@ -27,15 +32,6 @@ def list_round_states(cluster):
         entry["round"]: entry["state"]
         for entry in cluster.run_command("round", "list").expect_success()["rounds"]
     }
-
-
-def recover_after_all_reports(cluster):
-    wait_for_warning(cluster, "suspended")
-    wait_until(
-        lambda: cluster.run_command("recover"),
-        "report of every aggregator",
-        lambda result: "have not reported" not in result.last_line.get("message", ""),
-    ).expect_success()
 
 
 @pytest.fixture

@@ -27,3 +27,12 @@ def wait_for_warning(cluster: Cluster, text: str) -> None:
         lambda status: any(text in line for line in status.get("warnings", [])),
     )
     assert not status["healthy"], status
+
+
+def recover_after_all_reports(cluster):
+    wait_for_warning(cluster, "suspended")
+    wait_until(
+        lambda: cluster.run_command("recover"),
+        "report of every aggregator",
+        lambda result: "have not reported" not in result.last_line.get("message", ""),
+    ).expect_success()
