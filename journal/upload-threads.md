@@ -46,7 +46,7 @@ thread's own buffer (by 30 to 40%), which points to virtual cores that share phy
 
 ## Kept
 
-One queue, from which only as many threads take as stay 80 to 90% busy (`aggregator/src/upload_threads.rs`). Tokio cannot change its worker
+One queue, from which only as many threads take as stay 80 to 90% busy (`aggregator/src/upload/threads.rs`). Tokio cannot change its worker
 count, so `async-task` runs the tasks, and a single-threaded runtime drives their sockets.
 
 | Change | Load | Without | With |

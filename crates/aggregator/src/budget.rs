@@ -9,10 +9,9 @@ use anyhow::ensure;
 use shardfold_config::{AggregatorConfig, SpoolPolicy};
 use shardfold_core::fold::Limits;
 use shardfold_core::slice_memory::{SLICE_MEMORY_BYTES, compute_slice_limit};
+use shardfold_core::step::StepBuffers;
 
 use crate::buffer::HUGE_PAGE_BYTES;
-use crate::spool::MAX_ENTRY_BLOCK_COUNT;
-use crate::step::STEP_BYTES;
 
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
@@ -31,6 +30,13 @@ pub const MIN_COPY_WINDOW_BYTES: u64 = 512 * KIB;
 pub const ARCHIVE_CHUNK_BYTES: usize = 128 << 10;
 /// The send buffer of such an upload.
 pub const ARCHIVE_SEND_BYTES: usize = 400 << 10;
+
+/// An entry of the spool takes at most this many blocks.
+pub const MAX_ENTRY_BLOCK_COUNT: usize = 2;
+/// The lanes of one disk operation of the optimizer's step. It is a multiple of every block's lane count.
+pub const STEP_LANE_COUNT: usize = 64 << 10;
+/// The memory of one slice's step.
+const STEP_BYTES: u64 = (STEP_LANE_COUNT * StepBuffers::MAX_BYTES_PER_LANE) as u64;
 
 /// The program's code, the round's metadata and allocator slack.
 const BASE_BYTES: u64 = 16 * MIB;

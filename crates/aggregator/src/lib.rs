@@ -5,26 +5,20 @@ mod buffer;
 mod cold;
 mod control;
 mod copy;
-mod dispatch;
 mod download;
 mod metadata;
 mod metrics;
 mod node;
-mod planted_bugs;
 mod reply;
 mod resources;
 mod scrub;
 mod server;
-mod spool;
 mod step;
 mod store;
-mod stripes;
 mod sum_access;
 mod sum_sink;
 mod sum_source;
 mod upload;
-mod upload_state;
-mod upload_threads;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -63,17 +57,19 @@ async fn run_node(config: AggregatorConfig, config_path: PathBuf) -> anyhow::Res
     let renewer = Renewer::new(config_path, tls.clone(), control.clone());
     tokio::spawn(async move { renewer.run_checks().await });
     let vector = control::fetch_vector(&control).await?;
-    let node = Arc::new(Node::new(config, tls, control, vector, directory)?);
+    let (scrub_sender, scrub_requests) = tokio::sync::mpsc::unbounded_channel();
+    let node = Arc::new(Node::new(config, tls, control, vector, directory, scrub_sender)?);
     let (timeline_sender, timelines) = tokio::sync::watch::channel(Default::default());
     let mirror = tokio::spawn(metadata::mirror_metadata(node.clone(), timeline_sender));
     scrub::load_sums(&node).await?;
     metrics::start_metrics(&node)?;
     tokio::spawn(server::serve_connections(node.clone(), listener));
-    tokio::spawn(dispatch::run_ticks(node.clone()));
+    tokio::spawn(upload::dispatch::run_ticks(node.clone()));
     node.copies.start_executor(node.clone());
     tokio::spawn(cold::maintain_cold_store(node.clone()));
     tokio::spawn(step::run_steps(node.clone()));
     tokio::spawn(scrub::run_scrubber(node.clone()));
+    tokio::spawn(scrub::serve_scrub_requests(node.clone(), scrub_requests));
     tokio::select! {
         biased;
         result = mirror => match result?? {},

@@ -15,16 +15,15 @@ use shardfold_core::ids::TimelineId;
 use shardfold_core::protocol::assignment::AssignmentCursor;
 use shardfold_core::step::StepOrder;
 use shardfold_transport::{ControlClient, RateLimiter, TlsContext};
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, mpsc, watch};
 
 use crate::budget::{Budget, DISK_CHUNK_BYTES, choose_thread_count};
 use crate::buffer::{Buffer, BufferPool};
 use crate::copy::Copies;
 use crate::download::Downloads;
-use crate::resources::Usage;
 use crate::store::{DataDirectory, DiskLimitError, StoredSum, SumIndex};
-use crate::upload_state::{LiveRound, Uploads};
-use crate::upload_threads::UploadThreads;
+use crate::upload::state::{LiveRound, Uploads};
+use crate::upload::threads::UploadThreads;
 
 /// How long a failed write or sync marks the disk as failing.
 const DISK_FAILURE_DURATION: Duration = Duration::from_secs(10);
@@ -50,6 +49,8 @@ pub struct Node {
     /// Changes with each applied assignment.
     pub assignment_signal: watch::Sender<()>,
     pub step_order: watch::Sender<Option<Arc<StepOrder>>>,
+    /// Sums that the fold suspects of damage, for the scrubber.
+    pub scrub_requests: mpsc::UnboundedSender<StoredSum>,
     pub state: Mutex<State>,
     disk_permits: Arc<Semaphore>,
 }
@@ -76,6 +77,24 @@ pub struct State {
     pub was_disk_full: bool,
 }
 
+/// The last measurements, which take system calls and so are made outside the lock.
+#[derive(Clone, Copy, Default)]
+pub struct Usage {
+    /// The free space and all that is stored in `work/` and `sums/`, within `disk_limit`.
+    pub disk_capacity_bytes: u64,
+    pub memory_bytes: u64,
+    pub peak_memory_bytes: u64,
+    pub cpu_seconds: f64,
+    pub disk_written_bytes: u64,
+}
+
+impl Usage {
+    /// Accounts for sums that move to `cold/`, until the next measurement does.
+    pub fn record_eviction(&mut self, byte_count: u64) {
+        self.disk_capacity_bytes = self.disk_capacity_bytes.saturating_sub(byte_count);
+    }
+}
+
 impl Node {
     pub fn new(
         config: AggregatorConfig,
@@ -83,6 +102,7 @@ impl Node {
         control: ControlClient,
         vector: Arc<VectorSpec>,
         directory: DataDirectory,
+        scrub_requests: mpsc::UnboundedSender<StoredSum>,
     ) -> anyhow::Result<Self> {
         let block_bytes = vector.block_lane_count as usize * 4;
         let thread_count = choose_thread_count(&config);
@@ -106,6 +126,7 @@ impl Node {
             step_order: watch::Sender::new(None),
             assignment_signal: watch::Sender::new(()),
             state: Mutex::default(),
+            scrub_requests,
             directory,
             config,
             tls,

@@ -6,25 +6,7 @@ use std::sync::atomic::Ordering;
 use procfs::process::{MMPermissions, MMapPath, Process};
 use shardfold_core::protocol::report::Resources;
 
-use crate::node::{Node, State};
-
-/// The last measurements, which take system calls and so are made outside the lock.
-#[derive(Clone, Copy, Default)]
-pub struct Usage {
-    /// The free space and all that is stored in `work/` and `sums/`, within `disk_limit`.
-    disk_capacity_bytes: u64,
-    memory_bytes: u64,
-    peak_memory_bytes: u64,
-    cpu_seconds: f64,
-    disk_written_bytes: u64,
-}
-
-impl Usage {
-    /// Accounts for sums that move to `cold/`, until the next measurement does.
-    pub fn record_eviction(&mut self, byte_count: u64) {
-        self.disk_capacity_bytes = self.disk_capacity_bytes.saturating_sub(byte_count);
-    }
-}
+use crate::node::{Node, State, Usage};
 
 pub fn measure_usage(node: &Node) -> io::Result<()> {
     let status = Process::myself().and_then(|process| process.status()).map_err(io::Error::other)?;

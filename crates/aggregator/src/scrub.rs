@@ -13,11 +13,12 @@ use anyhow::Context;
 use shardfold_core::chain::SumKind;
 use shardfold_core::fold::ContentHasher;
 use shardfold_core::ids::{RoundId, RoundSet};
+use tokio::sync::mpsc;
 
 use crate::budget::DISK_CHUNK_BYTES;
-use crate::dispatch::update_state;
 use crate::node::{Node, State};
 use crate::store::{StoredSum, SumReader};
+use crate::upload::dispatch::update_state;
 
 /// After each sum the scrubber rests this many times as long as it worked.
 const REST_FACTOR: u32 = 50;
@@ -125,6 +126,14 @@ pub async fn run_scrubber(node: Arc<Node>) {
             }
         }
         tokio::time::sleep(CYCLE_PAUSE).await;
+    }
+}
+
+/// Verifies each requested sum at once, beside the background cycle.
+pub async fn serve_scrub_requests(node: Arc<Node>, mut requests: mpsc::UnboundedReceiver<StoredSum>) {
+    while let Some(stored) = requests.recv().await {
+        let node = node.clone();
+        tokio::spawn(async move { scrub_sum(&node, &stored).await });
     }
 }
 

@@ -14,11 +14,12 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
+use crate::metadata;
 use crate::node::Node;
 use crate::reply::{MAX_MESSAGE_BYTES, build_overload_error, send_reply};
-use crate::stripes::Stripes;
 use crate::sum_source::SumSource;
-use crate::{metadata, upload};
+use crate::upload::connection::serve_upload;
+use crate::upload::stripes::Stripes;
 
 /// How long a peer may take to send its first byte or its next request.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -94,9 +95,7 @@ impl Server {
         if let DataRequest::Upload { round } = request {
             let (node, (reader, writer)) = (self.node.clone(), reader.move_to_runtime(writer, threads.get_runtime())?);
             return threads
-                .spawn_task(async move {
-                    upload::serve_upload(&node, identity, round, reader, writer, waiting_permit).await
-                })
+                .spawn_task(async move { serve_upload(&node, identity, round, reader, writer, waiting_permit).await })
                 .await;
         }
         if let DataRequest::Stage { key } = request {

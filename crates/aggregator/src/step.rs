@@ -16,17 +16,13 @@ use shardfold_core::ids::SliceIndex;
 use shardfold_core::protocol::control::Request;
 use shardfold_core::step::{StepBuffers, StepOrder};
 
+use crate::budget::STEP_LANE_COUNT;
 use crate::buffer::Buffer;
-use crate::dispatch::get_round;
-use crate::dispatch::update_state;
 use crate::node::Node;
 use crate::scrub::scrub_sum;
 use crate::store::{StoredSum, SumReader, SumWriter};
+use crate::upload::dispatch::{get_round, update_state};
 
-/// The lanes of one disk operation. It is a multiple of every block's lane count.
-const RANGE_LANE_COUNT: usize = 64 << 10;
-/// The memory of one slice's step.
-pub const STEP_BYTES: u64 = (RANGE_LANE_COUNT * StepBuffers::MAX_BYTES_PER_LANE) as u64;
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 pub async fn run_steps(node: Arc<Node>) {
@@ -106,8 +102,8 @@ async fn step_slice(
     let outputs = outputs.iter().map(create_writer).collect();
     let inputs = inputs.iter().map(|stored| Input::new(stored.clone(), block_bytes)).collect();
     let mut task = SliceStep { order: order.clone(), inputs, outputs, buffers, failure: None };
-    for start in lanes.clone().step_by(RANGE_LANE_COUNT) {
-        let range = start..lanes.end.min(start + RANGE_LANE_COUNT as u64);
+    for start in lanes.clone().step_by(STEP_LANE_COUNT) {
+        let range = start..lanes.end.min(start + STEP_LANE_COUNT as u64);
         task = node.run_disk_operation(move |staging| task.step_range(range, staging).map(|()| task)).await?;
     }
     let damaged_index = task.inputs.iter().position(|input| input.hasher.finalize() != input.stored.sum.digest);

@@ -9,13 +9,13 @@ use shardfold_core::identity::Identity;
 use shardfold_core::protocol::assignment::HeldSum;
 
 use crate::buffer::Buffer;
-use crate::dispatch::update_state;
 use crate::node::{Node, State};
 use crate::reply::build_overload_error;
 use crate::resources::count_available_disk_bytes;
 use crate::store::{StoredSum, SumWriter};
 use crate::sum_sink::SumSink;
 use crate::sum_source::SumSource;
+use crate::upload::dispatch::update_state;
 use crate::{cold, scrub};
 
 impl SumSource for Arc<Node> {

@@ -18,13 +18,13 @@ use shardfold_core::protocol::data::UploadCompression;
 use shardfold_transport::{CODEC_BYTES_PER_SECOND, CpuGovernor, RateLimiter};
 use tokio::sync::{Semaphore, mpsc};
 
-use crate::budget::{Budget, MIN_BLOCK_COUNT, count_displaced_blocks};
+use super::reference::UploadReference;
+use super::spool::EncryptedFile;
+use super::threads::UploadThreads;
+use crate::budget::{Budget, MAX_ENTRY_BLOCK_COUNT, MIN_BLOCK_COUNT, count_displaced_blocks};
 use crate::buffer::{Block, BufferPool};
 use crate::copy::TaskWriter;
-use crate::spool::{EncryptedFile, MAX_ENTRY_BLOCK_COUNT};
 use crate::store::SumIndex;
-use crate::upload::reference::UploadReference;
-use crate::upload_threads::UploadThreads;
 
 /// Each owned slice has a replica here on average, and the loss of half of the aggregators doubles both.
 const HELD_SLICES_PER_OWNED_SLICE: usize = 4;

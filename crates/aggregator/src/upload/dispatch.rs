@@ -13,13 +13,12 @@ use shardfold_core::ids::RoundId;
 use shardfold_core::protocol::data::UploadCommand;
 use tokio::time::MissedTickBehavior;
 
+use super::planted_bugs;
+use super::spool::EncryptedFile;
+use super::state::LiveRound;
 use crate::buffer::Block;
 use crate::node::{Node, State, run_blocking};
-use crate::planted_bugs;
-use crate::scrub::scrub_sum;
-use crate::spool::EncryptedFile;
 use crate::store::{SumIndex, SumReader, SumWriter};
-use crate::upload_state::LiveRound;
 
 /// Runs `change` under the lock, then the fold's actions. Additions run on this thread, outside the lock, while
 /// the block that just arrived is in its cache.
@@ -107,8 +106,8 @@ fn start_action(
         }
         Action::VerifySum(key) => {
             if let Some(stored) = index.get_sum(&key).cloned() {
-                let node = node.clone();
-                tokio::spawn(async move { scrub_sum(&node, &stored).await });
+                // The receiver ends only with the process.
+                let _ = node.scrub_requests.send(stored);
             }
         }
         Action::WriteSpool { address, buffers, reservation } => {

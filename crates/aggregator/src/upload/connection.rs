@@ -1,7 +1,5 @@
 //! One site's upload connection: sends the fold's credit and hands it the blocks that come back.
 
-pub mod reference;
-
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
@@ -22,13 +20,13 @@ use shardfold_transport::{FrameReader, FrameWriter};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::{MissedTickBehavior, timeout};
 
-use self::reference::UploadDecoder;
+use super::dispatch::{get_round, update_state};
+use super::reference::UploadDecoder;
+use super::state::{LiveRound, UploadHandle};
 use crate::buffer::Block;
-use crate::dispatch::{get_round, update_state};
 use crate::node::{Node, State};
 use crate::reply::{MAX_MESSAGE_BYTES, WRITE_TIMEOUT, build_overload_error, send_reply};
 use crate::sum_source::SumSource;
-use crate::upload_state::{LiveRound, UploadHandle};
 
 /// A request for masked lanes waits half a round trip, and at most this long, for others to share its packet. The site
 /// answers them together too.

@@ -12,9 +12,6 @@ use shardfold_core::geometry::Geometry;
 use crate::buffer::{Block, Buffer, BufferPool, PAGE_BYTES};
 use crate::store::{DataDirectory, WorkFile};
 
-/// An entry takes at most this many blocks.
-pub const MAX_ENTRY_BLOCK_COUNT: usize = 2;
-
 /// A sparse file with a fixed position for each block of the vector. Its functions block.
 pub struct EncryptedFile {
     file: WorkFile,
