@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
-use shardfold_core::arithmetic::{add_update, validate_update, write_mean};
+use shardfold_core::arithmetic::{Weighting, add_update, validate_update, write_mean};
 use shardfold_core::digest::{Digest, SliceChecksum};
 use shardfold_core::geometry::{Geometry, RoundKind, VectorSpec};
 use shardfold_core::layout::{LaneType, Segment};
@@ -63,9 +63,13 @@ pub fn measure_unit_costs(directory: &Path) -> anyhow::Result<Value> {
     for (name, lane_type) in [("f32", LaneType::F32), ("bf16", LaneType::BF16), ("f16", LaneType::F16)] {
         let geometry = build_geometry(lane_type);
         let input = &input[..(LANE_COUNT * lane_type.get_byte_width()) as usize];
-        let add = || add_update(&geometry, 0..LANE_COUNT, totals, input, 3, false).expect("the input is valid");
+        let add = || {
+            add_update(&geometry, 0..LANE_COUNT, totals, input, Weighting::new(3, None), false)
+                .expect("the input is valid")
+        };
         rates[format!("add_{name}")] = measure_rate(input.len(), add).into();
-        let validate = || validate_update(&geometry, 0..LANE_COUNT, input, 3).expect("the input is valid");
+        let validate =
+            || _ = black_box(validate_update(&geometry, 0..LANE_COUNT, input, 3).expect("the input is valid"));
         rates[format!("validate_{name}")] = measure_rate(input.len(), validate).into();
         let divide = || write_mean(&geometry, 0..LANE_COUNT, totals, 1 << 20, black_box(output));
         rates[format!("mean_{name}")] = measure_rate(input.len(), divide).into();

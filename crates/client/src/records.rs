@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use shardfold_core::digest::DigestTree;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::geometry::{Geometry, RoundKind};
 use shardfold_core::ids::{RoundId, SiteId, Version};
@@ -13,7 +12,7 @@ use shardfold_transport::receipt::verify_signature;
 use crate::client::{Client, expect_response};
 use crate::model::{bind_update, open_tensors};
 use crate::source::Update;
-use crate::submit::scan_update;
+use crate::submit::{build_digest_tree, scan_update};
 
 impl Client {
     /// Returns the next ended rounds after `after`, or none at the end.
@@ -50,7 +49,7 @@ pub async fn verify_receipt(
     let source = bind_update(open_tensors(update).await?, &model).await?;
     let geometry = Arc::new(Geometry::new(vector, RoundKind::Average));
     let scan = scan_update(source, geometry.clone(), geometry.iterate_slices().collect(), weight).await?;
-    let tree = scan.ok().map(|digests| DigestTree::new(&digests));
+    let tree = scan.ok().map(|scans| build_digest_tree(&scans));
     if tree.is_some_and(|tree| [tree.get_root(), tree.get_checksum_root()].contains(&update_digest)) {
         return Ok(inclusion);
     }

@@ -8,14 +8,36 @@ use std::ops::Range;
 use crate::geometry::{Geometry, RoundKind, Run};
 use crate::half_float::{narrow_to_bf16, narrow_to_f16, widen_bf16, widen_f16};
 use crate::layout::LaneType;
+use crate::statistics::PartialStatistics;
 
 pub const MAX_WEIGHT: u64 = 1 << 40;
 /// The bits of 2^100, the largest admitted `|weight * value|`. Infinity and every NaN have larger magnitude bits.
 const MAX_PRODUCT_BITS: i32 = (127 + 100) << 23;
-/// The lane count of the stack buffer that validation uses.
-const CHUNK_LANE_COUNT: usize = 1024;
+/// The number of independent sums of squares, which lets their loop vectorize.
+const ACCUMULATOR_COUNT: usize = 64;
 
-/// The first lane whose weighted value is NaN, infinite or above 2^100.
+/// A site's weight, and the largest `|weight * value|` that its update may have.
+#[derive(Clone, Copy, Debug)]
+pub struct Weighting {
+    weight: f32,
+    max_product_bits: i32,
+}
+
+impl Weighting {
+    /// Rounding is monotonic, so no value within `max_magnitude` has a larger product than it.
+    pub fn new(weight: u64, max_magnitude: Option<f32>) -> Self {
+        let max_product = weight as f32 * max_magnitude.unwrap_or(f32::INFINITY);
+        Self { weight: weight as f32, max_product_bits: MAX_PRODUCT_BITS.min(max_product.abs().to_bits() as i32) }
+    }
+
+    /// The result is negative if `product` is invalid.
+    #[inline(always)]
+    fn compute_margin(self, product: f32) -> i32 {
+        self.max_product_bits - product.abs().to_bits() as i32
+    }
+}
+
+/// The first lane whose weighted value is NaN or above the limit of its `Weighting`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct InvalidLane(pub u64);
 
@@ -26,7 +48,7 @@ pub fn add_update(
     lanes: Range<u64>,
     totals: &mut [f32],
     input: &[u8],
-    weight: u64,
+    weighting: Weighting,
     is_first: bool,
 ) -> Result<(), InvalidLane> {
     for run in geometry.iterate_runs(lanes.clone()) {
@@ -36,32 +58,67 @@ pub fn add_update(
             if is_first {
                 copy_input(totals, input, run.lane_type.get_byte_width() as usize);
             }
-        } else if !add_run(run.lane_type, totals, input, weight as f32) {
-            return Err(find_invalid_lane(&run, lanes.start, input, weight));
+        } else if !add_run(run.lane_type, totals, input, weighting) {
+            return Err(find_invalid_lane(&run, lanes.start, input, weighting));
         }
     }
     Ok(())
 }
 
-/// Checks what `add_update` checks, without a sum.
-pub fn validate_update(geometry: &Geometry, lanes: Range<u64>, input: &[u8], weight: u64) -> Result<(), InvalidLane> {
-    let mut totals = [0.0; CHUNK_LANE_COUNT];
+/// Checks what `add_update` checks, without a sum. Returns the statistics of the averaged lanes.
+pub fn validate_update(
+    geometry: &Geometry,
+    lanes: Range<u64>,
+    input: &[u8],
+    weight: u64,
+) -> Result<PartialStatistics, InvalidLane> {
+    let (weighting, mut statistics) = (Weighting::new(weight, None), PartialStatistics::default());
     for run in geometry.iterate_runs(lanes.clone()).filter(|run| !is_copied(geometry, run)) {
         let input = get_run_input(&run, input);
-        let mut chunks = input.chunks(CHUNK_LANE_COUNT * run.lane_type.get_byte_width() as usize);
-        if !chunks.all(|chunk| add_run(run.lane_type, &mut totals, chunk, weight as f32)) {
-            return Err(find_invalid_lane(&run, lanes.start, input, weight));
+        let run_statistics = measure_run(run.lane_type, input);
+        if weighting.compute_margin(weighting.weight * run_statistics.max_magnitude) < 0 {
+            return Err(find_invalid_lane(&run, lanes.start, input, weighting));
+        }
+        statistics = statistics.merge_statistics(run_statistics);
+    }
+    Ok(statistics)
+}
+
+/// The largest magnitude is NaN if any value is.
+#[multiversion::multiversion(targets("x86_64+avx512f+avx512bw+avx512vl", "x86_64+avx2"))]
+fn measure_run(lane_type: LaneType, input: &[u8]) -> PartialStatistics {
+    match lane_type {
+        LaneType::BF16 => measure_lanes(input, |bytes| widen_bf16(u16::from_le_bytes(bytes))),
+        LaneType::F16 => measure_lanes(input, |bytes| widen_f16(u16::from_le_bytes(bytes))),
+        _ => measure_lanes(input, f32::from_le_bytes),
+    }
+}
+
+/// The squares are float64, because those of valid values can overflow or underflow float32.
+#[inline(always)]
+fn measure_lanes<const WIDTH: usize>(input: &[u8], decode: impl Fn([u8; WIDTH]) -> f32) -> PartialStatistics {
+    let lanes = input.as_chunks::<WIDTH>().0;
+    let mut max_bits = 0;
+    for &bytes in lanes {
+        max_bits = max_bits.max(decode(bytes).abs().to_bits());
+    }
+    let (chunks, remainder) = lanes.as_chunks::<ACCUMULATOR_COUNT>();
+    let mut sums = [0.0; ACCUMULATOR_COUNT];
+    for chunk in chunks {
+        for (sum, &bytes) in sums.iter_mut().zip(chunk) {
+            *sum += f64::from(decode(bytes)).powi(2);
         }
     }
-    Ok(())
+    let sum_of_squares = remainder.iter().map(|&bytes| f64::from(decode(bytes)).powi(2)).chain(sums).sum();
+    PartialStatistics { sum_of_squares, max_magnitude: f32::from_bits(max_bits) }
 }
 
 fn get_run_input<'a>(run: &Run, input: &'a [u8]) -> &'a [u8] {
     &input[run.input_offset as usize..][..(run.lane_count * run.lane_type.get_byte_width()) as usize]
 }
 
-fn find_invalid_lane(run: &Run, first_lane: u64, input: &[u8], weight: u64) -> InvalidLane {
-    let is_invalid = |lane: &[u8]| !add_run(run.lane_type, &mut [0.0], lane, weight as f32);
+fn find_invalid_lane(run: &Run, first_lane: u64, input: &[u8], weighting: Weighting) -> InvalidLane {
+    let is_invalid = |lane: &[u8]| !add_run(run.lane_type, &mut [0.0], lane, weighting);
     let index = input.chunks(run.lane_type.get_byte_width() as usize).position(is_invalid);
     InvalidLane(first_lane + run.lane_offset + index.expect("the run has an invalid lane") as u64)
 }
@@ -112,22 +169,54 @@ fn encode_lanes<const WIDTH: usize>(totals: &[f32], output: &mut [u8], encode: i
 
 /// Returns whether every weighted value is valid.
 #[multiversion::multiversion(targets("x86_64+avx512f+avx512bw+avx512vl", "x86_64+avx2"))]
-pub(crate) fn add_run(lane_type: LaneType, totals: &mut [f32], input: &[u8], weight: f32) -> bool {
+pub(crate) fn add_run(lane_type: LaneType, totals: &mut [f32], input: &[u8], weighting: Weighting) -> bool {
     let halves = input.as_chunks().0.iter().map(|&bytes| u16::from_le_bytes(bytes));
     match lane_type {
-        LaneType::BF16 => add_values(totals, halves.map(widen_bf16), weight),
-        LaneType::F16 => add_values(totals, halves.map(widen_f16), weight),
-        _ => add_values(totals, input.as_chunks().0.iter().map(|&bytes| f32::from_le_bytes(bytes)), weight),
+        LaneType::BF16 => add_values(totals, halves.map(widen_bf16), weighting),
+        LaneType::F16 => add_values(totals, halves.map(widen_f16), weighting),
+        _ => add_values(totals, input.as_chunks().0.iter().map(|&bytes| f32::from_le_bytes(bytes)), weighting),
     }
 }
 
 #[inline(always)]
-fn add_values(totals: &mut [f32], values: impl Iterator<Item = f32>, weight: f32) -> bool {
+fn add_values(totals: &mut [f32], values: impl Iterator<Item = f32>, weighting: Weighting) -> bool {
     let mut margin_signs = 0;
     for (total, value) in totals.iter_mut().zip(values) {
-        let product = weight * value;
-        margin_signs |= MAX_PRODUCT_BITS - product.abs().to_bits() as i32;
+        let product = weighting.weight * value;
+        margin_signs |= weighting.compute_margin(product);
         *total += product;
     }
     margin_signs >= 0
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::geometry::VectorSpec;
+    use crate::layout::Segment;
+
+    #[test]
+    fn measure_averaged_lanes_and_enforce_the_offered_magnitude() {
+        let lane_types = [LaneType::F32, LaneType::Byte, LaneType::BF16, LaneType::F16];
+        let segments = lane_types.map(|lane_type| Segment { lane_type, lane_count: 100 }).into();
+        let vector = VectorSpec {
+            layout_id: Default::default(),
+            segments,
+            slice_count: 1,
+            block_lane_count: 400,
+            is_output_f32: false,
+        };
+        let geometry = Geometry::new(&vector, RoundKind::Average);
+        let lanes: [&[u8]; 4] =
+            [&1f32.to_le_bytes(), &[0xff], &narrow_to_bf16(-3.0).to_le_bytes(), &narrow_to_f16(2.0).to_le_bytes()];
+        let mut input = lanes.map(|bytes| bytes.repeat(100)).concat();
+        let expected = PartialStatistics { sum_of_squares: 1400.0, max_magnitude: 3.0 };
+        assert_eq!(validate_update(&geometry, 0..400, &input, 7), Ok(expected));
+        for (max_magnitude, expected) in [(3.0, Ok(())), (2.999, Err(InvalidLane(200)))] {
+            let weighting = Weighting::new(7, Some(max_magnitude));
+            assert_eq!(add_update(&geometry, 0..400, &mut [0.0; 400], &input, weighting, true), expected);
+        }
+        input[8..12].copy_from_slice(&f32::NAN.to_le_bytes());
+        assert_eq!(validate_update(&geometry, 0..400, &input, 7), Err(InvalidLane(2)));
+    }
 }

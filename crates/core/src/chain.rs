@@ -7,16 +7,31 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::arithmetic::Weighting;
 use crate::digest::Digest;
 use crate::geometry::RoundKind;
 use crate::ids::{RoundId, SiteId, SliceIndex, Version};
+use crate::statistics::UpdateStatistics;
+use crate::step::UpdateKind;
 
 /// A site's promise of one finished update.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Offer {
     pub weight: u64,
     /// The root of the update's `DigestTree`.
     pub digest: Digest,
+    /// `None` in the offers that releases before 0.3.0 stored.
+    #[serde(default)]
+    pub statistics: Option<UpdateStatistics>,
+    /// What the site declares the update to be, if it does.
+    #[serde(default)]
+    pub updates: Option<UpdateKind>,
+}
+
+impl Offer {
+    pub fn get_weighting(&self) -> Weighting {
+        Weighting::new(self.weight, self.statistics.map(|statistics| statistics.max_magnitude.0))
+    }
 }
 
 /// Consecutive invited sites, fixed when the round opens. Its contributing sites form one pass.
@@ -110,7 +125,7 @@ pub fn build_chain(shape: &RoundShape, members: &Members, excluded: &[SiteId]) -
         while let Some((&site, member)) = members.next_if(|(site, _)| **site <= group.last_site) {
             changed_at = changed_at.max(member.changed_at);
             if !member.is_dropped && !excluded.contains(&site) {
-                let Offer { weight, digest } = member.offer;
+                let Offer { weight, digest, .. } = member.offer;
                 prefix = Digest::hash_parts(&[&prefix.0, &site.0.to_le_bytes(), &weight.to_le_bytes(), &digest.0]);
                 total_weight += weight;
                 sites.push((site, member.offer));

@@ -23,4 +23,5 @@ pub mod protocol;
 pub mod rebase;
 pub mod settings;
 pub mod slice_memory;
+pub mod statistics;
 pub mod step;

@@ -78,7 +78,7 @@ impl Update {
             digests.finish_slice()
         };
         let tree = DigestTree::new(&geometry.iterate_slices().map(compute_digest).collect::<Vec<_>>());
-        Self { offer: Offer { weight, digest: tree.get_root() }, tree, values }
+        Self { offer: Offer { weight, digest: tree.get_root(), ..Offer::default() }, tree, values }
     }
 
     /// Magnitudes and weights vary widely, so that any other order of addition changes the result.

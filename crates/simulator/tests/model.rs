@@ -130,7 +130,7 @@ impl State {
     }
 
     fn offer_update(&mut self, site: SiteId) -> Option<()> {
-        let offer = Offer { weight: 1, digest: Digest::default() };
+        let offer = Offer { weight: 1, ..Offer::default() };
         self.change_round(Command::Offer { round: ROUND, site, offer, base: None, waited_ms: 0 })
     }
 

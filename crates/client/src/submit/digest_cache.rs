@@ -5,17 +5,18 @@
 //! aggregators check, and `Client::submit` reads the update before it reports that offer as its own.
 
 use serde::{Deserialize, Serialize};
-use shardfold_core::digest::{Digest, SliceDigests};
+use shardfold_core::digest::Digest;
 
+use super::prepare::SliceScan;
 use crate::cache_file::CacheFile;
 
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
 struct Entry {
     format_version: u32,
     key: Digest,
-    slice_digests: Vec<SliceDigests>,
+    scans: Vec<SliceScan>,
 }
 
 /// One site's cache file, and the key of the update that is being submitted.
@@ -31,13 +32,13 @@ impl DigestCache {
     }
 
     /// Returns `None` unless the file is whole and has the same key.
-    pub fn load_digests(&self) -> Option<Vec<SliceDigests>> {
+    pub fn load_scans(&self) -> Option<Vec<SliceScan>> {
         let entry: Entry = self.file.load_value()?;
-        (entry.format_version == FORMAT_VERSION && entry.key == self.key).then_some(entry.slice_digests)
+        (entry.format_version == FORMAT_VERSION && entry.key == self.key).then_some(entry.scans)
     }
 
-    pub fn store_digests(&self, slice_digests: Vec<SliceDigests>) {
-        let entry = Entry { format_version: FORMAT_VERSION, key: self.key, slice_digests };
+    pub fn store_scans(&self, scans: Vec<SliceScan>) {
+        let entry = Entry { format_version: FORMAT_VERSION, key: self.key, scans };
         if let Err(error) = self.file.store_value(&entry) {
             tracing::warn!(
                 "cannot write {}, so a restart will read the update again: {error}",
@@ -49,6 +50,9 @@ impl DigestCache {
 
 #[cfg(test)]
 mod tests {
+    use shardfold_core::digest::SliceDigests;
+    use shardfold_core::statistics::PartialStatistics;
+
     use super::*;
 
     #[test]
@@ -56,12 +60,14 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("shardfold/site.json");
         let cache = DigestCache { file: CacheFile { path: path.clone() }, key: Digest([1; 32]) };
-        assert_eq!(cache.load_digests(), None);
-        let digests = vec![SliceDigests { checksum: Digest([7; 32]), content_hash: Digest([8; 32]) }];
-        cache.store_digests(digests.clone());
-        assert_eq!(cache.load_digests(), Some(digests));
-        assert_eq!(DigestCache { file: CacheFile { path: path.clone() }, key: Digest([2; 32]) }.load_digests(), None);
+        assert_eq!(cache.load_scans(), None);
+        let digests = SliceDigests { checksum: Digest([7; 32]), content_hash: Digest([8; 32]) };
+        let scans =
+            vec![SliceScan { digests, statistics: PartialStatistics { sum_of_squares: 2.5, max_magnitude: 0.1 } }];
+        cache.store_scans(scans.clone());
+        assert_eq!(cache.load_scans(), Some(scans));
+        assert_eq!(DigestCache { file: CacheFile { path: path.clone() }, key: Digest([2; 32]) }.load_scans(), None);
         std::fs::File::options().write(true).open(path).unwrap().set_len(100).unwrap();
-        assert_eq!(cache.load_digests(), None);
+        assert_eq!(cache.load_scans(), None);
     }
 }

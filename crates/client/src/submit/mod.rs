@@ -20,7 +20,7 @@ use tokio::sync::OnceCell;
 
 pub use self::prepare::PreparedUpdate;
 use self::prepare::check_weight;
-pub(crate) use self::prepare::scan_update;
+pub(crate) use self::prepare::{build_digest_tree, scan_update};
 pub use self::publish::ModelChange;
 use crate::client::Client;
 use crate::files::check_latest_save;
@@ -146,7 +146,7 @@ impl Client {
         }
         // A round never reopens or invites more sites, so this offer is refused whatever its digest. Making it
         // records the refusal for the operator, and returns the coordinator's own reason.
-        let offer = Offer { weight: options.weight, digest: Digest::default() };
+        let offer = Offer { weight: options.weight, ..Offer::default() };
         let layout_id = self.get_vector().await?.layout_id;
         self.call(Request::Offer { round, offer, layout_id, base: options.base, waited_ms: 0 }).await.map(|_| false)
     }

@@ -10,6 +10,7 @@ use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::geometry::{Geometry, RoundKind, get_length};
 use shardfold_core::ids::SliceIndex;
 use shardfold_core::layout::Layout;
+use shardfold_core::statistics::PartialStatistics;
 
 use super::digest_cache::DigestCache;
 use crate::client::Client;
@@ -30,6 +31,17 @@ pub struct PreparedUpdate {
     pub(super) tree: Arc<DigestTree>,
     pub(super) layout_id: Digest,
     pub(super) offer: Offer,
+}
+
+/// What reading one slice of an update yields.
+#[derive(Clone, Copy, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
+pub(crate) struct SliceScan {
+    pub digests: SliceDigests,
+    pub statistics: PartialStatistics,
+}
+
+pub(crate) fn build_digest_tree(scans: &[SliceScan]) -> DigestTree {
+    DigestTree::new(&scans.iter().map(|scan| scan.digests).collect::<Vec<_>>())
 }
 
 pub(super) fn check_weight(weight: u64) -> Result<()> {
@@ -56,11 +68,12 @@ impl PreparedUpdate {
         source: Arc<dyn RangeSource>,
         geometry: Arc<Geometry>,
         layout_id: Digest,
-        digests: Vec<SliceDigests>,
+        scans: Vec<SliceScan>,
         weight: u64,
     ) -> Self {
-        let tree = Arc::new(DigestTree::new(&digests));
-        let offer = Offer { weight, digest: tree.get_root() };
+        let tree = Arc::new(build_digest_tree(&scans));
+        let statistics = scans.iter().map(|scan| scan.statistics).reduce(PartialStatistics::merge_statistics);
+        let offer = Offer { weight, digest: tree.get_root(), statistics: statistics.map(Into::into), updates: None };
         Self { source, geometry, tree, layout_id, offer }
     }
 }
@@ -74,8 +87,8 @@ impl Client {
     ) -> Result<Option<PreparedUpdate>> {
         let vector = self.get_vector().await?;
         let geometry = Arc::new(Geometry::new(&vector, RoundKind::Average));
-        let digests = find_cache(self.profile_id, &*source, &geometry, weight).and_then(|cache| cache.load_digests());
-        Ok(digests.map(|digests| PreparedUpdate::new(source, geometry, vector.layout_id, digests, weight)))
+        let scans = find_cache(self.profile_id, &*source, &geometry, weight).and_then(|cache| cache.load_scans());
+        Ok(scans.map(|scans| PreparedUpdate::new(source, geometry, vector.layout_id, scans, weight)))
     }
 
     pub(super) async fn prepare_source(
@@ -113,25 +126,25 @@ impl Client {
         let slices = geometry.iterate_slices().filter(|&slice| self.is_own_slice(slice)).collect();
         let scan = scan_update(source.clone(), geometry.clone(), slices, weight).await?;
         source.check_unchanged()?;
-        let digests = match scan {
-            Ok(digests) => self.gather_slice_values(digests).await?,
+        let scans = match scan {
+            Ok(scans) => self.gather_slice_values(scans).await?,
             Err(lane) => {
                 let layout = if let Some(layout) = new_layout { layout } else { self.get_layout().await? };
                 return Err(describe_invalid_lane(&layout, &geometry, &*source, lane, weight)?);
             }
         };
-        cache.inspect(|cache| cache.store_digests(digests.clone()));
-        Ok(PreparedUpdate::new(source, geometry, layout_id, digests, weight))
+        cache.inspect(|cache| cache.store_scans(scans.clone()));
+        Ok(PreparedUpdate::new(source, geometry, layout_id, scans, weight))
     }
 }
 
-/// Returns the digests of `slices`, or the first invalid lane.
+/// Returns the digests and statistics of `slices`, or the first invalid lane.
 pub(crate) async fn scan_update(
     source: Arc<dyn RangeSource>,
     geometry: Arc<Geometry>,
     slices: Vec<SliceIndex>,
     weight: u64,
-) -> Result<std::result::Result<Vec<SliceDigests>, InvalidLane>> {
+) -> Result<std::result::Result<Vec<SliceScan>, InvalidLane>> {
     let blocks_per_batch = BATCH_BYTES / geometry.get_max_block_bytes();
     let mut batches: Vec<(SliceIndex, Range<u32>)> = Vec::new();
     for &slice in &slices {
@@ -140,28 +153,35 @@ pub(crate) async fn scan_update(
         batches.extend(starts.map(|start| (slice, start..block_count.min(start + blocks_per_batch as u32))));
     }
     let mut digests = vec![InputDigests::default(); geometry.slice_count as usize];
+    let mut statistics = vec![PartialStatistics::default(); digests.len()];
     let results = map_parallel(batches, move |(slice, blocks), worker| {
         worker.buffer.resize(geometry.get_max_block_bytes(), 0);
-        let mut digests = Vec::with_capacity(blocks.len());
+        let (mut digests, mut statistics) = (Vec::with_capacity(blocks.len()), PartialStatistics::default());
         for block in blocks.clone() {
             let lanes = geometry.get_block_lanes(*slice, block);
             let range = geometry.get_input_range(lanes.clone());
             let bytes = &mut worker.buffer[..get_length(&range)];
             source.read_range(range.start, bytes)?;
-            if let Err(lane) = validate_update(&geometry, lanes, bytes, weight) {
-                return Ok(Err(lane));
+            match validate_update(&geometry, lanes, bytes, weight) {
+                Ok(block_statistics) => statistics = statistics.merge_statistics(block_statistics),
+                Err(lane) => return Ok(Err(lane)),
             }
             digests.push(InputDigests::from_block(block, bytes));
         }
-        Ok(Ok((*slice, digests)))
+        Ok(Ok((slice.0 as usize, digests, statistics)))
     });
     for result in results.await? {
         match result {
-            Ok((slice, blocks)) => blocks.into_iter().for_each(|block| digests[slice.0 as usize].append_block(block)),
+            Ok((index, blocks, batch_statistics)) => {
+                blocks.into_iter().for_each(|block| digests[index].append_block(block));
+                statistics[index] = statistics[index].merge_statistics(batch_statistics);
+            }
             Err(lane) => return Ok(Err(lane)),
         }
     }
-    Ok(Ok(slices.iter().map(|slice| digests[slice.0 as usize].finish_slice()).collect()))
+    let finish_scan =
+        |index: usize| SliceScan { digests: digests[index].finish_slice(), statistics: statistics[index] };
+    Ok(Ok(slices.iter().map(|slice| finish_scan(slice.0 as usize)).collect()))
 }
 
 fn describe_invalid_lane(

@@ -151,9 +151,9 @@ impl Round {
     /// Returns the reply to an offer if no later log entry can change it.
     pub fn get_settled_reply(&self, site: SiteId, offer: Offer) -> Option<Result<()>> {
         match self.members.get(&site) {
-            Some(member) if member.offer == offer => Some(Ok(())),
+            Some(member) if (member.offer.weight, member.offer.digest) == (offer.weight, offer.digest) => Some(Ok(())),
             Some(member) => {
-                let (round, Offer { weight, digest }) = (self.shape.round, member.offer);
+                let (round, Offer { weight, digest, .. }) = (self.shape.round, member.offer);
                 let message = format!(
                     "site {site} already offered a different update or weight in round {round} (weight {weight}, \
                      digest {digest:?})"

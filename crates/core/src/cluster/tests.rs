@@ -19,7 +19,7 @@ pub(crate) fn get_name(index: usize) -> NodeName {
 }
 
 pub(crate) fn build_offer(site: u64) -> Offer {
-    Offer { weight: site + 1, digest: Digest::hash_parts(&[&site.to_le_bytes()]) }
+    Offer { weight: site + 1, digest: Digest::hash_parts(&[&site.to_le_bytes()]), ..Offer::default() }
 }
 
 pub(crate) fn build_options(pass_size: Option<u32>) -> RoundOptions {

@@ -255,9 +255,9 @@ impl<B: Clone> Intake<B> {
     ) -> bool {
         let Some(state) = context.sites.states.get(&site) else { return false };
         if let Some((mut buffers, checksum)) = entry {
-            let (arrived_at, weight, buffer) = (context.now, state.offer.weight, buffers.swap_remove(0));
+            let (arrived_at, weighting, buffer) = (context.now, state.offer.get_weighting(), buffers.swap_remove(0));
             let reservation = reservation.release_transit();
-            let input = Input { arrived_at, site, weight, buffer, checksum, origin: Origin::Spool, reservation };
+            let input = Input { arrived_at, site, weighting, buffer, checksum, origin: Origin::Spool, reservation };
             return self.deliver_input(context, row, input);
         }
         context.spool.disable_file(SpoolFile::Inputs(site));

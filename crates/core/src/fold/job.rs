@@ -8,7 +8,7 @@ use super::action::{RowAddress, TaskId};
 use super::estimate::{RowEstimate, compute_crossing_fraction, sample_lanes};
 use super::memory::Reservation;
 use super::passes::{Segment, SegmentId};
-use crate::arithmetic::{InvalidLane, add_update, write_mean};
+use crate::arithmetic::{InvalidLane, Weighting, add_update, write_mean};
 use crate::digest::SliceChecksum;
 use crate::geometry::{Geometry, get_length};
 use crate::ids::SiteId;
@@ -31,7 +31,7 @@ pub trait BlockBuffer: Clone {
 pub struct Input<B> {
     pub arrived_at: Duration,
     pub(super) site: SiteId,
-    pub(super) weight: u64,
+    pub(super) weighting: Weighting,
     pub(super) buffer: B,
     pub(super) checksum: SliceChecksum,
     pub(super) origin: Origin,
@@ -87,7 +87,7 @@ pub(super) enum Operation<B> {
     },
     AddLanes {
         mask: Arc<LaneMask>,
-        inputs: Vec<(Vec<u8>, u64)>,
+        inputs: Vec<(Vec<u8>, Weighting)>,
     },
     Divide,
     Copy,
@@ -159,7 +159,9 @@ fn compute_tag(mut checksum: SliceChecksum, others: impl Iterator<Item = SliceCh
 
 impl<B> Input<B> {
     fn reject_lane(&self, InvalidLane(lane): InvalidLane) -> BadInput {
-        let cause = format!("element {lane} of the vector is NaN, infinite or above 2^100 once weighted");
+        let cause = format!(
+            "element {lane} of the vector is NaN, above the offered largest magnitude, or above 2^100 once weighted"
+        );
         BadInput { site: self.site, cause, is_spooled: self.origin == Origin::Spool }
     }
 }
@@ -193,7 +195,7 @@ impl<B: BlockBuffer> FoldJob<B> {
         let [mut word_buffer, mut exponent_buffer] = [4 * lane_count, lane_count + SUMMARY_TAG_BYTES].map(allocate);
         let words = bytemuck::cast_slice_mut(word_buffer.get_bytes_mut());
         let (exponents, tag) = exponent_buffer.get_bytes_mut().split_at_mut(lane_count);
-        let inputs: Vec<_> = self.inputs.iter().map(|input| (input.buffer.get_bytes(), input.weight)).collect();
+        let inputs: Vec<_> = self.inputs.iter().map(|input| (input.buffer.get_bytes(), input.weighting)).collect();
         let mut masked_fraction = None;
         let result = match self.sum.as_ref().map(|job| &job.totals) {
             Some(Totals::Upstream(totals) | Totals::Running(totals)) => {
@@ -257,7 +259,7 @@ impl<B: BlockBuffer> FoldJob<B> {
                 let starts = sample_lanes(totals).into_iter();
                 for (index, input) in self.inputs.iter().enumerate() {
                     let (bytes, is_first) = (input.buffer.get_bytes(), has_lowest_site && index == 0);
-                    add_update(geometry, lanes.clone(), totals, bytes, input.weight, is_first)
+                    add_update(geometry, lanes.clone(), totals, bytes, input.weighting, is_first)
                         .map_err(|lane| input.reject_lane(lane))?;
                 }
                 let masked_fraction = compute_crossing_fraction(starts, sample_lanes(totals).into_iter());

@@ -386,9 +386,9 @@ impl<B: Clone> RoundFold<B> {
         let Self { context, intake, .. } = self;
         let Request { kind, issued_at, reservation, .. } = request;
         smooth_sample(&mut context.latency_seconds, (context.now - issued_at).as_secs_f64());
-        let (arrived_at, weight) = (context.now, context.sites.states[&site].offer.weight);
+        let (arrived_at, weighting) = (context.now, context.sites.states[&site].offer.get_weighting());
         let input =
-            Input { arrived_at, site, weight, buffer, checksum, origin, reservation: reservation.release_transit() };
+            Input { arrived_at, site, weighting, buffer, checksum, origin, reservation: reservation.release_transit() };
         intake.spool_input(context, row, &input, matches!(kind, RequestKind::Block { is_prefetched: true }));
         self.is_admission_due |= intake.deliver_input(context, row, input);
         if !self.progress.probe.is_running() {

@@ -192,7 +192,7 @@ impl<B: Clone> SumRow<B> {
             return Err(Failure::Summary);
         }
         let replies = row.replies.into_iter().flatten().zip(row.segment.sites.iter());
-        let inputs = replies.map(|((lanes, _), (_, offer))| (lanes, offer.weight)).collect();
+        let inputs = replies.map(|((lanes, _), (_, offer))| (lanes, offer.get_weighting())).collect();
         let operation = Operation::AddLanes { mask: row.mask, inputs };
         Ok(Some(Action::Fold(self.build_job(operation, get_total_weight(&row.segment), reservation))))
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::arithmetic::add_run;
+use crate::arithmetic::{Weighting, add_run};
 use crate::geometry::{Geometry, Run};
 
 /// Bit `i % 8` of byte `i / 8` selects the block's lane `i`. Bits beyond the block select nothing.
@@ -59,19 +59,19 @@ impl LaneMask {
         packed
     }
 
-    /// Adds (packed lanes, weight) pairs to `totals` in order. Returns whether every weighted value is valid.
+    /// Adds (packed lanes, weighting) pairs to `totals` in order. Returns whether every weighted value is valid.
     pub fn add_packed_lanes(
         &self,
         geometry: &Geometry,
         lanes: Range<u64>,
         totals: &mut [f32],
-        inputs: &[(Vec<u8>, u64)],
+        inputs: &[(Vec<u8>, Weighting)],
     ) -> bool {
         let (mut offset, mut is_valid) = (0, true);
         self.visit_runs(geometry, lanes, |run, selected| {
             let mut sums: Vec<f32> = selected.iter().map(|&lane| totals[lane as usize]).collect();
-            for (packed, weight) in inputs {
-                is_valid &= add_run(run.lane_type, &mut sums, &packed[offset..], *weight as f32);
+            for (packed, weighting) in inputs {
+                is_valid &= add_run(run.lane_type, &mut sums, &packed[offset..], *weighting);
             }
             selected.iter().zip(sums).for_each(|(&lane, sum)| totals[lane as usize] = sum);
             offset += selected.len() * get_width(&run);

@@ -14,7 +14,7 @@ use std::ops::Range;
 
 use self::lane::{Float32, LaneSummary, Trajectory};
 pub use self::mask::LaneMask;
-use crate::arithmetic::{InvalidLane, add_update};
+use crate::arithmetic::{InvalidLane, Weighting, add_update};
 use crate::geometry::{Geometry, get_length};
 
 /// A summary has a 32-bit word and an exponent for each lane.
@@ -22,7 +22,7 @@ pub const SUMMARY_LANE_BYTES: usize = 5;
 /// The terms of this many lanes of every input stay in the L2 cache.
 const TILE_LANE_COUNT: usize = 1024;
 
-/// Writes the summary of `inputs`, which are (bytes, weight) pairs in fold order. Copied lanes count as unchanged, so
+/// Writes the summary of `inputs`, which are (bytes, weighting) pairs in fold order. Copied lanes count as unchanged, so
 /// the round's lowest site must not be among them.
 ///
 /// `estimate_upstream` gets a tile's offset in `lanes` and the sums of its terms, and writes a guess of the upstream
@@ -30,7 +30,7 @@ const TILE_LANE_COUNT: usize = 1024;
 pub fn summarize_inputs(
     geometry: &Geometry,
     lanes: Range<u64>,
-    inputs: &[(&[u8], u64)],
+    inputs: &[(&[u8], Weighting)],
     mut estimate_upstream: impl FnMut(usize, &[f32], &mut [f32]),
     words: &mut [u32],
     exponents: &mut [u8],
@@ -44,9 +44,9 @@ pub fn summarize_inputs(
         let (offset, lane_count) = (index * TILE_LANE_COUNT, words.len());
         let tile = lanes.start + offset as u64..lanes.start + (offset + lane_count) as u64;
         let (terms, scratch) = scratch.split_at_mut(inputs.len() * lane_count);
-        for (index, (terms, (bytes, weight))) in terms.chunks_mut(lane_count).zip(inputs).enumerate() {
+        for (index, (terms, (bytes, weighting))) in terms.chunks_mut(lane_count).zip(inputs).enumerate() {
             terms.fill(0.0);
-            add_update(geometry, tile.clone(), terms, &bytes[input_offset..], *weight, false)
+            add_update(geometry, tile.clone(), terms, &bytes[input_offset..], *weighting, false)
                 .map_err(|lane| (index, lane))?;
         }
         input_offset += get_length(&geometry.get_input_range(tile));

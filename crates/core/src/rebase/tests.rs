@@ -108,10 +108,10 @@ fn check_rebase(upstream: &[f32], estimate: &[f32], updates: &[(Vec<u8>, u64)]) 
     let lanes = 0..geometry.lane_count;
     let mut expected = upstream.to_vec();
     for (bytes, weight) in updates {
-        add_update(&geometry, lanes.clone(), &mut expected, bytes, *weight, false).unwrap();
+        add_update(&geometry, lanes.clone(), &mut expected, bytes, Weighting::new(*weight, None), false).unwrap();
     }
 
-    let inputs: Vec<(&[u8], u64)> = updates.iter().map(|(bytes, weight)| (&bytes[..], *weight)).collect();
+    let inputs: Vec<_> = updates.iter().map(|(bytes, weight)| (&bytes[..], Weighting::new(*weight, None))).collect();
     let (mut words, mut exponents) = (vec![0; upstream.len()], vec![0; upstream.len()]);
     let copy_estimate =
         |offset: usize, _: &[f32], output: &mut [f32]| output.copy_from_slice(&estimate[offset..][..output.len()]);
