@@ -16,6 +16,7 @@ use shardfold_core::protocol::report::{AggregatorReport, ColdInventory, REPORT_I
 
 use crate::Simulation;
 use crate::config::{get_aggregator_name, parse_aggregator_index};
+use crate::costs::Load;
 use crate::disk::{Disk, StoredSum};
 use crate::events::{MILLISECOND, Process, SECOND};
 use crate::fold::Fold;
@@ -47,8 +48,7 @@ pub(crate) struct Memory {
     pub ingress: Ingress,
     /// Since the engine's last tick.
     pub ingress_bytes: u64,
-    pub disk_busy_until: u64,
-    pub disk_busy_time: u64,
+    pub load: Load,
     pub disk_failing_until: u64,
     started_at: u64,
     holder: Option<Holder>,

@@ -18,7 +18,7 @@ use shardfold_core::protocol::assignment::RoundAssignment;
 
 use crate::Simulation;
 use crate::disk::{Buffer, StoredSum, compute_content_digest};
-use crate::events::{Process, SECOND, reserve_time};
+use crate::events::{Process, SECOND};
 
 const DISK_FAILURE_DURATION: u64 = 3 * SECOND;
 
@@ -43,10 +43,6 @@ pub(crate) struct Fold {
 impl Simulation {
     pub(crate) fn get_engine_time(&self) -> Duration {
         Duration::from_micros(self.events.now)
-    }
-
-    pub(crate) fn draw_disk_latency(&mut self) -> u64 {
-        self.random.random_range(0..=self.config.max_disk_latency)
     }
 
     pub(crate) fn draw_disk_error(&mut self, index: usize) -> bool {
@@ -113,35 +109,6 @@ impl Simulation {
         if self.workload.is_none() {
             self.check_memory(index);
         }
-    }
-
-    fn schedule_disk_operation(
-        &mut self,
-        index: usize,
-        byte_count: usize,
-        finish: impl FnOnce(&mut Simulation) + 'static,
-    ) {
-        let rate = self.workload.as_ref().map_or(u64::MAX, |workload| workload.disk_rate);
-        let delay =
-            self.reserve_disk_time(index, self.compute_transfer_time(byte_count, rate)) + self.draw_disk_latency();
-        self.events.schedule(Process::Aggregator(index), delay, finish);
-    }
-
-    pub(crate) fn schedule_write(
-        &mut self,
-        index: usize,
-        byte_count: usize,
-        finish: impl FnOnce(&mut Simulation) + 'static,
-    ) {
-        self.statistics.written_bytes += byte_count as u64;
-        self.schedule_disk_operation(index, byte_count, finish);
-    }
-
-    /// Returns the time until the disk has done its queued work and `duration` more.
-    pub(crate) fn reserve_disk_time(&mut self, index: usize, duration: u64) -> u64 {
-        let memory = &mut self.aggregators[index].memory;
-        memory.disk_busy_time += duration;
-        reserve_time(&mut memory.disk_busy_until, self.events.now, duration)
     }
 
     /// Returns the bytes that a read gives, which can fail or have a flipped bit.

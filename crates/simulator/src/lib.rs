@@ -8,6 +8,7 @@ mod aggregator;
 mod checker;
 mod config;
 mod coordinator;
+mod costs;
 mod disk;
 mod events;
 mod faults;

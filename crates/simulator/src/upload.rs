@@ -61,6 +61,9 @@ impl Simulation {
         // A pong with a latency of its own would delay the blocks behind it.
         let latency = if matches!(message, Message::Pong) { 0 } else { self.draw_path_latency(source, destination) };
         self.send_with_latency(source, destination, latency, move |simulation| {
+            if matches!(message, Message::Connect) {
+                simulation.reserve_cpu_time(aggregator, simulation.get_scaled_costs().handshake);
+            }
             simulation.pass_ingress(aggregator, Flow::Site(site), message.get_byte_count(), move |simulation| {
                 simulation.receive_upload(connection, message)
             });

@@ -10,6 +10,7 @@ use shardfold_core::ids::{RoundId, SiteId};
 use crate::Simulation;
 use crate::config::get_site_id;
 use crate::events::Process;
+use crate::predict::Hardware;
 use crate::reference::Update;
 use crate::site::Submission;
 use crate::values::{Distribution, ValueGenerator};
@@ -70,8 +71,9 @@ pub(crate) struct Workload {
     pub byte_scale: u64,
     /// A real update's size over a simulated one's.
     pub update_scale: f64,
-    /// Bytes per second, reads and writes together.
-    pub disk_rate: u64,
+    /// The real blocks for which one simulated block stands.
+    pub merge_count: u64,
+    pub hardware: Hardware,
 }
 
 impl Simulation {

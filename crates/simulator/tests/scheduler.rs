@@ -8,7 +8,7 @@ use shardfold_core::geometry::VectorSpec;
 use shardfold_core::ids::SiteId;
 use shardfold_core::layout::{LaneType, Segment};
 use shardfold_core::settings::SpoolPolicy;
-use shardfold_simulator::predict::{Hardware, Scenario, predict_round};
+use shardfold_simulator::predict::{Costs, Hardware, Scenario, predict_round};
 use shardfold_simulator::values::Distribution;
 use shardfold_simulator::workload::{NodeFault, SiteFault, SitePlan};
 
@@ -55,6 +55,9 @@ fn build_scenario(spool_policy: SpoolPolicy, disk_rate: u64, change: fn(usize, &
             disk_pause: 0.0..0.0,
             disk_bytes: u64::MAX,
             limits,
+            core_count: 1.0,
+            costs: Costs::default(),
+            congestion_loss: 0.0,
         },
         sites: (0..256).map(build_site).collect(),
         seed: 0,
@@ -64,6 +67,7 @@ fn build_scenario(spool_policy: SpoolPolicy, disk_rate: u64, change: fn(usize, &
         cutoff_margin: Duration::from_secs(35),
         pass_size: None,
         max_seconds: 600.0,
+        sample_count: 2,
     }
 }
 

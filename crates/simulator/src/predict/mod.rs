@@ -3,6 +3,9 @@
 mod download;
 mod reduction;
 mod scenario;
+mod timeline;
+
+use std::time::Duration;
 
 use rand::Rng;
 use serde::Serialize;
@@ -15,8 +18,11 @@ pub use self::download::predict_downloads;
 pub use self::reduction::count_simulated_blocks;
 use self::reduction::{reduce_scenario, sample_aggregators};
 pub use self::scenario::{Hardware, Scenario};
+pub use self::timeline::Sample;
+use self::timeline::Sampler;
 use crate::Simulation;
 use crate::config::{get_aggregator_name, get_site_id};
+pub use crate::costs::Costs;
 use crate::events::{MILLISECOND, SECOND};
 use crate::workload::NodeFault;
 
@@ -35,13 +41,21 @@ pub struct Prediction {
     pub dropped_healthy_count: usize,
     pub sent_bytes_per_accepted_byte: f64,
     pub written_bytes_per_accepted_byte: f64,
-    /// The fraction of the round for which the busiest disk was busy.
+    /// The fractions of the round for which the aggregators' resources were busy.
+    pub ingress_utilization: f64,
     pub disk_utilization: f64,
+    pub cpu_utilization: f64,
+    pub slice_move_count: u64,
     /// Of the slowest aggregator.
     pub times: TimeBreakdown,
 }
 
 pub fn predict_round(scenario: &Scenario) -> Prediction {
+    predict_timeline(scenario, Duration::MAX, |_| {})
+}
+
+/// Calls `observe` once for each `interval` of the round, and at its end.
+pub fn predict_timeline(scenario: &Scenario, interval: Duration, mut observe: impl FnMut(&Sample)) -> Prediction {
     let (config, workload) = reduce_scenario(scenario);
     let update_bytes = (scenario.count_update_bytes() as f64 / workload.update_scale).round();
     let healthy_bytes = update_bytes * scenario.sites.iter().filter(|site| site.is_healthy()).count() as f64;
@@ -51,6 +65,8 @@ pub fn predict_round(scenario: &Scenario) -> Prediction {
     let (started_at, samples) = (simulation.events.now, sample_aggregators(scenario));
     let get_seconds = |simulation: &Simulation| (simulation.events.now - started_at) as f64 / SECOND as f64;
     simulation.open_round();
+    let mut sampler = Sampler::new(&simulation, update_bytes, healthy_bytes);
+    let (mut round_sampler, mut next_sample_seconds) = (sampler.clone(), interval.as_secs_f64());
 
     let (mut node_faults, mut times, mut has_offer) = (scenario.node_faults.clone(), TimeBreakdown::default(), false);
     loop {
@@ -59,9 +75,15 @@ pub fn predict_round(scenario: &Scenario) -> Prediction {
         if !round.is_live() || get_seconds(&simulation) >= scenario.max_seconds {
             break;
         }
+        let has_members = !round.members.is_empty();
+        if get_seconds(&simulation) >= next_sample_seconds {
+            next_sample_seconds += interval.as_secs_f64();
+            observe(&sampler.take_sample(&simulation));
+        }
         // The leader evens out the shares until the first offer.
-        if !round.members.is_empty() && !std::mem::replace(&mut has_offer, true) {
+        if has_members && !std::mem::replace(&mut has_offer, true) {
             simulation.limit_last_share(samples[samples.len() - 1].1 as usize);
+            simulation.statistics.slice_move_count = 0;
         }
         let sent_fraction = simulation.statistics.sent_bytes as f64 / healthy_bytes;
         for (_, fault) in node_faults.extract_if(.., |(fraction, _)| *fraction <= sent_fraction) {
@@ -84,7 +106,8 @@ pub fn predict_round(scenario: &Scenario) -> Prediction {
     let is_committed = round.state == RoundState::Committed;
     let accepted_bytes = if is_committed { update_bytes * f64::from(round.accepted_count) } else { healthy_bytes };
     let healthy_indexes = (0..scenario.sites.len()).filter(|&index| scenario.sites[index].is_healthy());
-    let disk_busy_time = simulation.aggregators.iter().map(|aggregator| aggregator.memory.disk_busy_time).max();
+    observe(&sampler.take_sample(&simulation));
+    let whole_round = round_sampler.take_sample(&simulation);
     Prediction {
         round_seconds: round.ended_at_ms.filter(|_| is_committed).map(|end| (end - round.opened_at_ms) as f64 / 1e3),
         accepted_count: round.accepted_count,
@@ -93,7 +116,10 @@ pub fn predict_round(scenario: &Scenario) -> Prediction {
             .count(),
         sent_bytes_per_accepted_byte: simulation.statistics.sent_bytes as f64 / accepted_bytes,
         written_bytes_per_accepted_byte: simulation.statistics.written_bytes as f64 / accepted_bytes,
-        disk_utilization: disk_busy_time.unwrap_or(0) as f64 / SECOND as f64 / get_seconds(&simulation),
+        ingress_utilization: whole_round.ingress_utilization,
+        disk_utilization: whole_round.disk_utilization,
+        cpu_utilization: whole_round.cpu_utilization,
+        slice_move_count: whole_round.slice_move_count,
         times,
     }
 }

@@ -11,8 +11,7 @@ use crate::events::MILLISECOND;
 use crate::workload::{NodeFault, Workload};
 
 const BLOCK_LANE_COUNT: u32 = 16;
-/// How many aggregators represent equal ones, and unequal ones.
-const EQUAL_SAMPLE_COUNT: usize = 2;
+/// How many aggregators represent unequal ones, at least.
 const UNEQUAL_SAMPLE_COUNT: usize = 6;
 /// Above this many blocks for each aggregator, one simulated block stands for several.
 const MAX_BLOCK_COUNT: u64 = 1_000_000;
@@ -22,7 +21,7 @@ const UNREACHED_DEADLINE_MS: u64 = 7 * 24 * 3_600_000;
 pub(super) fn sample_aggregators(scenario: &Scenario) -> Vec<(u64, u32)> {
     let rates = &scenario.hardware.ingress_rates;
     let slice_count = scenario.vector.slice_count.div_ceil(rates.len() as u32);
-    let sample_count = if rates.first() == rates.last() { EQUAL_SAMPLE_COUNT } else { UNEQUAL_SAMPLE_COUNT };
+    let sample_count = scenario.sample_count.max(if rates.first() == rates.last() { 2 } else { UNEQUAL_SAMPLE_COUNT });
     if rates.len() <= sample_count + 1 {
         return rates.iter().map(|&rate| (rate, slice_count)).collect();
     }
@@ -91,5 +90,5 @@ pub(super) fn reduce_scenario(scenario: &Scenario) -> (Config, Workload) {
     config.round_options.deadline_ms = config.round_options.cutoff_ms + UNREACHED_DEADLINE_MS;
     config.round_options.pass_size = scenario.pass_size;
     let (plans, distribution) = (sites.clone(), scenario.distribution);
-    (config, Workload { plans, distribution, byte_scale, update_scale, disk_rate: hardware.disk_rate })
+    (config, Workload { plans, distribution, byte_scale, update_scale, merge_count, hardware: hardware.clone() })
 }

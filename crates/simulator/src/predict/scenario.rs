@@ -6,6 +6,7 @@ use std::time::Duration;
 use shardfold_core::fold::Limits;
 use shardfold_core::geometry::VectorSpec;
 
+use crate::costs::Costs;
 use crate::values::Distribution;
 use crate::workload::{NodeFault, SitePlan};
 
@@ -25,6 +26,8 @@ pub struct Scenario {
     pub pass_size: Option<u32>,
     /// The simulation ends this long after the opening.
     pub max_seconds: f64,
+    /// How many aggregators represent equal ones. At least 2.
+    pub sample_count: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -40,6 +43,10 @@ pub struct Hardware {
     pub disk_pause: Range<f64>,
     pub disk_bytes: u64,
     pub limits: Limits,
+    pub core_count: f64,
+    pub costs: Costs,
+    /// The probability that a block from a distant site loses a packet while the ingress is congested.
+    pub congestion_loss: f64,
 }
 
 impl Scenario {

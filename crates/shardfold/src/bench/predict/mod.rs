@@ -2,6 +2,7 @@
 
 mod advice;
 mod compression;
+mod timeline;
 
 use std::fmt::Write;
 use std::time::Duration;
@@ -15,20 +16,21 @@ use shardfold_core::fold::Limits;
 use shardfold_core::geometry::VectorSpec;
 use shardfold_core::model::choose_slice_count;
 use shardfold_simulator::predict::{
-    Hardware, Prediction, Scenario, count_simulated_blocks, predict_downloads, predict_round,
+    Costs, Hardware, Prediction, Scenario, count_simulated_blocks, predict_downloads, predict_round, predict_timeline,
 };
 use shardfold_simulator::values::{Distribution, MODEL_SITE};
 
 use self::advice::{Remedy, find_bottleneck, find_remedies};
 use self::compression::measure_wire_fraction;
+use self::timeline::build_sample_printer;
 use super::arguments::ABSENCE_CUTOFF_MARGIN;
 use super::bound::Capacity;
 use super::local::{Dtype, build_flat_layout};
 use super::reference::ReferenceArguments;
-use super::workload::{AggregatorSpeeds, NodeFaults, Workload};
+use super::workload::{AggregatorSpeeds, NodeFaults, Workload, parse_fraction};
 use crate::context::Context;
 use crate::deploy::{AggregatorOptions, build_argument_error};
-use crate::output::CommandResult;
+use crate::output::{CommandResult, Output};
 
 /// The model gives up at this multiple of the lower bound.
 const MAX_BOUND_RATIO: f64 = 12.0;
@@ -36,6 +38,15 @@ const MAX_BOUND_RATIO: f64 = 12.0;
 const NEAR_BOUND_RATIO: f64 = 1.15;
 /// The most blocks that a simulated aggregator receives, which takes a few minutes.
 const MAX_BLOCK_COUNT: u64 = 30_000_000;
+/// journal/simulator.md has the calibration. `--thread-rate` gives the cost of a received byte.
+const COSTS: Costs = Costs {
+    received_byte: 0.0,
+    block: 20e-6,
+    handshake: 1e-3,
+    disk_byte: 0.5e-9,
+    disk_call: 30e-6,
+    disk_operation: 0.0,
+};
 
 #[derive(Args)]
 pub struct PlanArguments {
@@ -67,9 +78,24 @@ pub struct PlanArguments {
     /// Each aggregator's disk rate, reads and writes together
     #[arg(long, value_name = "RATE", default_value = "2GB/s", value_parser = parse_rate)]
     disk_rate: u64,
-    /// What one aggregator thread can receive; `bench` measures it as bytes per aggregator CPU-second
-    #[arg(long, value_name = "RATE", default_value = "1.5GB/s", value_parser = parse_rate)]
+    /// How many small reads and writes each aggregator's disk completes in a second
+    #[arg(long, value_name = "COUNT", default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(1..))]
+    disk_iops: u32,
+    /// What one aggregator core receives and folds, without the costs of each block and of the disk
+    #[arg(long, value_name = "RATE", default_value = "850MB/s", value_parser = parse_rate)]
     thread_rate: u64,
+    /// The fraction of blocks that lose a packet while an aggregator's link is congested
+    #[arg(long, value_name = "FRACTION", default_value_t = 0.05, value_parser = parse_fraction)]
+    congestion_loss: f64,
+    /// Each aggregator's link rate varies at random by up to this fraction
+    #[arg(long, value_name = "FRACTION", default_value_t = 0.0, value_parser = parse_fraction)]
+    ingress_jitter: f64,
+    /// How many of the aggregators to simulate. More can diverge, and take longer
+    #[arg(long, value_name = "COUNT", default_value_t = 2, value_parser = clap::value_parser!(u16).range(2..=128))]
+    simulated_aggregators: u16,
+    /// Print the round's state at this interval of simulated time
+    #[arg(long, value_name = "DURATION", num_args = 0..=1, default_missing_value = "5s", value_parser = parse_duration)]
+    timeline: Option<Duration>,
     /// How long a site may stay silent before it is dropped
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = parse_duration)]
     site_timeout: Duration,
@@ -138,7 +164,7 @@ impl PlanArguments {
     fn list_rates(&self, link_rate: u64) -> Vec<u64> {
         let rates =
             (0..self.aggregator_count).map(|index| self.speeds.scale_rate(link_rate, index, self.aggregator_count));
-        rates.map(|rate| rate.min(self.get_cpu_rate())).collect()
+        rates.collect()
     }
 
     fn build_scenario(&self) -> Result<Scenario> {
@@ -168,18 +194,26 @@ impl PlanArguments {
             distribution: self.sites.distribution,
             hardware: Hardware {
                 ingress_rates: self.list_rates(link_rate),
-                ingress_jitter: 0.0,
+                ingress_jitter: self.ingress_jitter,
                 total_egress: add_rates(&self.list_rates(self.aggregator.max_egress.unwrap_or(link_rate))),
                 disk_rate: self.disk_rate,
                 disk_pause: 0.0..0.0,
                 disk_bytes: self.aggregator.disk_limit.unwrap_or(u64::MAX),
                 limits,
+                core_count: self.get_thread_count() as f64,
+                costs: Costs {
+                    received_byte: (self.thread_rate as f64).recip(),
+                    disk_operation: f64::from(self.disk_iops).recip(),
+                    ..COSTS
+                },
+                congestion_loss: self.congestion_loss,
             },
             sites,
             node_faults: self.node_faults.list_faults(),
             site_timeout: self.site_timeout,
             cutoff_margin: ABSENCE_CUTOFF_MARGIN,
             pass_size: self.pass_size,
+            sample_count: self.simulated_aggregators.into(),
             max_seconds: 10.0 * self.site_timeout.as_secs_f64(),
         })
     }
@@ -196,7 +230,7 @@ impl PlanArguments {
         }
     }
 
-    fn build_forecast(&self) -> Result<Forecast> {
+    fn build_forecast(&self, output: Output) -> Result<Forecast> {
         let (mut scenario, size) = (self.build_scenario()?, self.update_size);
         let block_count = count_simulated_blocks(&scenario);
         if block_count > MAX_BLOCK_COUNT {
@@ -220,7 +254,7 @@ impl PlanArguments {
         let upload_fraction = get_wire_fraction(scenario.distribution, scenario.sites[0].site);
         let convert_to_payload = |wire_rate: u64| (wire_rate as f64 / upload_fraction) as u64;
         for rate in &mut scenario.hardware.ingress_rates {
-            *rate = convert_to_payload(*rate).min(self.get_cpu_rate());
+            *rate = convert_to_payload(*rate);
         }
         for rate in
             scenario.sites.iter_mut().flat_map(|site| &mut site.uplink).chain([&mut scenario.hardware.total_egress])
@@ -231,7 +265,10 @@ impl PlanArguments {
         let download_scale = get_wire_fraction(Distribution::Weights, MODEL_SITE) / upload_fraction;
         let scenario = &scenario;
         let (round, transfer_seconds) = rayon::join(
-            || predict_round(scenario),
+            || match self.timeline {
+                Some(interval) => predict_timeline(scenario, interval, build_sample_printer(output)),
+                None => predict_round(scenario),
+            },
             || (!self.round_only).then(|| predict_period(scenario, download_scale)),
         );
 
@@ -314,8 +351,9 @@ impl PlanArguments {
 
 /// The simulations run off the runtime's threads, so that a signal ends the command.
 pub async fn run_plan(arguments: PlanArguments, context: &Context) -> CommandResult {
+    let output = context.output;
     let planning = tokio::task::spawn_blocking(move || {
-        arguments.build_forecast().map(|forecast| (arguments.format_forecast(&forecast), forecast))
+        arguments.build_forecast(output).map(|forecast| (arguments.format_forecast(&forecast), forecast))
     });
     let (text, forecast) = planning
         .await
