@@ -44,6 +44,12 @@ groups:
         annotations:
           summary: The live round takes much longer than the last committed one.
           description: "`shardfold status` says what it is waiting for."
+      - alert: ShardfoldOutlierUpdate
+        expr: max without (instance) (shardfold_cluster_outlier_sites) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: An update's norm or largest magnitude is far from the median of its round.
+          description: "`shardfold status` names the site and the round, and `model rollback` undoes a commit."
       - alert: ShardfoldFewerSites
         expr: |
           max without (instance) (max_over_time(shardfold_cluster_committed_sites[1h]))

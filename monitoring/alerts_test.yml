@@ -79,6 +79,15 @@ tests:
       - {expr: *firing, eval_time: 39m}
       - {expr: *firing, eval_time: 125m, exp_samples: [{labels: '{alertname="ShardfoldFewerSites"}', value: 1}]}
 
+  - name: one round has an outlier
+    interval: 1m
+    input_series:
+      - {series: shardfold_cluster_outlier_sites, values: 0 0 1 1 0}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 1m}
+      - {expr: *firing, eval_time: 2m, exp_samples: [{labels: '{alertname="ShardfoldOutlierUpdate"}', value: 1}]}
+      - {expr: *firing, eval_time: 4m}
+
   - name: a restart is no alert, but a node that stays down is
     interval: 1m
     input_series:

@@ -132,7 +132,7 @@ def test_fetch_stored_rounds_and_commit_a_new_one(stored_cluster, tmp_path, cert
         check_stored_outputs(cluster, manifest)
         return
     weights, round_number = {1: 11, 2: 13, 3: 17}, manifest.get("live_round", 2) + (2 if base else 1)
-    assert cluster.run_round(paths, weights) == round_number
+    assert cluster.run_round(paths, weights, optimizer="none") == round_number
     check_round(round_number, weights)
 
 

@@ -67,7 +67,6 @@ def test_wrong_reference_costs_only_bytes(start_published_cluster, models, tmp_p
         assert 0 < fetch_wire_fraction(cluster, models, path, 2) < 1.2
     path.write_text("not a model")
     assert fetch_wire_fraction(cluster, models, path, 2) <= 1
-    assert fetch_wire_fraction(cluster, models, tmp_path / "new.npy", 2, reference=tmp_path / "no.npy") <= 1
 
 
 def test_damaged_encodings_are_replaced_by_raw_bytes(start_published_cluster, models, tmp_path):

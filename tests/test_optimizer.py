@@ -7,7 +7,7 @@ from safetensors.numpy import load_file, save_file
 from tests.support.command import EXIT_ABORTED, EXIT_REFUSED, EXIT_USAGE, FAILPOINTS_BINARY, wait_until
 from tests.support.models import generate_model, save_models
 from tests.support.optimizer import ReferenceRound
-from tests.support.reference import assert_same_tensors, generate_vector
+from tests.support.reference import BFLOAT16, assert_same_tensors, compute_mean, generate_vector
 
 SGD = {"optimizer": "sgd", "updates": "weights", "learning_rate": 0.3, "momentum": 0.8}
 NESTEROV = {"optimizer": "nesterov", "updates": "deltas", "learning_rate": 0.7, "momentum": 0.9}
@@ -87,6 +87,60 @@ def test_step_follows_a_last_group_without_sites(federation):
     round_number = federation.cluster.open_round(base=1, pass_size=1, **ADAM)
     federation.cluster.run_command("round", "decline", round_number, site=3).expect_success()
     federation.check_round(round_number, federation.start_submits(round_number, 1, ADAM, [1, 2]))
+
+
+@pytest.mark.parametrize("dtype", [BFLOAT16, np.float16])
+def test_changes_below_half_a_unit_in_the_last_place_accumulate(start_cluster, tmp_path, dtype):
+    """One of four sites adds one unit in the last place, and the others return their download."""
+    reference, weights = ReferenceRound({"weight": np.ones(100, dtype)}), dict.fromkeys(range(1, 5), 1)
+    model_path = save_models(tmp_path, {0: reference.result})[0]
+    cluster = start_cluster(model_path, weights, coordinators=1, aggregators=2, slices=2)
+    cluster.run_command("model", "publish", model_path).expect_success()
+    options = NESTEROV | {"updates": "weights"}
+    for base in range(1, 21):
+        updates = dict.fromkeys(weights, reference.result)
+        updates[1] = {"weight": (reference.result["weight"].view(np.uint16) + 1).view(dtype)}
+        reference = reference.apply_step(updates, weights, **options)
+        cluster.run_round(save_models(tmp_path, updates), base=base, **options)
+    fetched = load_file(cluster.fetch_round(21, ".safetensors"))
+    assert_same_tensors(fetched, reference.result)
+    # In exact arithmetic, the 20 steps add 22.55 units.
+    assert set(fetched["weight"].view(np.uint16) - np.ones(1, dtype).view(np.uint16)) == {23}
+
+
+def test_no_step_adds_to_the_default_globs(federation):
+    round_number = federation.cluster.open_round(base=1, no_step="large", **SGD)
+    submits = federation.start_submits(round_number, 1, SGD)
+    updates = {site: load_file(path)["large"] for site, path in federation.paths.items()}
+    federation.references[round_number].result["large"] = compute_mean(updates, WEIGHTS)
+    federation.check_round(round_number, submits)
+
+
+def test_omitted_options_neither_drop_the_optimizer_nor_switch_to_weights(federation):
+    cluster, base = federation.cluster, federation.run_round(1, NESTEROV)
+
+    def check_refusals():
+        for command in [
+            ("round", "open", "--base", base),
+            ("schedule", "set", "--every=1h", "--base=latest"),
+        ]:
+            cluster.run_command(*command).expect_error(EXIT_USAGE, "--optimizer none")
+            cluster.run_command(*command, updates="deltas").expect_error(EXIT_USAGE, "--optimizer none")
+            for optimizer in ["none", "nesterov"]:
+                cluster.run_command(*command, optimizer=optimizer).expect_error(EXIT_USAGE, "takes deltas")
+
+    cluster.run_command("model", "rollback", base).expect_success()
+    cluster.run_command("model", "publish", federation.paths[1]).expect_success()
+    check_refusals()
+    cluster.run_round(federation.paths, optimizer="none", updates="weights")
+    live_round = cluster.open_round()
+    cluster.run_command("schedule", "set", every="1h", base="latest", **NESTEROV).expect_success()
+    check_refusals()
+    cluster.run_command("round", "abort", live_round).expect_success()
+    cluster.run_command("round", "next", after=live_round, site=1).expect_success()
+    cluster.run_command("schedule", "clear").expect_success()
+    cluster.run_command("round", "abort", live_round + 1).expect_success()
+    check_refusals()
 
 
 def test_rollback_restores_the_state(federation):
@@ -179,6 +233,12 @@ def test_bad_options_are_refused(federation):
         ({"base": 1, "optimizer": "adam", "epsilon": 1e-60}, "above 0"),
         ({"base": 1, "optimizer": "sgd", "learning_rate": "nan"}, "finite"),
         ({"base": 1, "optimizer": "sgd", "no_step": "["}, "glob"),
+        ({"base": 1, "optimizer": "sgd", "no_step": "running_var"}, "matches no tensor"),
+        ({"base": 1, "optimizer": "sgd", "no_step": "*moving_mean"}, "matches no tensor"),
+        ({"base": 1, "optimizer": "none", "no_step": "large"}, "needs an optimizer"),
+        ({"base": 1, "optimizer": "sgd", "max_staleness": 1}, "needs --updates deltas"),
+        ({"updates": "deltas", "max_staleness": 1}, "needs --base"),
+        ({"base": 1, "updates": "deltas", "max_staleness": 65}, "at most 64"),
     ]:
         error = federation.cluster.run_command("round", "open", **options).expect_error(EXIT_USAGE)
         assert expected in error["message"]

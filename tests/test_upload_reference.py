@@ -65,19 +65,19 @@ def test_submit_uses_the_last_fetch_while_it_is_unchanged(start_cluster, tmp_pat
 
 
 def test_wrong_references_cost_only_bytes(start_cluster, tmp_path):
-    federation = Federation(start_cluster, tmp_path, range(1, 7), aggregators=2)
+    federation = Federation(start_cluster, tmp_path, range(1, 6), aggregators=2)
     changed = federation.base.copy()
     changed[::1000] += np.float32(1e-3)
     references = {
         1: federation.base,
         2: changed,
         3: federation.updates[3],
-        4: changed[:10],
+        4: changed[::-1],
         5: federation.base,
     }
     for site, reference in references.items():
         np.save(tmp_path / f"reference-{site}.npy", reference)
-    # Site 5 sends deltas, and the reference of site 6 does not exist.
+    # Site 5 sends deltas.
     federation.updates[5] = np.random.default_rng(2).standard_normal(ELEMENT_COUNT, np.float32) / 1000
     round_number = federation.cluster.open_round()
     submits = {

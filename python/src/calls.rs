@@ -9,6 +9,7 @@ use shardfold_core::error::Result;
 use shardfold_core::ids::{NodeName, RoundId, SiteId, Version};
 use shardfold_core::layout::{LaneType, Layout};
 use shardfold_core::protocol::control::{RoundChange, RoundOptions, Schedule};
+use shardfold_core::statistics::Statistic;
 use shardfold_core::step::OptimizerOptions;
 
 #[derive(Deserialize)]
@@ -29,6 +30,7 @@ pub enum Call {
     ExplainRound { round: RoundId },
     SetSchedule { every: String, options: RoundArguments, is_base_latest: bool },
     ClearSchedule {},
+    SetUpdateLimit { statistic: Statistic, limit: Option<f32> },
     GetStatus {},
     ListSites {},
     SetMaxWeight { site: SiteId, max_weight: Option<u64> },
@@ -58,7 +60,7 @@ impl RoundArguments {
             min_sites: self.min_sites,
             base,
             pass_size: None,
-            optimizer: self.optimizer.unwrap_or_default().build_optimizer()?,
+            ..self.optimizer.unwrap_or_default().build_round_options()?
         })
     }
 }
@@ -85,6 +87,7 @@ pub async fn run_call(client: Client, call: Call) -> Result<Value> {
             json!(client.set_schedule(Some(schedule)).await?)
         }
         Call::ClearSchedule {} => json!(client.set_schedule(None).await?),
+        Call::SetUpdateLimit { statistic, limit } => json!(client.set_update_limit(statistic, limit).await?),
         Call::GetStatus {} => json!(client.get_status().await?),
         Call::ListSites {} => json!(client.list_sites().await?),
         Call::SetMaxWeight { site, max_weight } => json!(client.set_max_weight(site, max_weight).await?),

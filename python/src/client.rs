@@ -69,6 +69,7 @@ struct UploadArguments {
     round: Option<RoundId>,
     weight: u64,
     base: Option<RoundId>,
+    updates: Option<shardfold_core::step::UpdateKind>,
     max_rate: Option<String>,
     #[serde(with = "UntilArgument")]
     until: Until,
@@ -149,11 +150,12 @@ impl Client {
         options: &str,
         on_poll: PollCallback<'_>,
     ) -> PyResult<String> {
-        let UploadArguments { round, weight, base, max_rate, until, is_uncompressed, change } =
+        let UploadArguments { round, weight, base, updates, max_rate, until, is_uncompressed, change } =
             parse_arguments(options)?;
         let (reference, _reference_lease) = reference.as_ref().map(Location::build_update).unzip();
         let max_rate = parse_max_rate(max_rate)?;
-        let options = SubmitOptions { weight, base, max_rate, until, is_uncompressed, reference, ..Default::default() };
+        let options =
+            SubmitOptions { weight, base, updates, max_rate, until, is_uncompressed, reference, ..Default::default() };
         let (client, progress) = (self.clone_client(), options.progress.clone());
         let upload = move |client: shardfold_client::Client, update| async move {
             match round {

@@ -119,12 +119,14 @@ class Cluster:
         return self.start_submit(site, update, round_number, **options).wait_for_exit()
 
     def run_round(
-        self, updates: Mapping[int, Path], weights: Mapping[int, int] | None = None, **options: object
+        self, updates: Mapping[int, Path], /, weights: Mapping[int, int] | None = None, **options: object
     ) -> int:
         """Opens a round with `options`, submits every update, and expects all of them to be committed."""
         round_number = self.open_round(updates, **options)
         submits = [
-            self.start_submit(site, path, round_number, weight=weights and weights[site])
+            self.start_submit(
+                site, path, round_number, weight=weights and weights[site], base=options.get("base")
+            )
             for site, path in updates.items()
         ]
         for submit in submits:

@@ -23,11 +23,12 @@ class ReferenceRound:
             if dtype not in AVERAGED_DTYPES:
                 stepped.result[name] = mean
                 continue
-            base = self.master_weights.get(name, self.result[name].astype(np.float32))
+            served_base = self.result[name].astype(np.float32)
+            base = self.master_weights.get(name, served_base)
             if name.endswith("running_var"):
                 result = mean if updates == "weights" else base + mean
             else:
-                gradient = base - mean if updates == "weights" else -mean
+                gradient = served_base - mean if updates == "weights" else -mean
                 step = self._compute_step(stepped.moments, name, gradient, optimizer, constants)
                 result = base - constants["learning_rate"] * step
             stepped.master_weights[name] = np.asarray(result)

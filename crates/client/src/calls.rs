@@ -10,6 +10,8 @@ use shardfold_core::protocol::view::{
     ClusterStatus, Explanation, NodeStatus, RoundState, RoundSummary, RoundView, SiteInfo,
 };
 use shardfold_core::settings::{ClusterSettings, NodeSpec};
+use shardfold_core::statistics::Statistic;
+use shardfold_core::step::Constant;
 
 use crate::client::{Client, expect_response};
 
@@ -78,6 +80,11 @@ impl Client {
     /// `None` leaves a setting unchanged.
     pub async fn set_settings(&self, site_timeout_ms: Option<u64>, keep_rounds: Option<Option<u32>>) -> Result<()> {
         self.call_for_done(Request::SetSettings { site_timeout_ms, keep_rounds }).await
+    }
+
+    /// Makes the cluster refuse the offers whose `statistic` is above `limit`. `None` removes the limit.
+    pub async fn set_update_limit(&self, statistic: Statistic, limit: Option<f32>) -> Result<()> {
+        self.call_for_done(Request::SetUpdateLimit { statistic, limit: limit.map(Constant) }).await
     }
 
     pub async fn add_sites(&self, sites: Vec<NewSite>) -> Result<()> {

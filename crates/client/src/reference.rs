@@ -3,6 +3,7 @@
 //! A fetch records its output in the user's cache directory, and a submit uses that output while it is unchanged.
 //! Aggregators check each block of a reference, so a wrong one costs only bytes.
 
+use std::collections::HashSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -10,14 +11,18 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use shardfold_codec::{Codec, Format, encode_block};
 use shardfold_core::digest::Digest;
+use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::RoundId;
+use shardfold_core::layout::Layout;
+use shardfold_core::model::Model;
 use shardfold_core::protocol::download::compute_reference_checksum;
 use shardfold_transport::DiskWaitBudget;
 
 use crate::cache_file::CacheFile;
 use crate::client::Client;
 use crate::fetch::RoundResult;
-use crate::files::TensorSet;
+use crate::files::{FLAT_TENSOR_NAME, TensorSet};
+use crate::model::open_tensors;
 use crate::parallel::run_blocking;
 use crate::source::{RangeSource, Update};
 use crate::submit::SubmitOptions;
@@ -48,7 +53,41 @@ fn compute_fingerprint(path: &Path) -> Option<Digest> {
     TensorSet::open(path).ok()?.into_source().compute_fingerprint()
 }
 
+/// Returns whether `reference` has a tensor of `model`, or is a flat vector of its size.
+fn has_common_tensor(reference: &Layout, model: &Model) -> bool {
+    let layout = model.build_full_layout();
+    let tensors: HashSet<_> = layout.tensors.iter().map(|tensor| (&tensor.name, &tensor.shape)).collect();
+    let count_elements =
+        |layout: &Layout| layout.tensors.iter().map(|tensor| tensor.shape.iter().product::<u64>()).sum::<u64>();
+    reference.tensors.iter().any(|tensor| {
+        tensors.contains(&(&tensor.name, &tensor.shape))
+            || tensor.name == FLAT_TENSOR_NAME
+                && [&*layout, &*model.layout].map(count_elements).contains(&count_elements(reference))
+    })
+}
+
 impl Client {
+    /// Refuses a `reference` path that cannot be opened, or that has no tensor of the selected model or of the one
+    /// that it replaced.
+    pub async fn check_reference(&self, reference: Option<&Update>) -> Result<()> {
+        let Some(reference @ Update::Path(path)) = reference else { return Ok(()) };
+        let opening = Box::pin(open_tensors(reference.clone())).await;
+        let layout = opening.map_err(|error| Error::new(error.code, format!("reference: {error}")))?.describe_tensors();
+        if layout.compute_id() == self.get_vector().await?.layout_id {
+            return Ok(());
+        }
+        let model = self.get_model().await?;
+        let previous_round = RoundId(model.origin.0.saturating_sub(1));
+        if has_common_tensor(&layout, &model)
+            || has_common_tensor(&layout, &self.select_model(previous_round).get_model().await?)
+        {
+            return Ok(());
+        }
+        let message =
+            format!("reference {} has no tensor with a name and shape of the cluster's model", path.display());
+        Err(Error::new(ErrorCode::LayoutMismatch, message))
+    }
+
     fn locate_fetch_record(&self) -> Option<CacheFile> {
         CacheFile::locate(self.profile_id, "fetch.json")
     }

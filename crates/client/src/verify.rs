@@ -81,6 +81,14 @@ impl Client {
                 format!("round {round} accepted sites for which no update is given: {}", format_list(&missing));
             return Err(Error::new(ErrorCode::InvalidArgument, message));
         }
+        for (site, update) in updates.iter().filter(|(site, _)| sites.binary_search(site).is_err()) {
+            if let Update::Path(path) = update
+                && !path.exists()
+            {
+                let message = format!("the update {} of site {site} does not exist", path.display());
+                return Err(Error::new(ErrorCode::InvalidFile, message));
+            }
+        }
         let has_frozen = model.origin == round && model.frozen.is_some();
         let open_update = async |update| {
             if !has_frozen {

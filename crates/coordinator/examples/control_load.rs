@@ -115,7 +115,7 @@ async fn main() -> Result<()> {
         min_sites: 2,
         base: None,
         pass_size: None,
-        optimizer: None,
+        ..Default::default()
     };
     let opened = operator.call(&Request::OpenRound { request_id: rand::random(), options }, RETRY_FOR).await?;
     let Response::Round(view) = opened else { bail!("no round") };

@@ -23,10 +23,14 @@ pub enum ErrorCode {
     /// The identity may not make this request, or is revoked.
     Unauthorized,
     NotInvited,
-    /// The update was not trained from the round's base.
+    /// The update was not trained from a base that the round accepts.
     StaleBase,
     /// The weight is above the site's `max_weight`.
     WeightLimit,
+    /// The update's norm or largest magnitude is above the operator's limit.
+    ValueLimit,
+    /// The site declared weights and the round takes deltas, or the reverse.
+    UpdateKindMismatch,
     Declined,
     /// Dropped: the site sent nothing for `site_timeout`.
     DroppedSilent,

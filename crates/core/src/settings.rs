@@ -8,6 +8,7 @@ use crate::geometry::VectorSpec;
 use crate::identity::Identity;
 use crate::ids::{NodeName, SiteId};
 use crate::layout::Layout;
+use crate::step::Constant;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -42,11 +43,17 @@ impl NodeSpec {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterSettings {
     pub site_timeout_ms: u64,
     /// How many committed rounds to keep. `None` keeps all.
     pub keep_rounds: Option<u32>,
+    /// An offer with a larger norm is refused.
+    #[serde(default)]
+    pub max_norm: Option<Constant>,
+    /// An offer with a larger absolute value is refused.
+    #[serde(default)]
+    pub max_magnitude: Option<Constant>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

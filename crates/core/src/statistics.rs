@@ -4,6 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::error::{Error, ErrorCode, Result};
+use crate::ids::SiteId;
 use crate::step::Constant;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -33,11 +35,37 @@ pub struct UpdateStatistics {
 }
 
 impl UpdateStatistics {
+    pub(crate) fn check_values(&self) -> Result<()> {
+        Statistic::ALL.into_iter().try_for_each(|statistic| match self.get_value(statistic) {
+            0.0..=f32::MAX => Ok(()),
+            value => {
+                let message = format!("the offered {statistic} is {value}, but must be finite and at least 0");
+                Err(Error::new(ErrorCode::InvalidArgument, message))
+            }
+        })
+    }
+
     pub fn get_value(&self, statistic: Statistic) -> f32 {
         match statistic {
             Statistic::Norm => self.norm.0,
             Statistic::MaxMagnitude => self.max_magnitude.0,
         }
+    }
+}
+
+/// A site whose `statistic` is far from the median of its round's offers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outlier {
+    pub site: SiteId,
+    pub statistic: Statistic,
+    pub value: Constant,
+    pub median: Constant,
+}
+
+impl fmt::Display for Outlier {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { site, statistic, value, median } = self;
+        write!(formatter, "site {site} ({statistic} {:.2e}, median {:.2e})", value.0, median.0)
     }
 }
 

@@ -66,7 +66,7 @@ impl Default for Config {
                 max_ingress: None,
             },
             disk_bytes: u64::MAX,
-            settings: ClusterSettings { site_timeout_ms: 5000, keep_rounds: Some(2) },
+            settings: ClusterSettings { site_timeout_ms: 5000, keep_rounds: Some(2), ..Default::default() },
             round_options: RoundOptions {
                 sites: None,
                 cutoff_ms: 20_000,
@@ -74,7 +74,7 @@ impl Default for Config {
                 min_sites: 1,
                 base: None,
                 pass_size: None,
-                optimizer: None,
+                ..Default::default()
             },
             max_latency: MILLISECOND,
             max_disk_latency: MILLISECOND,
@@ -142,12 +142,12 @@ impl Config {
             settings: ClusterSettings {
                 site_timeout_ms: choose_value(random, &[2000, 5000, 12_000]),
                 keep_rounds: choose_value(random, &[Some(1), Some(2), Some(3), None]),
+                ..Default::default()
             },
             round_options: RoundOptions {
                 cutoff_ms: random.random_range(1500..8000),
                 min_sites: random.random_range(1..=2),
                 pass_size,
-                optimizer: None,
                 ..defaults.round_options.clone()
             },
             max_latency: choose_value(random, &[1, 10, 60]) * MILLISECOND,

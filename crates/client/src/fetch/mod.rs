@@ -42,7 +42,7 @@ pub struct FetchOptions {
     pub max_rate: Option<u64>,
     pub progress: Progress,
     /// A result that the reader has. The previous round makes the download smaller, the same round makes it
-    /// unnecessary, and anything else does no harm. The default of `fetch_to_path` is the output that it replaces.
+    /// unnecessary, and other values do no harm. The default of `fetch_to_path` is the output that it replaces.
     pub reference: Option<Update>,
     pub is_uncompressed: bool,
 }
@@ -121,6 +121,7 @@ impl Client {
     ///
     /// After a cancellation, a kill or an `Unavailable` error, the same call resumes from a hidden staging directory.
     pub async fn fetch_to_path(&self, result: &RoundResult, output: &Path, options: &FetchOptions) -> Result<()> {
+        self.select_model(result.round).check_reference(options.reference.as_ref()).await?;
         let slices = &result.download.slices[..result.geometry.slice_count as usize];
         let slice_digests: Vec<&[u8]> = slices.iter().map(|slice| &slice.digest.0[..]).collect();
         let content_id = Digest::hash_parts(&[&result.download.layout_id.0, &slice_digests.concat()]);
@@ -160,6 +161,7 @@ impl Client {
         sink: Arc<dyn RangeSink>,
         options: &FetchOptions,
     ) -> Result<()> {
+        self.select_model(result.round).check_reference(options.reference.as_ref()).await?;
         self.download_slices(result, self.plan_fetch(result, options, None).await?, sink, None, options).await?;
         options.progress.set_phase(Phase::Finished);
         Ok(())

@@ -16,6 +16,7 @@ use shardfold_core::identity::Identity;
 use shardfold_core::ids::RoundId;
 use shardfold_core::protocol::control::Request;
 use shardfold_core::protocol::view::{RoundState, RoundView};
+use shardfold_core::step::UpdateKind;
 use tokio::sync::OnceCell;
 
 pub use self::prepare::PreparedUpdate;
@@ -40,11 +41,13 @@ pub struct SubmitOptions {
     pub weight: u64,
     /// The round that the update was trained from.
     pub base: Option<RoundId>,
+    /// What the update is. A round that takes the other kind refuses it.
+    pub updates: Option<UpdateKind>,
     /// Bytes per second, over all connections.
     pub max_rate: Option<u64>,
     pub until: Until,
     pub is_uncompressed: bool,
-    /// A copy of the result that the update was trained from makes the upload smaller, and anything else does no harm.
+    /// A copy of the result that the update was trained from makes the upload smaller, and other values do no harm.
     /// The default is the output of this identity's last `fetch_to_path`, if it is unchanged.
     pub reference: Option<Update>,
     pub progress: Progress,
@@ -55,6 +58,7 @@ impl Default for SubmitOptions {
         Self {
             weight: 1,
             base: None,
+            updates: None,
             max_rate: None,
             until: Until::default(),
             is_uncompressed: false,
@@ -94,6 +98,7 @@ impl Client {
             Ok(client.get_vector().await?.layout_id)
         };
         let source = client.open_update_of_layout(update, layout_id).await?;
+        client.check_reference(options.reference.as_ref()).await?;
         let has_offered = client.check_admission(get_view().await?, options).await?;
         let leader_wait = started_at.elapsed();
         let resumed_bytes =

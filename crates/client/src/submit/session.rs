@@ -180,7 +180,8 @@ impl Session {
         if self.get_followed_group().is_some() {
             return Ok(None);
         }
-        let PreparedUpdate { offer, layout_id, .. } = self.update;
+        let PreparedUpdate { mut offer, layout_id, .. } = self.update;
+        offer.updates = self.options.updates;
         let started_at = Instant::now();
         let build_request = || {
             let waited_ms = (leader_wait + started_at.elapsed()).as_millis() as u64;

@@ -9,7 +9,7 @@ use shardfold_core::error::Result;
 use shardfold_core::geometry::Run;
 use shardfold_core::ids::SliceIndex;
 use shardfold_core::layout::LaneType;
-use shardfold_core::step::{Algorithm, Optimizer, Step, UpdateKind};
+use shardfold_core::step::{Algorithm, GradientBase, Optimizer, Step, UpdateKind};
 
 use super::base::{BaseRound, SumStream};
 use super::{decode_values, encode_values};
@@ -42,6 +42,7 @@ impl<'a> StepReplay<'a> {
     pub fn replay_block(&mut self, lanes: Range<u64>, averaged_runs: &[Run], means: &mut [f32]) -> Result<()> {
         let optimizer = self.step.optimizer.as_ref().expect("a rollback is not replayed");
         let (mut variables, mut bytes) = ([(); 3].map(|()| vec![0.0; means.len()]), vec![0; 4 * means.len()]);
+        let mut served_base = Vec::new();
         for (&kind, stream) in &mut self.inputs {
             stream.read_next(&mut bytes[..self.base.geometry.count_lane_bytes(kind, lanes.clone()) as usize])?;
             let values = &mut variables[get_variable_index(kind)];
@@ -53,6 +54,7 @@ impl<'a> StepReplay<'a> {
                 let values = &mut values[run.lane_offset as usize..][..run.lane_count as usize];
                 decode_values(run.output_type, &bytes[run.output_offset as usize..], values);
             }
+            served_base.clone_from(values);
         }
         let mut outputs = [(); 3].map(|()| vec![0.0; means.len()]);
         let overlaps = |range: &&Range<u64>| range.start < lanes.end && lanes.start < range.end;
@@ -60,8 +62,13 @@ impl<'a> StepReplay<'a> {
         for lane in averaged_runs.iter().flat_map(|run| run.lane_offset..run.lane_offset + run.lane_count) {
             let (index, is_stepped) =
                 (lane as usize, !unstepped.iter().any(|range| range.contains(&(lanes.start + lane))));
-            let values =
-                compute_lane(optimizer, is_stepped, means[index], variables.each_ref().map(|values| values[index]));
+            let values = compute_lane(
+                optimizer,
+                is_stepped,
+                means[index],
+                served_base[index],
+                variables.each_ref().map(|values| values[index]),
+            );
             outputs.iter_mut().zip(values).for_each(|(output, value)| output[index] = value);
         }
         means.copy_from_slice(&outputs[0]);
@@ -81,10 +88,12 @@ fn compute_lane(
     optimizer: &Optimizer,
     is_stepped: bool,
     mean: f32,
+    served_base: f32,
     [base, mut first, mut second]: [f32; 3],
 ) -> [f32; 3] {
     let (gradient, average) = match optimizer.updates {
-        UpdateKind::Weights => (base - mean, mean),
+        UpdateKind::Weights if optimizer.gradient_base == GradientBase::Unrounded => (base - mean, mean),
+        UpdateKind::Weights => (served_base - mean, mean),
         UpdateKind::Deltas => (-mean, base + mean),
     };
     let step = match optimizer.algorithm {

@@ -147,6 +147,11 @@ impl MockCluster {
             },
             Request::GetRound { round } => Response::Round(RoundView {
                 optimizer: None,
+                updates: Default::default(),
+                max_staleness: 0,
+                stale_bases: Vec::new(),
+                offers: Vec::new(),
+                outliers: Vec::new(),
                 is_rollback: false,
                 round,
                 state: RoundState::Open,

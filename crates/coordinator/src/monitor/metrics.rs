@@ -122,6 +122,11 @@ fn list_cluster_samples(status: &ClusterStatus) -> Vec<Sample> {
             Some(status.consecutive_abort_count.into()),
         ),
         (
+            "cluster_outlier_sites",
+            "Sites whose update is far from the median, in the latest commit or the live round.",
+            Some(status.outliers.as_ref().map_or(0, |outliers| outliers.sites.len()) as f64),
+        ),
+        (
             "cluster_schedule_interval_seconds",
             "The schedule's interval.",
             status.schedule.as_ref().map(|schedule| convert_to_seconds(schedule.every_ms)),

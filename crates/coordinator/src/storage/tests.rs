@@ -30,7 +30,7 @@ fn build_genesis() -> Genesis {
     };
     let aggregator = NodeSpec { name: "aggregator-0".into(), role: NodeRole::Aggregator, ..node.clone() };
     Genesis {
-        settings: ClusterSettings { site_timeout_ms: 30_000, keep_rounds: None },
+        settings: ClusterSettings { site_timeout_ms: 30_000, keep_rounds: None, ..Default::default() },
         vector: Arc::new(VectorSpec::new(&layout, 1, 256 << 20, false)),
         layout: Arc::new(layout),
         nodes: vec![node, aggregator],

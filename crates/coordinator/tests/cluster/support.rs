@@ -232,7 +232,7 @@ fn build_genesis(nodes: Vec<NodeSpec>) -> Genesis {
     };
     let layout = Layout { tensors: (0..1100).map(build_tensor).collect(), metadata: Default::default() };
     Genesis {
-        settings: ClusterSettings { site_timeout_ms: 30_000, keep_rounds: None },
+        settings: ClusterSettings { site_timeout_ms: 30_000, keep_rounds: None, ..Default::default() },
         vector: Arc::new(VectorSpec::new(&layout, 2, 256 << 20, false)),
         layout: Arc::new(layout),
         nodes,

@@ -13,6 +13,8 @@ use crate::model::Model;
 use crate::protocol::access::{AccessChange, CertificateRecord};
 use crate::protocol::control::{NewSite, RoundChange, RoundOptions, Schedule};
 use crate::settings::{Genesis, NodeSpec};
+use crate::statistics::Statistic;
+use crate::step::{Constant, GradientBase};
 
 /// Applying a command a second time changes nothing. Variants and fields are stored by name, so none may be renamed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,6 +27,10 @@ pub enum Command {
         site_timeout_ms: Option<u64>,
         #[serde(with = "crate::settings::retention_change")]
         keep_rounds: Option<Option<u32>>,
+    },
+    SetUpdateLimit {
+        statistic: Statistic,
+        limit: Option<Constant>,
     },
     SetSchedule(Option<Schedule>),
     AddSites(Vec<NewSite>),
@@ -107,6 +113,9 @@ pub enum Command {
         /// The base that the schedule requires if no round is kept.
         #[serde(default)]
         deleted_base: Option<RoundId>,
+        /// Replaces that of the schedule's optimizer, which release 0.2.0 may have stored.
+        #[serde(default)]
+        gradient_base: GradientBase,
     },
     DropSites {
         round: RoundId,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::groups::{MAX_PASS_SIZE, build_groups};
-use super::{Acceptance, ClusterState, Round, check_argument};
+use super::{Acceptance, ClusterState, OfferLimits, Round, check_argument};
 use crate::arithmetic::MAX_WEIGHT;
 use crate::chain::{Offer, RoundShape};
 use crate::error::{Error, ErrorCode, Result};
@@ -14,6 +14,8 @@ use crate::protocol::control::{RoundChange, RoundOptions, Schedule};
 use crate::protocol::data::PUBLISHER_SITE;
 use crate::protocol::view::RoundState;
 use crate::settings::NodeSpec;
+use crate::statistics::UpdateStatistics;
+use crate::step::GradientBase;
 
 /// A site that was dropped in this many consecutive rounds gets a barrier group.
 const UNRELIABLE_DROP_COUNT: u32 = 2;
@@ -42,14 +44,16 @@ impl ClusterState {
         &mut self,
         last_round: RoundId,
         deleted_base: Option<RoundId>,
+        gradient_base: GradientBase,
     ) -> Result<RoundId> {
-        let Some(schedule) = self.schedule.as_ref().filter(|_| last_round == self.last_round) else {
+        let Some(mut schedule) = self.schedule.clone().filter(|_| last_round == self.last_round) else {
             return Err(Error::new(ErrorCode::Conflict, "the schedule was cleared, or another round was opened"));
         };
+        schedule.options.optimizer.iter_mut().for_each(|optimizer| optimizer.gradient_base = gradient_base);
         let (round, deleted_base) =
-            (self.build_scheduled_round(schedule)?, deleted_base.filter(|_| schedule.is_base_latest));
+            (self.build_scheduled_round(&schedule)?, deleted_base.filter(|_| schedule.is_base_latest));
         let round = self.insert_round(Round { base: round.base.or(deleted_base), ..round })?;
-        self.scheduled_at_ms = Some(self.applied_at_ms);
+        (self.schedule, self.scheduled_at_ms) = (Some(schedule), Some(self.applied_at_ms));
         Ok(round)
     }
 
@@ -122,15 +126,7 @@ impl ClusterState {
 
     pub(crate) fn build_publish_round(&self) -> Round {
         let (cutoff_ms, deadline_ms) = (PUBLISH_CUTOFF_MS, PUBLISH_DEADLINE_MS);
-        let options = RoundOptions {
-            sites: None,
-            cutoff_ms,
-            deadline_ms,
-            min_sites: 1,
-            base: None,
-            pass_size: None,
-            optimizer: None,
-        };
+        let options = RoundOptions { cutoff_ms, deadline_ms, min_sites: 1, ..RoundOptions::default() };
         self.assemble_round(RoundKind::Publish, vec![PUBLISHER_SITE], &options)
     }
 
@@ -143,6 +139,7 @@ impl ClusterState {
             request_id: None,
             state: RoundState::Open,
             base: options.base,
+            update_rules: self.build_update_rules(options),
             min_sites: options.min_sites,
             opened_at_ms: self.applied_at_ms,
             cutoff_at_ms: self.applied_at_ms.saturating_add(options.cutoff_ms),
@@ -242,16 +239,17 @@ impl ClusterState {
         check_argument((1..=MAX_WEIGHT).contains(&offer.weight), || {
             format!("weight is {}, but must be from 1 to {MAX_WEIGHT}", offer.weight)
         })?;
-        let max_weight = match self.get_round(id)?.shape.kind {
-            RoundKind::Average => self.get_site(site)?.max_weight,
-            RoundKind::Publish => None,
+        offer.statistics.as_ref().map_or(Ok(()), UpdateStatistics::check_values)?;
+        let limits = match self.get_round(id)?.shape.kind {
+            RoundKind::Average => self.get_offer_limits(site)?,
+            _ => OfferLimits::default(),
         };
         let ready_at_ms = self.applied_at_ms.saturating_sub(waited_ms);
         self.update_round(id, |round, version| {
             if round.state == RoundState::Open && ready_at_ms >= round.cutoff_at_ms {
                 round.withdraw_site(site, round.build_late_error(site));
             }
-            round.add_offer(version, site, offer, base, max_weight)
+            round.add_offer(version, site, offer, base, limits)
         })
     }
 

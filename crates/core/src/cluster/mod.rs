@@ -23,6 +23,7 @@ mod steps;
 pub(crate) mod tests;
 mod timeline;
 mod timers;
+mod update_rules;
 mod witnesses;
 
 use std::collections::BTreeMap;
@@ -43,6 +44,7 @@ pub use sites::Site;
 pub use timeline::TimelineCommand;
 use timeline::Timelines;
 pub use timers::Resumption;
+pub use update_rules::{MAX_STALENESS, OfferLimits, UpdateRules};
 pub use witnesses::Witnesses;
 
 use crate::chain::SumName;
@@ -122,7 +124,7 @@ impl Default for ClusterState {
             model: None,
             models: ModelChanges::default(),
             round_opened_at: Version::default(),
-            settings: ClusterSettings { site_timeout_ms: 0, keep_rounds: None },
+            settings: ClusterSettings { site_timeout_ms: 0, keep_rounds: None, ..Default::default() },
             feature_version: FeatureVersion::default(),
             schedule: None,
             scheduled_at_ms: None,
@@ -169,8 +171,8 @@ impl ClusterState {
             Command::OpenRollback { request_id, base } => {
                 return self.open_round(request_id, |state| state.build_rollback_round(base)).map(Outcome::Opened);
             }
-            Command::OpenScheduled { last_round, deleted_base } => {
-                return self.open_scheduled_round(last_round, deleted_base).map(Outcome::Opened);
+            Command::OpenScheduled { last_round, deleted_base, gradient_base } => {
+                return self.open_scheduled_round(last_round, deleted_base, gradient_base).map(Outcome::Opened);
             }
             Command::ChangeModel { request_id, model } => {
                 return self.open_model_change(request_id, model).map(Outcome::Opened);
@@ -180,6 +182,7 @@ impl ClusterState {
             Command::RecordCertificate(record) => _ = self.certificates.insert(record.identity.to_string(), record),
             Command::Genesis(genesis) => self.apply_genesis(genesis),
             Command::SetSettings { site_timeout_ms, keep_rounds } => self.set_settings(site_timeout_ms, keep_rounds)?,
+            Command::SetUpdateLimit { statistic, limit } => self.set_update_limit(statistic, limit)?,
             Command::SetSchedule(schedule) => self.set_schedule(schedule)?,
             Command::AddSites(sites) => self.add_sites(sites)?,
             Command::SetMaxWeight { site, max_weight } => self.set_max_weight(site, max_weight)?,

@@ -81,6 +81,8 @@ impl ClusterState {
             return Some(build_round_summary(round));
         }
         let mut summary = self.history.load_summary(id)?;
+        // The summaries that release 0.2.0 stored lack this flag.
+        summary.is_rollback |= summary.state == RoundState::Committed && summary.offered_count == 0;
         summary.is_pinned = self.cold.pinned.contains(id.0);
         summary.is_deleted |= summary.state == RoundState::Committed && !self.cold.kept.contains(id.0);
         Some(summary)
@@ -158,7 +160,7 @@ impl ClusterState {
 
     /// Returns the oldest `limit` kept rounds that are older than the newest `keep_rounds` and are not pinned.
     pub(crate) fn list_expirable_rounds(&self, limit: usize, is_candidate: impl Fn(RoundId) -> bool) -> Vec<RoundId> {
-        let keep_count = self.settings.keep_rounds.map_or(u64::MAX, u64::from);
+        let keep_count = self.get_kept_round_limit().map_or(u64::MAX, u64::from);
         let hot = self.iterate_hot_results().map(|(round, _)| round.shape.round);
         let kept = self.cold.kept.iter().map(RoundId).chain(hot);
         let old = kept.take(self.count_kept_rounds().saturating_sub(keep_count) as usize);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::Acceptance;
+use super::{Acceptance, OfferLimits, UpdateRules};
 use crate::chain::{Member, Members, Offer, RoundShape, SumKind, build_chain};
 use crate::digest::Digest;
 use crate::error::{Error, ErrorCode, Result};
@@ -25,6 +25,8 @@ pub struct Round {
     pub base: Option<RoundId>,
     #[serde(default)]
     pub step: Option<Arc<Step>>,
+    #[serde(default)]
+    pub update_rules: UpdateRules,
     pub min_sites: u32,
     pub opened_at_ms: UnixMillis,
     #[serde(default)]
@@ -165,9 +167,14 @@ impl Round {
         }
     }
 
-    /// A site that was refused for its base or its weight can correct that and offer again.
+    /// A site that was refused for its base, kind, weight or values can correct that and offer again.
     fn get_final_refusal(&self, site: SiteId) -> Option<&Error> {
-        self.refusals.get(&site).filter(|error| !matches!(error.code, ErrorCode::StaleBase | ErrorCode::WeightLimit))
+        self.refusals.get(&site).filter(|error| {
+            !matches!(
+                error.code,
+                ErrorCode::StaleBase | ErrorCode::UpdateKindMismatch | ErrorCode::WeightLimit | ErrorCode::ValueLimit
+            )
+        })
     }
 
     fn is_withdrawn(&self, site: SiteId) -> bool {
@@ -182,16 +189,17 @@ impl Round {
         site: SiteId,
         offer: Offer,
         base: Option<RoundId>,
-        max_weight: Option<u64>,
+        limits: OfferLimits,
     ) -> Result<()> {
         if let Some(reply) = self.get_settled_reply(site, offer) {
             return reply;
         }
-        if let Err(error) = self.check_offer(site, offer, base, max_weight) {
+        if let Err(error) = self.check_offer(site, offer, base, limits) {
             self.refusals.insert(site, error.clone());
             return Err(error);
         }
         self.refusals.remove(&site);
+        self.record_member_base(site, base);
         self.members.insert(site, Member { offer, is_dropped: false, changed_at: version });
         self.member_changes.push((version, site));
         Ok(())
@@ -202,23 +210,14 @@ impl Round {
         site: SiteId,
         offer: Offer,
         base: Option<RoundId>,
-        max_weight: Option<u64>,
+        limits: OfferLimits,
     ) -> Result<()> {
-        let round = self.shape.round;
         self.check_invitation(site)?;
         if self.state != RoundState::Open {
             return Err(self.build_late_error(site));
         }
-        if let Some(expected) = self.base.filter(|&expected| Some(expected) != base) {
-            let actual = base.map_or("no base".into(), |base| format!("base {base}"));
-            let message = format!("round {round} requires base {expected}, but the update declares {actual}");
-            return Err(Error::new(ErrorCode::StaleBase, message));
-        }
-        if let Some(limit) = max_weight.filter(|&limit| offer.weight > limit) {
-            let message = format!("weight {} is above max_weight {limit} of site {site}", offer.weight);
-            return Err(Error::new(ErrorCode::WeightLimit, message));
-        }
-        Ok(())
+        self.check_declaration(offer.updates, base)?;
+        limits.check_offer(site, offer)
     }
 
     pub(super) fn build_late_error(&self, site: SiteId) -> Error {

@@ -9,7 +9,7 @@ use crate::error::{Error, ErrorCode, Result};
 use crate::ids::RoundId;
 use crate::layout::{LaneType, Layout};
 use crate::protocol::view::RoundState;
-use crate::step::{Optimizer, Step};
+use crate::step::{Optimizer, Step, UpdateKind};
 
 fn find_unstepped_lanes(layout: &Layout, globs: &[String]) -> Result<Vec<Range<u64>>> {
     let parse_glob = |text: &String| {
@@ -46,6 +46,12 @@ impl ClusterState {
             return Err(Error::new(ErrorCode::InvalidArgument, message));
         };
         let ((base, manifest), model) = (self.load_step_base(base)?, self.get_model());
+        check_argument(base.step.is_some() || base.get_update_kind() == UpdateKind::Weights, || {
+            format!(
+                "base {} is a mean of deltas, but an optimizer needs weights; `model publish` commits them",
+                base.shape.round
+            )
+        })?;
         let is_rounded = !model.vector.is_output_f32
             && model.vector.segments.iter().any(|segment| matches!(segment.lane_type, LaneType::BF16 | LaneType::F16));
         let mut kinds = vec![SumKind::Final];
@@ -78,6 +84,16 @@ impl ClusterState {
         check_argument(is_base_latest, || "a schedule with an optimizer needs the base `latest`".into())?;
         let round = Round { base: self.get_latest_kept_round(), ..self.build_publish_round() };
         self.add_optimizer(round, optimizer).map(drop)
+    }
+
+    /// Refuses a `no_step` glob that matches no tensor of the current model.
+    pub(crate) fn check_unstepped_globs(&self, optimizer: &Optimizer) -> Result<()> {
+        optimizer.get_explicit_globs().iter().try_for_each(|glob| {
+            let lanes = find_unstepped_lanes(&self.get_model().layout, std::slice::from_ref(glob))?;
+            check_argument(!lanes.is_empty(), || {
+                format!("no_step {glob:?} matches no tensor that sites update; a glob must match the whole name")
+            })
+        })
     }
 
     /// Returns whether the live round's step reads round `id`, which must then not be deleted.

@@ -30,7 +30,7 @@ pub(crate) fn build_options(pass_size: Option<u32>) -> RoundOptions {
         min_sites: 1,
         base: None,
         pass_size,
-        optimizer: None,
+        ..Default::default()
     }
 }
 
@@ -54,7 +54,7 @@ impl Fixture {
         };
         let mut fixture = Self { state: ClusterState::default(), now_ms: 1_000_000 };
         fixture.commit(Command::Genesis(Genesis {
-            settings: ClusterSettings { site_timeout_ms: 30_000, keep_rounds: None },
+            settings: ClusterSettings { site_timeout_ms: 30_000, keep_rounds: None, ..Default::default() },
             vector: Arc::new(VectorSpec::new(&layout, slice_count, u64::MAX, false)),
             layout: Arc::new(layout),
             nodes: (0..aggregator_count).map(build_node).collect(),

@@ -140,13 +140,10 @@ impl ClusterState {
         let round = match &self.schedule {
             Some(schedule) => self.build_scheduled_round(schedule),
             None => self.build_round(&RoundOptions {
-                sites: None,
                 cutoff_ms: 1,
                 deadline_ms: 1,
                 min_sites: 1,
-                base: None,
-                pass_size: None,
-                optimizer: None,
+                ..RoundOptions::default()
             }),
         };
         round.unwrap_or_else(|_| self.build_publish_round()).shape

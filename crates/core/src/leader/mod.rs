@@ -16,12 +16,14 @@ mod explain;
 mod leases;
 mod live;
 mod outages;
+mod outliers;
 mod placement;
 mod records;
 mod releases;
 mod replicas;
 mod requests;
 mod retention;
+mod round_options;
 mod status;
 mod step;
 mod targets;
@@ -358,9 +360,13 @@ impl Leader {
             return;
         }
         // `status` shows the error.
-        if state.build_scheduled_round(schedule).and_then(|round| self.check_capacity(state, &round.shape)).is_ok() {
-            let deleted_base = state.get_last_committed_round();
-            self.propose(ProposalId::Open, Command::OpenScheduled { last_round: state.last_round, deleted_base });
+        if round_options::build_checked_round(state, schedule)
+            .and_then(|round| self.check_capacity(state, &round.shape))
+            .is_ok()
+        {
+            let (last_round, deleted_base) = (state.last_round, state.get_last_committed_round());
+            let gradient_base = crate::step::GradientBase::Served;
+            self.propose(ProposalId::Open, Command::OpenScheduled { last_round, deleted_base, gradient_base });
         }
     }
 }

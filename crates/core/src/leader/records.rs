@@ -17,11 +17,15 @@ const PAGE_SITE_COUNT: usize = 2048;
 fn build_round_record(state: &ClusterState, round: &Round) -> RoundRecord {
     let describe_site = |&site: &SiteId| {
         let (offer, refusal) = (round.members.get(&site).map(|member| member.offer), round.refusals.get(&site));
+        let statistics = offer.and_then(|offer| offer.statistics);
         SiteRecord {
             site,
             is_included: round.get_site_outcome(site) == SiteOutcome::Committed,
             weight: offer.map(|offer| offer.weight),
             digest: offer.map(|offer| offer.digest),
+            base: offer.and(round.get_member_base(site)),
+            norm: statistics.map(|statistics| statistics.norm),
+            max_magnitude: statistics.map(|statistics| statistics.max_magnitude),
             reason: refusal.map(|error| error.code),
             message: refusal.map(|error| error.message.clone()),
         }
@@ -30,8 +34,12 @@ fn build_round_record(state: &ClusterState, round: &Round) -> RoundRecord {
     RoundRecord {
         round: round.shape.round,
         kind: round.shape.kind,
+        is_rollback: round.is_rollback(),
         state: round.state,
         base: round.base,
+        optimizer: round.get_optimizer().cloned(),
+        updates: round.get_update_kind(),
+        max_staleness: round.update_rules.max_staleness,
         opened_at_ms: round.opened_at_ms,
         cutoff_at_ms: round.cutoff_at_ms,
         ended_at_ms: round.ended_at_ms,
@@ -88,7 +96,7 @@ pub(super) fn build_inclusion(
         site,
         weight: offer.weight,
         update_digest: offer.digest,
-        base: round.base,
+        base: round.get_member_base(site),
         committed_at_ms: round.ended_at_ms,
         result_digest: round.compute_result_digest().filter(|_| !round.is_hidden_from_sites),
         vector: state.find_model(id).vector,

@@ -3,6 +3,7 @@
 use super::access::{handle_certificate_report, propose_change};
 use super::authorization::{authorize_request, get_participant, is_known};
 use super::records::{build_inclusion, list_round_records};
+use super::round_options::check_new_options;
 use super::step::build_step_abort;
 use super::views::{build_round_view, list_rounds, list_sites};
 use super::{Leader, Step, Topic};
@@ -59,7 +60,7 @@ fn handle_offer(state: &ClusterState, now_ms: UnixMillis, identity: &Identity, r
     }
     // A cold round's record never changes, so its refusal is not logged.
     if state.get_round(id).is_err() {
-        round.check_offer(site, offer, base, None)?;
+        round.check_offer(site, offer, base, Default::default())?;
     }
     if state.is_offer_age_uncertain(round, now_ms, waited_ms) {
         return Err(build_resumption_error());
@@ -242,7 +243,9 @@ impl Leader {
             }
 
             Request::OpenRound { request_id, options } => {
-                state.check_base(options.base)?;
+                if state.find_opened_round(*request_id).is_none() {
+                    check_new_options(state, options, options.base.is_some())?;
+                }
                 let command = Command::OpenRound { request_id: *request_id, options: options.clone() };
                 self.handle_opening(state, *request_id, || state.build_round(options), command, may_wait)?
             }
@@ -279,12 +282,15 @@ impl Leader {
                 respond(Response::Explanation(self.explain_round(&*state.load_round(*round)?)))
             }
             Request::SetSchedule(schedule) => {
-                state.check_base(schedule.as_ref().and_then(|schedule| schedule.options.base))?;
+                if let Some(schedule) = schedule {
+                    check_new_options(state, &schedule.options, schedule.is_base_latest)?;
+                }
                 propose(Command::SetSchedule(schedule.clone()))
             }
             &Request::SetSettings { site_timeout_ms, keep_rounds } => {
                 propose(Command::SetSettings { site_timeout_ms, keep_rounds })
             }
+            &Request::SetUpdateLimit { statistic, limit } => propose(Command::SetUpdateLimit { statistic, limit }),
             Request::AddSites(sites) => propose(Command::AddSites(sites.clone())),
             &Request::SetMaxWeight { site, max_weight } => propose(Command::SetMaxWeight { site, max_weight }),
             &Request::RevokeSite { site } => propose(Command::RevokeSite { site }),

@@ -7,6 +7,8 @@ use super::aggregators::{Aggregator, AggregatorIndex, Liveness};
 use super::copies::iterate_digests;
 use super::explain::{LISTED_COUNT, list_logged_findings};
 use super::live::LiveState;
+use super::outliers::find_recent_outliers;
+use super::round_options::build_checked_round;
 use super::views::build_round_summary;
 use super::warnings::STOPPED_ABORT_COUNT;
 use crate::chain::{RoundShape, SumKey};
@@ -26,6 +28,7 @@ pub fn build_leaderless_status(state: &ClusterState) -> ClusterStatus {
         nodes: list_logged_nodes(state),
         live_round: state.get_live_round().map(describe_logged_round),
         latest_committed_round,
+        outliers: find_recent_outliers(state),
         latest_commit: latest_committed_round.and_then(|id| state.load_summary(id)),
         consecutive_abort_count: ended_rounds.take_while(|round| round.state == RoundState::Aborted).count() as u32,
         next_round_at_ms: (state.schedule.as_ref().zip(state.scheduled_at_ms))
@@ -162,7 +165,7 @@ impl Leader {
     }
 
     fn check_opening(&self, state: &ClusterState, shape: &RoundShape) -> Result<()> {
-        state.schedule.as_ref().map(|schedule| state.build_scheduled_round(schedule)).transpose()?;
+        state.schedule.as_ref().map(|schedule| build_checked_round(state, schedule)).transpose()?;
         if self.live.is_some() { state.check_failure_domains(None) } else { self.check_capacity(state, shape) }
     }
 
@@ -178,7 +181,7 @@ impl Leader {
         let count = self.aggregators.can_replicate().then(|| self.count_storable_rounds(state, shape))?;
         // A round is deleted only after its successor has committed.
         let total_count = state.count_kept_rounds() + count;
-        let is_limited = count > 0 && state.settings.keep_rounds.is_some_and(|limit| total_count > limit.into());
+        let is_limited = count > 0 && state.get_kept_round_limit().is_some_and(|limit| total_count > limit.into());
         (!is_limited).then_some(count)
     }
 

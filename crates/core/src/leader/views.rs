@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 
 use super::Leader;
 use super::copies::iterate_digests;
+use super::outliers::find_outliers;
 use crate::chain::SumKey;
 use crate::cluster::{Acceptance, ClusterState, Round};
 use crate::error::{Error, ErrorCode, Result};
@@ -15,7 +16,8 @@ use crate::ids::{RoundId, SiteId, SliceIndex, UnixMillis};
 use crate::model::Model;
 use crate::protocol::control::MAX_PAGE_LENGTH;
 use crate::protocol::view::{
-    Download, Endpoint, Refusal, RoundState, RoundSummary, RoundView, SiteInfo, SiteOutcome, SiteView, SliceLocation,
+    Download, Endpoint, OfferView, Refusal, RoundState, RoundSummary, RoundView, SiteInfo, SiteOutcome, SiteView,
+    SliceLocation,
 };
 
 /// Returns the site IDs that `reader` may see in `round`.
@@ -33,8 +35,11 @@ pub(super) fn build_round_view(round: &Round, reader: &Identity) -> RoundView {
         state: round.state,
         kind: round.shape.kind,
         base: round.base,
-        optimizer: round.step.as_ref().and_then(|step| step.optimizer.clone()),
-        is_rollback: round.step.as_ref().is_some_and(|step| step.optimizer.is_none()),
+        optimizer: round.get_optimizer().cloned(),
+        updates: round.get_update_kind(),
+        max_staleness: round.update_rules.max_staleness,
+        stale_bases: round.update_rules.stale_bases.clone(),
+        is_rollback: round.is_rollback(),
         min_sites: round.min_sites,
         opened_at_ms: round.opened_at_ms,
         first_offer_at_ms: round.first_offer_at_ms,
@@ -45,6 +50,8 @@ pub(super) fn build_round_view(round: &Round, reader: &Identity) -> RoundView {
         offered: Vec::new(),
         accepted: Vec::new(),
         refused: Vec::new(),
+        offers: Vec::new(),
+        outliers: if reader.is_operator() { find_outliers(round) } else { Vec::new() },
         abort_reason: round.abort_reason.clone(),
         is_pinned: round.is_pinned,
         is_deleted: round.is_deleted,
@@ -53,6 +60,7 @@ pub(super) fn build_round_view(round: &Round, reader: &Identity) -> RoundView {
         let invited = &round.invited[round.invited.partition_point(|site| site < visible.start())..];
         view.invited = invited.iter().copied().take_while(|site| visible.contains(site)).collect();
         view.offered = round.members.range(visible.clone()).map(|(&site, _)| site).collect();
+        view.offers = view.offered.iter().filter_map(|&site| build_offer_view(round, site)).collect();
         view.accepted = view.offered.iter().copied().filter(|&site| round.is_accepted(site)).collect();
         view.refused = (round.refusals.range(visible))
             .map(|(&site, error)| Refusal { site, reason: error.code, message: error.message.clone() })
@@ -61,11 +69,18 @@ pub(super) fn build_round_view(round: &Round, reader: &Identity) -> RoundView {
     view
 }
 
+fn build_offer_view(round: &Round, site: SiteId) -> Option<OfferView> {
+    let offer = round.members.get(&site)?.offer;
+    let (norm, max_magnitude) = offer.statistics.map(|statistics| (statistics.norm, statistics.max_magnitude)).unzip();
+    Some(OfferView { site, weight: offer.weight, base: round.get_member_base(site), norm, max_magnitude })
+}
+
 pub fn build_round_summary(round: &Round) -> RoundSummary {
     RoundSummary {
         round: round.shape.round,
         state: round.state,
         kind: round.shape.kind,
+        is_rollback: round.is_rollback(),
         opened_at_ms: round.opened_at_ms,
         ended_at_ms: round.ended_at_ms,
         offered_count: round.members.len() as u32,

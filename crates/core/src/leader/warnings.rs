@@ -53,6 +53,7 @@ impl Leader {
                     .into(),
             );
         }
+        warnings.extend(status.outliers.as_ref().and_then(super::outliers::describe_outliers));
         warnings.extend(describe_expiring_certificates(state, self.clock.get_wall_time()));
         warnings.extend(self.describe_unreadable_rounds(state).or_else(|| self.describe_repairs(state, status)));
         warnings.extend(self.cold.describe_unchecked_rounds(&self.aggregators));

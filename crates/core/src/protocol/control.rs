@@ -26,7 +26,8 @@ use crate::ids::{DiskId, Holder, Incarnation, NodeName, RoundId, SiteId, Timelin
 use crate::layout::Layout;
 use crate::model::{FrozenTensors, Model};
 use crate::settings::{ClusterSettings, NodeSpec};
-use crate::step::Optimizer;
+use crate::statistics::Statistic;
+use crate::step::{Constant, Optimizer, UpdateKind};
 
 /// The time for which a coordinator holds a poll, unless it has announced a longer one with `Response::PollTime`.
 pub const LONG_POLL_MS: u64 = 1000;
@@ -100,6 +101,8 @@ pub enum Request {
         #[serde(with = "crate::settings::retention_change")]
         keep_rounds: Option<Option<u32>>,
     },
+    /// `None` removes the limit. Replies `Done`.
+    SetUpdateLimit { statistic: Statistic, limit: Option<Constant> },
     /// Adds the sites that are new and restores the revoked ones. Replies `Done`.
     AddSites(Vec<NewSite>),
     /// Replies `Done`.
@@ -213,7 +216,7 @@ pub enum RoundSelector {
     After(RoundId),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RoundOptions {
     /// `None` invites every site that is not revoked.
     pub sites: Option<Vec<SiteId>>,
@@ -225,6 +228,21 @@ pub struct RoundOptions {
     pub pass_size: Option<u32>,
     #[serde(default)]
     pub optimizer: Option<Optimizer>,
+    /// `optimizer` is `None` by the operator's choice, not by omission.
+    #[serde(default)]
+    pub is_optimizer_disabled: bool,
+    /// `None` if the operator omitted it.
+    #[serde(default)]
+    pub updates: Option<UpdateKind>,
+    /// How many commits before `base` a delta may have been trained from.
+    #[serde(default)]
+    pub max_staleness: u32,
+}
+
+impl RoundOptions {
+    pub fn get_update_kind(&self) -> UpdateKind {
+        self.optimizer.as_ref().map(|optimizer| optimizer.updates).or(self.updates).unwrap_or_default()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

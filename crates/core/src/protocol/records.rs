@@ -10,6 +10,7 @@ use crate::error::{Error, ErrorCode};
 use crate::geometry::{RoundKind, VectorSpec};
 use crate::ids::{RoundId, SiteId, UnixMillis, Version};
 use crate::model::Model;
+use crate::step::{Constant, Optimizer, UpdateKind};
 
 /// A logged request of an operator, an enrollment, or a deletion by `keep_rounds`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,8 +30,12 @@ pub struct ActionRecord {
 pub struct RoundRecord {
     pub round: RoundId,
     pub kind: RoundKind,
+    pub is_rollback: bool,
     pub state: RoundState,
     pub base: Option<RoundId>,
+    pub optimizer: Option<Optimizer>,
+    pub updates: UpdateKind,
+    pub max_staleness: u32,
     pub opened_at_ms: UnixMillis,
     pub cutoff_at_ms: UnixMillis,
     pub ended_at_ms: Option<UnixMillis>,
@@ -48,6 +53,10 @@ pub struct SiteRecord {
     pub is_included: bool,
     pub weight: Option<u64>,
     pub digest: Option<Digest>,
+    /// The round that the site trained from.
+    pub base: Option<RoundId>,
+    pub norm: Option<Constant>,
+    pub max_magnitude: Option<Constant>,
     pub reason: Option<ErrorCode>,
     pub message: Option<String>,
 }
@@ -59,6 +68,7 @@ pub struct Inclusion {
     pub site: SiteId,
     pub weight: u64,
     pub update_digest: Digest,
+    /// The round that the site trained from.
     pub base: Option<RoundId>,
     pub committed_at_ms: Option<UnixMillis>,
     /// `None` for a result that is hidden from sites.

@@ -13,7 +13,8 @@ use crate::error::{Error, ErrorCode};
 use crate::geometry::RoundKind;
 use crate::ids::{NodeName, RoundId, SiteId, SliceIndex, UnixMillis};
 use crate::settings::{ClusterSettings, NodeRole};
-use crate::step::{Optimizer, Step};
+use crate::statistics::Outlier;
+use crate::step::{Constant, Optimizer, Step, UpdateKind};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -66,6 +67,10 @@ pub struct RoundView {
     pub kind: RoundKind,
     pub base: Option<RoundId>,
     pub optimizer: Option<Optimizer>,
+    pub updates: UpdateKind,
+    pub max_staleness: u32,
+    /// The rounds besides `base` that an update may have been trained from, newest first.
+    pub stale_bases: Vec<RoundId>,
     /// The round has no sites, and commits the result and the optimizer state of `base` again.
     pub is_rollback: bool,
     pub min_sites: u32,
@@ -78,9 +83,28 @@ pub struct RoundView {
     pub offered: Vec<SiteId>,
     pub accepted: Vec<SiteId>,
     pub refused: Vec<Refusal>,
+    /// One for each of `offered`.
+    pub offers: Vec<OfferView>,
+    /// Empty unless the reader is an operator.
+    pub outliers: Vec<Outlier>,
     pub abort_reason: Option<String>,
     pub is_pinned: bool,
     pub is_deleted: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OfferView {
+    pub site: SiteId,
+    pub weight: u64,
+    pub base: Option<RoundId>,
+    pub norm: Option<Constant>,
+    pub max_magnitude: Option<Constant>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoundOutliers {
+    pub round: RoundId,
+    pub sites: Vec<Outlier>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,6 +112,8 @@ pub struct RoundSummary {
     pub round: RoundId,
     pub state: RoundState,
     pub kind: RoundKind,
+    #[serde(default)]
+    pub is_rollback: bool,
     pub opened_at_ms: UnixMillis,
     pub ended_at_ms: Option<UnixMillis>,
     pub offered_count: u32,
@@ -219,6 +245,8 @@ pub struct ClusterStatus {
     pub latest_committed_round: Option<RoundId>,
     /// The summary of that round.
     pub latest_commit: Option<RoundSummary>,
+    /// The outliers of the latest commit or, if it has none, of the live round.
+    pub outliers: Option<RoundOutliers>,
     /// The rounds that were aborted since the last commit.
     pub consecutive_abort_count: u32,
     /// When the schedule opens its next round, unless one is live then.

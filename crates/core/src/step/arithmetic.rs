@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::{Algorithm, Constant, Optimizer, Step, UpdateKind};
+use super::{Algorithm, Constant, GradientBase, Optimizer, Step, UpdateKind};
 use crate::arithmetic::{InvalidLane, write_mean};
 use crate::chain::SumKind;
 use crate::geometry::{Geometry, VectorSpec, get_length};
@@ -63,11 +63,11 @@ impl StepBuffers {
         let Some(optimizer) = &step.optimizer else { return Ok(()) };
         let mut buffers: Vec<&mut [f32]> = self.buffers.values_mut().map(Vec::as_mut_slice).collect();
         let [totals, result, moments @ .., weights] = &mut buffers[..] else { unreachable!("sorted by `SumKind`") };
-        let (lanes, result) = (self.lanes.clone(), bytemuck::cast_slice_mut(result));
+        let (lanes, result): (_, &mut [u8]) = (self.lanes.clone(), bytemuck::cast_slice_mut(result));
         if step.inputs.iter().all(|input| input.kind != SumKind::MasterWeights) {
             widen_result(&self.base_geometry, lanes.clone(), result, weights);
         }
-        for run in self.geometry.iterate_runs(lanes.clone()) {
+        for run in self.base_geometry.iterate_runs(lanes.clone()) {
             let (mut start, end) = (run.lane_offset as usize, (run.lane_offset + run.lane_count) as usize);
             while start < end && run.lane_type != LaneType::Byte {
                 let (is_stepped, lane_count) = find_span(&step.unstepped_lanes, lanes.start + start as u64);
@@ -76,6 +76,14 @@ impl StepBuffers {
                 values.iter_mut().for_each(|total| *total /= total_weight as f32);
                 match (is_stepped, optimizer.updates) {
                     (true, _) => {
+                        let base_offset =
+                            run.output_offset + (start as u64 - run.lane_offset) * run.output_type.get_byte_width();
+                        compute_gradient(
+                            optimizer,
+                            values,
+                            (run.output_type, &result[base_offset as usize..]),
+                            weights,
+                        );
                         let moments = moments.iter_mut().map(|moment| &mut moment[span.clone()]);
                         step_weights(optimizer, values, moments, weights);
                     }
@@ -108,31 +116,41 @@ fn find_span(unstepped_lanes: &[Range<u64>], lane: u64) -> (bool, u64) {
 
 /// A copied lane becomes 0.
 fn widen_result(geometry: &Geometry, lanes: Range<u64>, result: &[u8], values: &mut [f32]) {
-    fn decode_lanes<const WIDTH: usize>(bytes: &[u8], values: &mut [f32], decode: impl Fn([u8; WIDTH]) -> f32) {
-        values.iter_mut().zip(bytes.as_chunks().0).for_each(|(value, &bytes)| *value = decode(bytes));
-    }
     for run in geometry.iterate_runs(lanes) {
-        let bytes = &result[run.output_offset as usize..];
         let values = &mut values[run.lane_offset as usize..][..run.lane_count as usize];
-        match run.output_type {
-            LaneType::F32 => decode_lanes(bytes, values, f32::from_le_bytes),
-            LaneType::BF16 => decode_lanes(bytes, values, |bytes| widen_bf16(u16::from_le_bytes(bytes))),
-            LaneType::F16 => decode_lanes(bytes, values, |bytes| widen_f16(u16::from_le_bytes(bytes))),
-            LaneType::Byte => values.fill(0.0),
-        }
+        combine_lanes(run.output_type, &result[run.output_offset as usize..], values, |lane, _| lane);
     }
 }
 
-/// `values` starts as the mean, and holds the gradient and then the step.
+/// Replaces each of `values` by `combine` of its lane in `bytes` and itself. A copied lane counts as 0.
+fn combine_lanes(lane_type: LaneType, bytes: &[u8], values: &mut [f32], combine: impl Fn(f32, f32) -> f32) {
+    let halves = bytes.as_chunks().0.iter().map(|&bytes| u16::from_le_bytes(bytes));
+    let (values, update_value) = (values.iter_mut(), |(value, lane): (&mut f32, f32)| *value = combine(lane, *value));
+    match lane_type {
+        LaneType::F32 => values.zip(bytes.as_chunks().0.iter().copied().map(f32::from_le_bytes)).for_each(update_value),
+        LaneType::BF16 => values.zip(halves.map(widen_bf16)).for_each(update_value),
+        LaneType::F16 => values.zip(halves.map(widen_f16)).for_each(update_value),
+        LaneType::Byte => values.zip(std::iter::repeat(0.0)).for_each(update_value),
+    }
+}
+
+/// Replaces the means in `values` by the gradient. `weights` is `served_base` before its rounding.
+fn compute_gradient(optimizer: &Optimizer, values: &mut [f32], served_base: (LaneType, &[u8]), weights: &[f32]) {
+    let (base_type, base) = match (optimizer.updates, optimizer.gradient_base) {
+        (UpdateKind::Deltas, _) => return values.iter_mut().for_each(|mean| *mean = -*mean),
+        (UpdateKind::Weights, GradientBase::Served) => served_base,
+        (UpdateKind::Weights, GradientBase::Unrounded) => (LaneType::F32, bytemuck::cast_slice(weights)),
+    };
+    combine_lanes(base_type, base, values, |base, mean| base - mean);
+}
+
+/// `values` starts as the gradient, and ends as the step.
 fn step_weights<'a>(
     optimizer: &Optimizer,
     values: &mut [f32],
     mut moments: impl Iterator<Item = &'a mut [f32]>,
     weights: &mut [f32],
 ) {
-    for (value, base) in values.iter_mut().zip(&*weights) {
-        *value = if optimizer.updates == UpdateKind::Weights { base - *value } else { -*value };
-    }
     let mut take_moment = || moments.next().expect("each of the algorithm's moments has a buffer");
     match optimizer.algorithm {
         Algorithm::Sgd { momentum: Constant(momentum) } | Algorithm::Nesterov { momentum: Constant(momentum) } => {

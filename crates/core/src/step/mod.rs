@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 pub use arithmetic::StepBuffers;
-pub use optimizer::{Algorithm, Constant, Optimizer, OptimizerKind, OptimizerOptions, UpdateKind};
+pub use optimizer::{Algorithm, Constant, GradientBase, Optimizer, OptimizerKind, OptimizerOptions, UpdateKind};
 use serde::{Deserialize, Serialize};
 
 use crate::chain::{SumKey, SumKind, SumName};

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::chain::SumKind;
 use crate::error::{Error, ErrorCode, Result};
+use crate::protocol::control::RoundOptions;
 
 /// BatchNorm's statistics are estimates, not parameters: momentum could make a variance negative.
 const DEFAULT_UNSTEPPED_GLOBS: [&str; 4] = ["*running_mean", "*running_var", "*moving_mean", "*moving_variance"];
@@ -17,6 +18,8 @@ pub enum OptimizerKind {
     Sgd,
     Nesterov,
     Adam,
+    /// The round commits the mean.
+    None,
 }
 
 /// What sites submit.
@@ -27,6 +30,23 @@ pub enum UpdateKind {
     Weights,
     /// Trained weights minus the base.
     Deltas,
+}
+
+impl fmt::Display for UpdateKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(if *self == Self::Weights { "weights" } else { "deltas" })
+    }
+}
+
+/// The value from which a step subtracts the mean of weights to get its gradient.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum GradientBase {
+    /// The base before its rounding to 16 bits. Only what release 0.2.0 stored has this.
+    #[default]
+    Unrounded,
+    /// The base as sites downloaded it.
+    Served,
 }
 
 /// A finite float32 that is compared by its bits.
@@ -72,9 +92,19 @@ pub struct Optimizer {
     pub learning_rate: Constant,
     /// The tensors that are averaged and not stepped.
     pub unstepped_globs: Vec<String>,
+    #[serde(default)]
+    pub gradient_base: GradientBase,
 }
 
 impl Optimizer {
+    /// Returns those of `unstepped_globs` that the user gave.
+    pub(crate) fn get_explicit_globs(&self) -> &[String] {
+        match self.unstepped_globs.split_first_chunk::<{ DEFAULT_UNSTEPPED_GLOBS.len() }>() {
+            Some((defaults, explicit_globs)) if *defaults == DEFAULT_UNSTEPPED_GLOBS => explicit_globs,
+            _ => &self.unstepped_globs,
+        }
+    }
+
     /// Returns all that the arithmetic depends on.
     pub(super) fn encode_words(&self) -> Vec<u32> {
         let (kind, constants) = match self.algorithm {
@@ -83,7 +113,8 @@ impl Optimizer {
             Algorithm::Adam { beta1, beta2, epsilon } => (OptimizerKind::Adam, vec![beta1, beta2, epsilon]),
         };
         let constants = constants.into_iter().chain([self.learning_rate]).map(|constant| constant.0.to_bits());
-        [kind as u32, self.updates as u32].into_iter().chain(constants).collect()
+        let gradient_word = (self.gradient_base as u32) << 8 | self.updates as u32;
+        [kind as u32, gradient_word].into_iter().chain(constants).collect()
     }
 }
 
@@ -96,8 +127,7 @@ impl fmt::Display for Optimizer {
                 write!(formatter, "adam, beta1 {}, beta2 {}, epsilon {}", beta1.0, beta2.0, epsilon.0)
             }
         }?;
-        let updates = if self.updates == UpdateKind::Weights { "weights" } else { "deltas" };
-        write!(formatter, ", learning rate {}, on {updates}", self.learning_rate.0)
+        write!(formatter, ", learning rate {}, on {}", self.learning_rate.0, self.updates)
     }
 }
 
@@ -111,7 +141,9 @@ pub struct OptimizerOptions {
     pub beta1: Option<f64>,
     pub beta2: Option<f64>,
     pub epsilon: Option<f64>,
+    /// Adds to BatchNorm's statistics. An empty list steps every tensor.
     pub no_step: Option<Vec<String>>,
+    pub max_staleness: Option<u32>,
 }
 
 fn build_option_error<T>(message: String) -> Result<T> {
@@ -133,11 +165,10 @@ fn take_positive(name: &str, option: &mut Option<f64>, default: f64) -> Result<C
 }
 
 impl OptimizerOptions {
-    /// Applies the defaults. An option that the chosen optimizer does not use is an error.
-    pub fn build_optimizer(mut self) -> Result<Option<Optimizer>> {
-        let optimizer = self.optimizer.map(|kind| self.take_optimizer(kind)).transpose()?;
+    /// Returns options without sites, times or a base. An option that the chosen optimizer does not use is an error.
+    pub fn build_round_options(mut self) -> Result<RoundOptions> {
+        let optimizer = self.take_optimizer()?;
         let unused_options = [
-            (self.updates.is_some(), "updates needs an optimizer"),
             (self.learning_rate.is_some(), "learning_rate needs an optimizer"),
             (self.no_step.is_some(), "no_step needs an optimizer"),
             (self.momentum.is_some(), "momentum needs the optimizer sgd or nesterov"),
@@ -145,13 +176,20 @@ impl OptimizerOptions {
         ];
         match unused_options.into_iter().find(|(is_given, _)| *is_given) {
             Some((_, message)) => build_option_error(message.into()),
-            None => Ok(optimizer),
+            None => Ok(RoundOptions {
+                optimizer,
+                is_optimizer_disabled: self.optimizer == Some(OptimizerKind::None),
+                updates: self.updates,
+                max_staleness: self.max_staleness.unwrap_or(0),
+                ..RoundOptions::default()
+            }),
         }
     }
 
-    fn take_optimizer(&mut self, kind: OptimizerKind) -> Result<Optimizer> {
+    fn take_optimizer(&mut self) -> Result<Option<Optimizer>> {
         let mut take_momentum = || take_decay("momentum", &mut self.momentum, 0.9);
-        let (algorithm, default_learning_rate) = match kind {
+        let (algorithm, default_learning_rate) = match self.optimizer.unwrap_or(OptimizerKind::None) {
+            OptimizerKind::None => return Ok(None),
             OptimizerKind::Sgd => (Algorithm::Sgd { momentum: take_momentum()? }, 1.0),
             OptimizerKind::Nesterov => (Algorithm::Nesterov { momentum: take_momentum()? }, 0.7),
             OptimizerKind::Adam => {
@@ -160,11 +198,16 @@ impl OptimizerOptions {
                 (Algorithm::Adam { beta1, beta2, epsilon: take_positive("epsilon", &mut self.epsilon, 1e-3)? }, 0.01)
             }
         };
-        Ok(Optimizer {
+        let unstepped_globs = match self.no_step.take() {
+            Some(globs) if globs.is_empty() => globs,
+            globs => DEFAULT_UNSTEPPED_GLOBS.map(String::from).into_iter().chain(globs.unwrap_or_default()).collect(),
+        };
+        Ok(Some(Optimizer {
             algorithm,
-            updates: self.updates.take().unwrap_or_default(),
+            updates: self.updates.unwrap_or_default(),
             learning_rate: take_positive("learning_rate", &mut self.learning_rate, default_learning_rate)?,
-            unstepped_globs: self.no_step.take().unwrap_or_else(|| DEFAULT_UNSTEPPED_GLOBS.map(String::from).into()),
-        })
+            unstepped_globs,
+            gradient_base: GradientBase::Served,
+        }))
     }
 }

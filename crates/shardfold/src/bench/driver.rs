@@ -210,7 +210,7 @@ impl<'a> Driver<'a> {
             min_sites: 1,
             base,
             pass_size: self.arguments.rounds.pass_size,
-            optimizer: None,
+            ..Default::default()
         };
         match self.arguments.existing.share.index {
             0 => self.get_operator().open_round(options).await,

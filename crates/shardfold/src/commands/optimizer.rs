@@ -1,12 +1,13 @@
-//! The server optimizer's options of `round open` and `schedule set`.
+//! The options for the server optimizer and the kind of updates in `round open` and `schedule set`.
 
 use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde::de::DeserializeOwned;
 use shardfold_core::error::Result;
-use shardfold_core::step::{Optimizer, OptimizerKind, OptimizerOptions, UpdateKind};
+use shardfold_core::protocol::control::RoundOptions;
+use shardfold_core::step::{OptimizerKind, OptimizerOptions, UpdateKind};
 
-fn build_variant_parser<T: DeserializeOwned + Clone + Send + Sync + 'static>(
+pub(super) fn build_variant_parser<T: DeserializeOwned + Clone + Send + Sync + 'static>(
     names: &[&'static str],
 ) -> impl TypedValueParser<Value = T> + use<T> {
     PossibleValuesParser::new(names).try_map(|name| serde_json::from_value(name.into()))
@@ -14,12 +15,17 @@ fn build_variant_parser<T: DeserializeOwned + Clone + Send + Sync + 'static>(
 
 #[derive(Args, Clone, Debug)]
 pub struct OptimizerArguments {
-    /// Commit one optimizer step from the base instead of the mean; needs --base
-    #[arg(long, value_parser = build_variant_parser::<OptimizerKind>(&["sgd", "nesterov", "adam"]))]
+    /// Commit one optimizer step from the base instead of the mean; needs --base [default: none, but required once
+    /// the schedule or the last round of sites has an optimizer]
+    #[arg(long, value_parser = build_variant_parser::<OptimizerKind>(&["sgd", "nesterov", "adam", "none"]))]
     optimizer: Option<OptimizerKind>,
-    /// What sites submit; a delta is trained weights minus the base [default: weights]
+    /// What sites submit; a delta is trained weights minus the base [default: weights, but required once the
+    /// schedule or the last round of sites takes deltas]
     #[arg(long, value_parser = build_variant_parser::<UpdateKind>(&["weights", "deltas"]))]
     updates: Option<UpdateKind>,
+    /// Also accept deltas that were trained from up to this many commits before the base [default: 0]
+    #[arg(long, value_name = "K")]
+    max_staleness: Option<u32>,
     /// The step size [default: 1 for sgd, 0.7 for nesterov, 0.01 for adam]
     #[arg(long, value_name = "X")]
     learning_rate: Option<f64>,
@@ -35,15 +41,15 @@ pub struct OptimizerArguments {
     /// What adam adds to the root of its second moment [default: 0.001]
     #[arg(long, value_name = "X")]
     epsilon: Option<f64>,
-    /// Average the matching tensors without a step; repeatable [default: BatchNorm's statistics]
+    /// Average the matching tensors without a step, like BatchNorm's statistics; repeatable
     #[arg(long, value_name = "GLOB")]
     no_step: Option<Vec<String>>,
 }
 
 impl OptimizerArguments {
-    pub fn build_optimizer(self) -> Result<Option<Optimizer>> {
-        let Self { optimizer, updates, learning_rate, momentum, beta1, beta2, epsilon, no_step } = self;
-        OptimizerOptions { optimizer, updates, learning_rate, momentum, beta1, beta2, epsilon, no_step }
-            .build_optimizer()
+    pub fn build_round_options(self) -> Result<RoundOptions> {
+        let Self { optimizer, updates, max_staleness, learning_rate, momentum, beta1, beta2, epsilon, no_step } = self;
+        OptimizerOptions { optimizer, updates, max_staleness, learning_rate, momentum, beta1, beta2, epsilon, no_step }
+            .build_round_options()
     }
 }

@@ -10,6 +10,7 @@ use shardfold_core::error::Result;
 use shardfold_core::ids::{RoundId, SiteId, Version};
 use shardfold_core::protocol::records::{ActionRecord, Inclusion, RoundRecord, SignedReceipt};
 
+use super::round_text::format_round_kind;
 use crate::context::Context;
 use crate::output::{CommandResult, format_sites, format_time, format_variant, sanitize_text};
 
@@ -64,7 +65,8 @@ fn format_round_record(record: &RoundRecord) -> String {
         format_sites(&sites.map(|site| site.site).collect::<Vec<_>>())
     };
     let time = format_time(record.ended_at_ms.unwrap_or(record.opened_at_ms));
-    let (round, kind, state) = (record.round, format_variant(&record.kind), format_variant(&record.state));
+    let (round, kind, state) =
+        (record.round, format_round_kind(record.kind, record.is_rollback), format_variant(&record.state));
     format!(
         "{time} round {round} ({kind}) {state}; included: {}; left out: {}",
         select_sites(true),

@@ -113,7 +113,7 @@ impl RoundArguments {
             min_sites: self.min_sites,
             base,
             pass_size: self.pass_size,
-            optimizer: self.optimizer.build_optimizer()?,
+            ..self.optimizer.build_round_options()?
         })
     }
 }

@@ -4,6 +4,7 @@ use shardfold_config::format_size;
 use shardfold_core::geometry::RoundKind;
 use shardfold_core::protocol::control::Schedule;
 use shardfold_core::protocol::view::{Explanation, RoundSummary, RoundView, Straggler};
+use shardfold_core::step::{Constant, UpdateKind};
 
 use crate::output::{format_millis, format_sites, format_table, format_time, format_variant, sanitize_text};
 
@@ -12,7 +13,7 @@ pub fn format_round(view: &RoundView) -> String {
     let retention = format_retention(view.is_pinned, view.is_deleted);
     let mut lines = vec![
         format!("Round {}: {} {retention}", view.round, format_variant(&view.state)).trim_end().to_owned(),
-        format!("  kind      {}", if view.is_rollback { "rollback".into() } else { format_variant(&view.kind) }),
+        format!("  kind      {}", format_round_kind(view.kind, view.is_rollback)),
         format!("  opened    {}", format_time(view.opened_at_ms)),
     ];
     // The one site of a published round stands for the operator, who chose neither its ID nor the times.
@@ -23,16 +24,31 @@ pub fn format_round(view: &RoundView) -> String {
     }
     lines.extend(view.ended_at_ms.map(|time_ms| format!("  ended     after {}", format_offset(time_ms))));
     lines.extend(view.base.map(|base| format!("  base      round {base}")));
+    lines.extend(has_sites.then(|| format!("  updates   {}", format_updates(view.updates, view.max_staleness))));
     lines.extend(view.optimizer.as_ref().map(|optimizer| format!("  optimizer {optimizer}")));
     for (label, sites) in [("invited", &view.invited), ("offered", &view.offered), ("accepted", &view.accepted)] {
         lines.extend(has_sites.then(|| format!("  {label:9} {}", format_sites(sites))));
     }
+    for &base in &view.stale_bases {
+        let sites: Vec<_> =
+            view.offers.iter().filter(|offer| offer.base == Some(base)).map(|offer| offer.site).collect();
+        lines.extend((!sites.is_empty()).then(|| format!("  stale     {} (from round {base})", format_sites(&sites))));
+    }
+    if has_sites {
+        lines.extend(format_value_range("norm", view.offers.iter().filter_map(|offer| offer.norm)));
+        lines.extend(format_value_range("magnitude", view.offers.iter().filter_map(|offer| offer.max_magnitude)));
+    }
+    lines.extend(view.outliers.iter().map(|outlier| format!("  outlier   {outlier}")));
     lines.extend(view.refused.iter().map(|refusal| {
         let (reason, message) = (format_variant(&refusal.reason), sanitize_text(&refusal.message));
         format!("  refused   {} ({reason}): {message}", refusal.site)
     }));
     lines.extend(view.abort_reason.as_deref().map(|reason| format!("  aborted   {}", sanitize_text(reason))));
     lines.join("\n")
+}
+
+pub fn format_round_kind(kind: RoundKind, is_rollback: bool) -> String {
+    if is_rollback { "rollback".into() } else { format_variant(&kind) }
 }
 
 fn format_retention(is_pinned: bool, is_deleted: bool) -> &'static str {
@@ -43,13 +59,23 @@ fn format_retention(is_pinned: bool, is_deleted: bool) -> &'static str {
     }
 }
 
+fn format_updates(kind: UpdateKind, max_staleness: u32) -> String {
+    if max_staleness == 0 { kind.to_string() } else { format!("{kind} with a staleness of at most {max_staleness}") }
+}
+
+fn format_value_range(label: &str, values: impl Iterator<Item = Constant>) -> Option<String> {
+    let (minimum, maximum) =
+        values.map(|value| (value.0, value.0)).reduce(|left, right| (left.0.min(right.0), left.1.max(right.1)))?;
+    Some(format!("  {label:9} {minimum:.2e} to {maximum:.2e}"))
+}
+
 pub fn format_round_list(rounds: &[RoundSummary]) -> String {
     let rows = rounds.iter().map(|summary| {
         let duration_ms = summary.ended_at_ms.map(|time_ms| time_ms.saturating_sub(summary.opened_at_ms));
         [
             summary.round.to_string(),
             format!("{} {}", format_variant(&summary.state), format_retention(summary.is_pinned, summary.is_deleted)),
-            format_variant(&summary.kind),
+            format_round_kind(summary.kind, summary.is_rollback),
             format_time(summary.opened_at_ms),
             duration_ms.map(format_millis).unwrap_or_default(),
             summary.offered_count.to_string(),
@@ -95,12 +121,13 @@ pub fn format_stragglers(stragglers: &[Straggler]) -> Option<String> {
 pub fn format_schedule(schedule: Option<&Schedule>) -> String {
     let Some(Schedule { every_ms, options, is_base_latest }) = schedule else { return "Schedule: none".to_owned() };
     format!(
-        "Schedule: every {}, sites {}, cutoff {}, deadline {}, at least {} sites{}{}",
+        "Schedule: every {}, sites {}, cutoff {}, deadline {}, at least {} sites, {}{}{}",
         format_millis(*every_ms),
         options.sites.as_deref().map_or_else(|| "all".to_owned(), format_sites),
         format_millis(options.cutoff_ms),
         format_millis(options.deadline_ms),
         options.min_sites,
+        format_updates(options.get_update_kind(), options.max_staleness),
         if *is_base_latest { ", based on the latest committed round" } else { "" },
         options.optimizer.as_ref().map(|optimizer| format!("; optimizer {optimizer}")).unwrap_or_default(),
     )

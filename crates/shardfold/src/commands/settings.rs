@@ -6,6 +6,7 @@ use std::time::Duration;
 use clap::Subcommand;
 use shardfold_config::parse_duration;
 use shardfold_core::settings::ClusterSettings;
+use shardfold_core::statistics::Statistic;
 
 use crate::context::Context;
 use crate::output::{CommandResult, format_millis};
@@ -23,6 +24,12 @@ pub enum SettingsCommand {
         /// How many committed rounds to keep, besides pinned ones; older ones are deleted
         #[arg(long, value_parser = parse_retention, value_name = "COUNT|all")]
         keep_rounds: Option<Retention>,
+        /// Refuse an update whose Euclidean norm is above this
+        #[arg(long, value_parser = parse_limit, value_name = "X|none")]
+        max_norm: Option<Limit>,
+        /// Refuse an update that has an absolute value above this
+        #[arg(long, value_parser = parse_limit, value_name = "X|none")]
+        max_magnitude: Option<Limit>,
     },
 }
 
@@ -37,11 +44,29 @@ fn parse_retention(text: &str) -> Result<Retention, &'static str> {
     text.parse().map(|count: NonZeroU32| Retention(Some(count.get()))).map_err(|_| "expected a count from 1, or `all`")
 }
 
+#[derive(Clone, Copy)]
+pub struct Limit(Option<f32>);
+
+fn parse_limit(text: &str) -> Result<Limit, &'static str> {
+    match text.parse() {
+        Ok(limit @ f32::MIN_POSITIVE..=f32::MAX) => Ok(Limit(Some(limit))),
+        _ if text == "none" => Ok(Limit(None)),
+        _ => Err("expected a finite float32 above 0, or `none`"),
+    }
+}
+
 pub async fn run_settings_command(command: SettingsCommand, context: &Context) -> CommandResult {
     let client = context.create_client()?;
-    if let SettingsCommand::Set { site_timeout, keep_rounds } = command {
+    if let SettingsCommand::Set { site_timeout, keep_rounds, max_norm, max_magnitude } = command {
         let site_timeout_ms = site_timeout.map(|timeout| timeout.as_millis() as u64);
-        client.set_settings(site_timeout_ms, keep_rounds.map(|retention| retention.0)).await?;
+        if site_timeout.is_some() || keep_rounds.is_some() {
+            client.set_settings(site_timeout_ms, keep_rounds.map(|retention| retention.0)).await?;
+        }
+        for (statistic, limit) in [(Statistic::Norm, max_norm), (Statistic::MaxMagnitude, max_magnitude)] {
+            if let Some(Limit(limit)) = limit {
+                client.set_update_limit(statistic, limit).await?;
+            }
+        }
     }
     let (_, settings) = client.get_directory().await?;
     context.output.finish_command(&settings, format_settings(&settings), None)
@@ -49,5 +74,9 @@ pub async fn run_settings_command(command: SettingsCommand, context: &Context) -
 
 pub fn format_settings(settings: &ClusterSettings) -> String {
     let kept = settings.keep_rounds.map_or_else(|| "all".to_owned(), |count| count.to_string());
-    format!("Settings: site timeout {}, kept rounds: {kept}", format_millis(settings.site_timeout_ms))
+    let limits: String = [("norm", settings.max_norm), ("magnitude", settings.max_magnitude)]
+        .into_iter()
+        .filter_map(|(name, limit)| Some(format!(", max {name} {:?}", limit?.0)))
+        .collect();
+    format!("Settings: site timeout {}, kept rounds: {kept}{limits}", format_millis(settings.site_timeout_ms))
 }

@@ -12,7 +12,9 @@ use shardfold_core::arithmetic::MAX_WEIGHT;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::{RoundId, SiteId};
 use shardfold_core::protocol::control::RoundSelector;
+use shardfold_core::step::UpdateKind;
 
+use super::optimizer::build_variant_parser;
 use super::round::get_abort_error;
 use super::round_text::format_round;
 use crate::context::Context;
@@ -42,6 +44,9 @@ pub struct SubmitArguments {
     /// The round that the update was trained from
     #[arg(long, value_name = "N")]
     base: Option<RoundId>,
+    /// What the update is; a round that takes the other kind refuses it [default: not checked]
+    #[arg(long, value_parser = build_variant_parser::<UpdateKind>(&["weights", "deltas"]))]
+    updates: Option<UpdateKind>,
     /// When to return; after `accepted`, the round can still abort
     #[arg(long, value_enum, default_value = "committed")]
     until: Milestone,
@@ -158,13 +163,15 @@ impl TransferArguments {
 }
 
 pub async fn submit_update(arguments: SubmitArguments, context: &Context) -> CommandResult {
-    let SubmitArguments { update, round, weight, base, until, reference, is_uncompressed, transfer } = arguments;
+    let SubmitArguments { update, round, weight, base, updates, until, reference, is_uncompressed, transfer } =
+        arguments;
     let until = match until {
         Milestone::Accepted => Until::Accepted,
         Milestone::Committed => Until::Committed,
     };
     let (max_rate, reference) = (transfer.max_rate, reference.map(Update::Path));
-    let options = SubmitOptions { weight, base, max_rate, until, is_uncompressed, reference, ..Default::default() };
+    let options =
+        SubmitOptions { weight, base, updates, max_rate, until, is_uncompressed, reference, ..Default::default() };
     let client = context.create_client()?;
     let upload = client.submit(round, Update::Path(update), &options);
     let receipt = transfer.show_progress(context, "bytes_sent", &options.progress, upload).await?;
@@ -206,17 +213,15 @@ pub async fn fetch_round(arguments: FetchArguments, context: &Context) -> Comman
     let FetchArguments { output, round, after, skip_frozen, reference, no_compression, transfer } = arguments;
     let selector = round.map(RoundSelector::Exactly).or(after.map(RoundSelector::After));
     let client = context.create_client()?;
+    let reference = reference.map(Update::Path);
     if after.is_some() {
+        client.check_reference(reference.as_ref()).await?;
         client.check_output(&output).await?;
     }
     let result = client.find_result(selector.unwrap_or(RoundSelector::Latest)).await?;
     let result = if skip_frozen { result.skip_frozen_tensors() } else { result };
-    let options = FetchOptions {
-        max_rate: transfer.max_rate,
-        reference: reference.map(Update::Path),
-        is_uncompressed: no_compression,
-        ..Default::default()
-    };
+    let options =
+        FetchOptions { max_rate: transfer.max_rate, reference, is_uncompressed: no_compression, ..Default::default() };
     let started_at = Instant::now();
     let download = client.fetch_to_path(&result, &output, &options);
     transfer.show_progress(context, "bytes_received", &options.progress, download).await?;

@@ -93,7 +93,7 @@ impl ClusterOptions {
         let slice_count = self.slice_count.unwrap_or_else(|| choose_slice_count(&layout, aggregator_count));
         let site_timeout_ms = self.site_timeout.as_millis() as u64;
         Ok(Genesis {
-            settings: ClusterSettings { site_timeout_ms, keep_rounds: self.keep_rounds },
+            settings: ClusterSettings { site_timeout_ms, keep_rounds: self.keep_rounds, ..Default::default() },
             vector: Arc::new(
                 VectorSpec::new(&layout, slice_count, memory_limit, self.output_dtype.is_some())
                     .fit_sites(self.expected_sites.unwrap_or(sites.len()), memory_limit),

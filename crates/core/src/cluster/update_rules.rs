@@ -1,0 +1,140 @@
+//! Which updates a round admits: their kind, the bases that they were trained from, and their size.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterState, Round, check_argument};
+use crate::chain::Offer;
+use crate::error::{Error, ErrorCode, Result};
+use crate::geometry::RoundKind;
+use crate::ids::{RoundId, SiteId};
+use crate::protocol::control::RoundOptions;
+use crate::statistics::Statistic;
+use crate::step::{Constant, Optimizer, UpdateKind};
+
+pub const MAX_STALENESS: u32 = 64;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct UpdateRules {
+    /// A round that release 0.2.0 stored has its kind only in its optimizer.
+    kind: UpdateKind,
+    pub max_staleness: u32,
+    /// The nearest `max_staleness` ancestors of the round's base, newest first.
+    pub stale_bases: Vec<RoundId>,
+    /// The base of each member that declared one of `stale_bases`.
+    stale_members: BTreeMap<SiteId, RoundId>,
+}
+
+/// The limits on one site's offer at the time that it is logged.
+#[derive(Clone, Copy, Default)]
+pub struct OfferLimits {
+    max_weight: Option<u64>,
+    max_norm: Option<Constant>,
+    max_magnitude: Option<Constant>,
+}
+
+impl OfferLimits {
+    pub(super) fn check_offer(&self, site: SiteId, offer: Offer) -> Result<()> {
+        if let Some(limit) = self.max_weight.filter(|&limit| offer.weight > limit) {
+            let message = format!("weight {} is above max_weight {limit} of site {site}", offer.weight);
+            return Err(Error::new(ErrorCode::WeightLimit, message));
+        }
+        for (statistic, limit) in [(Statistic::MaxMagnitude, self.max_magnitude), (Statistic::Norm, self.max_norm)] {
+            let value = offer.statistics.map_or(f32::INFINITY, |statistics| statistics.get_value(statistic));
+            if let Some(Constant(limit)) = limit.filter(|limit| value > limit.0) {
+                let message = format!("the update's {statistic} is {value:?}, above the cluster's limit of {limit:?}");
+                return Err(Error::new(ErrorCode::ValueLimit, message));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Round {
+    pub fn get_optimizer(&self) -> Option<&Optimizer> {
+        self.step.as_ref()?.optimizer.as_ref()
+    }
+
+    pub fn is_rollback(&self) -> bool {
+        self.step.as_ref().is_some_and(|step| step.optimizer.is_none())
+    }
+
+    pub fn get_update_kind(&self) -> UpdateKind {
+        self.get_optimizer().map_or(self.update_rules.kind, |optimizer| optimizer.updates)
+    }
+
+    /// Returns the round that the member `site` trained from.
+    pub fn get_member_base(&self, site: SiteId) -> Option<RoundId> {
+        self.update_rules.stale_members.get(&site).copied().or(self.base)
+    }
+
+    pub(super) fn record_member_base(&mut self, site: SiteId, base: Option<RoundId>) {
+        let UpdateRules { stale_bases, stale_members, .. } = &mut self.update_rules;
+        stale_members.extend(base.filter(|base| stale_bases.contains(base)).map(|base| (site, base)));
+    }
+
+    /// Checks the `kind` and the `base` that a site declares.
+    pub(super) fn check_declaration(&self, kind: Option<UpdateKind>, base: Option<RoundId>) -> Result<()> {
+        let (round, expected_kind) = (self.shape.round, self.get_update_kind());
+        if let Some(kind) = kind.filter(|&kind| kind != expected_kind) {
+            let message = format!("round {round} takes {expected_kind}, but the update declares {kind}");
+            return Err(Error::new(ErrorCode::UpdateKindMismatch, message));
+        }
+        let valid_bases = self.base.iter().chain(&self.update_rules.stale_bases);
+        if self.base.is_none() || valid_bases.clone().any(|&valid_base| Some(valid_base) == base) {
+            return Ok(());
+        }
+        let expected = valid_bases.map(RoundId::to_string).collect::<Vec<_>>().join(" or ");
+        let actual = base.map_or("no base".into(), |base| format!("base {base}"));
+        let message = format!("round {round} requires base {expected}, but the update declares {actual}");
+        Err(Error::new(ErrorCode::StaleBase, message))
+    }
+}
+
+impl ClusterState {
+    pub(super) fn set_update_limit(&mut self, statistic: Statistic, limit: Option<Constant>) -> Result<()> {
+        if let Some(Constant(limit)) = limit {
+            check_argument(limit > 0.0 && limit.is_finite(), || {
+                format!("the limit of the {statistic} is {limit:?} as a float32, but must be finite and above 0")
+            })?;
+        }
+        match statistic {
+            Statistic::Norm => self.settings.max_norm = limit,
+            Statistic::MaxMagnitude => self.settings.max_magnitude = limit,
+        }
+        Ok(())
+    }
+
+    pub(super) fn get_offer_limits(&self, site: SiteId) -> Result<OfferLimits> {
+        let (max_norm, max_magnitude) = (self.settings.max_norm, self.settings.max_magnitude);
+        Ok(OfferLimits { max_weight: self.get_site(site)?.max_weight, max_norm, max_magnitude })
+    }
+
+    pub(super) fn build_update_rules(&self, options: &RoundOptions) -> UpdateRules {
+        let (max_staleness, mut stale_bases) = (options.max_staleness, Vec::new());
+        while stale_bases.len() < max_staleness as usize
+            && let Some(Ok(round)) = stale_bases.last().copied().or(options.base).map(|id| self.load_round(id))
+            && let Some(parent) = self.find_parent_round(&round)
+        {
+            stale_bases.push(parent);
+            stale_bases.extend(&round.update_rules.stale_bases);
+        }
+        stale_bases.truncate(max_staleness as usize);
+        UpdateRules { kind: options.get_update_kind(), max_staleness, stale_bases, stale_members: BTreeMap::new() }
+    }
+
+    /// Returns the commit that `round` continues. A rollback continues its target, and a publish none, so that no delta
+    /// of the weights that either discards enters a later round.
+    fn find_parent_round(&self, round: &Round) -> Option<RoundId> {
+        let find_previous_commit = || (1..round.shape.round.0).map(RoundId).rfind(|&id| self.is_committed(id));
+        (round.shape.kind == RoundKind::Average).then(|| round.base.or_else(find_previous_commit))?
+    }
+
+    /// Returns `keep_rounds`, raised so that a site can finish downloading any base that is still valid.
+    pub(crate) fn get_kept_round_limit(&self) -> Option<u32> {
+        let scheduled_staleness = self.schedule.as_ref().map_or(0, |schedule| schedule.options.max_staleness);
+        let last_staleness = self.rounds.get(&self.last_round).map_or(0, |round| round.update_rules.max_staleness);
+        Some(self.settings.keep_rounds?.max(scheduled_staleness.max(last_staleness).saturating_add(1)))
+    }
+}

@@ -1,0 +1,56 @@
+//! The checks of a round's options that precede the log. Entries of earlier releases that fail them still apply.
+
+use crate::cluster::{ClusterState, MAX_STALENESS, Round};
+use crate::error::{Error, ErrorCode, Result};
+use crate::geometry::RoundKind;
+use crate::ids::RoundId;
+use crate::protocol::control::{RoundOptions, Schedule};
+use crate::step::{Optimizer, UpdateKind};
+
+/// Checks the options of `round open` or `schedule set`. `has_base` covers a schedule's base `latest`.
+pub(super) fn check_new_options(state: &ClusterState, options: &RoundOptions, has_base: bool) -> Result<()> {
+    state.check_base(options.base)?;
+    options.optimizer.iter().try_for_each(|optimizer| state.check_unstepped_globs(optimizer))?;
+    let message = describe_invalid_staleness(options, has_base).or_else(|| describe_omission(state, options));
+    message.map_or(Ok(()), |message| Err(Error::new(ErrorCode::InvalidArgument, message)))
+}
+
+/// Returns the schedule's next round, unless a change of the model has invalidated its options.
+pub(super) fn build_checked_round(state: &ClusterState, schedule: &Schedule) -> Result<Round> {
+    schedule.options.optimizer.iter().try_for_each(|optimizer| state.check_unstepped_globs(optimizer))?;
+    state.build_scheduled_round(schedule)
+}
+
+fn describe_invalid_staleness(options: &RoundOptions, has_base: bool) -> Option<String> {
+    let requirement = match options.max_staleness {
+        0 => return None,
+        _ if options.get_update_kind() != UpdateKind::Deltas => "that needs --updates deltas".into(),
+        _ if !has_base => "that needs --base".into(),
+        1..=MAX_STALENESS => return None,
+        _ => format!("must be at most {MAX_STALENESS}"),
+    };
+    Some(format!("max_staleness is {}, but {requirement}", options.max_staleness))
+}
+
+/// Sites keep sending what they sent before, so a default must not drop the optimizer or switch deltas to weights.
+fn describe_omission(state: &ClusterState, options: &RoundOptions) -> Option<String> {
+    let is_optimizer_omitted = options.optimizer.is_none() && !options.is_optimizer_disabled;
+    let is_kind_omitted = options.updates.is_none() && options.get_update_kind() == UpdateKind::Weights;
+    let describe_difference = |source: String, optimizer: Option<&Optimizer>, kind| match optimizer {
+        Some(optimizer) if is_optimizer_omitted => Some(format!(
+            "{source} has an optimizer ({optimizer}); repeat its options, or pass --optimizer none to commit the mean"
+        )),
+        _ if is_kind_omitted && kind == UpdateKind::Deltas => {
+            Some(format!("{source} takes deltas; pass --updates deltas, or --updates weights once sites send those"))
+        }
+        _ => None,
+    };
+    let scheduled = state.schedule.as_ref().and_then(|Schedule { options, .. }| {
+        describe_difference("the schedule".into(), options.optimizer.as_ref(), options.get_update_kind())
+    });
+    scheduled.or_else(|| {
+        let mut rounds = state.collect_recorded_rounds().into_iter().flat_map(|id| state.load_round(RoundId(id)));
+        let round = rounds.rfind(|round| round.shape.kind == RoundKind::Average && !round.invited.is_empty())?;
+        describe_difference(format!("round {}", round.shape.round), round.get_optimizer(), round.get_update_kind())
+    })
+}

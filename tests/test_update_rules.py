@@ -1,0 +1,149 @@
+"""Which updates a round admits: stale deltas, the declared kind, outliers and the operator's limits."""
+
+import json
+
+import numpy as np
+import pytest
+
+from tests.support.command import EXIT_REFUSED, EXIT_USAGE, FAILPOINTS_BINARY, wait_until
+from tests.support.monitor import fetch_metrics
+from tests.support.optimizer import ReferenceRound
+from tests.support.reference import assert_same_bits
+
+NESTEROV = {"optimizer": "nesterov", "updates": "deltas", "learning_rate": 0.7, "momentum": 0.9}
+
+
+def get_refusal(workload, cluster, site, round_number, **options):
+    submit = workload.start_submit(cluster, site, round_number, **options)
+    return submit.wait_for_exit().expect_error(EXIT_REFUSED)["error"]
+
+
+def replace_update(workload, site, vector):
+    workload.vectors[site] = vector
+    np.save(workload.paths[site], vector)
+
+
+def test_site_that_downloads_while_it_uploads_is_in_every_scheduled_round(start_cluster, workload):
+    """Site 1 uploads a delta that is two commits stale, while it downloads the base at a limited rate."""
+    cluster = start_cluster(workload.model_path, workload.sites, keep_rounds=1)
+    cluster.run_command("model", "publish", workload.model_path).expect_success()
+    options = {"every": "1ms", "base": "latest", "max_staleness": 2, **NESTEROV}
+    cluster.run_command("schedule", "set", **options).expect_success()
+    reference, rate = ReferenceRound({"vector": workload.vectors[1]}), workload.get_rate(0.5)
+    deltas = {site: {"vector": vector} for site, vector in workload.vectors.items()}
+    for base in range(1, 6):
+        opened = cluster.run_command("round", "next", after=base, site=1).expect_success()
+        assert opened["stale_bases"] == [stale for stale in (base - 1, base - 2) if stale >= 1]
+        if base == 4:
+            cluster.kill_nodes(cluster.get_leader())
+            assert get_refusal(workload, cluster, 1, base + 1, base=1) == "stale_base"
+        output_path = cluster.get_output_path()
+        fetch = cluster.start_command("fetch", output_path, round=base, max_rate=rate, site=1)
+        bases = {1: max(base - 2, 1), 2: max(base - 1, 1), 3: base, 4: base}
+        submits = [
+            workload.start_submit(cluster, site, base + 1, base=bases[site], updates="deltas", max_rate=rate)
+            for site in bases
+        ]
+        for process in [fetch, *submits]:
+            process.wait_for_exit().expect_success()
+        assert_same_bits(np.load(output_path), reference.result["vector"])
+        reference = reference.apply_step(deltas, workload.weights, **NESTEROV)
+    assert_same_bits(np.load(cluster.fetch_round(6)), reference.result["vector"])
+    exported = cluster.run_command("audit", "rounds", after=5)
+    assert {
+        site["site"]: site["base"] for site in json.loads(exported.stdout.splitlines()[0])["sites"]
+    } == bases
+    receipt_path = cluster.get_output_path(".json")
+    cluster.run_command("receipt", "get", 6, receipt_path, site=1).expect_success()
+    assert cluster.run_command("receipt", "verify", receipt_path, site=1).expect_success()["base"] == 3
+
+
+def test_stale_bases_are_kept_and_exclude_discarded_weights(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, keep_rounds=1, coordinators=1)
+
+    def list_stale_bases(base):
+        round_number = cluster.run_round(workload.paths, base=base, max_staleness=2, **NESTEROV)
+        return cluster.show_round(round_number)["stale_bases"]
+
+    cluster.run_command("model", "publish", workload.model_path).expect_success()
+    assert [list_stale_bases(base) for base in (1, 2, 3)] == [[], [1], [2, 1]]
+    wait_until(lambda: cluster.show_round(1)["is_deleted"], "deletion by keep_rounds")
+    assert list_stale_bases(cluster.run_command("model", "rollback", 2).expect_success()["round"]) == [2, 1]
+    published = cluster.run_command("model", "publish", workload.model_path).expect_success()["round"]
+    assert list_stale_bases(published) == []
+
+
+def test_update_of_the_other_kind_is_refused(cluster, workload):
+    for option, kind, other_kind in [(None, "weights", "deltas"), ("deltas", "deltas", "weights")]:
+        round_number = cluster.open_round(updates=option)
+        assert get_refusal(workload, cluster, 1, round_number, updates=other_kind) == "update_kind_mismatch"
+        workload.check_commit(
+            cluster, round_number, workload.start_submits(cluster, round_number, updates=kind)
+        )
+    result = cluster.run_command("round", "open", base=round_number, **NESTEROV)
+    result.expect_error(EXIT_USAGE, "mean of deltas")
+
+
+def test_outliers_are_named_to_operators_only(cluster, workload):
+    assert cluster.show_round(workload.run_round(cluster))["outliers"] == []
+    replace_update(workload, 3, np.append(workload.vectors[3][1:], np.float32(-1e6)))
+    replace_update(workload, 4, workload.vectors[4] / 1000)
+    round_number = workload.run_round(cluster)
+    shown = cluster.show_round(round_number)
+    assert [outlier["site"] for outlier in shown["outliers"]] == [3, 4]
+    for offer, vector in zip(shown["offers"], workload.vectors.values(), strict=True):
+        assert np.float32(offer["max_magnitude"]) == np.abs(vector).max()
+        assert offer["norm"] == pytest.approx(np.linalg.norm(vector.astype(np.float64)), rel=1e-6)
+    status = cluster.get_status()
+    assert status["outliers"] == {"round": round_number, "sites": shown["outliers"]}
+    assert any("outliers: site 3" in warning for warning in status["warnings"])
+    wait_until(
+        lambda: fetch_metrics(cluster, cluster.get_leader()).get("shardfold_cluster_outlier_sites") == 2,
+        "outlier metric",
+    )
+    site_view = cluster.run_command("round", "show", round_number, site=1).expect_success()
+    assert (site_view["outliers"], site_view["offers"]) == ([], shown["offers"][:1])
+
+
+@pytest.mark.parametrize("option", ["max_norm", "max_magnitude"])
+def test_limit_refuses_an_offer_until_the_site_corrects_it(cluster, workload, option):
+    for invalid in ["0", "nan", "1e39"]:
+        cluster.run_command("settings", "set", **{option: invalid}).expect_error(EXIT_USAGE)
+    assert cluster.run_command("settings", "set", **{option: 1e5}).expect_success()[option] == 1e5
+    extreme = np.append(workload.vectors[3][1:], np.float32(1e6))
+    replace_update(workload, 3, extreme)
+    cluster.run_command("model", "publish", workload.paths[3]).expect_success()
+    round_number = cluster.open_round()
+    assert get_refusal(workload, cluster, 3, round_number) == "value_limit"
+    assert [refusal["site"] for refusal in cluster.show_round(round_number)["refused"]] == [3]
+    replace_update(workload, 3, extreme.clip(-256, 256))
+    workload.check_commit(cluster, round_number, workload.start_submits(cluster, round_number))
+    assert cluster.run_command("settings", "set", **{option: "none"}).expect_success()[option] is None
+    replace_update(workload, 3, extreme)
+    workload.run_round(cluster)
+
+
+def test_aggregators_drop_a_site_that_understates_its_magnitude(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, binary=FAILPOINTS_BINARY)
+    round_number = cluster.open_round()
+    submits = workload.start_submits(cluster, round_number, [1, 3, 4])
+    cluster.environment["FAILPOINTS"] = "client-understate-magnitude=return"
+    assert get_refusal(workload, cluster, 2, round_number) == "dropped_bad_data"
+    workload.check_commit(cluster, round_number, submits)
+
+
+def test_reference_or_update_that_matches_nothing_is_refused(cluster, workload, tmp_path):
+    committed, live = workload.run_round(cluster), cluster.open_round()
+    np.save(tmp_path / "other.npy", workload.vectors[1][:10])
+    output_path = cluster.get_output_path()
+    for name in ["missing.npy", "other.npy"]:
+        for command in [
+            ("fetch", output_path),
+            ("fetch", output_path, "--after", committed),
+            ("submit", workload.paths[1], "--round", live),
+        ]:
+            result = cluster.run_command(*command, reference=tmp_path / name, site=1)
+            result.expect_error(EXIT_USAGE, "reference", name)
+    assert cluster.show_round(live)["offered"] == [] and not list(output_path.parent.iterdir())
+    updates = [f"{site}={path}" for site, path in (workload.paths | {9: tmp_path / "missing.npy"}).items()]
+    cluster.run_command("verify", committed, "--update", *updates).expect_error(EXIT_USAGE, "missing.npy")
