@@ -16,12 +16,21 @@ use crate::source::RangeSource;
 const COMPARISON_CHUNK_BYTES: u64 = 64 << 10;
 /// Bounds the work to find the tensor that an unexpected one duplicates. Real models tie a few tensors.
 const MAX_DUPLICATE_SEARCH_COUNT: usize = 16;
-const WRAPPER_ATTRIBUTES: [&str; 2] = ["module", "_orig_mod"];
+const WRAPPER_ATTRIBUTES: [&str; 4] = ["module", "_orig_mod", "_checkpoint_wrapped_module", "_fsdp_wrapped_module"];
+const UNWRAP_ADVICE: &str = "torch.distributed.checkpoint.state_dict.get_model_state_dict(model) returns the names \
+                             without the wrappers of torch.compile, DistributedDataParallel and activation checkpointing";
 /// Published files hold these buffers, and the state dicts of current transformers do not.
 const UNSAVED_BUFFER_SUFFIXES: [&str; 6] =
     [".attn.bias", ".attention.bias", ".masked_bias", ".causal_mask", ".position_ids", ".inv_freq"];
 const RECREATE_ADVICE: &str = "load the model, and create the cluster from the output of \
                                model.save_pretrained(DIR, save_original_format=False)";
+
+pub(super) struct Matches<'a> {
+    /// One for each of the model's tensors.
+    pub bound: Vec<&'a StoredTensor>,
+    /// The separately stored copies of tied tensors, each with its index in the model.
+    pub copies: Vec<(usize, &'a StoredTensor)>,
+}
 
 #[derive(Default)]
 struct Differences<'a> {
@@ -47,14 +56,14 @@ impl TensorSet {
     /// shared memory, from the metadata that `safetensors.torch.save_model` writes, or from equal matrices.
     pub fn bind(self, model: &Layout) -> Result<Arc<dyn RangeSource>> {
         let mut extents = ExtentMap::default();
-        for tensor in self.match_tensors(model, true)? {
+        for tensor in self.match_tensors(model, false)?.bound {
             extents.append(tensor.location, tensor.spec.byte_count);
         }
         Ok(Arc::new(ExtentSource { storages: self.storages, extents }))
     }
 
-    /// Returns the tensor for each of the model's. With `may_skip_copies`, an extra tensor may be a copy of another.
-    pub(super) fn match_tensors(&self, model: &Layout, may_skip_copies: bool) -> Result<Vec<&StoredTensor>> {
+    /// A target's values say nothing about its ties, so its copies must be in the model's metadata.
+    pub(super) fn match_tensors(&self, model: &Layout, is_target: bool) -> Result<Matches<'_>> {
         let mut differences = Differences::default();
         let mut bound = Vec::with_capacity(model.tensors.len());
         for expected in &model.tensors {
@@ -72,18 +81,22 @@ impl TensorSet {
         let bound_locations: HashSet<_> = bound.iter().map(|tensor| identify(tensor)).collect();
         let unbound: Vec<_> =
             self.tensors.iter().filter(|tensor| !bound_locations.contains(&identify(tensor))).collect();
-        let may_search =
-            may_skip_copies && differences.missing.is_empty() && unbound.len() <= MAX_DUPLICATE_SEARCH_COUNT;
+        let may_search = !is_target && differences.missing.is_empty() && unbound.len() <= MAX_DUPLICATE_SEARCH_COUNT;
+        let mut copies = Vec::new();
         for tensor in unbound {
-            if !(may_search && self.is_duplicate(tensor, &bound)?) {
-                differences.unexpected.push(&tensor.spec);
+            let is_same_type = |&index: &usize| has_same_type(&bound[index].spec, &tensor.spec);
+            let tied_index = differences.missing.is_empty().then(|| find_tied_index(&tensor.spec.name, model));
+            match tied_index.flatten().filter(is_same_type) {
+                Some(index) if is_target || self.has_equal_bytes(tensor, bound[index])? => copies.push((index, tensor)),
+                None if may_search && self.is_duplicate(tensor, &bound)? => {}
+                _ => differences.unexpected.push(&tensor.spec),
             }
         }
         if let Some(description) = differences.describe_mismatch() {
             let message = format!("{} does not match the cluster's model: {description}", self.origin);
             return Err(Error::new(ErrorCode::LayoutMismatch, message));
         }
-        Ok(bound)
+        Ok(Matches { bound, copies })
     }
 
     /// Finds the stored tensor that is tied to `name`. The metadata maps each omitted name to the stored one.
@@ -121,6 +134,12 @@ impl TensorSet {
     }
 }
 
+/// Returns the index of the tensor to which the metadata of `model` maps `name`.
+fn find_tied_index(name: &str, model: &Layout) -> Option<usize> {
+    let stored_name = model.metadata.get(name)?;
+    model.tensors.iter().position(|tensor| tensor.name == *stored_name)
+}
+
 fn has_same_type(left: &TensorSpec, right: &TensorSpec) -> bool {
     left.dtype == right.dtype && left.shape == right.shape
 }
@@ -151,11 +170,18 @@ impl Differences<'_> {
         let has_name_part = |tensors: &[&TensorSpec], part| tensors.iter().any(|tensor| tensor.name.contains(part));
         if let Some(prefix) = find_extra_prefix(&self.unexpected, &self.missing) {
             let advice = if prefix.split_terminator('.').all(|part| WRAPPER_ATTRIBUTES.contains(&part)) {
-                "save the model without its wrapper, such as DistributedDataParallel or torch.compile".into()
+                format!("save the model without its wrapper: {UNWRAP_ADVICE}")
             } else {
                 format!("submit the inner module's tensors, or {RECREATE_ADVICE}")
             };
             return format!("the update's names have the extra prefix {prefix:?}; {advice}");
+        }
+        for (owner, wrapped, others) in
+            [("update", &self.unexpected, &self.missing), ("model", &self.missing, &self.unexpected)]
+        {
+            if let Some(attribute) = find_wrapper_attribute(wrapped, others) {
+                return format!("the {owner}'s names contain the wrapper attribute {attribute:?}; {UNWRAP_ADVICE}");
+            }
         }
         if let Some(prefix) = find_extra_prefix(&self.missing, &self.unexpected) {
             return format!(
@@ -186,7 +212,8 @@ impl Differences<'_> {
                  model's file has tensors that the loaded class does not use; for the latter, {RECREATE_ADVICE}"
             );
         } else if self.missing.is_empty() {
-            "the update has extra layers or buffers, or tensors that the model ties and the update does not"
+            "the update has extra layers or buffers, or tensors that the model ties and the update does not; \
+             fetch_into writes a separate copy of a tied tensor if tied={COPY: STORED_NAME} declares it"
         } else {
             return format!(
                 "a different architecture, or a library that renames tensors when it loads a file; for the latter, \
@@ -195,6 +222,16 @@ impl Differences<'_> {
         };
         cause.into()
     }
+}
+
+/// Returns a wrapper's attribute in a name of `wrapped` that differs from a name of `others` only by such attributes.
+fn find_wrapper_attribute<'a>(wrapped: &[&'a TensorSpec], others: &[&'a TensorSpec]) -> Option<&'a str> {
+    let split_name = |tensor: &&'a TensorSpec| -> (Vec<_>, Vec<_>) {
+        tensor.name.split('.').partition(|part| WRAPPER_ATTRIBUTES.contains(part))
+    };
+    let other_names: HashSet<_> = others.iter().map(|tensor| split_name(tensor).1).collect();
+    let mut matches = wrapped.iter().map(split_name).filter(|(_, name)| other_names.contains(name));
+    matches.find_map(|(attributes, _)| attributes.last().copied())
 }
 
 /// Returns the prefix that turns the first name of `shorter` into a name of `longer`.
