@@ -30,8 +30,11 @@ pub use self::tensor_set::TensorSet;
 pub const FLAT_TENSOR_NAME: &str = "vector";
 
 /// Reads the layout of the model at `path`. Tensors whose names match one of `copy_globs` are copied, not averaged.
-pub fn read_model(path: &Path, copy_globs: &[String]) -> Result<Layout> {
-    TensorSet::open(path)?.build_layout(copy_globs)
+/// The rank files of `torch.distributed.checkpoint` need `rank_count`.
+pub fn read_model(path: &Path, copy_globs: &[String], rank_count: Option<u32>) -> Result<Layout> {
+    let tensors = TensorSet::open(path)?;
+    tensors.check_completeness(rank_count, None)?;
+    tensors.build_layout(copy_globs)
 }
 
 /// Fails if `path` is a directory whose latest weights are in a file that `TensorSet::open` does not read.

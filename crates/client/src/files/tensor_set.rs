@@ -12,7 +12,7 @@ use shardfold_core::layout::{LaneType, Layout, TensorSpec};
 use super::checkpoint::{CheckpointDirectory, InputFiles};
 use super::extents::{InputFile, Location, Storage};
 use super::formats::{self, Header, Index, TensorEntry};
-use super::rank_files::SHARDING_KEY;
+use super::rank_files::{RankFileName, SHARDING_KEY};
 use super::{build_file_error, format_list};
 use crate::source::MemoryTensor;
 
@@ -30,6 +30,8 @@ pub struct TensorSet {
     pub(super) tensors: Vec<StoredTensor>,
     pub(super) storages: Vec<Storage>,
     pub(crate) metadata: BTreeMap<String, String>,
+    /// The files of `torch.distributed.checkpoint` that hold one rank's parts.
+    pub(super) rank_files: Vec<RankFileName>,
 }
 
 impl TensorSet {
@@ -125,7 +127,7 @@ impl TensorSet {
     }
 
     fn new(origin: String) -> Self {
-        Self { origin, tensors: Vec::new(), storages: Vec::new(), metadata: BTreeMap::new() }
+        Self { origin, tensors: Vec::new(), storages: Vec::new(), metadata: BTreeMap::new(), rank_files: Vec::new() }
     }
 
     pub(super) fn add_tensor(&mut self, storage_index: usize, entry: TensorEntry) {
@@ -141,6 +143,7 @@ impl TensorSet {
     }
 
     fn add_file(&mut self, file: Arc<InputFile>, header: Header) {
+        self.rank_files.extend(RankFileName::parse(&file.path).filter(|_| header.metadata.contains_key(SHARDING_KEY)));
         for entry in header.tensors {
             self.add_tensor(self.storages.len(), entry);
         }

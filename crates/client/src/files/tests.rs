@@ -73,12 +73,12 @@ fn list_names(directory: &Path) -> Vec<String> {
 fn read_and_write_many_small_tensors() {
     let (directory, tensors) = (tempfile::tempdir().unwrap(), build_mixed_tensors(20_000));
     let path = save_tensors(&directory.path().join("model.safetensors"), &tensors, &[("format", "pt")]);
-    let (layout, expected) = (read_model(&path, &[]).unwrap(), concatenate_bytes(&tensors));
+    let (layout, expected) = (read_model(&path, &[], None).unwrap(), concatenate_bytes(&tensors));
     assert!(read_update(&path, &layout).unwrap() == expected);
 
     for name in ["output.safetensors", "checkpoint"] {
         write_output(&directory.path().join(name), &layout, &expected).unwrap();
-        assert!(read_model(&directory.path().join(name), &[]).unwrap() == layout);
+        assert!(read_model(&directory.path().join(name), &[], None).unwrap() == layout);
         assert!(read_update(&directory.path().join(name), &layout).unwrap() == expected);
     }
     let file = fs::read(directory.path().join("output.safetensors")).unwrap();
@@ -129,7 +129,7 @@ fn accept_tied_tensors_in_either_form() {
     let twice = save_tensors(&directory.path().join("twice"), &both, &[]);
     let untied = [embedding.clone(), build_tensor("head", Dtype::F32, &[5, 3], 2)];
     let untied = save_tensors(&directory.path().join("untied"), &untied, &[]);
-    let submit_to = |update: &Path, model: &Path| read_update(update, &read_model(model, &[]).unwrap());
+    let submit_to = |update: &Path, model: &Path| read_update(update, &read_model(model, &[], None).unwrap());
 
     for (update, model) in [(&twice, &once), (&declared, &once), (&once, &declared)] {
         assert_eq!(submit_to(update, model).unwrap(), embedding.bytes);
@@ -147,9 +147,10 @@ fn name_the_cause_of_a_layout_mismatch() {
     let save = |name, dtype, shape: &[usize]| {
         save_tensors(&directory.path().join("file"), &[build_tensor(name, dtype, shape, 1)], &[])
     };
-    let layout = read_model(&save("model.w", Dtype::F32, &[2, 3]), &[]).unwrap();
+    let layout = read_model(&save("model.w", Dtype::F32, &[2, 3]), &[], None).unwrap();
     for (name, dtype, shape, cause) in [
         ("module.model.w", Dtype::F32, [2, 3], "extra prefix \"module.\""),
+        ("model._orig_mod.w", Dtype::F32, [2, 3], "wrapper attribute \"_orig_mod\""),
         ("w", Dtype::F32, [2, 3], "lack the prefix \"model.\""),
         ("model.w", Dtype::BF16, [2, 3], "precision"),
         ("model.w", Dtype::F32, [3, 2], "[3, 2] instead of F32 [2, 3]"),
@@ -180,7 +181,7 @@ fn replace_a_checkpoint_and_keep_other_files() {
     let (directory, tensors) = (tempfile::tempdir().unwrap(), build_mixed_tensors(10));
     save_tensors(&directory.path().join("model.safetensors"), &tensors, &[]);
     fs::write(directory.path().join("config.json"), "{}").unwrap();
-    let layout = read_model(directory.path(), &[]).unwrap();
+    let layout = read_model(directory.path(), &[], None).unwrap();
     for fill in [1, 2, 2] {
         let bytes = vec![fill; concatenate_bytes(&tensors).len()];
         write_output(directory.path(), &layout, &bytes).unwrap();
@@ -195,7 +196,7 @@ fn refuse_a_directory_with_an_index_and_an_unlisted_single_file() {
     let (single_path, index_path) =
         (directory.path().join("model.safetensors"), directory.path().join("model.safetensors.index.json"));
     let (layout, trained) =
-        (read_model(&save_tensors(&single_path, &tensors, &[]), &[]).unwrap(), concatenate_bytes(&tensors));
+        (read_model(&save_tensors(&single_path, &tensors, &[]), &[], None).unwrap(), concatenate_bytes(&tensors));
     let fetched = vec![1; trained.len()];
     fs::remove_file(&single_path).unwrap();
     write_output(directory.path(), &layout, &fetched).unwrap();
@@ -225,7 +226,7 @@ fn create_directory(names: &str, tensors: &[Tensor]) -> tempfile::TempDir {
 }
 
 fn build_layout(tensors: &[Tensor]) -> Layout {
-    read_model(create_directory("model.safetensors", tensors).path(), &[]).unwrap()
+    read_model(create_directory("model.safetensors", tensors).path(), &[], None).unwrap()
 }
 
 #[test]

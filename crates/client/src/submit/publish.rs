@@ -27,6 +27,8 @@ pub struct ModelChange {
     pub freeze_globs: Vec<String>,
     /// A new layout gets the default for the current aggregators unless this is set.
     pub slice_count: Option<u32>,
+    /// The number of ranks that saved a `torch.distributed.checkpoint` directory.
+    pub rank_count: Option<u32>,
 }
 
 impl Client {
@@ -74,7 +76,11 @@ impl Client {
             return Err(Error::new(ErrorCode::InvalidArgument, message));
         }
         let (mut model, mut slice_count) = (self.get_model().await?, change.slice_count);
-        if change.is_new_layout || !change.copy_globs.is_empty() || !change.freeze_globs.is_empty() {
+        let is_new_layout = change.is_new_layout || !change.copy_globs.is_empty() || !change.freeze_globs.is_empty();
+        if is_new_layout || change.rank_count.is_some() {
+            tensors.check_completeness(change.rank_count, Some(&model.build_full_layout()))?;
+        }
+        if is_new_layout {
             let nodes = self.get_directory().await?.0;
             let aggregator_count = nodes.iter().filter(|node| node.role == NodeRole::Aggregator).count() as u32;
             let (layout, frozen) = build_layouts(&tensors, &change, &model.layout)?;

@@ -88,6 +88,9 @@ pub enum ModelCommand {
         /// Copy the matching tensors from the lowest accepted site; implies --new-layout [default: as before]
         #[arg(long, value_name = "GLOB")]
         copy: Vec<String>,
+        /// The number of ranks that saved a torch.distributed.checkpoint directory with a new layout
+        #[arg(long, value_name = "N")]
+        rank_count: Option<u32>,
         /// Change the slice count [default: unchanged, or for a new layout as in `init`]
         #[arg(long, value_name = "M")]
         slices: Option<u32>,
@@ -181,9 +184,14 @@ pub async fn submit_update(arguments: SubmitArguments, context: &Context) -> Com
 pub async fn run_model_command(command: ModelCommand, context: &Context) -> CommandResult {
     let client = context.create_client()?;
     let (file, change, transfer) = match command {
-        ModelCommand::Publish { file, new_layout, freeze, copy, slices, transfer } => {
-            let change =
-                ModelChange { is_new_layout: new_layout, copy_globs: copy, freeze_globs: freeze, slice_count: slices };
+        ModelCommand::Publish { file, new_layout, freeze, copy, rank_count, slices, transfer } => {
+            let change = ModelChange {
+                is_new_layout: new_layout,
+                copy_globs: copy,
+                freeze_globs: freeze,
+                slice_count: slices,
+                rank_count,
+            };
             (file, change, transfer)
         }
         ModelCommand::Rollback { round } => {

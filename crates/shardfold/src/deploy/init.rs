@@ -33,7 +33,7 @@ pub struct InitArguments {
 pub fn run_init(arguments: InitArguments, context: &Context) -> Result<()> {
     let inventory = Inventory::load(&arguments.inventory, &arguments.aggregator)?;
     let model_path = arguments.model.like.ok_or_else(|| build_argument_error("--like MODEL is required"))?;
-    let layout = shardfold_client::read_model(&model_path, &arguments.model.copy_globs)?;
+    let layout = shardfold_client::read_model(&model_path, &arguments.model.copy_globs, arguments.model.rank_count)?;
     let (copied_tensors, copied_text) = describe_copied_tensors(&layout);
     let genesis =
         plan_genesis(&arguments.cluster, layout, &arguments.model.sites.unwrap_or_default(), &inventory.plans)?;

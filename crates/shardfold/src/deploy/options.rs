@@ -39,6 +39,9 @@ pub struct ModelOptions {
     /// Copy matching tensors from the lowest accepted site instead of averaging them; repeatable
     #[arg(long = "copy", value_name = "GLOB", requires = "like")]
     pub copy_globs: Vec<String>,
+    /// The number of ranks that saved MODEL, if it is a torch.distributed.checkpoint directory
+    #[arg(long, value_name = "N", requires = "like")]
+    pub rank_count: Option<u32>,
 }
 
 /// The settings that the first log entry records.

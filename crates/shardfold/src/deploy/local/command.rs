@@ -50,7 +50,7 @@ async fn start_cluster(arguments: StartArguments, context: &Context) -> Result<(
     let StartArguments { directory, node, model, options } = arguments;
     let (cluster, (copied_tensors, copied_text)) = match &model.like {
         Some(model_path) => {
-            let layout = shardfold_client::read_model(model_path, &model.copy_globs)?;
+            let layout = shardfold_client::read_model(model_path, &model.copy_globs, model.rank_count)?;
             let copied = describe_copied_tensors(&layout);
             (LocalCluster::create(&directory, &options, layout, &model.sites.unwrap_or_default())?, copied)
         }
