@@ -30,7 +30,16 @@ The first comparison ran on the shared disk, where the binary's own submit range
 
 An in-place fetch cannot be atomic without a second copy. Verifying each slice before writing it would still leave a mix of
 two rounds after a failure, so the call writes at once and says on the exception whether it wrote. A target that holds an
-untied copy of a tied tensor is refused, although an update may have that form: the copy would silently keep its old values.
+untied copy of a tied tensor needs a declared tie: its values cannot prove one, since a teacher starts equal to its student.
+
+## Device tensors
+
+The first staging path had no test, and two silent faults. It copied every buffer back, also those of skipped frozen tensors, which
+were uninitialized. Now the extension module flags each view that it writes, and only those are copied. And it took equal addresses for
+a tie, although `lazy` and `xla` tensors all have the address 0.
+
+Identity of the storage was the next guess, and is wrong too: on `lazy`, both halves of a vector, and a square matrix and its transpose,
+report the same storage, offset and strides. Without an address, two names therefore share a buffer only if the model stores just one of them.
 
 ## The command
 

@@ -20,6 +20,13 @@ Only the last was built; the first three were rejected by reasoning.
 The ranks talk over their own TLS connections. A process group cannot serve requests from background threads, and NCCL
 needs device memory for every message, so the group only exchanges arguments, addresses and a key.
 
+### Arguments through the store
+
+`all_gather_object` blocks for the group's timeout, ignores signals, and cannot be withdrawn, so a call on one rank hung for 30 minutes.
+Abandoning it on a thread would pair it with the application's next collective. Arguments now go through the group's store, where
+one compare-and-set either completes or cancels an exchange. That also lets background threads make collective calls during training.
+The key still crosses the group itself, once, because anyone who reaches the store can read it.
+
 ## Measurements
 
 One virtual machine with other load. Each range covers three alternating runs of `python/benchmarks/measure_ranks.py`. The

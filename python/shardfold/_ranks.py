@@ -9,33 +9,27 @@ import os
 import socket
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
-from typing import TYPE_CHECKING, Any, NamedTuple, TypeAlias, TypeVar
+from typing import Any, NamedTuple, TypeAlias
 
 from shardfold import _native
-from shardfold._tensors import HostTensors, is_instance
-from shardfold.errors import ShardfoldError, UnavailableError, build_argument_error
-
-if TYPE_CHECKING:
-    from torch.distributed import ProcessGroup
+from shardfold._exchange import Exchange
+from shardfold._sharding import Part, select_shards
+from shardfold._tensors import HostTensors
+from shardfold.errors import build_argument_error
 
 ADDRESS_VARIABLE = "SHARDFOLD_RANK_ADDRESS"
 
 Position: TypeAlias = tuple[list[int], list[int]]
-"""The shape of a tensor, and the offsets of this rank's part in it."""
-Value = TypeVar("Value")
+"""The shape of a tensor, and the offsets of a part in it."""
 
 
 class RankArguments(NamedTuple):
     parts: _native.TensorSet
-    positions: dict[str, Position]
+    positions: list[Position]
     rank: int
     listener_descriptor: int
     addresses: list[str]
     credentials: str
-
-
-def is_distributed(tensor: object) -> bool:
-    return is_instance(tensor, "torch.distributed.tensor", "DTensor")
 
 
 def find_local_address(remote_host: str) -> str:
@@ -49,92 +43,47 @@ def find_local_address(remote_host: str) -> str:
         return "127.0.0.1"
 
 
-def start_collective(tensors: Any, group: "ProcessGroup | None") -> "Collective | None":
-    """Returns None unless `group` is given or `tensors` holds a DTensor."""
-    named_tensors = tensors if isinstance(tensors, Mapping) else {_native.FLAT_TENSOR_NAME: tensors}
-    if group is None:
-        meshes = {tensor.device_mesh for tensor in named_tensors.values() if is_distributed(tensor)}
-        if not meshes:
-            return None
-        import torch.distributed
-
-        mesh = max(meshes, key=lambda mesh: mesh.size())
-        if mesh.size() == torch.distributed.get_world_size():
-            group = torch.distributed.group.WORLD
-        elif mesh.ndim == 1:
-            group = mesh.get_group()
-        else:
-            raise build_argument_error(f"{mesh} has only some ranks; pass group= with all ranks of the site")
-    return Collective(named_tensors, group)
-
-
 class Collective:
-    """One call that every rank of `group` makes with its own `tensors`."""
+    """One call that every rank of `exchange` makes with its own `tensors`."""
 
-    def __init__(self, tensors: Mapping[str, Any], group: "ProcessGroup | None") -> None:
-        import torch.distributed
-
-        self._distributed = torch.distributed
+    def __init__(self, tensors: Mapping[str, Any], exchange: Exchange) -> None:
+        self.exchange = exchange
         self._tensors = tensors
-        self._group = group
-        self._rank = torch.distributed.get_rank(group)
-        self._positions: dict[str, Position] = {}
-        if self._rank < 0:
-            raise build_argument_error("this process is not a rank of group")
+        self._positions: list[Position] = []
 
-    def gather_results(self, function: Callable[[], Value]) -> list[Value]:
-        """Returns each rank's result of `function`. If it raises on one rank, this raises on all."""
-        results: list[Any] = [None] * self._distributed.get_world_size(self._group)
-        result: Value | Exception
-        try:
-            result = function()
-        except (ShardfoldError, TimeoutError) as error:
-            result = error
-        except Exception as error:
-            result = build_argument_error(f"{type(error).__name__}: {error}")
-        try:
-            self._distributed.all_gather_object(results, result, self._group)
-        except RuntimeError as error:
-            raise UnavailableError(f"lost a rank of this site: {error}", "unavailable", True) from error
-        for rank, result in enumerate(results):
-            if isinstance(result, Exception):
-                result.add_note(f"Raised on rank {rank}.")
-                raise result
-        return results
-
-    def check_equal_arguments(self, encode_arguments: Callable[[], str]) -> None:
-        first, *others = self.gather_results(encode_arguments)
+    def check_equal_arguments(self, call: str, encode_arguments: Callable[[], str]) -> None:
+        first, *others = self.exchange.gather_results(f"the collective {call}", encode_arguments)
         for rank, other in enumerate(others, 1):
             if other != first:
                 raise build_argument_error(
                     f"rank 0 passed {first} and rank {rank} {other}; pass the site's values on every rank"
                 )
 
-    def view_parts(self, *, is_target: bool) -> HostTensors:
-        """Returns this rank's part of each DTensor, and its other tensors."""
-        views = []
-        self.gather_results(lambda: views.append(HostTensors(self._select_parts(), is_target=is_target)))
-        return views[0]
+    def view_parts(self, view_tensors: Callable[[Mapping[str, Any]], HostTensors]) -> HostTensors:
+        """Returns this rank's tensors, whose `native` has a view for each part."""
+        results = []
+        self.exchange.gather_results(
+            "the tensor check", lambda: results.append(self._split_shards(view_tensors))
+        )
+        return results[0]
 
-    def _select_parts(self) -> dict[str, Any]:
-        parts = {}
-        for name, tensor in self._tensors.items():
-            if not is_distributed(tensor):
-                parts[name] = tensor
-            elif any(placement.is_partial() for placement in tensor.placements):
-                raise build_argument_error(f"tensor {name!r} is {tensor.placements}; redistribute it first")
-            elif tensor.device_mesh.get_coordinate() is not None:
-                # The protocol by which `torch.distributed.checkpoint` locates a part.
-                [chunk] = tensor.__create_chunk_list__()
-                self._positions[name] = (list(tensor.shape), list(chunk.offsets))
-                parts[name] = tensor.detach().to_local()
-        return parts
+    def _split_shards(self, view_tensors: Callable[[Mapping[str, Any]], HostTensors]) -> HostTensors:
+        shards = select_shards(self._tensors)
+        tensors, part_views = view_tensors(shards), []
+        for name, view in tensors.views.items():
+            shape, origin = list(view.shape), [0] * len(view.shape)
+            for part in shards.parts.get(name, [Part(shape, origin, origin, shape)]):
+                part_views.append((name, view.select_region(part.shard_offsets, part.sizes)))
+                self._positions.append((part.tensor_shape, part.offsets))
+        tensors.native = _native.TensorSet(part_views, tensors.native)
+        return tensors
 
     @contextmanager
     def connect_ranks(self, parts: HostTensors) -> Iterator[RankArguments]:
         """Opens this rank's listener, and exchanges addresses and the credentials of rank 0."""
+        credentials = self.exchange.share_credentials()
         host = find_local_address(os.environ.get("MASTER_ADDR") or socket.gethostname())
-        hosts = self.gather_results(lambda: host)
+        hosts = self.exchange.gather_results("the host exchange", lambda: host)
         # A machine's own name can resolve to a loopback address, which ranks on other machines cannot reach.
         routable_hosts = [other for other in hosts if not ipaddress.ip_address(other).is_loopback]
         if routable_hosts and host not in routable_hosts:
@@ -143,17 +92,16 @@ class Collective:
         is_ipv6 = ":" in host
         with socket.socket(socket.AF_INET6 if is_ipv6 else socket.AF_INET) as listener:
 
-            def start_listening() -> tuple[str, str]:
+            def start_listening() -> str:
                 try:
                     listener.bind((host, 0))
                 except OSError as error:
                     message = f"cannot listen on {host}: {error}; set {ADDRESS_VARIABLE} to a local address"
                     raise build_argument_error(message) from error
                 listener.listen(socket.SOMAXCONN)
-                address = f"{f'[{host}]' if is_ipv6 else host}:{listener.getsockname()[1]}"
-                return address, _native.generate_rank_credentials() if self._rank == 0 else ""
+                return f"{f'[{host}]' if is_ipv6 else host}:{listener.getsockname()[1]}"
 
-            addresses, credentials = zip(*self.gather_results(start_listening), strict=True)
+            addresses = self.exchange.gather_results("the port exchange", start_listening)
             yield RankArguments(
-                parts.native, self._positions, self._rank, listener.fileno(), list(addresses), credentials[0]
+                parts.native, self._positions, self.exchange.rank, listener.fileno(), addresses, credentials
             )

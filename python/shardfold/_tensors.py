@@ -7,13 +7,13 @@ import json
 import math
 import os
 import sys
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeAlias, Union
 
 from shardfold import _native
 from shardfold.errors import InvalidInputError, build_argument_error
-from shardfold.views import TensorSpec
+from shardfold.views import ModelDescription, TensorSpec
 
 if TYPE_CHECKING:
     import torch
@@ -50,6 +50,12 @@ class TensorView(NamedTuple):
     shape: tuple[int, ...]
     byte_strides: tuple[int, ...]
 
+    def select_region(self, offsets: Sequence[int], sizes: Sequence[int]) -> "TensorView":
+        # An empty shard can have fewer dimensions than its tensor.
+        byte_strides = (0,) * len(sizes) if 0 in sizes else self.byte_strides
+        address = self.address + sum(map(math.prod, zip(offsets, byte_strides, strict=True)))
+        return TensorView(self.dtype, self.item_size, address, tuple(sizes), byte_strides)
+
 
 def is_instance(value: object, module_name: str, class_name: str) -> bool:
     return isinstance(value, getattr(sys.modules.get(module_name), class_name, ()))
@@ -71,21 +77,66 @@ def has_overlapping_elements(view: TensorView) -> bool:
     return False
 
 
+def name_tensors(tensors: Any) -> Mapping[str, Any]:
+    return tensors if isinstance(tensors, Mapping) else {_native.FLAT_TENSOR_NAME: tensors}
+
+
+def is_on_device(tensor: Any) -> bool:
+    return is_instance(tensor, "torch", "Tensor") and not tensor.is_cpu
+
+
+def identify_memory(tensor: Any) -> object:
+    """Returns a key that tied tensors share.
+
+    Devices such as `lazy` and `xla` report neither addresses nor offsets, so two different views of one
+    storage can share the key too.
+    """
+    if not is_instance(tensor, "torch", "Tensor"):
+        return tensor.ctypes.data, tensor.dtype, tensor.shape, tensor.strides
+    address = tensor.data_ptr() or ("storage", tensor.untyped_storage()._cdata)
+    return tensor.device, address, tensor.dtype, tensor.shape, tensor.stride()
+
+
+def check_torch_tensor(name: str, tensor: "torch.Tensor") -> None:
+    import torch
+
+    is_dense = type(tensor) is torch.Tensor and tensor.layout == torch.strided and not tensor.is_nested
+    if is_dense and tensor.numel() and (tensor.is_cpu or tensor.is_cuda):
+        # FSDP and offloading libraries free a storage and keep its tensors.
+        extents = ((size - 1) * stride for size, stride in zip(tensor.shape, tensor.stride(), strict=True))
+        end_offset = int(tensor.storage_offset() + sum(extents) + 1) * tensor.element_size()
+        is_dense = tensor.data_ptr() != 0 and end_offset <= tensor.untyped_storage().nbytes()
+    if not is_dense or tensor.is_meta or tensor.is_conj() or tensor.is_neg():
+        raise build_argument_error(
+            f"tensor {name!r} ({type(tensor).__name__}, {tensor.layout}, device {tensor.device}) does "
+            "not store its values as one dense array; gather or materialize it first"
+        )
+
+
 class HostTensors:
     """Views of `tensors`, and the references that keep their memory allocated.
 
-    A tensor on another device gets a buffer in host memory, one for each set of tied tensors.
+    A tensor on another device is copied to a buffer in host memory, one for each set of tied tensors. A
+    target is copied too, because its values are the download's reference. With `skip_frozen`, the frozen
+    tensors of `describe_model()` get buffers that are never read or written, and so occupy no memory.
     """
 
-    def __init__(self, tensors: Tensors, *, is_target: bool = False) -> None:
+    def __init__(
+        self,
+        tensors: Tensors,
+        *,
+        is_target: bool = False,
+        describe_model: Callable[[], ModelDescription] | None = None,
+        skip_frozen: bool = False,
+    ) -> None:
         self._is_target = is_target
-        self._arrays: list[NDArray[Any]] = []
-        self._torch_tensors: list[torch.Tensor] = []
-        self._buffers: dict[object, tuple[torch.Tensor, torch.Tensor]] = {}
-        named_tensors = tensors if isinstance(tensors, Mapping) else {_native.FLAT_TENSOR_NAME: tensors}
-        self.views = {name: self._build_view(name, tensor) for name, tensor in named_tensors.items()}
-        owners = [self._arrays, self._torch_tensors, self._buffers]
-        self.native = _native.TensorSet(list(self.views.items()), owners)
+        self._owners: list[Tensor] = []
+        self._torch_tensors: dict[str, torch.Tensor] = {}
+        self._buffers: dict[str, torch.Tensor] = {}
+        self.views = {name: self._build_view(name, tensor) for name, tensor in name_tensors(tensors).items()}
+        if any(map(is_on_device, self._torch_tensors.values())):
+            self._stage_device_tensors(describe_model() if describe_model else None, skip_frozen)
+        self.native = _native.TensorSet(list(self.views.items()), self._owners)
 
     def _build_view(self, name: object, tensor: Any) -> TensorView:
         if not isinstance(name, str):
@@ -95,7 +146,8 @@ class HostTensors:
         elif is_instance(tensor, "numpy", "generic") and not self._is_target:
             view = self._build_array_view(name, tensor[...])
         elif is_instance(tensor, "torch", "Tensor"):
-            view = self._build_torch_view(name, tensor.detach())
+            tensor = self._torch_tensors[name] = tensor.detach()
+            view = self._build_torch_view(name, tensor)
         else:
             raise build_argument_error(
                 f"{name!r} has type {type(tensor).__name__}; expected a NumPy array, a PyTorch tensor, "
@@ -110,54 +162,75 @@ class HostTensors:
             raise build_argument_error(f"array {name!r} has dtype {array.dtype.str}; expected little-endian")
         if self._is_target and not array.flags.writeable:
             raise build_argument_error(f"target array {name!r} is read-only")
-        self._arrays.append(array)
+        self._owners.append(array)
         dtype = convert_dtype(name, array.dtype.name)
         return TensorView(dtype, array.itemsize, array.ctypes.data, array.shape, array.strides)
 
     def _build_torch_view(self, name: str, tensor: "torch.Tensor") -> TensorView:
-        import torch
-
         dtype = convert_dtype(name, str(tensor.dtype).removeprefix("torch."))
-        is_dense = type(tensor) is torch.Tensor and tensor.layout == torch.strided and not tensor.is_nested
-        if not is_dense or tensor.is_meta or tensor.is_conj() or tensor.is_neg():
-            raise build_argument_error(
-                f"tensor {name!r} ({type(tensor).__name__}, {tensor.layout}, device {tensor.device}) does "
-                "not store its values as one dense array; gather or materialize it first"
-            )
-        self._torch_tensors.append(tensor)
-        if not tensor.is_cpu:
-            key = (tensor.device, tensor.data_ptr(), dtype, tensor.shape, tensor.stride())
-            if key not in self._buffers:
-                buffer = torch.empty_like(tensor, device="cpu") if self._is_target else tensor.cpu()
-                self._buffers[key] = (tensor, buffer)
-            tensor = self._buffers[key][1]
+        check_torch_tensor(name, tensor)
+        self._owners.append(tensor)
         item_size = tensor.element_size()
         byte_strides = tuple(stride * item_size for stride in tensor.stride())
         return TensorView(dtype, item_size, tensor.data_ptr(), tuple(tensor.shape), byte_strides)
 
+    def _stage_device_tensors(self, model: ModelDescription | None, skip_frozen: bool) -> None:
+        """Replaces the view of each device tensor with that of a buffer."""
+        import torch
+
+        updated_names = {spec["name"] for spec in model["tensors"]} if model else set()
+        frozen_names = {spec["name"] for spec in model["frozen"]} if model else set()
+        names_by_memory: dict[object, list[str]] = {}
+        for name, tensor in self._torch_tensors.items():
+            if is_on_device(tensor):
+                names_by_memory.setdefault(identify_memory(tensor), []).append(name)
+        model_names = updated_names | frozen_names
+        # An update's tensor that the model lacks is compared with the others, frozen ones included.
+        skip_frozen &= self._is_target or not any(map(model_names.isdisjoint, names_by_memory.values()))
+        for names in names_by_memory.values():
+            first_name, *_ = names = sorted(names, key=lambda name: name not in model_names)
+            is_skipped = skip_frozen and first_name in frozen_names and updated_names.isdisjoint(names)
+            for name in names:
+                tensor = self._torch_tensors[name]
+                # Without an address the tie is uncertain, so it is assumed only where the model implies it.
+                is_tied = tensor.data_ptr() != 0 or (first_name in model_names and name not in model_names)
+                if name != first_name and is_tied:
+                    self.views[name] = self.views[first_name]
+                    continue
+                buffer = (
+                    torch.empty(tensor.shape, dtype=tensor.dtype, device="cpu")
+                    if is_skipped
+                    else tensor.cpu()
+                )
+                self._buffers[name] = buffer
+                self.views[name] = self._build_torch_view(name, buffer)
+
     def copy_buffers_to_devices(self) -> None:
-        for tensor, buffer in self._buffers.values():
-            tensor.copy_(buffer)
+        """Copies only the buffers that the download wrote."""
+        for name in self._buffers.keys() & self.native.list_modified_names():
+            self._torch_tensors[name].copy_(self._buffers[name])
 
     def mark_modified(self) -> None:
         """Makes autograd refuse a backward pass that needs the overwritten values."""
-        for tensor in self._torch_tensors:
-            sys.modules["torch"].autograd.graph.increment_version(tensor)
+        for name in self._torch_tensors.keys() & self.native.list_modified_names():
+            sys.modules["torch"].autograd.graph.increment_version(self._torch_tensors[name])
 
     def write_model_file(self, path: Path) -> None:
         """Writes a sparse safetensors file with these names, dtypes and shapes, and with zeros as values.
 
-        Tied tensors are stored once under the first name, as `save_pretrained` stores them.
+        Tied tensors are stored once under the first name, and the metadata maps the other names to it.
         """
-        header: dict[str, object] = {"__metadata__": {"format": "pt"}} if self._torch_tensors else {}
-        stored_views: set[TensorView] = set()
+        metadata = {"format": "pt"} if self._torch_tensors else {}
+        header: dict[str, object] = {"__metadata__": metadata}
+        name_by_view: dict[TensorView, str] = {}
         end_offset = 0
         for name, view in self.views.items():
             byte_count = math.prod(view.shape) * view.item_size
-            if byte_count == 0 or view not in stored_views:
-                stored_views.add(view)
+            if byte_count == 0 or name_by_view.setdefault(view, name) == name:
                 offsets = [end_offset, end_offset := end_offset + byte_count]
                 header[name] = {"dtype": view.dtype, "shape": view.shape, "data_offsets": offsets}
+            else:
+                metadata[name] = name_by_view[view]
         encoded_header = json.dumps(header).encode()
         with path.open("wb") as file:
             file.write(len(encoded_header).to_bytes(8, "little") + encoded_header)

@@ -4,13 +4,17 @@ import json
 import os
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import AbstractContextManager, nullcontext, suppress
+from copy import copy
+from itertools import chain
 from operator import index
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self, TypeAlias, TypeVar, cast
 
 from shardfold import _native
-from shardfold._progress import ProgressOption, build_timeout_check, report_progress
-from shardfold._ranks import Collective, RankArguments, start_collective
+from shardfold._exchange import Exchange
+from shardfold._progress import PollCallback, ProgressOption, build_timeout_check, report_progress
+from shardfold._ranks import Collective, RankArguments
+from shardfold._sharding import find_group
 from shardfold._tensors import (
     PICKLE_SUFFIXES,
     FilePath,
@@ -21,7 +25,9 @@ from shardfold._tensors import (
     allocate_array,
     allocate_torch_tensor,
     convert_update,
+    name_tensors,
 )
+from shardfold._ties import check_ties
 from shardfold.errors import AbortedError, build_argument_error
 from shardfold.optimizer import Optimizer
 from shardfold.views import (
@@ -29,6 +35,7 @@ from shardfold.views import (
     ClusterStatus,
     Explanation,
     Inclusion,
+    ModelDescription,
     NodeStatus,
     Receipt,
     RoundRecord,
@@ -108,6 +115,8 @@ class Client:
         self.compression = compression
         self._connect_timeout = _format_duration(connect_timeout)
         self._native_client: _native.Client | None = None
+        self._channel = "call"
+        self._check_cancellation: Callable[[], None] | None = None
         self._get_native()
 
     def _get_native(self) -> _native.Client:
@@ -118,6 +127,36 @@ class Client:
 
     def __getstate__(self) -> dict[str, object]:
         return {**self.__dict__, "_native_client": None}
+
+    def _clone_for_thread(self, channel: str, check_cancellation: Callable[[], None]) -> Self:
+        """Returns a client with the same connections, whose calls end when `check_cancellation` raises.
+
+        Its collective calls can run at the same time as those on another `channel`.
+        """
+        clone = copy(self)
+        clone._native_client = self._get_native()
+        clone._channel, clone._check_cancellation = channel, check_cancellation
+        return clone
+
+    def _add_cancellation(self, on_poll: PollCallback | None) -> PollCallback:
+        def run_checks(*counters: Any) -> None:
+            if self._check_cancellation:
+                self._check_cancellation()
+            if on_poll:
+                on_poll(*counters)
+
+        return run_checks
+
+    def _start_collective(self, tensors: Update, group: "ProcessGroup | None") -> Collective | None:
+        """Returns None unless `group` is given or `tensors` holds a DTensor."""
+        named_tensors = name_tensors(tensors)
+        group = find_group(named_tensors) if group is None else group
+        if group is None:
+            return None
+        timeout_seconds = self._get_native().rank_timeout_seconds
+        return Collective(
+            named_tensors, Exchange(group, self._channel, timeout_seconds, self._check_cancellation)
+        )
 
     def close(self) -> None:
         """Releases the connections and threads once running calls end. A later call connects again."""
@@ -135,7 +174,7 @@ class Client:
         return self._get_native().site
 
     def _call(self, name: str, timeout: float | None = None, /, **arguments: object) -> Any:
-        check_timeout = build_timeout_check(timeout, f"result of {name}")
+        check_timeout = self._add_cancellation(build_timeout_check(timeout, f"result of {name}"))
         return json.loads(self._get_native().call(_encode_arguments({name: arguments}), check_timeout))
 
     def _upload(
@@ -146,22 +185,31 @@ class Client:
         description: str,
         weight: object = 1,
         reference: Update | None = None,
-        **options: object,
+        **options: Any,
     ) -> Receipt:
         def encode_options() -> str:
             return _encode_arguments(
                 {**options, "weight": _convert_weight(weight), "is_uncompressed": not self.compression}
             )
 
+        def view_tensors(tensors: Tensors) -> HostTensors:
+            if "round" not in options:
+                return HostTensors(tensors)
+            return HostTensors(
+                tensors, describe_model=lambda: self.describe_model(options["round"]), skip_frozen=True
+            )
+
         opening: AbstractContextManager[Path | _native.TensorSet | RankArguments]
-        if collective := start_collective(update, group):
-            collective.check_equal_arguments(encode_options)
-            opening = collective.connect_ranks(collective.view_parts(is_target=False))
-        else:
+        if collective := self._start_collective(update, group):
+            collective.check_equal_arguments("upload", encode_options)
+            opening = collective.connect_ranks(collective.view_parts(view_tensors))
+        elif isinstance(update, str | os.PathLike):
             opening = nullcontext(convert_update(update))
+        else:
+            opening = nullcontext(view_tensors(update).native)
         with opening as source, report_progress(progress, description) as on_poll:
             receipt = self._get_native().upload(
-                source, _convert_reference(reference), encode_options(), on_poll
+                source, _convert_reference(reference), encode_options(), self._add_cancellation(on_poll)
             )
         return cast(Receipt, json.loads(receipt))
 
@@ -213,14 +261,13 @@ class Client:
         selector = (
             {"Exactly": round} if round is not None else "Latest" if after is None else {"After": after}
         )
-        check_timeout = build_timeout_check(timeout, "committed round")
+        check_timeout = self._add_cancellation(build_timeout_check(timeout, "committed round"))
         return self._get_native().find_result(_encode_arguments(selector), check_timeout)
 
     def _find_common_result(
-        self, collective: Collective, round: int | None, after: int | None, timeout: float | None
+        self, exchange: Exchange, round: int | None, after: int | None, timeout: float | None
     ) -> _native.RoundResult:
         """A round can commit between two ranks' lookups, so all ranks take the latest that any found."""
-        collective.check_equal_arguments(lambda: _encode_arguments({"round": round, "after": after}))
         results: dict[int | None, _native.RoundResult] = {}
 
         def find_round(round: int | None, after: int | None) -> int:
@@ -228,8 +275,8 @@ class Client:
             results[result.round] = result
             return result.round
 
-        latest_round = max(collective.gather_results(lambda: find_round(round, after)))
-        collective.gather_results(lambda: find_round(latest_round, None))
+        latest_round = max(exchange.gather_results("the round lookup", lambda: find_round(round, after)))
+        exchange.gather_results("the manifest lookup", lambda: find_round(latest_round, None))
         return results[latest_round]
 
     def _download(
@@ -242,7 +289,9 @@ class Client:
     ) -> int:
         source, rate = _convert_reference(reference), _format_rate(max_rate)
         with report_progress(progress, f"fetch round {result.round}") as on_poll:
-            self._get_native().download(result, target, source, rate, not self.compression, on_poll)
+            self._get_native().download(
+                result, target, source, rate, not self.compression, self._add_cancellation(on_poll)
+            )
         return result.round
 
     def fetch(
@@ -287,6 +336,7 @@ class Client:
         group: "ProcessGroup | None" = None,
         skip_frozen: bool = False,
         reference: Update | None = None,
+        tied: Mapping[str, str] | None = None,
     ) -> int:
         """Like `fetch`, but overwrites `target`, such as `model.state_dict()`, in place.
 
@@ -295,32 +345,49 @@ class Client:
         then has a note that says so. Names, shapes and dtypes are checked before the first write, and
         nothing is written after the call ends.
 
-        With DTensors or a `group`, the call is collective, as in `submit`.
+        `tied` maps the name of each separate copy of a tied tensor to the name that the model stores, unless
+        the model's metadata does. With DTensors or a `group`, the call is collective, as in `submit`.
         """
+
+        def view_tensors(tensors: Tensors) -> HostTensors:
+            return HostTensors(
+                tensors,
+                is_target=True,
+                describe_model=lambda: self.describe_model(result.round),
+                skip_frozen=skip_frozen,
+            )
+
         opening: AbstractContextManager[_native.TensorSet | RankArguments]
-        if collective := start_collective(target, group):
-            tensors = collective.view_parts(is_target=True)
-            result = self._find_common_result(collective, round, after, timeout)
+        tied, names = dict(sorted((tied or {}).items())), list(name_tensors(target))
+        if collective := self._start_collective(target, group):
+            arguments = {"round": round, "after": after, "skip_frozen": skip_frozen, "tied": tied}
+            collective.check_equal_arguments("download", lambda: _encode_arguments(arguments))
+            result = self._find_common_result(collective.exchange, round, after, timeout)
+            tensors = collective.view_parts(view_tensors)
+            if tied:
+                names = list(chain(*collective.exchange.gather_results("the name exchange", names.copy)))
             opening = collective.connect_ranks(tensors)
         else:
-            tensors = HostTensors(target, is_target=True)
             result = self._find_result(round, after, timeout)
+            tensors = view_tensors(target)
             opening = nullcontext(tensors.native)
         result = result.skip_frozen_tensors() if skip_frozen else result
+        if tied:
+            check_ties(tied, names, self.describe_model(result.round))
+            result = result.add_ties(tied)
         try:
             with opening as native_target:
                 self._download(result, native_target, max_rate, progress, reference)
             tensors.copy_buffers_to_devices()
         except BaseException as error:
-            if tensors.native.is_modified:
+            if tensors.native.list_modified_names():
                 error.add_note(
                     f"fetch_into wrote part of round {result.round}: the target holds a mix of old and "
                     "unverified values. Fetch again before you use it."
                 )
             raise
         finally:
-            if tensors.native.is_modified:
-                tensors.mark_modified()
+            tensors.mark_modified()
         return result.round
 
     def _fetch_new(
@@ -362,7 +429,11 @@ class Client:
 
     def list_tensors(self) -> list[TensorSpec]:
         """Returns the current model's tensors that are not frozen, sorted by name."""
-        return cast(list[TensorSpec], self._call("list_tensors"))
+        return self.describe_model()["tensors"]
+
+    def describe_model(self, round: int | None = None) -> ModelDescription:
+        """Returns the updated, frozen and tied tensors of the model of `round`, or of the current model."""
+        return cast(ModelDescription, self._call("describe_model", round=round))
 
     def get_round(self, round: int) -> RoundView:
         return cast(RoundView, self._call("get_round", round=round))
@@ -407,6 +478,7 @@ class Operator(Client):
         freeze: str | Iterable[str] = (),
         copy: str | Iterable[str] = (),
         slices: int | None = None,
+        rank_count: int | None = None,
         max_rate: Rate | None = None,
         progress: ProgressOption = None,
         group: "ProcessGroup | None" = None,
@@ -414,13 +486,15 @@ class Operator(Client):
         """Commits `model`, bit for bit, as the next round. It can be collective, as `submit` can.
 
         With `new_layout`, its tensors are the cluster's model from this round on. The names or globs in
-        `freeze` and `copy` imply that. `slices` changes the slice count.
+        `freeze` and `copy` imply that. `slices` changes the slice count. A new layout from the rank files of
+        `torch.distributed.checkpoint` needs `rank_count`, the world size that saved them.
         """
         change = {
             "is_new_layout": new_layout,
             "freeze_globs": [freeze] if isinstance(freeze, str) else list(freeze),
             "copy_globs": [copy] if isinstance(copy, str) else list(copy),
             "slice_count": slices,
+            "rank_count": rank_count,
         }
         return self._upload(
             model,

@@ -25,6 +25,15 @@ class TensorSpec(TypedDict):
     is_averaged: bool
 
 
+class ModelDescription(TypedDict):
+    """`origin` is the round that introduced the model. `tied` maps each recorded alias to its stored name."""
+
+    origin: int
+    tensors: list[TensorSpec]
+    frozen: list[TensorSpec]
+    tied: dict[str, str]
+
+
 class Refusal(TypedDict):
     site: int
     reason: str
@@ -45,7 +54,7 @@ class RoundView(_RoundBase):
     """A site sees only its own ID in the lists."""
 
     base: int | None
-    optimizer: dict[str, object] | None
+    optimizer: dict[str, Any] | None
     is_rollback: bool
     min_sites: int
     first_offer_at_ms: int | None

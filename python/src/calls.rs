@@ -1,5 +1,7 @@
 //! The calls that move no tensor. Their arguments and results cross the boundary as JSON.
 
+use std::collections::HashSet;
+
 use serde::Deserialize;
 use serde_json::{Value, json};
 use shardfold::resolve_round_times;
@@ -8,6 +10,7 @@ use shardfold_config::parse_duration;
 use shardfold_core::error::Result;
 use shardfold_core::ids::{NodeName, RoundId, SiteId, Version};
 use shardfold_core::layout::{LaneType, Layout};
+use shardfold_core::model::Model;
 use shardfold_core::protocol::control::{RoundChange, RoundOptions, Schedule};
 use shardfold_core::statistics::Statistic;
 use shardfold_core::step::OptimizerOptions;
@@ -15,7 +18,7 @@ use shardfold_core::step::OptimizerOptions;
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Call {
-    ListTensors {},
+    DescribeModel { round: Option<RoundId> },
     GetRound { round: RoundId },
     ListRounds {},
     ListRoundRecords { after: RoundId },
@@ -67,7 +70,8 @@ impl RoundArguments {
 
 pub async fn run_call(client: Client, call: Call) -> Result<Value> {
     Ok(match call {
-        Call::ListTensors {} => describe_tensors(&*client.get_layout().await?),
+        Call::DescribeModel { round: None } => describe_model(&client.get_model().await?),
+        Call::DescribeModel { round: Some(round) } => describe_model(&client.select_model(round).get_model().await?),
         Call::GetRound { round } => json!(client.get_round(round).await?),
         Call::ListRounds {} => json!(client.list_rounds().await?),
         Call::ListRoundRecords { after } => json!(client.list_round_records(after).await?),
@@ -96,6 +100,16 @@ pub async fn run_call(client: Client, call: Call) -> Result<Value> {
         Call::DrainNode { node } => json!(client.drain_node(node).await?),
         Call::RemoveNode { node, force } => json!(client.remove_node(node, force).await?),
     })
+}
+
+/// Returns a `shardfold.views.ModelDescription`.
+fn describe_model(model: &Model) -> Value {
+    let layout = model.build_full_layout();
+    let names: HashSet<_> = layout.tensors.iter().map(|tensor| &tensor.name).collect();
+    let mut tied = layout.metadata.clone();
+    tied.retain(|name, stored_name| !names.contains(name) && names.contains(&*stored_name));
+    let frozen = model.frozen.as_ref().map_or(json!([]), |frozen| describe_tensors(&frozen.layout));
+    json!({"origin": model.origin, "tensors": describe_tensors(&model.layout), "frozen": frozen, "tied": tied})
 }
 
 /// Returns a list of `shardfold.views.TensorSpec`.

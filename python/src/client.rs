@@ -43,6 +43,18 @@ fn convert_to_update(tensors: Vec<WritableTensor>) -> Update {
     Update::Tensors(tensors.into_iter().map(|(tensor, _)| tensor).collect())
 }
 
+/// The default reference is what the call overwrites.
+async fn fetch_into_tensors(
+    client: shardfold_client::Client,
+    result: shardfold_client::RoundResult,
+    targets: Vec<WritableTensor>,
+    mut options: FetchOptions,
+) -> Result<()> {
+    let sink = result.bind_targets(targets.clone())?;
+    options.reference.get_or_insert_with(|| convert_to_update(targets));
+    client.fetch_to_sink(&result, sink, &options).await
+}
+
 impl Location<'_> {
     /// The update can be read while the returned lease exists.
     fn build_update(&self) -> (Update, Option<Lease<'_>>) {
@@ -92,6 +104,13 @@ impl RoundResult {
         Self(self.0.clone().skip_frozen_tensors())
     }
 
+    /// `tied` maps the name of each copy to the stored name.
+    fn add_ties(&self, tied: BTreeMap<String, String>) -> Self {
+        let mut result = self.0.clone();
+        std::sync::Arc::make_mut(&mut result.layout).metadata.extend(tied);
+        Self(result)
+    }
+
     fn encode_tensor_specs(&self) -> String {
         describe_tensors(&self.0.layout).to_string()
     }
@@ -135,6 +154,11 @@ impl Client {
             Identity::Site { site, .. } => Some(site.0),
             _ => None,
         }
+    }
+
+    #[getter]
+    fn get_rank_timeout_seconds(&self) -> f64 {
+        self.get_state().0.get_rank_timeout().as_secs_f64()
     }
 
     fn call(&self, py: Python<'_>, call: &str, on_poll: PollCallback<'_>) -> PyResult<String> {
@@ -208,9 +232,7 @@ impl Client {
         match target {
             Participant::Rank(arguments) => {
                 let (rank, _lease) = arguments.build_rank()?;
-                let call = |client: shardfold_client::Client, tensors| async move {
-                    client.fetch_to_sink(&result, result.bind_targets(tensors)?, &options).await
-                };
+                let call = |client, tensors| fetch_into_tensors(client, result, tensors, options);
                 self.wait_for_future(py, async move { client.run_collective(rank, call).await }, &progress, on_poll)
             }
             Participant::Process(Location::Path(path)) => {
@@ -219,10 +241,7 @@ impl Client {
             }
             Participant::Process(Location::Memory(set)) => {
                 let lease = set.get().acquire_lease();
-                let sink = result.bind_targets(lease.build_tensors()).map_err(convert_error)?;
-                let reference = options.reference.or_else(|| Some(convert_to_update(lease.build_tensors())));
-                let options = FetchOptions { reference, ..options };
-                let future = async move { client.fetch_to_sink(&result, sink, &options).await };
+                let future = fetch_into_tensors(client, result, lease.build_tensors(), options);
                 self.wait_for_future(py, future, &progress, on_poll)
             }
         }

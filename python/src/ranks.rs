@@ -1,6 +1,5 @@
 //! One rank's arguments to a collective call.
 
-use std::collections::HashMap;
 use std::os::fd::{BorrowedFd, RawFd};
 
 use pyo3::prelude::*;
@@ -13,8 +12,8 @@ use crate::tensors::{Lease, TensorSet};
 #[derive(FromPyObject)]
 pub struct RankArguments<'py> {
     parts: Bound<'py, TensorSet>,
-    /// The whole tensor's shape and the part's offsets, for each part that is not a whole tensor.
-    positions: HashMap<String, (Vec<u64>, Vec<u64>)>,
+    /// The whole tensor's shape and the part's offsets, for each of `parts`.
+    positions: Vec<(Vec<u64>, Vec<u64>)>,
     rank: usize,
     listener_descriptor: RawFd,
     addresses: Vec<String>,
@@ -25,11 +24,9 @@ impl RankArguments<'_> {
     /// The parts can be read and written while the returned lease exists.
     pub fn build_rank(&self) -> PyResult<(Rank, Lease<'_>)> {
         let lease = self.parts.get().acquire_lease();
-        let parts = lease.build_tensors().into_iter().map(|(part, sink)| {
-            let position = self.positions.get(&part.name).cloned();
-            let (tensor_shape, offsets) = position.unwrap_or_else(|| (part.shape.clone(), vec![0; part.shape.len()]));
-            ((part, sink), PartPosition { tensor_shape, offsets })
-        });
+        let positions =
+            self.positions.iter().cloned().map(|(tensor_shape, offsets)| PartPosition { tensor_shape, offsets });
+        let parts = lease.build_tensors().into_iter().zip(positions);
         // SAFETY: `Collective.connect_ranks` keeps the socket open until the call returns.
         let listener = unsafe { BorrowedFd::borrow_raw(self.listener_descriptor) }.try_clone_to_owned()?.into();
         let (addresses, credentials) = (self.addresses.clone(), parse_arguments(&self.credentials)?);

@@ -1,6 +1,6 @@
 //! Gives the client's threads access to Python's tensors, for the duration of one call and without the GIL.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -25,7 +25,8 @@ struct TensorView {
 #[pyclass(frozen, module = "shardfold._native")]
 pub struct TensorSet {
     views: Vec<(String, TensorView)>,
-    is_modified: Arc<AtomicBool>,
+    /// For each view, whether a download has written to it. Tied views share the flag.
+    modified_flags: Vec<Arc<AtomicBool>>,
     _owner: Py<PyAny>,
 }
 
@@ -33,13 +34,15 @@ pub struct TensorSet {
 impl TensorSet {
     #[new]
     fn new(views: Vec<(String, TensorView)>, owner: Py<PyAny>) -> Self {
-        Self { views, is_modified: Arc::default(), _owner: owner }
+        let mut flag_by_view: HashMap<_, Arc<AtomicBool>> = HashMap::new();
+        let modified_flags = views.iter().map(|(_, view)| flag_by_view.entry(view).or_default().clone()).collect();
+        Self { views, modified_flags, _owner: owner }
     }
 
-    /// Whether a download has written to any tensor.
-    #[getter]
-    fn is_modified(&self) -> bool {
-        self.is_modified.load(Ordering::Relaxed)
+    /// Returns the names of the tensors that a download has written to.
+    fn list_modified_names(&self) -> HashSet<&str> {
+        let views = self.views.iter().zip(&self.modified_flags);
+        views.filter(|(_, is_modified)| is_modified.load(Ordering::Relaxed)).map(|((name, _), _)| &**name).collect()
     }
 }
 
@@ -60,12 +63,12 @@ impl Lease<'_> {
     /// Returns each tensor and the sink that overwrites it.
     pub fn build_tensors(&self) -> Vec<(MemoryTensor, Arc<dyn RangeSink>)> {
         let mut memories = HashMap::new();
-        let tensors = self.set.views.iter().map(|(name, view)| {
+        let tensors = self.set.views.iter().zip(&self.set.modified_flags).map(|((name, view), is_modified)| {
             let memory = memories.entry(view).or_insert_with(|| {
                 Arc::new(LeasedMemory {
                     memory: StridedMemory::new(view.address, view.item_size, &view.shape, &view.byte_strides),
                     is_valid: self.is_valid.clone(),
-                    is_modified: self.set.is_modified.clone(),
+                    is_modified: is_modified.clone(),
                 })
             });
             let (name, dtype, shape) = (name.clone(), view.dtype.clone(), view.shape.clone());

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import torch
+import torch._lazy.ts_backend
 
 import shardfold
 
@@ -12,6 +13,9 @@ EXAMPLES_DIRECTORY = Path(__file__).resolve().parents[2] / "examples"
 TIMEOUT_SECONDS = 180
 WEIGHTS = {1: 3, 2: 1000, 2**63 + 5: 17}
 SITES = list(WEIGHTS)
+
+torch._lazy.ts_backend.init()
+DEVICES = ["lazy", *(["cuda"] if torch.cuda.device_count() else [])]
 
 StateDict = Mapping[str, torch.Tensor]
 

@@ -5,6 +5,7 @@ import os
 import resource
 import signal
 import tempfile
+import threading
 import time
 from concurrent.futures import ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
@@ -25,6 +26,7 @@ from support import (
 from torch.distributed.fsdp import fully_shard
 from torch.distributed.tensor import DTensor, Partial, Replicate, Shard, distribute_tensor, init_device_mesh
 from torch.distributed.tensor.parallel import ColwiseParallel, RowwiseParallel, parallelize_module
+from torch.distributed.tensor.placement_types import _StridedShard
 
 import shardfold
 
@@ -245,6 +247,101 @@ def exchange_pipeline_stage(operator):
 def test_ranks_may_hold_different_names(operator, start_ranks):
     wait_for_results(start_ranks(2, exchange_pipeline_stage, operator))
     assert_same_tensors(operator.fetch_state_dict()[1], remove_tied_name(build_model(5).state_dict()))
+
+
+def fetch_tied_pipeline_stage(operator):
+    def select_stage(seed):
+        state = build_model(seed).state_dict()
+        return [remove_tied_name(state), {"head.weight": state["head.weight"]}][distributed.get_rank()]
+
+    target, events = select_stage(4), []
+    operator.publish(select_stage(5), group=distributed.group.WORLD)
+    for _ in range(2):
+        operator.fetch_into(target, group=distributed.group.WORLD, progress=events.append)
+        assert_same_tensors(target, select_stage(5))
+    assert events[-1].transferred_bytes == 0
+
+
+def test_embedding_may_be_tied_across_pipeline_stages(operator, start_ranks):
+    wait_for_results(start_ranks(2, fetch_tied_pipeline_stage, operator))
+
+
+def exchange_strided_shards(operator):
+    mesh = init_device_mesh("cpu", (2, 2))
+
+    def distribute_strided(seed):
+        state = remove_tied_name(build_model(seed).state_dict())
+        for name, placements in {
+            "embedding.weight": [Shard(0), _StridedShard(1, split_factor=2)],
+            "projection.weight": [_StridedShard(0, split_factor=3), _StridedShard(1, split_factor=2)],
+            "projection.bias": [_StridedShard(0, split_factor=2), Shard(0)],
+            "convolution.weight": [Replicate(), _StridedShard(3, split_factor=3)],
+        }.items():
+            state[name] = distribute_tensor(state[name], mesh, placements, src_data_rank=None)
+        return state
+
+    def select_local(state):
+        return {
+            name: value.to_local() if isinstance(value, DTensor) else value for name, value in state.items()
+        }
+
+    target = distribute_strided(1)
+    operator.publish(distribute_strided(2))
+    operator.fetch_into(target)
+    assert_same_tensors(select_local(target), select_local(distribute_strided(2)))
+
+
+def test_shard_may_consist_of_separate_pieces(operator, start_ranks):
+    wait_for_results(start_ranks(4, exchange_strided_shards, operator))
+    assert_same_tensors(operator.fetch_state_dict()[1], remove_tied_name(build_model(2).state_dict()))
+
+
+def call_on_one_rank(operator, calling_rank):
+    state = distribute_state(3, (2,))
+    if distributed.get_rank() == calling_rank:
+        with pytest.raises(shardfold.UnavailableError, match=rf"ranks \[{1 - calling_rank}\] did not join"):
+            shardfold.Operator(operator.profile, connect_timeout=1).publish(state)
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        with pytest.raises(KeyboardInterrupt):
+            threading.Timer(0.5, os.kill, [os.getpid(), signal.SIGINT]).start()
+            operator.fetch_into(state)
+    distributed.barrier()
+    operator.publish(state)
+
+
+@pytest.mark.parametrize("calling_rank", [0, 1])
+def test_call_on_one_rank_ends_and_leaves_the_group_usable(operator, start_ranks, calling_rank):
+    wait_for_results(start_ranks(2, call_on_one_rank, operator, calling_rank))
+    assert_same_tensors(operator.fetch_state_dict()[1], remove_tied_name(build_model(3).state_dict()))
+
+
+def save_sharded_rows(directory, rows):
+    tensor = distribute_tensor(rows, init_device_mesh("cpu", (2,)), [Shard(0)])
+    writer = checkpoint.HuggingFaceStorageWriter(directory, save_distributed=True)
+    checkpoint.save({"rows": tensor}, storage_writer=writer)
+
+
+def test_incomplete_distributed_checkpoint_cannot_define_a_model(start_ranks, tmp_path):
+    directory, rows = tmp_path / "checkpoint", torch.rand(8, 3)
+    wait_for_results(start_ranks(2, save_sharded_rows, directory, rows))
+    first_path, last_path = sorted(directory.glob("shard-*"))
+    with shardfold.LocalCluster(torch.zeros(4), [1], aggregators=2, coordinators=1) as cluster:
+        operator = cluster.connect_operator()
+        with pytest.raises(shardfold.InvalidInputError, match="from another save"):
+            operator.publish(directory, new_layout=True, rank_count=1)
+        operator.publish(directory, new_layout=True, rank_count=2)
+        operator.publish(directory, new_layout=True)
+        last_path.unlink()
+        for path in (directory, first_path):
+            for rank_count, message in [(None, "pass --rank-count"), (2, f"{last_path.name} is missing")]:
+                with pytest.raises(shardfold.InvalidInputError, match=message):
+                    operator.publish(path, new_layout=True, rank_count=rank_count)
+                with (
+                    pytest.raises(shardfold.InvalidInputError, match=message),
+                    shardfold.LocalCluster(path, [1], rank_count=rank_count),
+                ):
+                    pass
+        assert_same_tensors(operator.fetch_state_dict()[1], {"rows": rows})
 
 
 def save_distributed_checkpoint(directory):

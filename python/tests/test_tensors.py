@@ -86,13 +86,37 @@ def test_model_that_stores_a_tied_tensor_twice_takes_a_live_state_dict():
         assert_same_tensors(cluster.connect_site(1).fetch_state_dict()[1], compute_mean(states))
 
 
-def test_untied_target_is_refused_rather_than_left_stale(operator):
+def test_copy_of_a_tied_tensor_is_written_if_the_model_records_the_tie(operator):
     operator.publish(build_model(1).state_dict())
     target = {name: tensor.clone() for name, tensor in build_model(2).state_dict().items()}
-    with pytest.raises(shardfold.LayoutMismatchError, match=r"head\.weight") as error:
-        operator.fetch_into(target)
-    assert not hasattr(error.value, "__notes__")
-    assert_same_tensors(target, build_model(2).state_dict())
+    operator.fetch_into(target)
+    assert_same_tensors(target, build_model(1).state_dict())
+    with pytest.raises(shardfold.LayoutMismatchError, match=r"head\.weight"):
+        operator.publish({**target, "head.weight": target["head.weight"] + 1})
+
+
+def test_untied_target_is_refused_rather_than_left_stale():
+    state = build_model(1).state_dict()
+    target = {name: tensor.clone() for name, tensor in build_model(2).state_dict().items()}
+    with shardfold.LocalCluster(remove_tied_name(state), [1], aggregators=2, coordinators=1) as cluster:
+        operator = cluster.connect_operator()
+        operator.publish(state)
+        with pytest.raises(shardfold.LayoutMismatchError, match=r"head\.weight.*tied=") as error:
+            operator.fetch_into(target)
+        assert not hasattr(error.value, "__notes__")
+        for tied in ({"head.weight": "absent"}, {"absent": "embedding.weight"}):
+            with pytest.raises(shardfold.InvalidInputError, match="absent"):
+                operator.fetch_into(target, tied=tied)
+        assert_same_tensors(target, build_model(2).state_dict())
+        operator.fetch_into(target, tied={"head.weight": "embedding.weight"})
+        assert_same_tensors(target, state)
+
+
+def test_tensor_with_a_freed_storage_is_refused(operator):
+    state = {**build_model(1).state_dict(), "projection.bias": torch.zeros(204)[1:]}
+    state["projection.bias"].untyped_storage().resize_(0)
+    with pytest.raises(shardfold.InvalidInputError, match=r"projection\.bias.*materialize"):
+        operator.publish(state)
 
 
 def build_strided_array(generator, shape, dtype):

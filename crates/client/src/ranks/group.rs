@@ -21,7 +21,7 @@ use super::upload::UploadState;
 
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 /// A rank is lost after the client's timeout without a message, but no sooner than this.
-const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The largest message lists every part of every rank.
 const MAX_MESSAGE_BYTES: usize = 1 << 30;
 
@@ -62,7 +62,7 @@ impl RankGroup {
         Arrivals { mut joins, relay_requests }: Arrivals,
         silence_timeout: Duration,
     ) -> Result<(Arc<Self>, JoinSet<()>)> {
-        let (rank_count, silence_timeout) = (peers.len(), silence_timeout.max(MIN_SILENCE_TIMEOUT));
+        let rank_count = peers.len();
         let mut channels = std::collections::BTreeMap::new();
         if rank > 0 {
             channels.insert(0, peers[0].join_group(rank).await?);

@@ -62,7 +62,7 @@ impl Client {
         call: impl FnOnce(Client, Vec<WritableTensor>) -> Call,
     ) -> Result<T> {
         let (peers, arrivals, _server) = remote::start_server(&rank)?;
-        let (group, _links) = RankGroup::connect(rank.index, &peers, arrivals, self.timeout).await?;
+        let (group, _links) = RankGroup::connect(rank.index, &peers, arrivals, self.get_rank_timeout()).await?;
         let work = async {
             let tensors = parts::join_tensors(&group, &peers, &rank.parts).await?;
             let mut client = self.clone();
@@ -72,6 +72,11 @@ impl Client {
             group.gather_values(&()).await.map(|_| output)
         };
         group.agree_on_outcome(work).await
+    }
+
+    /// Returns how long a collective call waits for a silent rank.
+    pub fn get_rank_timeout(&self) -> std::time::Duration {
+        self.timeout.max(group::MIN_SILENCE_TIMEOUT)
     }
 
     /// Returns whether this process checks and downloads `slice`.
