@@ -163,7 +163,7 @@ def test_rounds_survive_failed_training_a_lost_reply_and_an_abort(tmp_path):
 
 def test_differential_privacy_wrappers_and_mod(tmp_path):
     source = Path(__file__).with_name("flower_privacy.py").read_text()
-    model = {"embedding": np.zeros((20, 20), np.float32)}
+    model = dict.fromkeys(["embedding", "head"], np.zeros((20, 20), np.float32))
     with (
         shardfold.LocalCluster(model, SITES, aggregators=2) as cluster,
         start_flower(tmp_path, cluster) as run_app,

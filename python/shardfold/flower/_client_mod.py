@@ -49,7 +49,7 @@ def offload_arrays(
         [(key, record)] = records.items()
         weight = _get_weight(reply.content, settings["weight-key"])
         if weight != 0:
-            update = view_record(record, stored_names)
+            update = view_record(record, stored_names, settings["declared-names"])
             # A ClientApp can release the base's arrays to save memory, or reply with the same record.
             has_base = base_record is not record and len(base_record) == len(stored_names)
             client.submit(

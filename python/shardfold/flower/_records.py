@@ -2,7 +2,7 @@
 
 import io
 import math
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from logging import WARNING
 from typing import Any
 
@@ -11,7 +11,10 @@ from flwr.app import Array, ArrayRecord
 from flwr.common import log
 from numpy.typing import NDArray
 
+from shardfold._ties import index_specs
 from shardfold.client import Client
+from shardfold.errors import LayoutMismatchError
+from shardfold.views import ModelDescription
 
 # The key of the `ConfigRecord` that the strategy and the mod exchange.
 RECORD_KEY = "shardfold"
@@ -27,11 +30,22 @@ def _view_array(array: Array) -> NDArray[Any]:
     return values.reshape(shape, order="F" if is_fortran_order else "C")
 
 
-def view_record(record: ArrayRecord, stored_names: Mapping[str, str]) -> dict[str, NDArray[Any]]:
+def _build_tie_error(name: str, cause: str) -> LayoutMismatchError:
+    return LayoutMismatchError(
+        f"the cluster's model has no tensor {name!r}, and that array {cause}. Add it to the model, or "
+        f"declare a tie with the strategy's tied={{{name!r}: STORED_NAME}}",
+        "layout_mismatch",
+    )
+
+
+def view_record(
+    record: ArrayRecord, stored_names: Mapping[str, str], declared_names: Collection[str] = ()
+) -> dict[str, NDArray[Any]]:
     """Returns the arrays that the cluster stores. `stored_names` maps a tied name to the stored one.
 
     Flower's differential privacy adds separate noise to each copy of a tied tensor. Their mean restores the
-    tie, and as post-processing it keeps the privacy guarantee.
+    tie, and as post-processing it keeps the privacy guarantee. Only the copies in `declared_names` may
+    differ: any other may be a separate tensor that only started with equal values.
     """
     copy_names: dict[str, list[str]] = {}
     for name in record:
@@ -40,23 +54,30 @@ def view_record(record: ArrayRecord, stored_names: Mapping[str, str]) -> dict[st
     for stored_name, names in copy_names.items():
         arrays[stored_name] = first = _view_array(record[names[0]])
         if any(record[name].data != record[names[0]].data for name in names[1:]):
+            for name in names:
+                if name != stored_name and name not in declared_names:
+                    raise _build_tie_error(name, f"no longer equals {stored_name!r}")
             log(WARNING, "Sending the mean of the arrays %s, which the cluster's model stores once", names)
             mean = np.mean([_view_array(record[name]) for name in names], axis=0)
             arrays[stored_name] = np.asarray(mean, first.dtype)
     return arrays
 
 
-def find_stored_names(record: ArrayRecord, model_names: set[str]) -> dict[str, str]:
+def find_stored_names(
+    record: ArrayRecord, model: ModelDescription, tied: Mapping[str, str]
+) -> dict[str, str]:
     """Maps each name of `record`, in order, to its name in the cluster's model.
 
-    An `ArrayRecord` holds tied tensors as copies. A name that the model lacks is tied to the one array of
-    the model that has the same bytes.
+    An `ArrayRecord` holds tied tensors as copies. A name that is in neither `model` nor `tied` is presumed to
+    be tied to the one array of the model that has the same bytes.
     """
-    stored_names = {name: name for name in record}
-    for name in record.keys() - model_names:
-        matches = [other for other in model_names & record.keys() if record[other].data == record[name].data]
-        if len(matches) == 1:
-            stored_names[name] = matches[0]
+    specs = index_specs(model)
+    stored_names = {name: tied.get(name, name) for name in record}
+    for name in record.keys() - specs.keys() - tied.keys():
+        matches = [other for other in record if other in specs and record[other].data == record[name].data]
+        if len(matches) > 1:
+            raise _build_tie_error(name, f"equals each of {matches}")
+        stored_names[name] = matches[0] if matches else name
     return stored_names
 
 

@@ -1,7 +1,7 @@
 """The ServerApp's side."""
 
 import weakref
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from contextlib import ExitStack, suppress
 from logging import INFO, WARNING
 from typing import Any, cast
@@ -12,6 +12,7 @@ from flwr.serverapp import Grid
 from flwr.serverapp.strategy import FedAvg, Result
 
 from shardfold._tensors import FilePath
+from shardfold._ties import check_ties, index_specs
 from shardfold.client import Operator
 from shardfold.errors import AbortedError, ShardfoldError, build_argument_error
 from shardfold.flower._grid import observe_grid
@@ -36,7 +37,8 @@ class ShardfoldFedAvg(FedAvg):
     `profile` is the operator's profile and defaults to `SHARDFOLD_PROFILE`. A round with fewer than
     `min_sites` accepted sites aborts and leaves the model unchanged. With `fetch_results=False` the ServerApp
     downloads nothing, and `evaluate_fn` and the result get empty arrays. `rounds` maps each Flower round that
-    committed to the cluster's record of it.
+    committed to the cluster's record of it. `tied` maps the name of each copy of a tied tensor to the name
+    that the cluster's model stores, unless the model's metadata does.
     """
 
     def __init__(
@@ -45,12 +47,14 @@ class ShardfoldFedAvg(FedAvg):
         profile: FilePath | None = None,
         min_sites: int = 2,
         fetch_results: bool = True,
+        tied: Mapping[str, str] | None = None,
         **options: Any,
     ) -> None:
         super().__init__(*arguments, **options)
         self.operator = Operator(profile)
         self.min_sites = min_sites
         self.fetch_results = fetch_results
+        self.tied = dict(tied or {})
         self.rounds: dict[int, RoundView] = {}
         self._site_by_node: dict[int, int] = {}
         self._open_round: int | None = None
@@ -62,6 +66,8 @@ class ShardfoldFedAvg(FedAvg):
         self._base: int | None = None
         self._base_data: dict[str, bytes] = {}
         self._stored_names: dict[str, str] = {}
+        self._declared_ties: dict[str, str] = {}
+        self._adds_noise = False
 
     def start(self, *arguments: Any, **options: Any) -> Result:
         """Runs `FedAvg.start`. `timeout` is each round's cutoff, and its deadline is twice that.
@@ -93,16 +99,19 @@ class ShardfoldFedAvg(FedAvg):
         is_unchanged = self._base_data == {name: array.data for name, array in arrays.items()}
         if self._base is not None and is_unchanged and not self.operator.get_round(self._base)["is_deleted"]:
             return self._base
-        model_names = {spec["name"] for spec in self.operator.list_tensors()}
+        model = self.operator.describe_model()
+        check_ties(self.tied, arrays or self.tied, model)
+        tied = self._declared_ties = model["tied"] | self.tied
         if arrays:
             # Only the initial arrays show the ties, because noise makes the copies differ.
             if self._base is None or list(arrays) != list(self._stored_names):
-                self._stored_names = find_stored_names(arrays, model_names)
-            base = self.operator.publish(view_record(arrays, self._stored_names), progress=False)["round"]
+                self._stored_names = find_stored_names(arrays, model, tied)
+            stored = view_record(arrays, self._stored_names, arrays if self._adds_noise else tied)
+            base = self.operator.publish(stored, progress=False)["round"]
         elif latest_round := self.operator.get_status()["latest_committed_round"]:
             # Flower names the arrays of a list "0", "1" and so on, and relies on their order.
-            names = sorted(model_names, key=lambda name: (len(name), name))
-            self._stored_names = {name: name for name in names}
+            names = sorted([*index_specs(model), *tied], key=lambda name: (len(name), name))
+            self._stored_names = {name: tied.get(name, name) for name in names}
             base = latest_round
         else:
             raise build_argument_error("initial_arrays is empty and the cluster has no committed round")
@@ -128,6 +137,7 @@ class ShardfoldFedAvg(FedAvg):
                 "base": self._publish_if_changed(arrays),
                 "names": list(self._stored_names),
                 "stored-names": list(self._stored_names.values()),
+                "declared-names": list(self._declared_ties),
                 "arrays-key": self.arrayrecord_key,
                 "weight-key": self.weighted_by_key,
             }
@@ -141,11 +151,11 @@ class ShardfoldFedAvg(FedAvg):
         timeout_seconds, adds_noise = inspect_callers()
         if adds_noise and not self.fetch_results:
             raise build_argument_error("fetch_results=False leaves the wrapper no mean to add noise to")
-        optimizer = self.build_optimizer(server_round)
-        if adds_noise and optimizer:
-            raise build_argument_error("the wrapper's noise is calibrated for a mean, not an optimizer step")
+        self._adds_noise = adds_noise
         if server_round == 1:
             self._base = None
+        if adds_noise and self.build_optimizer(server_round):
+            raise build_argument_error("the wrapper's noise is calibrated for a mean, not an optimizer step")
         messages = list(super().configure_train(server_round, ArrayRecord(), config, grid))
         if not messages:
             return []
@@ -166,7 +176,7 @@ class ShardfoldFedAvg(FedAvg):
             deadline=2 * timeout_seconds,
             min_sites=self.min_sites,
             base=self._base,
-            optimizer=optimizer,
+            optimizer=self.build_optimizer(server_round),
         )["round"]
         self._open_round = round
         self._round_cleanup.callback(setattr, self, "_open_round", None)
