@@ -5,7 +5,7 @@ import signal
 import numpy as np
 import pytest
 
-from tests.support.command import wait_until
+from tests.support.command import FAILPOINTS_BINARY, wait_until
 from tests.support.reference import assert_same_bits
 
 ELEMENT_COUNT = 4_000_003
@@ -80,6 +80,15 @@ def test_damaged_encodings_are_replaced_by_raw_bytes(start_published_cluster, mo
             file.write(bytes(100))
     assert fetch_wire_fraction(cluster, models, tmp_path / "second.npy", 2) > 0.85
     wait_until(lambda: not list(cluster.directory.glob("nodes/*/data/work/*")), "deletion of the encodings")
+
+
+def test_stream_that_is_cancelled_between_pieces_claims_no_block(start_published_cluster, models, tmp_path):
+    cluster, path = start_published_cluster(binary=FAILPOINTS_BINARY), tmp_path / "model.npy"
+    cluster.environment["FAILPOINTS"] = "fetch-cancel-between-pieces=20*return"
+    fetch = cluster.run_command("fetch", path, site=1)
+    assert fetch.expect_success()["bytes_received"] == RESULT_BYTES
+    assert "digest" not in fetch.stderr
+    assert_same_bits(np.load(path), models[2])
 
 
 def get_received_bytes(fetch):

@@ -100,6 +100,7 @@ async fn send_reports(node: &Arc<Node>, holder: &Holder) -> Result<Infallible> {
             AggregatorReport {
                 holder: holder.clone(),
                 sequence,
+                object_secret: node.downloads.get_root_secret(),
                 applied_version: state.cursor.version,
                 sums: state.index.take_changes(is_complete),
                 resources: describe_resources(node, state),
@@ -159,6 +160,9 @@ fn apply_assignment(node: &Node, state: &mut State, assignment: Assignment) {
     state.surplus_replica_bytes = assignment.surplus_replica_bytes;
     node.copies.set_orders(assignment.copies, assignment.replicas);
     if let Some(revocations) = assignment.revocations {
+        if revocations != state.revocations {
+            node.downloads.replace_root_secret();
+        }
         state.revocations = revocations;
         state.round.iter_mut().for_each(|live| live.close_revoked_uploads(&state.revocations));
     }

@@ -126,6 +126,18 @@ async fn fetch_from_the_other_holder() {
 }
 
 #[tokio::test]
+async fn wait_beyond_the_timeout_for_silent_holders_that_report_to_the_leader() {
+    let mut fixture = Fixture::new([Fault::Silent; 4]);
+    fixture.client = fixture.client.with_timeout(Duration::from_secs(2));
+    let recovering = async {
+        // After the first 8 streams, each holder gets one attempt at a time, and each attempt lasts at least 4 s.
+        wait_until(|| fixture.cluster.state.lock().ignored_request_count >= 8 + 2 * 4).await;
+        fixture.cluster.state.lock().faults.fill(Fault::None);
+    };
+    tokio::join!(async { fixture.fetch_output(&FetchOptions::default()).await.unwrap() }, recovering);
+}
+
+#[tokio::test]
 async fn leave_a_trickling_holder_and_keep_its_bytes() {
     let (fixture, options) =
         (Fixture::new([Fault::Trickling, Fault::None, Fault::Trickling, Fault::None]), FetchOptions::default());

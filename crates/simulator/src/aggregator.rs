@@ -183,6 +183,7 @@ impl Simulation {
         let engine = memory.fold.as_ref().map(|fold| &fold.engine);
         let (ingress_rate, ingress_capacity) = engine.map(|engine| engine.get_ingress_rates()).unwrap_or_default();
         let report = AggregatorReport {
+            object_secret: Default::default(),
             holder,
             sequence: memory.sequence,
             applied_version: memory.cursor.version,

@@ -72,6 +72,7 @@ impl Simulation {
             keys.into_iter().for_each(|key| simulation.record_loss(index, key));
             let added = backup.list_durable_sums().into_values().collect();
             let report = AggregatorReport {
+                object_secret: Default::default(),
                 holder: Holder { node, disk: backup.id, incarnation },
                 sequence: 1,
                 applied_version: Version(incarnation.0),

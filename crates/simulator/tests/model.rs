@@ -192,6 +192,7 @@ impl State {
                 byte_count: 1,
             };
             let report = AggregatorReport {
+                object_secret: Default::default(),
                 holder: holder.clone(),
                 sequence: 1,
                 applied_version: *version,

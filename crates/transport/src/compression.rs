@@ -10,6 +10,9 @@ use crate::read_tcp_info;
 
 /// About the rate at which one thread reads, encodes and encrypts.
 pub const CODEC_BYTES_PER_SECOND: u64 = 500_000_000;
+/// A faster connection does not wait for the codec, whose threads it shares with the transfer's other connections.
+const FAST_CONNECTION_BYTES_PER_SECOND: f64 = 100e6;
+const LINK_SAMPLE_BYTES: u64 = 2 << 20;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// Above this utilization of the runtime's threads, tasks queue for them.
 const MAX_UTILIZATION: f64 = 0.85;
@@ -23,6 +26,36 @@ const WAIT_BURST_DURATION: Duration = Duration::from_secs(1);
 /// Judges by the kernel's delivery rate of what was last sent on `socket`.
 pub fn is_link_slower_than_codec(socket: &TcpStream) -> bool {
     read_tcp_info(socket).is_ok_and(|info| info.tcpi_delivery_rate < CODEC_BYTES_PER_SECOND)
+}
+
+/// Measures a connection's rate outside its time in the codec. Unlike the kernel's delivery rate, that includes the
+/// path beyond a proxy and the rate limits of both ends.
+#[derive(Default)]
+pub struct LinkMeter {
+    started_at: Option<Instant>,
+    codec_time: Duration,
+    byte_count: u64,
+    was_fast: bool,
+}
+
+impl LinkMeter {
+    pub fn is_slower_than_codec(&self) -> bool {
+        !self.was_fast
+    }
+
+    pub fn record_codec_time(&mut self, duration: Duration) {
+        self.codec_time += self.started_at.map_or(Duration::ZERO, |_| duration);
+    }
+
+    pub fn record_sent_bytes(&mut self, byte_count: u64) {
+        let started_at = *self.started_at.get_or_insert_with(Instant::now);
+        self.byte_count += byte_count;
+        if self.byte_count >= LINK_SAMPLE_BYTES {
+            let seconds = started_at.elapsed().saturating_sub(self.codec_time).as_secs_f64();
+            let was_fast = self.byte_count as f64 > FAST_CONNECTION_BYTES_PER_SECOND * seconds;
+            *self = Self { started_at: Some(Instant::now()), was_fast, ..Self::default() };
+        }
+    }
 }
 
 /// Holds the compressed fraction of the blocks at what the current Tokio runtime has time for.

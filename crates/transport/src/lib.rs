@@ -7,6 +7,7 @@ mod dial;
 mod frame;
 mod gcm;
 pub mod monitor;
+pub mod object;
 pub mod object_store;
 pub mod pages;
 pub mod pki;
@@ -23,7 +24,7 @@ mod tls;
 mod tls_config;
 mod upgrade_notice;
 
-pub use compression::{CODEC_BYTES_PER_SECOND, CpuGovernor, DiskWaitBudget, is_link_slower_than_codec};
+pub use compression::{CODEC_BYTES_PER_SECOND, CpuGovernor, DiskWaitBudget, LinkMeter, is_link_slower_than_codec};
 pub use control::{ControlClient, MAX_CONTROL_MESSAGE_BYTES};
 pub use frame::{FrameDecoder, FrameReader, FrameWriter};
 pub use gcm::{GcmKey, TAG_BYTES};

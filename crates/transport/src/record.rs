@@ -29,8 +29,13 @@ pub fn build_closed_error() -> io::Error {
 }
 
 /// Returns the length of the record that starts with `header`, the header included.
+pub fn read_record_length(header: &[u8; HEADER_BYTES]) -> usize {
+    HEADER_BYTES + usize::from(u16::from_be_bytes([header[3], header[4]]))
+}
+
+/// Also refuses a length that a TLS session's record cannot have.
 pub fn parse_record_length(header: &[u8; HEADER_BYTES]) -> Result<usize, Error> {
-    let length = HEADER_BYTES + usize::from(u16::from_be_bytes([header[3], header[4]]));
+    let length = read_record_length(header);
     if length > MAX_RECORD_BYTES { Err(Error::PeerSentOversizedRecord) } else { Ok(length) }
 }
 

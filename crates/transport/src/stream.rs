@@ -123,6 +123,11 @@ impl StreamReader {
         self.socket.as_ref()
     }
 
+    /// Nothing has been read yet.
+    pub fn into_parts(self) -> (OwnedReadHalf, RecordCipher) {
+        (self.socket, self.cipher)
+    }
+
     /// Reads at least one byte into `output`, which must not be empty, and may overwrite the rest.
     pub fn poll_read_some(&mut self, context: &mut Context, output: &mut [u8]) -> Poll<io::Result<usize>> {
         CIPHERTEXT_BUFFER.with_borrow_mut(|buffer| self.poll_read(context, buffer, output))

@@ -1,24 +1,26 @@
 //! Serves committed results to sites and operators.
 
-mod cache;
 mod connection;
-mod encoding;
+mod object;
+mod object_index;
 mod queue;
+mod sender;
 
 use std::io;
 use std::sync::Arc;
 
 use shardfold_core::chain::SumKey;
+use shardfold_core::download::object::Secret;
 use shardfold_core::download::tree::BLOCK_BYTES;
 use shardfold_core::error::Result;
 use shardfold_core::identity::Identity;
 use shardfold_core::protocol::download::DownloadRequest;
-use shardfold_transport::{CODEC_BYTES_PER_SECOND, FrameReader, FrameWriter, RateLimiter, read_round_trip};
+use shardfold_transport::{FrameReader, FrameWriter, RateLimiter, read_round_trip};
 use tokio::sync::Semaphore;
 
-use self::cache::SliceCache;
 use self::connection::ReaderConnection;
-use self::encoding::{CHUNK_BYTES, Encoder, JOB_BYTES};
+use self::object::{JOB_BYTES, ObjectBuilder};
+use self::object_index::ObjectIndex;
 use self::queue::SendQueue;
 use crate::budget::Budget;
 use crate::buffer::BufferPool;
@@ -34,7 +36,7 @@ const MAX_JOB_COUNT: u64 = 8;
 
 pub struct Downloads {
     queue: Arc<SendQueue>,
-    cache: SliceCache,
+    objects: ObjectIndex,
     block_pool: BufferPool,
     read_permits: Arc<Semaphore>,
     /// Scrubs run serially: they leave the disk to the fold, and many requests for one copy cost one read.
@@ -44,14 +46,12 @@ pub struct Downloads {
 impl Downloads {
     pub fn start(budget: &Budget, egress: RateLimiter, directory: Arc<DataDirectory>) -> Self {
         let job_count = (budget.download_bytes / MEMORY_PER_JOB).clamp(1, MAX_JOB_COUNT) as usize;
-        let cache_bytes = budget.download_bytes / 32;
+        let index_bytes = budget.download_bytes / 32;
         let buffer_bytes = (job_count * JOB_BYTES + DISK_READ_COUNT * BLOCK_BYTES) as u64;
-        let socket_bytes = budget.download_bytes - cache_bytes - buffer_bytes;
-        let (job_permits, chunk_pool) = (Semaphore::new(job_count), BufferPool::new(CHUNK_BYTES, 0));
-        let encoder = Encoder { directory, job_permits, chunk_pool, governor: Default::default() };
+        let socket_bytes = budget.download_bytes - index_bytes - buffer_bytes;
         Self {
             queue: SendQueue::start(socket_bytes, egress),
-            cache: SliceCache::new(encoder, cache_bytes),
+            objects: ObjectIndex::new(ObjectBuilder::new(directory, job_count), index_bytes),
             block_pool: BufferPool::new(BLOCK_BYTES, 0),
             read_permits: Arc::new(Semaphore::new(DISK_READ_COUNT)),
             scrub_permits: Semaphore::new(1),
@@ -72,9 +72,18 @@ impl Downloads {
         self.queue.estimate_capacity()
     }
 
+    pub fn get_root_secret(&self) -> Secret {
+        self.objects.get_root_secret()
+    }
+
+    /// Invalidates every key and path that a reader has.
+    pub fn replace_root_secret(&self) {
+        self.objects.replace_root_secret();
+    }
+
     /// Must be called regularly. `is_stored` says whether a sum still exists.
     pub fn evict_encodings(&self, free_disk_bytes: u64, is_stored: impl Fn(&SumKey) -> bool) {
-        self.cache.evict_entries(free_disk_bytes, is_stored);
+        self.objects.evict_entries(free_disk_bytes, is_stored);
     }
 
     /// Answers `DataRequest::Download`.
@@ -86,23 +95,18 @@ impl Downloads {
         mut reader: FrameReader,
         mut writer: FrameWriter,
     ) -> io::Result<()> {
-        let Some(slot) = self.queue.add_connection(identity, request.priority, read_round_trip(writer.get_socket())?)
-        else {
+        let Some(slot) = self.queue.add_connection(request.priority, read_round_trip(writer.get_socket())?) else {
             return send_reply(&mut writer, Err(build_overload_error("reader connections"))).await;
         };
         send_reply(&mut writer, Ok(0)).await?;
-        let mut rates = [request.max_rate, self.queue.get_max_egress()].into_iter().flatten();
-        let is_rate_limited = rates.any(|rate| rate < CODEC_BYTES_PER_SECOND);
-        ReaderConnection::new(self, source, identity, slot, is_rate_limited)
-            .serve_requests(&mut reader, &mut writer)
-            .await
+        ReaderConnection::new(self, source, identity, slot).serve_requests(&mut reader, &mut writer).await
     }
 
     /// Answers `DataRequest::Scrub`.
     pub async fn scrub_sum(&self, source: &impl SumSource, identity: &Identity, key: SumKey) -> Result<u64> {
         let _permit = self.scrub_permits.acquire().await;
         source.scrub_sum(&source.get_sum(identity, key)?).await;
-        self.cache.remove_sum(key);
+        self.objects.remove_sum(key);
         Ok(0)
     }
 }

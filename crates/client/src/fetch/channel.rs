@@ -3,62 +3,75 @@
 use std::io;
 use std::time::Duration;
 
-use shardfold_core::download::tree::BLOCK_BYTES;
+use shardfold_core::download::object::Secret;
 use shardfold_core::error::Error;
 use shardfold_core::protocol::data::DataRequest;
 use shardfold_core::protocol::download::{DownloadRequest, ReadReply};
 use shardfold_core::protocol::view::Endpoint;
-use shardfold_transport::{FrameReader, FrameWriter};
-use tokio::time::timeout;
+use shardfold_transport::FrameWriter;
+use shardfold_transport::object::{DownloadReader, ObjectCipher};
 
 use crate::client::{Client, MAX_DATA_MESSAGE_BYTES};
 
 pub(crate) struct Channel {
     pub writer: FrameWriter,
     pub round_trip: Duration,
-    reader: FrameReader,
-    /// How long the holder may send nothing.
-    stall_timeout: Duration,
+    reader: DownloadReader,
     is_admitted: bool,
+    /// Of the last `ReadReply::Object`.
+    cipher: Option<(Secret, ObjectCipher)>,
+    /// How many of its blocks have an unread payload.
+    encrypted_block_count: u32,
 }
 
 impl Channel {
-    /// `request` leaves with the first commands, which saves a round trip.
+    /// `request` leaves with the first commands, which saves a round trip. After the handshake, the holder may send
+    /// nothing for `stall_timeout`.
     pub async fn open(
         client: &Client,
         endpoint: &Endpoint,
         request: DownloadRequest,
         stall_timeout: Duration,
     ) -> io::Result<Self> {
-        let (reader, mut writer) = timeout(stall_timeout, client.connect_aggregator(endpoint)).await??;
+        let (reader, mut writer) = client.connect_aggregator(endpoint).await?;
         writer.queue_message(&DataRequest::Download(request))?;
-        Ok(Self { round_trip: writer.get_round_trip()?, reader, writer, stall_timeout, is_admitted: false })
+        let (round_trip, reader) = (writer.get_round_trip()?, DownloadReader::new(reader, stall_timeout));
+        Ok(Self { writer, round_trip, reader, is_admitted: false, cipher: None, encrypted_block_count: 0 })
     }
 
-    /// A refused connection reads as `Close`. After a `Block`, the caller must call `read_payload`.
-    pub async fn read_reply(&mut self) -> io::Result<ReadReply> {
+    pub fn is_reading_object(&self) -> bool {
+        self.encrypted_block_count > 0
+    }
+
+    /// Returns the next reply to the request for `block`. A refused connection reads as `Close`, and each block of an
+    /// `Object` as a `Block`. After a `Block`, the caller must call `read_payload`.
+    pub async fn read_reply(&mut self, block: u32) -> io::Result<ReadReply> {
         if !std::mem::replace(&mut self.is_admitted, true)
-            && let Err::<u64, Error>(error) = self.read_message().await?
+            && let Err::<u64, Error>(error) = self.reader.read_message(MAX_DATA_MESSAGE_BYTES).await?
         {
             return Ok(ReadReply::Close(error));
         }
-        match self.read_message().await? {
-            ReadReply::Block(header) if header.length as usize > BLOCK_BYTES => {
-                Err(io::Error::new(io::ErrorKind::InvalidData, format!("a block has length={}", header.length)))
+        loop {
+            if let Some((_, cipher)) = self.cipher.as_ref().filter(|_| self.is_reading_object()) {
+                return self.reader.records.read_block_header(cipher, block).await.map(ReadReply::Block);
             }
-            reply => Ok(reply),
+            match self.reader.read_message(MAX_DATA_MESSAGE_BYTES).await? {
+                ReadReply::Object { key, block_count } => {
+                    self.cipher.take_if(|(known_key, _)| *known_key != key);
+                    self.cipher.get_or_insert_with(|| (key, ObjectCipher::new(key)));
+                    self.encrypted_block_count = block_count;
+                }
+                reply => return Ok(reply),
+            }
         }
     }
 
-    pub async fn read_payload(&mut self, mut payload: &mut [u8]) -> io::Result<()> {
-        while !payload.is_empty() {
-            let byte_count = timeout(self.stall_timeout, self.reader.read_partial_payload(payload)).await??;
-            payload = &mut payload[byte_count..];
-        }
+    pub async fn read_payload(&mut self, block: u32, payload: &mut [u8]) -> io::Result<()> {
+        let Some((_, cipher)) = self.cipher.as_ref().filter(|_| self.is_reading_object()) else {
+            return self.reader.read_payload(payload).await;
+        };
+        self.reader.records.read_block_payload(cipher, block, payload).await?;
+        self.encrypted_block_count -= 1;
         Ok(())
-    }
-
-    async fn read_message<T: serde::de::DeserializeOwned>(&mut self) -> io::Result<T> {
-        timeout(self.stall_timeout, self.reader.read_message(MAX_DATA_MESSAGE_BYTES)).await?
     }
 }

@@ -26,6 +26,8 @@ pub(super) struct Decoding {
 struct State {
     is_disabled: bool,
     changed_slices: HashSet<SliceIndex>,
+    /// The slices with an object that failed its authentication.
+    damaged_slices: HashSet<SliceIndex>,
     /// The blocks whose reference was right, less those whose reference was wrong.
     match_balance: i64,
 }
@@ -47,6 +49,14 @@ impl Decoding {
         let reference = self.reference.as_ref().filter(|_| is_trusted).map(|&(_, name)| name);
         (!state.is_disabled && self.governor.permits_compression())
             .then(|| Compression { format: get_format(), reference })
+    }
+
+    pub fn is_object_allowed(&self, slice: SliceIndex) -> bool {
+        !self.state.lock().damaged_slices.contains(&slice)
+    }
+
+    pub fn record_damaged_object(&self, slice: SliceIndex) {
+        self.state.lock().damaged_slices.insert(slice);
     }
 
     pub fn record_block(&self, slice: SliceIndex, has_reference: bool, is_decoded: bool) {

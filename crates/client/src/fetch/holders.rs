@@ -1,6 +1,7 @@
 //! Where a round's slices are, and how each holder has behaved. No I/O.
 
 use std::collections::HashMap;
+use std::io::ErrorKind;
 use std::time::Duration;
 
 use shardfold_core::ids::SliceIndex;
@@ -17,6 +18,9 @@ const MAX_BACKOFF: Duration = Duration::from_millis(500);
 /// A holder that is out of connections has seconds of work, and each attempt costs it a handshake.
 const OVERLOAD_BACKOFF_STEP: Duration = Duration::from_millis(500);
 const MAX_OVERLOAD_BACKOFF: Duration = Duration::from_secs(3);
+/// A holder that reports to the leader, and whose connections time out or close, is probably busy. A firewall can cause
+/// the same errors, so the download still ends after this many times its timeout.
+const BUSY_TIMEOUT_FACTOR: u32 = 30;
 
 pub(super) struct Holder {
     pub endpoint: Endpoint,
@@ -28,6 +32,10 @@ pub(super) struct Holder {
     failure_count: u32,
     overload_count: u32,
     failure: Option<Failure>,
+    /// Overload can explain the last failure.
+    may_be_busy: bool,
+    /// Since when the leader has had no report from it.
+    down_since: Option<Instant>,
 }
 
 /// An unbroken series of failed attempts.
@@ -57,7 +65,11 @@ impl Holder {
         (self.failure_count, self.failure) = (0, None);
     }
 
-    pub fn record_failure(&mut self, cause: String) {
+    pub fn record_failure(&mut self, cause: String, kind: ErrorKind) {
+        self.may_be_busy = matches!(
+            kind,
+            ErrorKind::TimedOut | ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset | ErrorKind::BrokenPipe
+        );
         self.failure = Some(Failure::extend_series(self.failure.take(), cause));
         self.failure_count += 1;
         self.delay_retry((BACKOFF_STEP * self.failure_count).min(MAX_BACKOFF));
@@ -95,6 +107,10 @@ pub(super) struct Holders {
 impl Holders {
     pub fn update_locations(&mut self, download: &Download) {
         let indexes: Vec<_> = download.endpoints.iter().map(|endpoint| self.register_endpoint(endpoint)).collect();
+        for (&index, secrets) in indexes.iter().zip(&download.secrets) {
+            let holder = &mut self.entries[index];
+            holder.down_since = secrets.is_none().then(|| holder.down_since.unwrap_or_else(Instant::now));
+        }
         let convert =
             |holders: &[u32]| holders.iter().filter_map(|&index| indexes.get(index as usize)).copied().collect();
         self.listed = download.slices.iter().map(|location| convert(&location.holders)).collect();
@@ -111,6 +127,8 @@ impl Holders {
                 failure_count: 0,
                 overload_count: 0,
                 failure: None,
+                may_be_busy: false,
+                down_since: None,
             });
             self.entries.len() - 1
         })
@@ -137,12 +155,17 @@ impl Holders {
         self.listed[slice.0 as usize].iter().copied().filter(is_usable).collect()
     }
 
-    /// Returns the cause once every holder of `slice` has failed for `timeout`.
+    /// Returns the cause once every holder of `slice` has failed for `timeout`, and none of them is busy.
     pub fn explain_outage(&self, slice: SliceIndex, timeout: Duration) -> Option<String> {
         let describe_failure = |&index: &HolderIndex| {
-            let Holder { endpoint, failure, .. } = &self.entries[index];
-            let mut failures = failure.iter().chain(self.refusals.get(&(slice, index)));
-            let failure = failures.find(|failure| failure.last_at - failure.first_at >= timeout)?;
+            let Holder { endpoint, failure, may_be_busy, down_since, .. } = &self.entries[index];
+            let is_busy = *may_be_busy && down_since.is_none_or(|time| time.elapsed() < timeout);
+            let connection_timeout = timeout.saturating_mul(if is_busy { BUSY_TIMEOUT_FACTOR } else { 1 });
+            let failure = [(failure.as_ref(), connection_timeout), (self.refusals.get(&(slice, index)), timeout)]
+                .into_iter()
+                .find_map(|(failure, timeout)| {
+                    failure.filter(|failure| failure.last_at - failure.first_at >= timeout)
+                })?;
             Some(format!("{} at {}: {}", endpoint.node, endpoint.address, failure.cause))
         };
         let causes: Vec<_> = self.listed[slice.0 as usize].iter().map(describe_failure).collect::<Option<_>>()?;

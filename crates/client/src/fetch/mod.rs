@@ -5,6 +5,7 @@ mod decoding;
 mod holders;
 mod local;
 mod rate;
+mod receiver;
 mod scheduler;
 mod slices;
 mod stream;
@@ -170,7 +171,7 @@ impl Client {
     pub(crate) async fn get_download(&self, selector: RoundSelector, reader: ReaderId) -> Result<Download> {
         let response =
             self.poll_until(Request::GetDownload { selector, reader }, |response| *response != Response::Pending);
-        expect_response!(response.await?, Response::Download(download) => download)
+        expect_response!(response.await?, Response::Download(download) => *download)
     }
 
     /// Lets retention delete `round` now. If the call fails, the reader's pin expires by itself.

@@ -22,6 +22,8 @@ const MAX_STREAM_COUNT: u64 = 8 * TARGET_FLOW_COUNT;
 const MAX_STREAMS_PER_HOLDER: usize = 32;
 /// A download reads from one more holder for each this many bytes per second.
 const RATE_PER_HOLDER: f64 = 1e6;
+/// One stream to a nearby holder carries at least this many bytes per second.
+const NEARBY_STREAM_RATE: u64 = 100_000_000;
 /// Beyond `TARGET_FLOW_COUNT`, streams are added only if each has this much left to read.
 const MIN_EXTRA_FLOW_BYTES: u64 = 8 * MIN_FLOW_BYTES;
 /// A stream without a block for this long, besides its round trips, is overdue. The delay doubles whenever its holder's
@@ -68,9 +70,12 @@ impl Scheduler {
     pub fn add_stream(&mut self, rate: f64, max_rate: Option<u64>) -> Option<(StreamId, HolderIndex)> {
         let (stream_count, now) = (self.streams.len() as u64, Instant::now());
         let count_holders = |rate: f64| (rate / RATE_PER_HOLDER) as u64;
-        let initial_count = if self.round_trip >= MIN_STRIPED_ROUND_TRIP { self.initial_stream_count } else { 0 };
-        let min_count = (initial_count.clamp(MIN_STREAM_COUNT, TARGET_FLOW_COUNT))
-            .min(max_rate.map_or(u64::MAX, |rate| 2 + count_holders(rate as f64)));
+        let initial_count = if self.round_trip >= MIN_STRIPED_ROUND_TRIP {
+            self.initial_stream_count.clamp(MIN_STREAM_COUNT, TARGET_FLOW_COUNT)
+        } else {
+            MIN_STREAM_COUNT.min(self.holders.entries.len() as u64 + max_rate.unwrap_or(u64::MAX) / NEARBY_STREAM_RATE)
+        };
+        let min_count = initial_count.min(max_rate.map_or(u64::MAX, |rate| 2 + count_holders(rate as f64)));
         let spread_count = count_holders(rate).min(self.holders.entries.len() as u64);
         let target_count =
             count_needed_flows(rate, self.round_trip).max(spread_count).clamp(min_count, MAX_STREAM_COUNT);

@@ -119,7 +119,8 @@ impl Slices {
             .or_else(|| available.iter().copied().take(MAX_CANDIDATE_COUNT).max_by_key(rank_slice))?;
         let piece = self.update_slice(slice, |state| {
             let Range { start, end } = state.pending.pop().expect("an available slice has pending blocks");
-            let middle = end.min(start + max_count);
+            // An aligned piece is one extent of its holder's object.
+            let middle = end.min((start + 1).next_multiple_of(max_count));
             state.pending.extend((middle < end).then_some(middle..end));
             state.sole_holder = (state.attempt > 0).then_some(holder);
             Piece { slice, blocks: start..middle, attempt: state.attempt }

@@ -25,9 +25,10 @@ use super::FetchOptions;
 use super::decoding::{Decoding, choose_format};
 use super::holders::STALL_TIMEOUT;
 use super::rate::{PeakRate, RecentBytes};
+use super::receiver::ReceivedPiece;
 use super::scheduler::Scheduler;
 use super::slices::{HolderIndex, Piece, Verdict};
-use super::stream::{ReceivedBlocks, run_stream};
+use super::stream::run_stream;
 use crate::client::{Client, MAX_DATA_MESSAGE_BYTES};
 use crate::files::StagedOutput;
 use crate::parallel::unwrap_join;
@@ -245,18 +246,24 @@ impl Transfer {
         start + range.start..start + range.end
     }
 
-    /// A slice that failed its verification is read raw, which rules out the codec and the reference.
+    /// A slice that failed its verification is read raw, which rules out the object, the codec and the reference.
     pub fn build_request(&self, piece: &Piece) -> ReadRequest {
         let get_format = || choose_format(&self.geometry, piece.slice);
-        let compression = self.decoding.choose_compression(piece.slice, get_format).filter(|_| piece.attempt == 0);
-        ReadRequest { key: get_key(&self.download, piece.slice), blocks: piece.blocks.clone(), compression }
+        let is_object_allowed = piece.attempt == 0 && self.decoding.is_object_allowed(piece.slice);
+        let compression = self.decoding.choose_compression(piece.slice, get_format);
+        ReadRequest {
+            key: get_key(&self.download, piece.slice),
+            blocks: piece.blocks.clone(),
+            compression,
+            is_object_allowed,
+        }
     }
 
     /// Writes the blocks that arrived intact, and verifies the slice if they complete it.
-    pub fn write_blocks(&self, piece: &Piece, holder: HolderIndex, received: &mut ReceivedBlocks) -> Result<()> {
-        let Piece { slice, ref blocks, attempt } = *piece;
-        let runs = self.scheduler.lock().slices.claim_blocks(piece, holder, &received.hashes);
-        let piece_offset = self.locate_blocks(slice, blocks.clone()).start;
+    pub fn write_blocks(&self, holder: HolderIndex, received: &mut ReceivedPiece) -> Result<()> {
+        let Piece { slice, blocks, attempt } = received.piece.clone();
+        let runs = self.scheduler.lock().slices.claim_blocks(&received.piece, holder, &received.hashes);
+        let piece_offset = self.locate_blocks(slice, blocks).start;
         for run in runs {
             let range = self.locate_blocks(slice, run.clone());
             let bytes = &received.get_bytes_mut()[(range.start - piece_offset) as usize..][..get_length(&range)];
@@ -278,6 +285,12 @@ impl Transfer {
             }
         }
         Ok(())
+    }
+
+    /// The slice is read raw from now on, and the scrub makes the holder build the object again for other readers.
+    pub fn record_damaged_object(&self, slice: SliceIndex, endpoint: Endpoint) {
+        self.decoding.record_damaged_object(slice);
+        self.suspects.lock().push((endpoint, get_key(&self.download, slice)));
     }
 
     fn record_wrong_copy(&self, scheduler: &mut Scheduler, slice: SliceIndex, holder: HolderIndex) {

@@ -100,15 +100,20 @@ impl<'a> SumStream<'a> {
         }
         channel
             .writer
-            .send_message(&ReadCommand::Read(ReadRequest { key: self.key, blocks: blocks.clone(), compression: None }))
+            .send_message(&ReadCommand::Read(ReadRequest {
+                key: self.key,
+                blocks: blocks.clone(),
+                compression: None,
+                is_object_allowed: false,
+            }))
             .await?;
         while self.next_block < blocks.end {
-            match channel.read_reply().await? {
-                ReadReply::Waiting | ReadReply::Settings(_) => {}
+            match channel.read_reply(self.next_block).await? {
+                ReadReply::Waiting | ReadReply::Settings(_) | ReadReply::Object { .. } => {}
                 ReadReply::Refused(error) | ReadReply::Close(error) => return Err(io::Error::other(error)),
                 ReadReply::Block(header) => {
-                    let mut block = vec![0; header.length as usize];
-                    channel.read_payload(&mut block).await?;
+                    let mut block = vec![0; BLOCK_BYTES.min(header.length as usize)];
+                    channel.read_payload(self.next_block, &mut block).await?;
                     self.hasher.update(&block);
                     self.unread.extend(&block);
                     self.next_block += 1;

@@ -55,6 +55,7 @@ pub struct State {
     pub site_report: SiteReport,
     pub scrubbed_aggregators: BTreeSet<usize>,
     pub is_round_deleted: bool,
+    pub ignored_request_count: usize,
 }
 
 pub struct MockCluster {
@@ -97,6 +98,7 @@ impl MockCluster {
             layout_id: vector.layout_id,
             accepted: Vec::new(),
             previous: None,
+            secrets: vec![Some(Default::default()); aggregator_count],
             ticket: Default::default(),
             endpoints: (0..).zip(names).map(|(index, node)| Endpoint { node, address: get_address(index) }).collect(),
             slices: geometry.iterate_slices().map(locate_slice).collect(),
@@ -186,7 +188,7 @@ impl MockCluster {
             Request::GetDownload { .. } if state.is_round_deleted => {
                 Response::Error(Error::new(ErrorCode::Expired, "round 1 was deleted"))
             }
-            Request::GetDownload { .. } => Response::Download(self.download.clone()),
+            Request::GetDownload { .. } => Response::Download(self.download.clone().into()),
             _ => Response::Done,
         }
     }
@@ -196,7 +198,7 @@ impl MockCluster {
             let request = reader.read_message(MAX_MESSAGE_BYTES).await?;
             let fault = self.state.lock().faults[index];
             match request {
-                _ if fault == Fault::Silent => {}
+                _ if fault == Fault::Silent => self.state.lock().ignored_request_count += 1,
                 _ if fault == Fault::Overloaded => {
                     writer.send_message(&Result::<u64>::Err(Error::new(ErrorCode::Overloaded, "busy"))).await?;
                 }

@@ -1,5 +1,5 @@
-//! The policies of a download: who is served first, how fast, and how parts of a slice are verified.
+//! The policies of a download: who is served first, and how parts of a slice are named and verified.
 
+pub mod object;
 pub mod order;
-pub mod pacer;
 pub mod tree;

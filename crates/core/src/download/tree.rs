@@ -8,6 +8,8 @@ use crate::digest::Digest;
 
 /// The unit of requests, compression and verification in a download. Each block is a whole BLAKE3 subtree.
 pub const BLOCK_BYTES: usize = 64 << 10;
+/// A holder builds an object in aligned chunks of this many blocks, and sends up to one chunk with a system call.
+pub const CHUNK_BLOCK_COUNT: u32 = 8;
 
 /// A subtree's chaining value, or the digest itself if the slice has one block.
 pub type BlockHash = [u8; 32];

@@ -393,7 +393,7 @@ impl Leader {
         };
         let download = self.build_download(state, &round, &frozen_round, &model, identity)?;
         self.reader_pins.pin_round(id, identity, reader, self.clock.get_now())?;
-        Ok(Step::Respond(Response::Download(download)))
+        Ok(Step::Respond(Response::Download(download.into())))
     }
 
     /// Waits for reports that reflect the last commit or deletion, and refuses a round that the disks cannot hold.

@@ -9,6 +9,7 @@ use super::copies::iterate_digests;
 use super::outliers::find_outliers;
 use crate::chain::SumKey;
 use crate::cluster::{Acceptance, ClusterState, Round};
+use crate::download::object::{ResultSecrets, Secret};
 use crate::error::{Error, ErrorCode, Result};
 use crate::geometry::RoundKind;
 use crate::identity::Identity;
@@ -144,7 +145,7 @@ impl Leader {
             _ => Error::new(ErrorCode::NotCommitted, format!("round {id} has not committed yet")),
         })?;
         let mut endpoints: Vec<Endpoint> = Vec::new();
-        let mut endpoint_indexes = BTreeMap::new();
+        let (mut endpoint_indexes, mut root_secrets) = (BTreeMap::new(), Vec::new());
         let mut locate_slices = |manifest: &Acceptance| {
             let (id, mut slices) = (manifest.name.round, Vec::with_capacity(manifest.slices.len()));
             for ((key, digest), recorded) in iterate_digests(manifest).zip(&manifest.slices) {
@@ -163,7 +164,9 @@ impl Leader {
                 }
                 let get_endpoint_index = |holder| {
                     *endpoint_indexes.entry(holder).or_insert_with(|| {
-                        endpoints.push(self.aggregators[holder].get_endpoint());
+                        let aggregator = &self.aggregators[holder];
+                        root_secrets.push(aggregator.object_secret.filter(|_| aggregator.is_up()));
+                        endpoints.push(aggregator.get_endpoint());
                         endpoints.len() as u32 - 1
                     })
                 };
@@ -188,7 +191,13 @@ impl Leader {
             .iterate_hot_results()
             .filter(|(kept, _)| (model.origin..id).contains(&kept.shape.round) && kept.is_readable_by(reader));
         let (previous, ticket) = (earlier.next_back().map(|(_, kept)| kept.name), self.issue_ticket(state, reader));
+        let derive_secrets = |root: Secret| ResultSecrets {
+            result: root.derive_result_secret(manifest.name),
+            frozen: frozen.map(|first| root.derive_result_secret(first.name)),
+            previous: previous.map(|name| root.derive_result_secret(name)),
+        };
         Ok(Download {
+            secrets: root_secrets.into_iter().map(|root| root.map(derive_secrets)).collect(),
             frozen,
             previous,
             ticket,

@@ -160,6 +160,7 @@ pub type ReaderId = u64;
 pub const READER_PIN_MS: u64 = 30_000;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "a response lives only until it is encoded")]
 pub enum Response {
     Error(Error),
     /// Ask the leader, if this coordinator knows one.
@@ -191,7 +192,7 @@ pub enum Response {
     RoundRecords(Vec<RoundRecord>),
     Actions(Vec<ActionRecord>),
     Receipt(SignedReceipt),
-    Download(Download),
+    Download(Box<Download>),
     Ticket(Ticket),
     Explanation(Explanation),
     Sites(Vec<SiteInfo>),

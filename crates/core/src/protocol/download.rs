@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use shardfold_codec::{Codec, Format};
 
 use crate::chain::{SumKey, SumName};
+use crate::download::object::Secret;
 use crate::download::order::Priority;
 use crate::error::Error;
 
@@ -18,8 +19,6 @@ pub const FILLER_BLOCK_COUNT: usize = 64;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DownloadRequest {
     pub priority: Priority,
-    /// The reader's own limit, in bytes per second.
-    pub max_rate: Option<u64>,
 }
 
 /// From the reader. The holder answers requests strictly in their order.
@@ -27,7 +26,7 @@ pub struct DownloadRequest {
 pub enum ReadCommand {
     /// Applies to the connection's unanswered requests too.
     Prioritize(Priority),
-    /// Answered by one `Block` for each block.
+    /// Answered by `Block` and `Object` replies that cover its blocks.
     Read(ReadRequest),
     /// Measures the path: answered by `FILLER_BLOCK_COUNT` blocks of zeros.
     Fill,
@@ -43,6 +42,8 @@ pub struct ReadRequest {
     pub blocks: Range<u32>,
     /// The holder chooses each block's codec, which may still be raw.
     pub compression: Option<Compression>,
+    /// Otherwise the holder sends raw blocks from its stored copy.
+    pub is_object_allowed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,8 +56,13 @@ pub struct Compression {
 /// From the holder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReadReply {
-    /// The encoded bytes follow.
+    /// The block's bytes follow in the TLS session.
     Block(BlockHeader),
+    /// The next blocks follow as records that are encrypted with `key` instead of the session's key.
+    Object {
+        key: Secret,
+        block_count: u32,
+    },
     Settings(TcpSettings),
     /// Replaces the rest of the replies to one request.
     Refused(Error),

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::assignment::HeldSum;
 use super::probe::ProbeReport;
 use crate::chain::SumKey;
+use crate::download::object::Secret;
 use crate::ids::{Holder, NodeName, RoundId, RoundSet, SiteId, SliceIndex, Version};
 
 /// An aggregator reports at least this often, and at once when its sums or its applied version change.
@@ -24,6 +25,8 @@ pub struct AggregatorReport {
     pub sums: SumChanges,
     pub resources: Resources,
     pub progress: Option<RoundProgress>,
+    /// The root secret of this aggregator's objects.
+    pub object_secret: Secret,
 }
 
 /// The checkpoint and final sums on an aggregator's disk, except the results of kept rounds that are not listed.

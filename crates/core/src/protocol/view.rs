@@ -8,6 +8,7 @@ use super::control::Schedule;
 use super::report::{PassProgress, Resources, TimeBreakdown};
 use crate::chain::{Offer, SumKey, SumName};
 use crate::digest::Digest;
+use crate::download::object::ResultSecrets;
 use crate::download::order::Ticket;
 use crate::error::{Error, ErrorCode};
 use crate::geometry::RoundKind;
@@ -132,6 +133,8 @@ pub struct Download {
     /// Empty unless the caller is an operator.
     pub accepted: Vec<(SiteId, Offer)>,
     pub endpoints: Vec<Endpoint>,
+    /// For each of `endpoints`. `None` is an aggregator that does not report to the leader.
+    pub secrets: Vec<Option<ResultSecrets>>,
     pub slices: Vec<SliceLocation>,
     /// The first slice of the frozen tensors, and the sum that has it and all later ones.
     pub frozen: Option<SumKey>,

@@ -13,6 +13,7 @@ use super::placement::ReplicaPlan;
 use crate::chain::{SumKey, SumName};
 use crate::cluster::ClusterState;
 use crate::digest::Digest;
+use crate::download::object::Secret;
 use crate::error::{Error, ErrorCode, Result};
 use crate::ids::{Holder, NodeName, SiteId, SliceIndex, Version};
 use crate::protocol::assignment::CopyOrder;
@@ -53,6 +54,7 @@ pub(super) struct Aggregator {
     pub cold: ColdInventory,
     pub applied_version: Version,
     pub resources: Option<Resources>,
+    pub object_secret: Option<Secret>,
     /// Payload bytes per second from sites. Unlike `Resources::ingress_rate`, it excludes copies.
     pub site_ingress_rate: f64,
     /// The time and the `Resources::received_bytes` from which the next such rate is measured.
@@ -100,6 +102,7 @@ impl Aggregator {
             cold: ColdInventory::default(),
             applied_version: Version::default(),
             resources: None,
+            object_secret: None,
             site_ingress_rate: 0.0,
             received_sample: None,
             disconnected_at: None,

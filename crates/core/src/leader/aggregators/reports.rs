@@ -52,6 +52,7 @@ impl Aggregators {
         let elapsed_ms = now - entry.reported_at;
         (entry.sequence, entry.reported_at) = (Some(report.sequence), now);
         entry.resources = Some(report.resources.clone());
+        entry.object_secret = Some(report.object_secret);
         let sample @ (_, received_bytes) = (now, report.resources.received_bytes);
         let (sampled_at, sampled_bytes) = *entry.received_sample.get_or_insert(sample);
         if now - sampled_at >= RATE_INTERVAL_MS {

@@ -86,6 +86,7 @@ impl Harness {
         let added = script.sums.iter().map(|&key| HeldSum { key, digest: Digest::default(), byte_count: 1 }).collect();
         self.sequence += 1;
         AggregatorReport {
+            object_secret: Default::default(),
             holder: self.fixture.get_holder(index),
             sequence: self.sequence,
             applied_version: script.applied_version.unwrap_or(state.version),
