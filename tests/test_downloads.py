@@ -152,4 +152,4 @@ def test_distant_site_uploads_downloads_and_measures_its_paths(start_published_c
 
 def test_default_schedule_leaves_most_of_the_period_for_offers(cluster):
     schedule = cluster.run_command("schedule", "set", every="20m").expect_success()["schedule"]
-    assert (schedule["options"]["cutoff_ms"], schedule["options"]["deadline_ms"]) == (1_080_000, 1_980_000)
+    assert (schedule["options"]["cutoff_ms"], schedule["options"]["deadline_ms"]) == (1_080_000, 1_140_000)

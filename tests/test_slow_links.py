@@ -1,4 +1,4 @@
-"""A slow link of the cluster drops no site, and a site's own slow link drops only that site."""
+"""A slow link of the cluster drops no site within the overtime, and a site's own drops only that site."""
 
 import signal
 import time
@@ -29,7 +29,7 @@ def test_aggregator_links_that_slow_down_drop_no_site(start_cluster, workload, s
     cluster = start_cluster(workload.model_path, workload.sites, isolated=True, site_timeout="10s")
     aggregators = cluster.list_nodes("aggregator")
     limit_ingress(cluster, aggregators, 75)
-    round_number = cluster.open_round(cutoff="5s", deadline="5s")
+    round_number = cluster.open_round(cutoff="5s", deadline="5s", max_overtime="5m")
     submits = workload.start_submits(cluster, round_number)
     submits[1].wait_for_bytes_sent(0.4 * workload.update_bytes)
     limit_ingress(cluster, aggregators[:slow_count], 15)
@@ -37,12 +37,14 @@ def test_aggregator_links_that_slow_down_drop_no_site(start_cluster, workload, s
 
 
 @pytest.mark.parametrize("last_site", [3, 4], ids=["others accepted", "one other connected"])
-def test_site_that_sends_alone_over_slow_aggregator_links_is_kept(start_cluster, workload, last_site):
-    """Its update takes over 18 s, against a deadline of 10 s."""
+def test_site_that_sends_alone_over_slow_aggregator_links_has_its_allowance(
+    start_cluster, workload, last_site
+):
+    """Its update takes over 18 s, which is far longer than the others' and within its 90 s."""
     cluster = start_cluster(workload.model_path, range(1, last_site + 1), isolated=True, site_timeout="10s")
     # This lets it offer together with the others, and still send after them.
     cluster.network.limit_uplink(f"site-{last_site}", 1)
-    round_number = cluster.open_round(cutoff="10s", deadline="10s", pass_size=1)
+    round_number = cluster.open_round(cutoff="90s", deadline="90s", pass_size=1)
     submits = workload.start_submits(cluster, round_number, range(1, last_site + 1))
     for site in range(1, last_site):
         submits[site].wait_for_bytes_sent(workload.update_bytes)
@@ -56,9 +58,8 @@ def test_slow_link_that_all_aggregators_share_drops_no_site(start_cluster, workl
     cluster = start_cluster(workload.model_path, workload.sites, isolated=True, site_timeout="10s")
     ports = [port for node in cluster.list_nodes("aggregator") for port in cluster.get_listen_ports(node)]
     cluster.network.limit_ingress(ports, 40)
-    round_number = cluster.open_round(cutoff="6s", deadline="6s")
+    round_number = cluster.open_round(cutoff="6s", deadline="6s", max_overtime="5m")
     workload.check_commit(cluster, round_number, workload.start_submits(cluster, round_number))
-    assert "a probe has ended: 0 late sites" in read_coordinator_logs(cluster)
 
 
 def test_connection_in_retransmission_backoff_is_replaced(start_cluster, workload):
@@ -76,7 +77,7 @@ def test_connection_in_retransmission_backoff_is_replaced(start_cluster, workloa
 def test_site_may_pause_after_a_deadline_that_the_aggregators_missed(start_cluster, workload):
     cluster = start_cluster(workload.model_path, workload.sites, isolated=True, site_timeout="10s")
     limit_ingress(cluster, cluster.list_nodes("aggregator"), 30)
-    round_number = cluster.open_round(cutoff="4s", deadline="4s")
+    round_number = cluster.open_round(cutoff="4s", deadline="4s", max_overtime="5m")
     submits = workload.start_submits(cluster, round_number)
     time.sleep(5)
     submits[3].send_signal(signal.SIGSTOP)
@@ -110,7 +111,6 @@ def test_sites_with_slow_uplinks_are_dropped(start_cluster, workload):
     workload.check_commit(cluster, round_number, submits)
 
 
-@pytest.mark.large
 def test_slow_uplink_of_the_only_uploading_site_is_found(start_cluster, workload):
     cluster = start_cluster(workload.model_path, [1, 2, 3], isolated=True, site_timeout="10s")
     cluster.network.limit_uplink("site-3", 3)
@@ -128,7 +128,8 @@ def test_equally_slow_uplinks_do_not_pass_the_deadline(start_cluster, workload):
     round_number = cluster.open_round(cutoff="8s", deadline="8s", min_sites=3)
     submits = workload.start_submits(cluster, round_number, sites)
     cluster.run_command("round", "wait", round_number).expect_error(EXIT_ABORTED)
-    assert "dropped_slow" in [submit.wait_for_exit().last_line["error"] for submit in submits.values()]
+    errors = {submit.wait_for_exit().last_line["error"] for submit in submits.values()}
+    assert errors - {"aborted"} == {"dropped_overtime"}
 
 
 def test_equal_rate_limits_do_not_pass_the_deadline(start_cluster, workload):
@@ -146,4 +147,4 @@ def test_slices_move_when_only_aggregators_cannot_dial_their_owner(start_cluster
     for peer in peers:
         cluster.network.cut_link(peer, cluster.get_listen_ports(owner))
     workload.run_round(cluster)
-    assert f"{owner} is unreachable for the rest of the round: 0 sites and" in read_coordinator_logs(cluster)
+    assert f"{owner} is excluded as unreachable: 0 sites and" in read_coordinator_logs(cluster)

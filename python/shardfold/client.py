@@ -512,12 +512,16 @@ class Operator(Client):
         *,
         cutoff: Duration | None = None,
         deadline: Duration | None = None,
+        max_overtime: Duration | None = None,
         min_sites: int = 2,
         base: int | None = None,
         optimizer: Optimizer | None = None,
     ) -> RoundView:
-        """Opens the next round for `sites`, or for all. `cutoff` and `deadline` count from the opening."""
-        options = _build_round_options(sites, cutoff, deadline, min_sites, optimizer)
+        """Opens the next round for `sites`, or for all. `cutoff` and `deadline` count from the opening.
+
+        `max_overtime` limits how much longer than until the deadline any upload may take.
+        """
+        options = _build_round_options(sites, cutoff, deadline, max_overtime, min_sites, optimizer)
         return cast(RoundView, self._call("open_round", options=options, base=base))
 
     def roll_back(self, round: int) -> RoundView:
@@ -564,6 +568,7 @@ class Operator(Client):
         *,
         cutoff: Duration | None = None,
         deadline: Duration | None = None,
+        max_overtime: Duration | None = None,
         min_sites: int = 2,
         base: Literal["latest"] | None = None,
         optimizer: Optimizer | None = None,
@@ -571,7 +576,7 @@ class Operator(Client):
         """Opens a round at most once in `every`. `base="latest"` bases each on the latest committed round."""
         if base not in ("latest", None):
             raise build_argument_error(f"base={base!r}; expected 'latest' or None")
-        options = _build_round_options(sites, cutoff, deadline, min_sites, optimizer)
+        options = _build_round_options(sites, cutoff, deadline, max_overtime, min_sites, optimizer)
         self._call("set_schedule", every=_format_duration(every), options=options, is_base_latest=bool(base))
 
     def clear_schedule(self) -> None:
@@ -617,6 +622,7 @@ def _build_round_options(
     sites: Iterable[int] | None,
     cutoff: Duration | None,
     deadline: Duration | None,
+    max_overtime: Duration | None,
     min_sites: int,
     optimizer: Optimizer | None,
 ) -> dict[str, object]:
@@ -624,6 +630,7 @@ def _build_round_options(
         "sites": None if sites is None else list(sites),
         "cutoff": _format_duration(cutoff),
         "deadline": _format_duration(deadline),
+        "max_overtime": _format_duration(max_overtime),
         "min_sites": min_sites,
         "optimizer": optimizer and {"optimizer": optimizer.name, **vars(optimizer)},
     }

@@ -61,6 +61,7 @@ _CLASS_BY_CODE: dict[str, type[ShardfoldError]] = {
     "stale_base": StaleBaseError,
     "dropped_silent": DroppedError,
     "dropped_slow": DroppedError,
+    "dropped_overtime": DroppedError,
     "dropped_bad_data": DroppedError,
     "dropped_unreachable": DroppedError,
 }

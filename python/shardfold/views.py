@@ -60,6 +60,7 @@ class RoundView(_RoundBase):
     first_offer_at_ms: int | None
     cutoff_at_ms: int
     deadline_at_ms: int
+    max_overtime_ms: int | None
     invited: list[int]
     offered: list[int]
     accepted: list[int]

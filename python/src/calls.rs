@@ -48,6 +48,7 @@ pub struct RoundArguments {
     sites: Option<Vec<SiteId>>,
     cutoff: Option<String>,
     deadline: Option<String>,
+    max_overtime: Option<String>,
     min_sites: u32,
     optimizer: Option<OptimizerOptions>,
 }
@@ -60,6 +61,7 @@ impl RoundArguments {
             sites: self.sites,
             cutoff_ms,
             deadline_ms,
+            max_overtime_ms: parse_time(self.max_overtime)?.map(|overtime| overtime.as_millis() as u64),
             min_sites: self.min_sites,
             base,
             pass_size: None,

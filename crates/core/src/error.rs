@@ -34,8 +34,10 @@ pub enum ErrorCode {
     Declined,
     /// Dropped: the site sent nothing for `site_timeout`.
     DroppedSilent,
-    /// Dropped: the site's own rate cannot meet the deadline.
+    /// Dropped: the site is much slower than the others, or limits its own rate, and cannot meet the deadline.
     DroppedSlow,
+    /// Dropped: the upload outlasted the deadline and the overtime. The cause may be the site or the cluster.
+    DroppedOvertime,
     /// Dropped: the site's bytes do not match its offer, or hold an invalid value.
     DroppedBadData,
     /// Dropped: the site cannot reach an aggregator that other sites reach.

@@ -1,22 +1,21 @@
-//! An aggregator's side of the progress leases: for how long it has waited for each site.
+//! An aggregator's clocks: for how long each site has owed it requested bytes, and for how long it has been silent.
 //!
-//! These times say that a site is late, and not whose fault that is. `leader::leases` decides that with a probe.
+//! They last for the round, so neither a site's restart nor a change of leader resets them. `leader::leases` compares
+//! them with the deadline and the site timeout.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::ids::SiteId;
 use crate::protocol::data::PING_INTERVAL_MS;
-use crate::protocol::probe::ProbeReport;
-use crate::protocol::report::{LeaseReport, MIN_REPORTED_WAIT_MS, SiteWait};
+use crate::protocol::report::{LeaseReport, MIN_REPORTED_WAIT_MS, REPORT_INTERVAL_MS, SiteWait};
 
-/// A working connection delivers a block or a pong within this time.
+/// A working connection delivers a payload or a pong within this time.
 pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_millis(2 * PING_INTERVAL_MS);
-/// A silence that may have another cause than the site is divided by this. It still counts, which bounds the wait for
-/// sites that are gone.
-pub(crate) const COMMON_DELAY_FACTOR: u32 = 4;
-/// Outside a probe, a report lists the silent sites and this many of the slowest.
-const REPORTED_SLOW_SITE_COUNT: usize = 8;
+/// Besides the silent sites, a report lists this many of the slowest, and as many others in rotation.
+const REPORTED_SITE_COUNT: usize = 8;
+/// The time constant of `RecentRate`.
+const RECENT_SECONDS: f64 = 5.0;
 
 /// Returns whether an observer receives from at least half of the peers other than the one that it waits for.
 pub(crate) fn are_others_responsive(responsive_count: usize, expected_count: usize) -> bool {
@@ -29,188 +28,279 @@ pub struct Demand {
     pub site: SiteId,
     pub is_connected: bool,
     /// It has held credit for longer than a round trip, or lacks a connection that is needed now.
-    pub is_overdue: bool,
+    pub is_owing: bool,
+    /// The bytes that the aggregator still needs from it, whether requested or not.
+    pub remaining_bytes: u64,
 }
 
-/// The sum of the waits for a site's blocks.
+#[derive(Clone, Copy, Debug)]
+pub struct LeaseTick {
+    /// The time since the last tick, without the aggregator's own pauses.
+    pub elapsed: Duration,
+    /// The bytes that arrived in it, unfinished blocks and copies included.
+    pub ingress_bytes: u64,
+    /// One site's input bytes for the owned slices.
+    pub share_bytes: u64,
+    /// Requested bytes wait for the aggregator's own rate limit or CPU.
+    pub is_throttled: bool,
+}
+
+/// An exponential moving average of bytes per second.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct WaitTime {
-    pub total: Duration,
-    current: Duration,
-    longest: Duration,
+struct RecentRate {
+    bytes: f64,
+    seconds: f64,
 }
 
-impl WaitTime {
-    pub fn add_time(&mut self, elapsed: Duration) {
-        self.total += elapsed;
-        self.current += elapsed;
-        self.longest = self.longest.max(self.current);
+impl RecentRate {
+    fn advance_time(&mut self, elapsed: Duration) {
+        let decay = RECENT_SECONDS / (RECENT_SECONDS + elapsed.as_secs_f64());
+        (self.bytes, self.seconds) = (self.bytes * decay, (self.seconds + elapsed.as_secs_f64()) * decay);
     }
 
-    pub fn finish_wait(&mut self) {
-        self.current = Duration::ZERO;
-    }
-
-    /// One pause says nothing about a rate.
-    pub fn get_total_without_longest(&self) -> Duration {
-        self.total - self.longest
+    /// Counts `added_bytes` as delivered. The rate is infinite until time has passed.
+    fn compute_rate(&self, added_bytes: u64) -> f64 {
+        if self.seconds > 0.0 { (self.bytes + added_bytes as f64) / self.seconds } else { f64::INFINITY }
     }
 }
 
 #[derive(Default)]
 struct Lease {
     responded_at: Option<Duration>,
-    silence: Duration,
-    wait: WaitTime,
-    lag: WaitTime,
+    silent_time: Duration,
+    owed_time: Duration,
+    /// `owed_time`, with each moment divided among the sites that owed bytes then.
+    shared_time: Duration,
     delivered_bytes: u64,
+    /// `LeaseTick::share_bytes` when the site was first needed. All further bytes are resends.
+    share_bytes: u64,
+    /// Over the time for which it was connected and owed bytes.
+    recent_rate: RecentRate,
 }
 
 /// The leases of one round on one aggregator.
 #[derive(Default)]
 pub struct LeaseTable {
     now: Duration,
+    /// When any bytes last arrived.
     received_at: Option<Duration>,
-    /// When the last block of any site arrived.
+    /// When the last payload of any site was complete.
     delivered_at: Option<Duration>,
+    /// A site may have sent this much that is not counted yet.
+    max_payload_bytes: u64,
+    total_rate: RecentRate,
     leases: BTreeMap<SiteId, Lease>,
     demands: Vec<Demand>,
-    responsive_count: usize,
-    admitted_count: u64,
 }
 
 impl LeaseTable {
-    /// Records a pong, or a block that the fold does not wait for.
-    pub fn record_reply(&mut self, site: SiteId) {
-        let previous = self.leases.entry(site).or_default().responded_at.replace(self.now);
-        self.admitted_count += u64::from(previous.is_none_or(|time| self.now - time > REPLY_TIMEOUT));
+    pub fn record_pong(&mut self, site: SiteId) {
+        self.leases.entry(site).or_default().responded_at = Some(self.now);
     }
 
-    pub fn record_block(&mut self, site: SiteId, byte_count: u64) {
+    /// `byte_count` is the uncompressed size of a block or of masked lanes, whether resent or not.
+    pub fn record_payload(&mut self, site: SiteId, byte_count: u64) {
         let lease = self.leases.entry(site).or_default();
-        lease.wait.finish_wait();
-        lease.lag.finish_wait();
         lease.delivered_bytes += byte_count;
-        (lease.responded_at, lease.silence, self.delivered_at) = (Some(self.now), Duration::ZERO, Some(self.now));
+        lease.recent_rate.bytes += byte_count as f64;
+        (lease.responded_at, lease.silent_time) = (Some(self.now), Duration::ZERO);
+        self.total_rate.bytes += byte_count as f64;
+        (self.delivered_at, self.max_payload_bytes) = (Some(self.now), self.max_payload_bytes.max(byte_count));
     }
 
-    pub fn are_others_responsive(&self) -> bool {
-        are_others_responsive(self.responsive_count, self.demands.len())
-    }
-
-    /// `elapsed` leaves out the aggregator's own pauses. `ingress_bytes` arrived in it, unfinished blocks included.
-    /// `is_busy` means that the ingress rate is near its peak.
-    pub fn advance_time(&mut self, elapsed: Duration, ingress_bytes: u64, demands: Vec<Demand>, is_busy: bool) {
-        self.now += elapsed;
-        let now = self.now;
-        let is_recent = |time: Option<Duration>| time.is_some_and(|time| now - time <= REPLY_TIMEOUT);
-        self.received_at = if ingress_bytes > 0 { Some(now) } else { self.received_at };
-        let is_responsive = |demand: &&Demand| is_recent(self.leases.entry(demand.site).or_default().responded_at);
-        self.responsive_count = demands.iter().filter(is_responsive).count();
-        let connected_count = demands.iter().filter(|demand| demand.is_connected).count();
-        // A block cannot be queuing at an ingress that is idle, or that the other sites' blocks and pongs pass.
-        let is_ingress_clear = !is_recent(self.received_at)
-            || (is_recent(self.delivered_at) && are_others_responsive(self.responsive_count, connected_count));
+    pub fn advance_time(&mut self, tick: LeaseTick, demands: Vec<Demand>) {
+        self.now += tick.elapsed;
+        self.received_at = if tick.ingress_bytes > 0 { Some(self.now) } else { self.received_at };
+        self.total_rate.advance_time(tick.elapsed);
+        let is_sender = |demand: &Demand| demand.is_connected && demand.is_owing;
+        let sender_count = demands.iter().filter(|demand| is_sender(demand)).count();
+        let mean_rate = self.total_rate.compute_rate(0) / sender_count as f64;
+        let owing_count = demands.iter().filter(|demand| demand.is_owing).count();
         for demand in &demands {
-            let lease = self.leases.get_mut(&demand.site).expect("each demand has a lease");
-            match (demand.is_connected, demand.is_overdue) {
-                (false, _) => lease.silence += elapsed,
-                (true, false) => lease.silence = Duration::ZERO,
-                (true, true) => {
-                    lease.silence += if is_ingress_clear { elapsed } else { elapsed / COMMON_DELAY_FACTOR };
-                    lease.wait.add_time(elapsed);
-                    lease.lag.add_time(if is_busy { Duration::ZERO } else { elapsed });
-                }
+            let lease = self.leases.entry(demand.site).or_default();
+            if lease.share_bytes == 0 {
+                lease.share_bytes = tick.share_bytes;
+            }
+            if !demand.is_owing {
+                lease.silent_time = Duration::ZERO;
+                continue;
+            }
+            lease.silent_time += tick.elapsed;
+            if demand.is_connected {
+                lease.recent_rate.advance_time(tick.elapsed);
+            }
+            // The aggregator's limit does not explain a rate far below that of the other senders.
+            let is_throttled = tick.is_throttled
+                && demand.is_connected
+                && 2.0 * lease.recent_rate.compute_rate(self.max_payload_bytes) >= mean_rate;
+            if !is_throttled {
+                lease.owed_time += tick.elapsed;
+                lease.shared_time += tick.elapsed / owing_count as u32;
             }
         }
         self.demands = demands;
     }
 
-    pub fn build_report(&self, probe: Option<ProbeReport>) -> LeaseReport {
-        let build_wait = |&Demand { site, .. }: &Demand| {
-            let Lease { silence, wait, lag, delivered_bytes, .. } = self.leases[&site];
-            let [silent_ms, wait_ms, lag_ms] =
-                [silence, wait.get_total_without_longest(), lag.get_total_without_longest()]
-                    .map(|time| time.as_millis() as u64);
-            let wait = SiteWait { site, silent_ms, wait_ms, lag_ms, delivered_bytes };
-            (silent_ms.max(wait_ms) >= MIN_REPORTED_WAIT_MS).then_some(wait)
+    fn is_recent(&self, time: Option<Duration>) -> bool {
+        time.is_some_and(|time| self.now - time <= REPLY_TIMEOUT)
+    }
+
+    /// Returns the seconds for each byte of the median site, finished ones included. Of two, the faster counts.
+    fn compute_median_cost(&self, get_time: fn(&Lease) -> Duration) -> Option<f64> {
+        let senders = self.leases.values().filter(|lease| lease.delivered_bytes > 0);
+        let mut values: Vec<f64> =
+            senders.map(|lease| get_time(lease).as_secs_f64() / lease.delivered_bytes as f64).collect();
+        let index = values.len().checked_sub(1)? / 2;
+        Some(*values.select_nth_unstable_by(index, f64::total_cmp).1)
+    }
+
+    fn list_waits(&self) -> Vec<SiteWait> {
+        let median_costs =
+            self.compute_median_cost(|lease| lease.owed_time).zip(self.compute_median_cost(|lease| lease.shared_time));
+        let build_wait = |&Demand { site, is_connected, remaining_bytes, .. }: &Demand| {
+            let lease = &self.leases[&site];
+            let (owed_ms, total_bytes) = (lease.owed_time.as_millis() as u64, lease.delivered_bytes + remaining_bytes);
+            let sent_bytes = lease.delivered_bytes + self.max_payload_bytes;
+            // On a full link, a site takes longer in proportion to the number that send at the same time.
+            let concurrency = lease.owed_time.div_duration_f64(lease.shared_time);
+            let median_cost = median_costs.map(|(owed_cost, shared_cost)| owed_cost.max(shared_cost * concurrency));
+            SiteWait {
+                site,
+                is_connected,
+                silent_ms: lease.silent_time.as_millis() as u64,
+                owed_ms,
+                median_ms: median_cost.map_or(owed_ms, |cost| (1000.0 * cost * sent_bytes as f64).round() as u64),
+                sent_bytes,
+                remaining_bytes: total_bytes.saturating_sub(sent_bytes),
+                recent_rate: lease.recent_rate.compute_rate(0) as u64,
+                resend_fraction: total_bytes.saturating_sub(lease.share_bytes) as f32 / lease.share_bytes.max(1) as f32,
+            }
         };
-        let demands = self.demands.iter().filter(|demand| demand.is_overdue || probe.is_some());
-        let (mut waits, mut slow_waits): (Vec<_>, Vec<_>) =
-            demands.filter_map(build_wait).partition(|wait| wait.silent_ms >= MIN_REPORTED_WAIT_MS || probe.is_some());
-        slow_waits.sort_by(|left, right| left.get_rate().total_cmp(&right.get_rate()));
-        waits.extend(slow_waits.into_iter().take(REPORTED_SLOW_SITE_COUNT));
+        let waits = self.demands.iter().filter(|demand| demand.is_owing).map(build_wait);
+        let (mut listed, mut senders): (Vec<_>, Vec<_>) = waits
+            .filter(|wait| wait.silent_ms.max(wait.owed_ms) >= MIN_REPORTED_WAIT_MS)
+            .partition(|wait| wait.silent_ms >= MIN_REPORTED_WAIT_MS);
+        if senders.len() > 2 * REPORTED_SITE_COUNT {
+            let (_, _, others) = senders
+                .select_nth_unstable_by_key(REPORTED_SITE_COUNT - 1, |wait| std::cmp::Reverse(wait.get_lag_ms()));
+            let report_index = (self.now.as_millis() as u64 / REPORT_INTERVAL_MS) as usize;
+            others.sort_unstable_by_key(|wait| wait.site);
+            others.rotate_left(report_index * REPORTED_SITE_COUNT % others.len());
+            senders.truncate(2 * REPORTED_SITE_COUNT);
+        }
+        listed.append(&mut senders);
+        listed
+    }
+
+    pub fn build_report(&self) -> LeaseReport {
+        let count_demands = |predicate: &dyn Fn(&Demand) -> bool| self.demands.iter().filter(|d| predicate(d)).count();
+        let responsive_count = count_demands(&|demand| self.is_recent(self.leases[&demand.site].responded_at));
+        let are_others_served = self.is_recent(self.delivered_at)
+            && are_others_responsive(responsive_count, count_demands(&|demand| demand.is_connected));
         LeaseReport {
             expected_count: self.demands.len() as u32,
-            heard_count: self.responsive_count as u32,
-            admitted_count: self.admitted_count,
-            waits,
-            probe,
+            responsive_count: responsive_count as u32,
+            owing_count: count_demands(&|demand| demand.is_owing) as u32,
+            is_receiving: self.is_recent(self.received_at),
+            is_congested: self.is_recent(self.received_at) && !are_others_served,
+            waits: self.list_waits(),
         }
     }
 }
 
 impl SiteWait {
-    /// Returns the site's bytes for each second of waiting.
-    pub(crate) fn get_rate(&self) -> f64 {
-        1000.0 * self.delivered_bytes.max(1) as f64 / self.wait_ms as f64
+    /// Returns how much longer the site has taken than the median site.
+    pub(crate) fn get_lag_ms(&self) -> u64 {
+        self.owed_ms.saturating_sub(self.median_ms)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
 
-    const TICK: Duration = Duration::from_millis(50);
+    const TICK: LeaseTick =
+        LeaseTick { elapsed: Duration::from_millis(50), ingress_bytes: 0, share_bytes: 100_000, is_throttled: false };
 
-    /// Site `i` sends `block_bytes[i]` in each tick. It is silent for `Some(0)`, and only answers pings for `None`.
-    fn run_for(table: &mut LeaseTable, seconds: u32, block_bytes: &[Option<u64>], copy_bytes: u64) {
-        let sites = || (0..).map(SiteId).zip(block_bytes);
-        for _ in 0..seconds * 20 {
-            let demands = sites().map(|(site, bytes)| Demand { site, is_connected: true, is_overdue: bytes.is_some() });
-            table.advance_time(TICK, copy_bytes + block_bytes.iter().flatten().sum::<u64>(), demands.collect(), false);
+    /// Site `i` sends `payload_bytes[i]` in each tick. It is silent for `Some(0)`, and only answers pings for `None`.
+    fn run_for(table: &mut LeaseTable, duration_ms: u64, payload_bytes: &[Option<u64>], tick: LeaseTick) {
+        let sites = || (0..).map(SiteId).zip(payload_bytes);
+        let ingress_bytes = tick.ingress_bytes + payload_bytes.iter().flatten().sum::<u64>();
+        for _ in 0..duration_ms / 50 {
             for (site, bytes) in sites() {
                 match bytes {
-                    None => table.record_reply(site),
+                    None => table.record_pong(site),
                     Some(0) => {}
-                    Some(byte_count) => table.record_block(site, *byte_count),
+                    Some(byte_count) => table.record_payload(site, *byte_count),
                 }
             }
+            let build_demand = |(site, bytes): (SiteId, &Option<u64>)| {
+                let remaining_bytes = tick.share_bytes - table.leases.get(&site).map_or(0, |l| l.delivered_bytes);
+                Demand { site, is_connected: true, is_owing: bytes.is_some(), remaining_bytes }
+            };
+            table.advance_time(LeaseTick { ingress_bytes, ..tick }, sites().map(build_demand).collect());
         }
     }
 
     #[test]
-    fn report_only_the_slowest_sites_outside_a_probe() {
-        let mut table = LeaseTable::default();
-        run_for(&mut table, 10, &(1..=20).rev().map(Some).collect::<Vec<_>>(), 0);
-        let sites: Vec<_> = table.build_report(None).waits.iter().map(|wait| wait.site.0).collect();
-        assert_eq!(sites, [19, 18, 17, 16, 15, 14, 13, 12]);
-        assert_eq!(table.build_report(Some(ProbeReport::default())).waits.len(), 20);
+    fn report_the_slowest_sites_always_and_the_others_in_rotation() {
+        let (mut table, mut reported_sites) = (LeaseTable::default(), BTreeSet::new());
+        let payload_bytes: Vec<_> = (1..=40).map(Some).collect();
+        run_for(&mut table, 10_000, &payload_bytes, TICK);
+        for _ in 0..4 {
+            run_for(&mut table, REPORT_INTERVAL_MS, &payload_bytes, TICK);
+            let sites: BTreeSet<_> = table.build_report().waits.iter().map(|wait| wait.site.0).collect();
+            assert!(sites.len() == 16 && (0..8).all(|site| sites.contains(&site)), "{sites:?}");
+            reported_sites.extend(sites);
+        }
+        assert_eq!(reported_sites.len(), 40);
     }
 
     #[test]
-    fn keep_a_pause_out_of_the_rate() {
+    fn run_the_clock_across_disconnections_and_only_while_bytes_are_owed() {
         let mut table = LeaseTable::default();
-        run_for(&mut table, 5, &[Some(100); 3], 0);
-        run_for(&mut table, 12, &[Some(0), None, None], 0);
-        assert_eq!(table.build_report(None).waits[0].silent_ms, 12_000);
-        run_for(&mut table, 1, &[Some(100), None, None], 0);
-        assert_eq!(table.build_report(None).waits[0].wait_ms, 5950);
+        run_for(&mut table, 2000, &[Some(10), Some(100), Some(100)], TICK);
+        let demand = Demand { site: SiteId(0), is_connected: false, is_owing: true, remaining_bytes: 1 };
+        (0..60).for_each(|_| table.advance_time(TICK, vec![demand]));
+        run_for(&mut table, 60_000, &[None; 3], TICK);
+        run_for(&mut table, 1000, &[Some(10), None, None], TICK);
+        let wait = table.build_report().waits[0];
+        assert_eq!((wait.owed_ms, wait.silent_ms, wait.median_ms), (6000, 50, 350));
     }
 
     #[test]
-    fn count_a_quarter_of_the_silence_while_bytes_arrive_that_may_delay_the_site() {
+    fn stop_only_the_clocks_of_sites_that_the_aggregator_throttles() {
+        let mut table = LeaseTable::default();
+        run_for(&mut table, 20_000, &[Some(1), Some(100), Some(100)], LeaseTick { is_throttled: true, ..TICK });
+        let waits = table.build_report().waits;
+        assert!(matches!(waits[..], [SiteWait { site: SiteId(0), owed_ms: 19_500.., .. }]), "{waits:?}");
+    }
+
+    #[test]
+    fn count_the_bytes_of_an_added_slice_as_resends() {
+        let mut table = LeaseTable::default();
+        for (share_bytes, expected_fraction) in [(100_000, 0.0), (150_000, 0.5), (50_000, 0.0)] {
+            run_for(&mut table, 1000, &[Some(10)], LeaseTick { share_bytes, ..TICK });
+            assert_eq!(table.build_report().waits[0].resend_fraction, expected_fraction);
+        }
+    }
+
+    #[test]
+    fn report_congestion_while_bytes_arrive_that_may_delay_the_site() {
         let cases: [(&[_], _, _); 5] = [
-            (&[Some(0), None, None], 0, 20_000),
-            (&[Some(0), Some(100), None], 100, 20_000),
-            (&[Some(0), None, None], 100, 5000),
-            (&[Some(0), Some(0), Some(0)], 100, 5000),
-            (&[Some(0), Some(0), Some(0), Some(100)], 0, 5000),
+            (&[Some(0), None, None], 0, false),
+            (&[Some(0), Some(100), None], 100, false),
+            (&[Some(0), None, None], 100, true),
+            (&[Some(0), Some(0), Some(0)], 100, true),
+            (&[Some(0), Some(0), Some(0), Some(100)], 0, true),
         ];
-        for (block_bytes, copy_bytes, expected_ms) in cases {
+        for (payload_bytes, ingress_bytes, is_congested) in cases {
             let mut table = LeaseTable::default();
-            run_for(&mut table, 20, block_bytes, copy_bytes);
-            assert!(table.build_report(None).waits[0].silent_ms.abs_diff(expected_ms) < 50, "{block_bytes:?}");
+            run_for(&mut table, 20_000, payload_bytes, LeaseTick { ingress_bytes, ..TICK });
+            let report = table.build_report();
+            assert_eq!((report.waits[0].silent_ms, report.is_congested), (20_000, is_congested), "{payload_bytes:?}");
         }
     }
 }

@@ -179,6 +179,11 @@ impl Simulation {
         for (site, member) in round.members.iter().filter(|(site, member)| previous.members.get(site) != Some(member)) {
             assert_eq!(member.offer, history.updates[site].offer, "P3: site {site} has another offer");
             let is_slow = member.is_dropped && round.refusals[site].code == ErrorCode::DroppedSlow;
+            // Past this time, the contract permits the drop of any site whose upload is unfinished.
+            let has_overtime_ended = now_ms >= round.deadline_at_ms + round.get_max_overtime_ms();
+            let is_overtime = member.is_dropped && round.refusals[site].code == ErrorCode::DroppedOvertime;
+            assert!(has_overtime_ended || !is_overtime, "the overtime has not ended: {}", round.refusals[site]);
+            self.statistics.overtime_drop_count += u64::from(is_overtime);
             // Its own uplink and pauses alone take longer than it has, however fast the cluster is.
             let is_too_slow = is_slow && {
                 let geometry = Geometry::new(&self.vector, round.shape.kind);
@@ -193,8 +198,11 @@ impl Simulation {
                 let others = || previous.iterate_uploading_sites().filter(|other| other != site);
                 2 * others().filter(|other| !history.droppable_sites.contains(other)).count() <= others().count()
             };
-            let is_permitted =
-                !member.is_dropped || is_paused_alone || is_too_slow || history.droppable_sites.contains(site);
+            let is_permitted = !member.is_dropped
+                || is_paused_alone
+                || is_too_slow
+                || (has_overtime_ended && (is_slow || is_overtime))
+                || history.droppable_sites.contains(site);
             assert!(is_permitted, "a healthy site was dropped: {}", round.refusals[site]);
             self.statistics.slow_drop_count += u64::from(is_slow);
             self.statistics.drop_count += u64::from(member.is_dropped);

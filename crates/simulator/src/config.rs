@@ -167,6 +167,7 @@ impl Config {
     fn extend_workload(mut self, random: &mut Pcg64Mcg, rate: u64) -> Self {
         self.has_extended_faults = true;
         self.round_options.deadline_ms = self.round_options.cutoff_ms + choose_value(random, &[0, 5000, 3_600_000]);
+        self.round_options.max_overtime_ms = [None, Some(10_000), Some(3_600_000)][(self.seed % 3) as usize];
         match random.random_range(0..20) {
             0 => (self.history_round_count, self.settings.keep_rounds) = (random.random_range(70..140), None),
             1..6 => {

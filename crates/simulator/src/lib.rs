@@ -58,6 +58,7 @@ pub struct Statistics {
     pub clock_step_count: u64,
     pub missed_deadline_count: u64,
     pub slow_drop_count: u64,
+    pub overtime_drop_count: u64,
     pub overload_count: u64,
     pub speed_move_count: u64,
     pub grace_offer_count: u64,
@@ -88,6 +89,7 @@ impl std::iter::Sum for Statistics {
             clock_step_count: total.clock_step_count + run.clock_step_count,
             missed_deadline_count: total.missed_deadline_count + run.missed_deadline_count,
             slow_drop_count: total.slow_drop_count + run.slow_drop_count,
+            overtime_drop_count: total.overtime_drop_count + run.overtime_drop_count,
             overload_count: total.overload_count + run.overload_count,
             speed_move_count: total.speed_move_count + run.speed_move_count,
             grace_offer_count: total.grace_offer_count + run.grace_offer_count,
@@ -164,6 +166,7 @@ impl Simulation {
             simulation.get_state().get_live_round().is_none()
         });
         self.config.round_options.deadline_ms = Config::default().round_options.deadline_ms;
+        self.config.round_options.max_overtime_ms = None;
         let round = self.run_round(300 * SECOND);
         self.check_all_sites_accepted(round);
         self.run_until("every kept slice has two copies and no garbage is left", 120 * SECOND, Self::is_converged);

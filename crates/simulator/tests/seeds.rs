@@ -31,6 +31,7 @@ fn keep_promises_and_recover_under_random_faults() {
         other.clock_step_count,
         other.missed_deadline_count,
         other.slow_drop_count,
+        other.overtime_drop_count,
         other.overload_count,
         other.speed_move_count,
         other.grace_offer_count,

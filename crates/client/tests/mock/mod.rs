@@ -163,6 +163,7 @@ impl MockCluster {
                 opened_at_ms: 0,
                 cutoff_at_ms: 0,
                 deadline_at_ms: 0,
+                max_overtime_ms: None,
                 first_offer_at_ms: None,
                 ended_at_ms: None,
                 invited: vec![SITE],

@@ -144,6 +144,9 @@ impl ClusterState {
             opened_at_ms: self.applied_at_ms,
             cutoff_at_ms: self.applied_at_ms.saturating_add(options.cutoff_ms),
             deadline_at_ms: self.applied_at_ms.saturating_add(options.deadline_ms),
+            planned_deadline_ms: options.deadline_ms,
+            max_overtime_ms: Some(options.get_max_overtime_ms()),
+            offer_delays_ms: BTreeMap::new(),
             first_offer_at_ms: None,
             outage_ms: 0,
             clock_shift_ms: 0,
@@ -202,7 +205,7 @@ impl ClusterState {
         round.apply_automatic_transitions(now_ms);
         if was_live && !round.is_live() {
             round.ended_at_ms = Some(now_ms);
-            round.member_changes = Vec::new();
+            (round.member_changes, round.offer_delays_ms) = Default::default();
             self.finish_round(id);
         }
         result
@@ -244,12 +247,16 @@ impl ClusterState {
             RoundKind::Average => self.get_offer_limits(site)?,
             _ => OfferLimits::default(),
         };
-        let ready_at_ms = self.applied_at_ms.saturating_sub(waited_ms);
+        let (now_ms, ready_at_ms) = (self.applied_at_ms, self.applied_at_ms.saturating_sub(waited_ms));
         self.update_round(id, |round, version| {
             if round.state == RoundState::Open && ready_at_ms >= round.cutoff_at_ms {
                 round.withdraw_site(site, round.build_late_error(site));
             }
-            round.add_offer(version, site, offer, base, limits)
+            let is_new = !round.members.contains_key(&site);
+            round.add_offer(version, site, offer, base, limits)?;
+            let delay_ms = now_ms.min(round.cutoff_at_ms).saturating_sub(round.opened_at_ms);
+            round.offer_delays_ms.extend(is_new.then_some((site, delay_ms)));
+            Ok(())
         })
     }
 

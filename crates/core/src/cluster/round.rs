@@ -34,6 +34,15 @@ pub struct Round {
     /// The planned time while the round is open, and the actual time afterwards.
     pub cutoff_at_ms: UnixMillis,
     pub deadline_at_ms: UnixMillis,
+    /// The time from the opening to the deadline, before outages extended it.
+    #[serde(default)]
+    pub planned_deadline_ms: u64,
+    /// `None` in a round that an earlier release stored.
+    #[serde(default)]
+    pub max_overtime_ms: Option<u64>,
+    /// The time from the opening to each offer, or to the cutoff if that was earlier. It is emptied when the round ends.
+    #[serde(default)]
+    pub offer_delays_ms: BTreeMap<SiteId, u64>,
     /// The time without a leader while the round was open.
     #[serde(default)]
     pub outage_ms: u64,

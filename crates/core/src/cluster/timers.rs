@@ -8,7 +8,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterState, Round};
-use crate::ids::UnixMillis;
+use crate::ids::{SiteId, UnixMillis};
+use crate::protocol::control::RoundOptions;
 use crate::protocol::view::RoundState;
 
 /// The log's time may differ from the leader's wall clock by this much.
@@ -16,6 +17,15 @@ const MAX_WALL_CLOCK_ERROR_MS: u64 = 500;
 /// After an outage, a site needs about as long again to find the leader, within this range: its timeouts double.
 const MIN_RECONNECTION_MS: u64 = 3000;
 const MAX_RECONNECTION_MS: u64 = 20_000;
+const MIN_DEFAULT_OVERTIME_MS: u64 = 5 * 60 * 1000;
+
+impl RoundOptions {
+    /// By default, a deadline that equals the cutoff requires all bytes by then.
+    pub fn get_max_overtime_ms(&self) -> u64 {
+        let is_strict = self.cutoff_ms == self.deadline_ms;
+        self.max_overtime_ms.unwrap_or(if is_strict { 0 } else { self.deadline_ms.max(MIN_DEFAULT_OVERTIME_MS) })
+    }
+}
 
 /// The first entry of a leader that is new or has stalled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +37,15 @@ pub struct Resumption {
 }
 
 impl Round {
+    pub fn get_max_overtime_ms(&self) -> u64 {
+        self.max_overtime_ms.unwrap_or(MIN_DEFAULT_OVERTIME_MS)
+    }
+
+    /// Returns when the allowance of a member of a live round began.
+    pub fn get_offer_time(&self, site: SiteId) -> UnixMillis {
+        self.opened_at_ms + self.offer_delays_ms.get(&site).unwrap_or(&0)
+    }
+
     /// Returns the time in the entry that opened the round.
     pub(super) fn get_logged_opening_time(&self) -> UnixMillis {
         self.opened_at_ms.saturating_add_signed(-self.clock_shift_ms)

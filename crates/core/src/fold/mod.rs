@@ -19,7 +19,6 @@ mod job;
 mod memory;
 mod passes;
 mod prefetch;
-mod probe;
 mod progress;
 mod rates;
 mod round;

@@ -6,13 +6,11 @@ use super::action::SpoolFile;
 use super::intake::Intake;
 use super::job::Origin;
 use super::prefetch::find_unspooled_row;
-use super::probe::Probe;
 use super::rates::RateMeter;
-use super::sites::Request;
 use super::snapshot::Snapshot;
 use super::{Context, Slices, TICK_INTERVAL};
 use crate::ids::{SiteId, SliceIndex};
-use crate::lease::{Demand, LeaseTable};
+use crate::lease::{Demand, LeaseTable, LeaseTick};
 use crate::protocol::report::{PassProgress, RoundProgress, TimeBreakdown};
 
 /// A longer gap between ticks means that the aggregator itself was paused or starved, which is charged to no site.
@@ -25,7 +23,6 @@ const MIN_ASSUMED_CAPACITY: f64 = 10e6;
 #[derive(Default)]
 pub(super) struct ProgressMeter {
     pub leases: LeaseTable,
-    pub probe: Probe,
     pub masked_bytes: u64,
     ticked_at: Duration,
     received_bytes: u64,
@@ -50,30 +47,7 @@ impl ProgressMeter {
         self.received_bytes += byte_count;
         self.resent_bytes += if is_resent { byte_count } else { 0 };
         self.resend_balance += if is_resent { byte_count as i64 } else { -(byte_count as i64) };
-        self.leases.record_block(site, byte_count);
-        self.probe.record_payload(site, byte_count);
-    }
-
-    /// Takes the site's next reply if a probe requested it, and returns whether it did.
-    pub fn take_probe_block<B>(
-        &mut self,
-        context: &mut Context<B>,
-        slices: &Slices<B>,
-        site: SiteId,
-        byte_count: u64,
-    ) -> bool {
-        let state = context.sites.states.get_mut(&site);
-        let Some(state) = state.filter(|state| state.requests.front().is_some_and(Request::is_probe)) else {
-            return false;
-        };
-        let (request, _) = state.take_request(byte_count, context.now);
-        if state.is_awaited() {
-            self.leases.record_block(site, byte_count);
-        }
-        self.leases.record_reply(site);
-        self.probe.record_payload(site, byte_count);
-        self.probe.handle_reply(context, slices, site, request);
-        true
+        self.leases.record_payload(site, byte_count);
     }
 
     pub fn handle_tick<B: Clone>(
@@ -90,13 +64,10 @@ impl ProgressMeter {
         let limit = context.limits.max_ingress;
         let assumed_capacity = limit.map_or(MIN_ASSUMED_CAPACITY, |limit| MIN_ASSUMED_CAPACITY.min(limit as f64));
         let is_busy = meter.rate >= BUSY_FRACTION * meter.peak_rate.max(assumed_capacity);
-        let is_any_overdue = demands.iter().any(|demand| demand.is_overdue);
-        self.leases.advance_time(elapsed, ingress_bytes, demands, is_busy);
-        self.probe.handle_tick(context, slices, (elapsed, ingress_bytes), self.leases.are_others_responsive());
-        // Placement must see neither an idle aggregator nor a slow one.
-        if self.probe.is_running() {
-            return;
-        }
+        let is_any_overdue = demands.iter().any(|demand| demand.is_owing);
+        let is_throttled = limit.is_some_and(|limit| meter.rate >= BUSY_FRACTION * limit as f64);
+        let tick = LeaseTick { elapsed, ingress_bytes, share_bytes: context.share_bytes, is_throttled };
+        self.leases.advance_time(tick, demands);
 
         let disk_block_count: usize = context.disk_reservations.values().map(Vec::len).sum();
         let is_disk_slow = disk_block_count > context.memory.capacity / 4 || context.spool.is_write_queue_full();
@@ -139,7 +110,7 @@ impl ProgressMeter {
             prefetched_bytes: count_prefetched_bytes(context, slices, snapshot),
             passes: passes.collect(),
             slices: compute_done_fractions(context, slices, member_count),
-            leases: self.leases.build_report(self.probe.build_report(context.geometry.get_max_block_bytes())),
+            leases: self.leases.build_report(),
             faults: context
                 .sites
                 .states
@@ -172,16 +143,16 @@ fn list_demands<B: Clone>(
             // Credit and its block spend this long on the path. The time beyond it is the site's own.
             let path_time = state.round_trip.unwrap_or_default().mul_f64(1.25) + Duration::from_millis(1);
             // A site below `target_sites` is told to disconnect, so it does not owe the credit that it still holds.
-            let is_overdue = snapshot.target_sites.as_ref().is_some_and(|sites| site >= *sites.start())
-                && state.is_awaited()
+            let is_owing = snapshot.target_sites.as_ref().is_some_and(|sites| site >= *sites.start())
                 && state.requests.front().is_some_and(|request| context.now - request.issued_at > path_time);
-            demands.push(Demand { site, is_connected: state.is_connected, is_overdue });
+            let remaining_bytes = context.share_bytes.saturating_sub(state.uploaded_bytes);
+            demands.push(Demand { site, is_connected: state.is_connected, is_owing, remaining_bytes });
         }
         for demand in demands[first_index..].iter_mut().filter(|demand| !demand.is_connected) {
-            demand.is_overdue |= find_unspooled_row(context, slices, intake, &segment, demand.site).is_some();
+            demand.is_owing |= find_unspooled_row(context, slices, intake, &segment, demand.site).is_some();
         }
     }
-    demands.retain(|demand| demand.is_connected || demand.is_overdue);
+    demands.retain(|demand| demand.is_connected || demand.is_owing);
     demands
 }
 

@@ -171,10 +171,7 @@ impl<B: Clone> RoundFold<B> {
         self.context.now = self.context.now.max(now);
         self.update_schedule();
         let Self { context, sums, intake, admission, .. } = self;
-        if context.now >= sums.resume_at
-            && !self.progress.probe.is_running()
-            && std::mem::take(&mut self.is_admission_due)
-        {
+        if context.now >= sums.resume_at && std::mem::take(&mut self.is_admission_due) {
             (context.memory.is_exhausted, context.transit.is_exhausted) = (false, false);
             sums.resume_blocked_rows(context);
             admission.start_sum_rows(context, sums, intake);
@@ -226,16 +223,12 @@ impl<B: Clone> RoundFold<B> {
         self.progress.handle_tick(context, &sums.slices, intake, snapshot, &self.scheduler.meter, ingress_bytes);
         context.sites.close_surplus_connections(context.limits.upload_connection_limit, snapshot.target_sites.as_ref());
         sums.flush_writes(context);
-        if self.progress.probe.is_running() {
-            return;
-        }
         self.admission.prefetcher.request_blocks(context, &sums.slices, intake, None);
         self.admission.reclaim_idle_memory(context, sums, intake, snapshot);
     }
 
     pub fn handle_assignment(&mut self, assignment: &RoundAssignment) {
-        self.progress.probe.set_step(&assignment.probe);
-        let applied = Some(RoundAssignment { changed_members: Vec::new(), probe: None, ..assignment.clone() });
+        let applied = Some(RoundAssignment { changed_members: Vec::new(), ..assignment.clone() });
         // Most assignments change only the copy orders.
         if std::mem::replace(&mut self.assignment, applied) != self.assignment || !assignment.changed_members.is_empty()
         {
@@ -336,7 +329,7 @@ impl<B: Clone> RoundFold<B> {
     pub fn handle_round_trip(&mut self, site: SiteId, round_trip: Duration) {
         if let Some(state) = self.context.sites.states.get_mut(&site) {
             state.round_trip = Some(state.round_trip.map_or(round_trip, |lowest| lowest.min(round_trip)));
-            self.progress.leases.record_reply(site);
+            self.progress.leases.record_pong(site);
         }
     }
 
@@ -354,7 +347,7 @@ impl<B: Clone> RoundFold<B> {
         state.get_proven_digest(row.slice)?;
         match request.kind {
             RequestKind::Lanes { byte_count, .. } => is_masked.then_some(byte_count),
-            RequestKind::Block { .. } | RequestKind::Probe => (!is_masked)
+            RequestKind::Block { .. } => (!is_masked)
                 .then(|| get_length(&geometry.get_input_range(geometry.get_block_lanes(row.slice, row.block)))),
         }
     }
@@ -376,12 +369,6 @@ impl<B: Clone> RoundFold<B> {
 
     /// `checksum` is `SliceChecksum::from_block` of the payload in `buffer`.
     pub fn handle_block(&mut self, site: SiteId, row: RowAddress, buffer: B, checksum: SliceChecksum, now: Duration) {
-        self.context.now = self.context.now.max(now);
-        if let Some(byte_count) = self.get_expected_length(site, row, false)
-            && self.progress.take_probe_block(&mut self.context, &self.sums.slices, site, byte_count as u64)
-        {
-            return;
-        }
         let Some((request, origin)) = self.take_request(site, row, false, now) else { return };
         let Self { context, intake, .. } = self;
         let Request { kind, issued_at, reservation, .. } = request;
@@ -391,9 +378,7 @@ impl<B: Clone> RoundFold<B> {
             Input { arrived_at, site, weighting, buffer, checksum, origin, reservation: reservation.release_transit() };
         intake.spool_input(context, row, &input, matches!(kind, RequestKind::Block { is_prefetched: true }));
         self.is_admission_due |= intake.deliver_input(context, row, input);
-        if !self.progress.probe.is_running() {
-            self.admission.prefetcher.request_blocks(context, &self.sums.slices, intake, Some(site));
-        }
+        self.admission.prefetcher.request_blocks(context, &self.sums.slices, intake, Some(site));
     }
 
     /// `lanes` answers a `PullLanes`, and `checksum` is the site's checksum of the whole block.

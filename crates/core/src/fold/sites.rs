@@ -66,8 +66,6 @@ pub(super) enum RequestKind {
         mask: Arc<LaneMask>,
         byte_count: usize,
     },
-    /// A block that is only timed.
-    Probe,
 }
 
 impl SiteState {
@@ -87,11 +85,6 @@ impl SiteState {
 
     pub fn is_block_requested(&self, row: RowAddress) -> bool {
         self.requests.iter().any(|request| request.row == row && matches!(request.kind, RequestKind::Block { .. }))
-    }
-
-    /// Returns whether the fold, and not only a probe, waits for it.
-    pub fn is_awaited(&self) -> bool {
-        !self.requests.iter().all(Request::is_probe)
     }
 
     pub fn get_proven_digest(&self, slice: SliceIndex) -> Option<Digest> {
@@ -117,9 +110,6 @@ impl SiteState {
         let request = self.requests.pop_front().expect("the reply is expected");
         let RowAddress { slice, block } = request.row;
         self.replied_at = now;
-        if request.is_probe() {
-            return (request, Origin::Resend);
-        }
         let received_count = &mut self.slices.get_mut(&slice).expect("the slice was requested").received_count;
         if block < *received_count {
             return (request, Origin::Resend);

@@ -214,7 +214,7 @@ fn describe_segment<B: Clone>(
         match state.requests.front().map(|request| &request.kind) {
             Some(RequestKind::Block { .. }) => credited_count += 1,
             Some(RequestKind::Lanes { .. }) => is_resending = true,
-            Some(RequestKind::Probe) | None => {}
+            None => {}
         }
         let is_sender = next_row.is_some_and(|row| !context.spool.contains_row(SpoolFile::Inputs(site), row));
         status.sender_count += usize::from(is_sender);

@@ -68,10 +68,6 @@ impl Leader {
             accepted_group_count: round.accepted_group_count,
             undecided_groups: live.undecided_groups.clone(),
             base_digests: base_digests.collect(),
-            probe: self
-                .aggregators
-                .find_index(&aggregator.spec.name)
-                .and_then(|index| live.sites.build_probe_step(index)),
             runnable_group_count: live.runnable_group_count.max(round.accepted_group_count),
         }
     }

@@ -140,7 +140,8 @@ impl Planner<'_> {
         if is_overdue {
             transfer.timeout_count += 1;
             transfer.ordered_at = self.now;
-            if transfer.timeout_count >= UNREACHABLE_TIMEOUT_COUNT {
+            // While bytes arrive, the copy may only be slow.
+            if transfer.timeout_count >= UNREACHABLE_TIMEOUT_COUNT && !aggregators.is_any_receiving() {
                 self.unreachable_sources.insert(source.holder);
             }
         }
@@ -339,7 +340,7 @@ impl Leader {
             aggregator.set_copies(orders.remove(&index).unwrap_or_default());
         }
         for source in unreachable_sources {
-            aggregators.mark_unreachable(source, "copies from it keep timing out");
+            aggregators.exclude_aggregator(source, "copies from it keep timing out", self.clock.get_now());
         }
     }
 }

@@ -125,9 +125,6 @@ impl Leader {
             findings
                 .push("Most sites are delayed at once, which suggests a common cause, so drops take longer.".into());
         }
-        if live.sites.is_probing() {
-            findings.push("A probe is measuring whether the late sites or the cluster limit the uploads.".into());
-        }
         if !live.suspects.is_empty() {
             findings.push(format!("No bytes are arriving from {}.", format_sites(&live.suspects)));
         } else if !live.sites.awaited_sites.is_empty() {

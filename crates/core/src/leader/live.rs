@@ -98,7 +98,7 @@ impl LiveState {
             if round.members[&site].is_dropped {
                 continue;
             }
-            self.sites.record_offer(site, clock.get_wall_time().min(round.cutoff_at_ms), clock.get_now());
+            self.sites.record_offer(site, clock.get_now());
             self.last_offer_at = clock.get_now();
             let group_index = round.get_group_index(site);
             if group_index < self.runnable_group_count {

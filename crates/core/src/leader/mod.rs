@@ -338,7 +338,6 @@ impl Leader {
             site_timeout_ms: state.settings.site_timeout_ms,
             deadline_at_ms: live.deadline_at_ms,
             poll_ms: compute_site_poll_ms(state),
-            can_accept: self.aggregators.can_replicate(),
         };
         let decisions = live.sites.evaluate_sites(round, &mut self.aggregators, &limits, &self.clock);
         live.suspects = decisions.suspects;

@@ -53,7 +53,7 @@ impl Leader {
             (&mut self.live, state.get_live_round(), pending.deadline_at_ms)
         {
             live.deadline_at_ms = round.deadline_at_ms.saturating_add(live.deadline_at_ms.saturating_sub(previous_ms));
-            live.sites.restart_leases(self.clock.get_now());
+            live.sites.restart_timeouts(self.clock.get_now());
         }
     }
 }

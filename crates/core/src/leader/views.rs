@@ -46,6 +46,7 @@ pub(super) fn build_round_view(round: &Round, reader: &Identity) -> RoundView {
         first_offer_at_ms: round.first_offer_at_ms,
         cutoff_at_ms: round.cutoff_at_ms,
         deadline_at_ms: round.deadline_at_ms,
+        max_overtime_ms: round.max_overtime_ms,
         ended_at_ms: round.ended_at_ms,
         invited: Vec::new(),
         offered: Vec::new(),

@@ -42,7 +42,7 @@ impl Leader {
                 "cannot write to their disks; free space or replace the disks",
             ],
         ));
-        let unreachable = aggregators.filter(|entry| entry.is_up() && entry.is_unreachable);
+        let unreachable = aggregators.filter(|entry| entry.is_up() && entry.is_excluded());
         warnings.extend(
             format_list(unreachable.map(|entry| format!("{} ({})", entry.spec.name, entry.spec.public_address)))
                 .map(|names| format!("sites or other aggregators cannot reach {names}; check the network")),

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::probe::ProbeStep;
 use crate::chain::{Member, RoundShape, SumKey, SumName};
 use crate::digest::Digest;
 use crate::geometry::{Geometry, VectorSpec};
@@ -78,7 +77,6 @@ pub struct RoundAssignment {
     pub runnable_group_count: u32,
     /// The groups in which sites can still offer, in ascending order, with the count of those sites.
     pub undecided_groups: Vec<(u32, u32)>,
-    pub probe: Option<ProbeStep>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -223,6 +223,9 @@ pub struct RoundOptions {
     pub sites: Option<Vec<SiteId>>,
     pub cutoff_ms: u64,
     pub deadline_ms: u64,
+    /// For how long a site may owe bytes beyond the time from its offer to the deadline. `None` is the default.
+    #[serde(default)]
+    pub max_overtime_ms: Option<u64>,
     pub min_sites: u32,
     pub base: Option<RoundId>,
     /// Sites per pass. `None` chooses from the site count.

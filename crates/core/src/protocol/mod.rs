@@ -13,7 +13,6 @@ pub mod data;
 pub mod download;
 pub mod hello;
 pub mod metadata;
-pub mod probe;
 pub mod records;
 pub mod report;
 pub mod view;

@@ -3,7 +3,6 @@
 use serde::{Deserialize, Serialize};
 
 use super::assignment::HeldSum;
-use super::probe::ProbeReport;
 use crate::chain::SumKey;
 use crate::download::object::Secret;
 use crate::ids::{Holder, NodeName, RoundId, RoundSet, SiteId, SliceIndex, Version};
@@ -124,30 +123,40 @@ pub struct PassProgress {
 }
 
 /// One aggregator's progress leases.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LeaseReport {
     /// The sites that are connected, or whose connection is needed.
     pub expected_count: u32,
-    /// Those of them that have recently sent a block or a pong.
-    pub heard_count: u32,
-    /// How often a site has begun to respond, for the first time or after a silence.
-    pub admitted_count: u64,
-    /// The sites that are silent now, and the slowest that hold up a pass. During a probe, all expected sites.
+    /// Those of them that have recently sent a payload or a pong.
+    pub responsive_count: u32,
+    /// Those of them that owe requested bytes or a connection.
+    pub owing_count: u32,
+    /// Bytes of sites or copies have recently arrived.
+    pub is_receiving: bool,
+    /// They complete no payload, or most connected sites do not respond, so a silent site's bytes may be in a queue.
+    pub is_congested: bool,
+    /// Of the owing sites: the silent ones, the slowest, and some others in rotation.
     pub waits: Vec<SiteWait>,
-    pub probe: Option<ProbeReport>,
 }
 
-/// Durations count only while the aggregator runs and the site's credit or connection is overdue.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// Durations count only while the aggregator runs and the site owes it requested bytes or a connection.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SiteWait {
     pub site: SiteId,
-    /// The time since the site's last block.
+    pub is_connected: bool,
+    /// The time since the site's last payload.
     pub silent_ms: u64,
-    /// The waits for its blocks in this round, except the longest.
-    pub wait_ms: u64,
-    /// The same, only while the ingress was well below its peak rate.
-    pub lag_ms: u64,
-    pub delivered_bytes: u64,
+    /// The time in this round, except while the aggregator's own limit delayed the site.
+    pub owed_ms: u64,
+    /// The median site's `owed_ms` for as many bytes, among at least as many senders.
+    pub median_ms: u64,
+    /// The delivered bytes, and one payload that may be nearly complete.
+    pub sent_bytes: u64,
+    pub remaining_bytes: u64,
+    /// Bytes per second, while it was connected.
+    pub recent_rate: u64,
+    /// The bytes that are needed beyond one upload, over those of one upload.
+    pub resend_fraction: f32,
 }
 
 /// How an aggregator spent the round. Each moment counts once.

@@ -79,6 +79,8 @@ pub struct RoundView {
     pub first_offer_at_ms: Option<UnixMillis>,
     pub cutoff_at_ms: UnixMillis,
     pub deadline_at_ms: UnixMillis,
+    #[serde(default)]
+    pub max_overtime_ms: Option<u64>,
     pub ended_at_ms: Option<UnixMillis>,
     pub invited: Vec<SiteId>,
     pub offered: Vec<SiteId>,

@@ -26,7 +26,7 @@ pub enum RoundCommand {
     /// Open the next round (operator)
     Open {
         #[command(flatten)]
-        options: RoundArguments,
+        options: Box<RoundArguments>,
         /// Refuse updates that were not trained from this round
         #[arg(long, value_name = "N")]
         base: Option<RoundId>,
@@ -75,10 +75,14 @@ pub struct RoundArguments {
     /// is later; never after the deadline]
     #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
     cutoff: Option<Duration>,
-    /// Drop sites whose bytes cannot be in by this time, counted from the opening [default: 15m after the
-    /// cutoff, and at least 20m]
+    /// Drop sites that are much slower than the others and miss this time, counted from the opening [default: 15m
+    /// after the cutoff, and at least 20m; in a schedule, 95% of --every if that is after the cutoff]
     #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
     deadline: Option<Duration>,
+    /// Drop any site whose upload takes this much longer than from its offer to the deadline, whatever the cause
+    /// [default: as long as --deadline, and at least 5m; 0s if the cutoff equals the deadline]
+    #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
+    max_overtime: Option<Duration>,
     /// Abort the round if fewer sites are accepted
     #[arg(long, value_name = "COUNT", default_value_t = 2, value_parser = clap::value_parser!(u32).range(1..))]
     min_sites: u32,
@@ -99,7 +103,10 @@ pub fn resolve_round_times(
     let latest = deadline.unwrap_or(Duration::MAX);
     let offer_period = every.unwrap_or_default().min(latest) / 10 * 9;
     let cutoff = cutoff.unwrap_or(DEFAULT_CUTOFF.max(offer_period).min(latest));
-    let default_deadline = DEFAULT_DEADLINE.max(cutoff.saturating_add(DEFAULT_DEADLINE - DEFAULT_CUTOFF));
+    // The rest of the period is for computing the sums again without a dropped site.
+    let period_deadline = every.map(|every| every / 20 * 19).filter(|&deadline| deadline > cutoff);
+    let default_deadline =
+        period_deadline.unwrap_or(DEFAULT_DEADLINE.max(cutoff.saturating_add(DEFAULT_DEADLINE - DEFAULT_CUTOFF)));
     (cutoff.as_millis() as u64, deadline.unwrap_or(default_deadline).as_millis() as u64)
 }
 
@@ -110,6 +117,7 @@ impl RoundArguments {
             sites: self.sites,
             cutoff_ms,
             deadline_ms,
+            max_overtime_ms: self.max_overtime.map(|overtime| overtime.as_millis() as u64),
             min_sites: self.min_sites,
             base,
             pass_size: self.pass_size,

@@ -21,6 +21,7 @@ pub fn format_round(view: &RoundView) -> String {
     if has_sites {
         lines.push(format!("  cutoff    after {}", format_offset(view.cutoff_at_ms)));
         lines.push(format!("  deadline  after {}", format_offset(view.deadline_at_ms)));
+        lines.extend(view.max_overtime_ms.map(|time_ms| format!("  overtime  at most {}", format_millis(time_ms))));
     }
     lines.extend(view.ended_at_ms.map(|time_ms| format!("  ended     after {}", format_offset(time_ms))));
     lines.extend(view.base.map(|base| format!("  base      round {base}")));
@@ -121,11 +122,12 @@ pub fn format_stragglers(stragglers: &[Straggler]) -> Option<String> {
 pub fn format_schedule(schedule: Option<&Schedule>) -> String {
     let Some(Schedule { every_ms, options, is_base_latest }) = schedule else { return "Schedule: none".to_owned() };
     format!(
-        "Schedule: every {}, sites {}, cutoff {}, deadline {}, at least {} sites, {}{}{}",
+        "Schedule: every {}, sites {}, cutoff {}, deadline {}, overtime {}, at least {} sites, {}{}{}",
         format_millis(*every_ms),
         options.sites.as_deref().map_or_else(|| "all".to_owned(), format_sites),
         format_millis(options.cutoff_ms),
         format_millis(options.deadline_ms),
+        format_millis(options.get_max_overtime_ms()),
         options.min_sites,
         format_updates(options.get_update_kind(), options.max_staleness),
         if *is_base_latest { ", based on the latest committed round" } else { "" },

@@ -69,8 +69,10 @@ pub(super) struct Aggregator {
     /// The sites that should be connected to it.
     pub window: Option<RangeInclusive<SiteId>>,
     pub first_needed_site: SiteId,
-    /// Sites or other aggregators cannot reach it, so it owns no slice for the rest of the round.
-    pub is_unreachable: bool,
+    pub is_unreachable_for_most_sites: bool,
+    /// Since when it may own no slice, because sites or other aggregators could not reach it.
+    pub excluded_at: Option<u64>,
+    pub exclusion_count: u32,
     pub rate_meter: RateMeter,
     /// How many bytes per second its remaining work has recently shrunk by, spooled ones included.
     pub fold_rate: f64,
@@ -110,7 +112,9 @@ impl Aggregator {
             progress: None,
             window: None,
             first_needed_site: SiteId::default(),
-            is_unreachable: false,
+            is_unreachable_for_most_sites: false,
+            excluded_at: None,
+            exclusion_count: 0,
             rate_meter: RateMeter::default(),
             fold_rate: 0.0,
             moved_slice_count: 0,
@@ -143,8 +147,12 @@ impl Aggregator {
         self.is_up() && !self.is_draining && !self.is_disk_failing()
     }
 
+    pub fn is_excluded(&self) -> bool {
+        self.excluded_at.is_some()
+    }
+
     pub fn can_own(&self) -> bool {
-        self.can_store() && !self.is_unreachable
+        self.can_store() && !self.is_excluded()
     }
 
     pub fn is_target_of(&self, site: SiteId) -> bool {
@@ -235,6 +243,14 @@ impl Aggregators {
 
     pub fn find_index(&self, name: &str) -> Option<AggregatorIndex> {
         self.indexes.get(name).copied()
+    }
+
+    pub fn count_matching(&self, predicate: impl Fn(&Aggregator) -> bool) -> usize {
+        self.iterate_entries().filter(|(_, aggregator)| predicate(aggregator)).count()
+    }
+
+    pub fn is_any_receiving(&self) -> bool {
+        self.count_matching(|entry| entry.is_up() && entry.progress.as_ref().is_some_and(|p| p.leases.is_receiving)) > 0
     }
 
     pub fn is_any_unknown(&self) -> bool {
@@ -350,7 +366,7 @@ impl Aggregators {
         self.replica_plan = ReplicaPlan::default();
         for entry in &mut self.entries {
             (entry.progress, entry.window) = (None, None);
-            (entry.first_needed_site, entry.is_unreachable) = (SiteId::default(), false);
+            (entry.first_needed_site, entry.excluded_at, entry.exclusion_count) = (SiteId::default(), None, 0);
             (entry.moved_slice_count, entry.replica_count) = (0, 0);
         }
     }

@@ -1,6 +1,6 @@
 //! Applies the aggregators' reports, and times out the aggregators that send none.
 
-use super::{AggregatorIndex, Aggregators, Liveness, SumCopy};
+use super::{Aggregator, AggregatorIndex, Aggregators, Liveness, SumCopy};
 use crate::error::Result;
 use crate::ids::{RoundId, Version};
 use crate::protocol::assignment::HeldSum;
@@ -17,6 +17,14 @@ const RECONNECTION_MS_PER_SITE: u64 = 4;
 /// A gap is forgotten by a millisecond in this many.
 const REPORT_GAP_DECAY_DIVISOR: u64 = 20;
 const RATE_INTERVAL_MS: u64 = 2000;
+/// An aggregator that takes this long for its next report is overloaded or has stopped.
+const LATE_REPORT_MS: u64 = 1000;
+
+impl Aggregator {
+    pub fn is_report_late(&self, now: u64) -> bool {
+        now > self.reported_at + LATE_REPORT_MS
+    }
+}
 
 impl Aggregators {
     pub(super) fn clear_reports(&mut self, index: AggregatorIndex) {

@@ -85,8 +85,7 @@ impl Leader {
         } else if live.is_none_or(|(_, round)| round.members.is_empty()) {
             let moves = plan_balance(&self.aggregators, &shares).unwrap_or_default();
             self.propose_planned_moves(state, moves, |owner| format!("its relative speed is {:.2}", owner.speed));
-        } else if let Some((live, round)) =
-            live.filter(|(live, _)| !live.sites.is_delay_common && now >= self.placement_timers.next_shedding_at)
+        } else if let Some((live, round)) = live.filter(|_| now >= self.placement_timers.next_shedding_at)
             && let Some((moves, gain_seconds)) = degraded::plan_load_shedding(
                 &self.aggregators,
                 shares,

@@ -50,7 +50,7 @@ impl Shares {
                 domain_index: *domain_indexes.entry(get_failure_domain(&aggregator.spec)).or_insert(domain_count),
                 owned_count: aggregator.slices.len(),
                 speed: aggregator.speed,
-                can_own: !aggregator.is_unreachable,
+                can_own: !aggregator.is_excluded(),
                 available_bytes: aggregator.get_available_bytes(),
                 slice_limit: aggregator.get_slice_limit(),
             });

@@ -1,6 +1,7 @@
 //! Tests of the leader against scripted aggregators. The simulator tests it against real fold engines.
 
 mod capacity;
+mod deadline;
 mod placement;
 mod requests;
 mod rounds;

@@ -139,7 +139,7 @@ fn move_the_slices_of_a_source_whose_copies_never_complete() {
     assert_eq!(harness.count_slices()[0], 1);
     harness.run_for(22_000);
     assert_eq!(harness.count_slices()[0], 0);
-    assert!(harness.has_logged(&format!("{} is unreachable for the rest of the round: copies", get_name(0))));
+    assert!(harness.has_logged(&format!("{} is excluded as unreachable: copies", get_name(0))));
 }
 
 #[test]

@@ -2,76 +2,29 @@
 
 use super::*;
 use crate::leader::Topic;
-use crate::protocol::control::RoundOptions;
-use crate::protocol::probe::{ProbeReport, SenderReport};
 use crate::protocol::report::{LeaseReport, SiteWait};
 
 impl Harness {
     /// Runs for `seconds`. `script_second` is called before each with the milliseconds that will have passed.
-    fn run_scripted(&mut self, seconds: u64, script_second: impl Fn(&mut Self, u64)) {
+    pub(super) fn run_scripted(&mut self, seconds: u64, script_second: impl Fn(&mut Self, u64)) {
         for second in 1..=seconds {
             script_second(self, second * 1000);
             self.run_for(1000);
         }
     }
 
-    fn set_wait(&mut self, index: usize, sites: &[u64], silent_ms: u64, lag_ms: u64, delivered_bytes: u64) {
-        let build_wait = |&site| SiteWait { site: SiteId(site), silent_ms, lag_ms, wait_ms: lag_ms, delivered_bytes };
+    fn set_silence(&mut self, index: usize, sites: &[u64], silent_ms: u64) {
+        let build_wait = |&site| SiteWait { site: SiteId(site), is_connected: true, silent_ms, ..SiteWait::default() };
         let expected_count = self.fixture.state.sites.len() as u32;
-        let heard_count = expected_count - if silent_ms > 0 { sites.len() as u32 } else { 0 };
         self.scripts[index].progress.leases = LeaseReport {
             expected_count,
-            heard_count,
+            responsive_count: expected_count - sites.len() as u32,
             waits: sites.iter().map(build_wait).collect(),
             ..LeaseReport::default()
         };
-        if self.scripts[index].progress.share_bytes == 0 {
-            self.scripts[index].progress.share_bytes = 1_000_000_000;
-        }
     }
 
-    fn set_waits(&mut self, sites: &[u64], silent_ms: u64, lag_ms: u64, delivered_bytes: u64) {
-        (0..self.scripts.len()).for_each(|index| self.set_wait(index, sites, silent_ms, lag_ms, delivered_bytes));
-    }
-
-    /// Site 2 delivers `late_rate` bytes per second to each aggregator. In a probe, `get_rate` takes the second, the
-    /// aggregator, a site, and the numbers of senders and receivers.
-    fn run_with_late_site(
-        &mut self,
-        seconds: u64,
-        late_rate: u64,
-        get_rate: impl Fn(u64, usize, u64, (u64, u64)) -> u64,
-    ) {
-        self.run_scripted(seconds, |harness, elapsed_ms| {
-            let uploading: Vec<_> = harness.fixture.get_round().iterate_uploading_sites().collect();
-            harness.send_heartbeats(uploading.iter().map(|site| site.0));
-            harness.set_waits(&[2], 0, elapsed_ms, late_rate * elapsed_ms / 1000);
-            let get_step = |index| Some((index, harness.get_assignment(index).round?.probe?));
-            let steps: Vec<_> = (0..4).filter_map(get_step).collect();
-            let receiver_count = steps.iter().filter(|(_, step)| step.has_sender(SiteId(2))).count() as u64;
-            for (index, step) in steps {
-                let (second, elapsed_ms) = (elapsed_ms / 1000, harness.fixture.now_ms - step.id);
-                let sites: Vec<_> = uploading.iter().copied().filter(|&site| step.has_sender(site)).collect();
-                let describe_sender = |&site: &SiteId| SenderReport {
-                    site,
-                    backlog_ms: elapsed_ms,
-                    max_rate: get_rate(second, index, site.0, (sites.len() as u64, receiver_count)),
-                };
-                let senders: Vec<_> = sites.iter().map(describe_sender).collect();
-                let block_bytes = senders.iter().map(|sender| sender.max_rate * elapsed_ms / 1000).sum();
-                harness.scripts[index].progress.leases.probe = Some(ProbeReport {
-                    step_id: step.id,
-                    elapsed_ms,
-                    ingress_bytes: block_bytes,
-                    block_bytes,
-                    block_count: 100,
-                    senders,
-                });
-            }
-        });
-    }
-
-    fn send_heartbeats(&mut self, sites: impl IntoIterator<Item = u64>) {
+    pub(super) fn send_heartbeats(&mut self, sites: impl IntoIterator<Item = u64>) {
         sites.into_iter().for_each(|site| _ = self.poll_site(site, SiteReport::default()));
     }
 
@@ -79,7 +32,7 @@ impl Harness {
         self.proposals.iter().any(|command| matches!(command, Command::MoveSlices(_)))
     }
 
-    fn list_drops(&self) -> Vec<(u64, ErrorCode)> {
+    pub(super) fn list_drops(&self) -> Vec<(u64, ErrorCode)> {
         self.fixture.get_round().refusals.iter().map(|(site, error)| (site.0, error.code)).collect()
     }
 }
@@ -105,7 +58,7 @@ fn suspect_silent_site_and_drop_it_at_the_timeout() {
                 assert_eq!(harness.list_drops(), []);
             }
             harness.send_heartbeats(present_sites.iter().copied());
-            harness.set_wait(0, &[2], elapsed_ms, 0, 0);
+            harness.set_silence(0, &[2], elapsed_ms);
         });
         assert_eq!(harness.list_drops(), [(2, ErrorCode::DroppedSilent)]);
     }
@@ -117,7 +70,7 @@ fn drop_a_site_that_was_lost_before_its_turn_soon_after_it() {
     harness.run_scripted(33, |harness, elapsed_ms| {
         harness.send_heartbeats([1, 3]);
         if elapsed_ms > 30_000 {
-            harness.set_wait(0, &[2], elapsed_ms - 30_000, 0, 0);
+            harness.set_silence(0, &[2], elapsed_ms - 30_000);
         }
     });
     assert_eq!(harness.list_drops(), [(2, ErrorCode::DroppedSilent)]);
@@ -126,12 +79,12 @@ fn drop_a_site_that_was_lost_before_its_turn_soon_after_it() {
 #[test]
 fn keep_an_absent_site_while_hundreds_of_others_wait_for_their_handshakes() {
     let mut harness = start_harness();
-    for (heard_count, expected) in [(100, vec![]), (499, vec![(2, ErrorCode::DroppedSilent)])] {
+    for (responsive_count, expected) in [(100, vec![]), (499, vec![(2, ErrorCode::DroppedSilent)])] {
         harness.run_scripted(32, |harness, elapsed_ms| {
             harness.send_heartbeats([1, 3]);
-            harness.set_wait(0, &[2], elapsed_ms, 0, 0);
+            harness.set_silence(0, &[2], elapsed_ms);
             let leases = &mut harness.scripts[0].progress.leases;
-            (leases.heard_count, leases.expected_count) = (heard_count, 600);
+            (leases.responsive_count, leases.expected_count) = (responsive_count, 600);
         });
         assert_eq!(harness.list_drops(), expected);
     }
@@ -152,78 +105,21 @@ fn restart_timers_and_extend_deadline_after_time_without_a_leader() {
     harness.fixture.now_ms += 120_000;
     harness.replace_leader();
     harness.leader.resume_service(&harness.fixture.state, resumption);
-    harness.run_scripted(20, |harness, elapsed_ms| harness.set_waits(&[2], 120_000 + elapsed_ms, 0, 1));
+    harness.run_scripted(20, |harness, elapsed_ms| {
+        (0..4).for_each(|index| harness.set_silence(index, &[2], 120_000 + elapsed_ms))
+    });
     assert_eq!(harness.list_drops(), []);
     assert!(harness.fixture.get_round().deadline_at_ms >= deadline_at_ms + 120_000);
 }
 
 #[test]
-fn drop_only_the_site_whose_own_rate_misses_the_deadline() {
-    // The round's 600 s need 1.67 MB a second.
-    let cases = [(2_000_000, 60, false), (1_000_000, 70, true), (1_500_000, 599, false), (1_500_000, 640, true)];
-    for (rate, seconds, is_dropped) in cases {
-        let mut harness = start_harness();
-        harness.run_with_late_site(seconds, rate, |_, _, site, _| if site == 2 { rate } else { 50_000_000 });
-        assert_eq!(harness.list_drops(), Vec::from_iter(is_dropped.then_some((2, ErrorCode::DroppedSlow))));
-    }
-}
-
-#[test]
-fn drop_a_slow_site_with_a_small_share_by_the_deadline() {
-    for (rate, seconds, expected) in [(2000, 499, vec![]), (1000, 601, vec![(2, ErrorCode::DroppedSlow)])] {
-        let mut harness = start_harness();
-        harness.scripts.iter_mut().for_each(|script| script.progress.share_bytes = 1_000_000);
-        harness.run_with_late_site(seconds, rate, |_, _, site, _| if site == 2 { rate } else { 50_000_000 });
-        assert_eq!(harness.list_drops(), expected);
-    }
-}
-
-#[test]
-fn drop_a_slow_site_among_equally_slow_ones() {
-    let mut harness = start_harness();
-    harness.run_with_late_site(70, 1000, |_, _, _, _| 1000);
-    assert_eq!(harness.list_drops(), [(2, ErrorCode::DroppedSlow)]);
-}
-
-#[test]
-fn drop_the_only_site_for_its_uplink_but_not_for_slow_links_of_most_aggregators() {
-    for (uplink_rate, link_rate, is_dropped) in [(4000, u64::MAX, true), (9_000_000, 1_000_000, false)] {
-        let mut harness = Harness::new(2, 4, 4);
-        harness.fixture.open_round(RoundOptions { min_sites: 1, ..build_options(None) });
-        harness.fixture.offer_updates([2]);
-        harness.run_with_late_site(700, 1000, |_, index, _, (_, receiver_count)| match index {
-            0 => uplink_rate - (receiver_count - 1) * link_rate.min(uplink_rate / receiver_count),
-            _ => link_rate.min(uplink_rate / receiver_count),
-        });
-        assert_eq!(harness.list_drops().contains(&(2, ErrorCode::DroppedSlow)), is_dropped);
-    }
-}
-
-#[test]
-fn keep_a_late_site_whenever_the_ingress_slows_down() {
-    for slow_seconds in (30..40).flat_map(|start| [start..start + 16, start..80]) {
-        let mut harness = start_harness();
-        let get_capacity = |second| if slow_seconds.contains(&second) { 3000 } else { 30_000 };
-        harness.run_with_late_site(80, 1000, |second, _, _, (sender_count, _)| get_capacity(second) / sender_count);
-        assert_eq!((harness.list_drops(), harness.has_logged("a probe has ended")), (vec![], true), "{slow_seconds:?}");
-    }
-}
-
-#[test]
-fn move_slices_instead_of_dropping_a_site_that_is_slow_at_one_aggregator() {
-    let mut harness = start_harness();
-    harness.run_with_late_site(640, 1000, |_, index, site, _| if (index, site) == (0, 2) { 1000 } else { 50_000_000 });
-    assert_eq!((harness.list_drops(), harness.count_slices()[0]), (vec![], 0));
-}
-
-#[test]
-fn keep_sites_that_an_overloaded_leader_does_not_hear_until_the_deadline() {
+fn keep_sites_that_do_not_reach_an_overloaded_leader_until_the_deadline() {
     let mut harness = Harness::new(1000, 2, 2);
     harness.start_round(None);
     harness.run_scripted(720, |harness, elapsed_ms| {
         assert!(elapsed_ms > 600_000 || harness.list_drops().is_empty(), "{elapsed_ms} ms");
         harness.send_heartbeats(2..=64);
-        harness.set_wait(0, &[1], elapsed_ms, 0, 0);
+        harness.set_silence(0, &[1], elapsed_ms);
     });
     assert_eq!(harness.list_drops(), [(1, ErrorCode::DroppedSilent)]);
 }
@@ -266,7 +162,7 @@ fn run_with_path_failures(sites: &[u64], indexes: &[usize]) -> Harness {
         for site in 1..=3 {
             harness.poll_site(site, build_unreachable_report(if sites.contains(&site) { indexes } else { &[] }));
         }
-        indexes.iter().for_each(|&index| harness.set_wait(index, sites, elapsed_ms, 0, 0));
+        indexes.iter().for_each(|&index| harness.set_silence(index, sites, elapsed_ms));
     });
     harness
 }
@@ -298,16 +194,42 @@ fn keep_slices_of_aggregator_that_one_of_two_cut_off_sites_soon_reaches() {
 }
 
 #[test]
-fn keep_slices_of_aggregator_while_it_admits_more_sites() {
+fn keep_slices_of_aggregator_while_other_sites_reach_it() {
     let mut harness = start_harness();
-    for is_admitting in [true, false] {
-        harness.run_scripted(8, |harness, _| {
-            harness.scripts[1].progress.leases.admitted_count += u64::from(is_admitting);
+    for (missing_sites, has_moved) in [(&[1, 2][..], false), (&[1, 2, 3], true)] {
+        harness.run_scripted(8, |harness, elapsed_ms| {
+            harness.set_silence(1, missing_sites, elapsed_ms);
             for site in 1..=3 {
                 harness.poll_site(site, build_unreachable_report(if site < 3 { &[1] } else { &[] }));
             }
         });
-        assert_eq!((harness.list_drops(), harness.has_moved_slices()), (vec![], !is_admitting));
+        assert_eq!((harness.list_drops(), harness.has_moved_slices()), (vec![], has_moved));
+    }
+}
+
+#[test]
+fn drop_two_of_many_sites_instead_of_moving_slices_for_them() {
+    let mut harness = Harness::new(40, 4, 4);
+    harness.start_round(None);
+    harness.run_scripted(31, |harness, elapsed_ms| {
+        harness.send_heartbeats(3..=40);
+        (1..=2).for_each(|site| _ = harness.poll_site(site, build_unreachable_report(&[1])));
+        harness.set_silence(1, &[1, 2], elapsed_ms);
+    });
+    assert_eq!(harness.list_drops(), [1, 2].map(|site| (site, ErrorCode::DroppedUnreachable)));
+    assert!(!harness.has_moved_slices());
+}
+
+#[test]
+fn end_an_exclusion_so_that_the_only_other_aggregator_can_be_excluded() {
+    let mut harness = Harness::new(3, 2, 2);
+    harness.start_round(None);
+    for (index, seconds, expected) in [(0, 5, [0, 2]), (1, 50, [0, 2]), (1, 15, [2, 0])] {
+        harness.run_scripted(seconds, |harness, elapsed_ms| {
+            (1..=3).for_each(|site| _ = harness.poll_site(site, build_unreachable_report(&[index])));
+            harness.set_silence(index, &[1, 2, 3], elapsed_ms);
+        });
+        assert_eq!((harness.count_slices(), harness.list_drops()), (expected.into(), vec![]));
     }
 }
 
@@ -364,7 +286,7 @@ fn run_with_many_path_failures(is_changing: bool) -> Harness {
             // While the failed paths change, the aggregators keep waiting for every site.
             let sites: Vec<u64> =
                 (1..=40).filter(|&site| is_changing || get_first_index(site) == index / 2 * 2).collect();
-            harness.set_wait(index, &sites, elapsed_ms, 0, 0);
+            harness.set_silence(index, &sites, elapsed_ms);
         }
     });
     harness
@@ -391,7 +313,7 @@ fn drop_silent_sites_later_when_they_are_the_majority() {
             harness.run_scripted(timeout_ms / 1000 + 2, |harness, elapsed_ms| {
                 assert!(elapsed_ms > timeout_ms * 9 / 10 || harness.list_drops().is_empty(), "{elapsed_ms} ms");
                 harness.send_heartbeats(if has_heartbeats { 1 } else { silent_count + 1 }..=40);
-                harness.set_wait(0, &sites, elapsed_ms, 0, 0);
+                harness.set_silence(0, &sites, elapsed_ms);
             });
             assert_eq!(harness.list_drops().len(), sites.len());
         }
@@ -403,7 +325,7 @@ fn keep_a_site_that_sends_to_other_aggregators() {
     let mut harness = start_harness();
     harness.run_scripted(170, |harness, elapsed_ms| {
         harness.poll_site(2, SiteReport { bytes_sent: elapsed_ms / 20_000, ..build_unreachable_report(&[]) });
-        harness.set_wait(0, &[2], elapsed_ms, 0, 0);
+        harness.set_silence(0, &[2], elapsed_ms);
     });
     assert_eq!(harness.list_drops(), []);
 }
@@ -417,7 +339,7 @@ fn keep_a_majority_that_sends_to_other_aggregators_once_a_minute() {
         for &site in &sites {
             harness.poll_site(site, SiteReport { bytes_sent: elapsed_ms / 60_000, ..build_unreachable_report(&[]) });
         }
-        harness.set_wait(0, &sites, elapsed_ms, 0, 0);
+        harness.set_silence(0, &sites, elapsed_ms);
     });
     assert_eq!(harness.list_drops(), []);
 }

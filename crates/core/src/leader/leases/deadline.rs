@@ -1,0 +1,115 @@
+//! The deadline: a limit on the time for which a site may owe requested bytes, whatever the cause.
+//!
+//! The rule has no state. The clocks are the aggregators', and the allowances follow from the log.
+
+use super::{DropCause, Observation, Review, SiteRecord};
+use crate::error::ErrorCode;
+use crate::ids::SiteId;
+use crate::protocol::report::SiteWait;
+
+/// A site is slow if it has owed its bytes for more than this many times the median site's time.
+const SLOW_FACTOR: u64 = 2;
+/// While other sites still send, unequal credit on a full link can explain up to this factor.
+const CONTENDED_SLOW_FACTOR: u64 = 4;
+
+pub(super) enum Violation {
+    Definite(DropCause),
+    /// The site is slow, and exceeds its allowance at its present rate. That rate may still be due to other sites.
+    Provisional(DropCause),
+}
+
+impl SiteWait {
+    fn is_slow(&self) -> bool {
+        self.owed_ms > self.median_ms.saturating_mul(SLOW_FACTOR)
+    }
+
+    fn is_recent_rate_low(&self) -> bool {
+        (SLOW_FACTOR * self.median_ms).saturating_mul(self.recent_rate) < 1000 * self.sent_bytes
+    }
+
+    fn extend_allowance_ms(&self, allowance_ms: u64) -> u64 {
+        (allowance_ms as f64 * (1.0 + f64::from(self.resend_fraction))) as u64
+    }
+
+    /// Returns `owed_ms` at the end of the upload. It assumes the higher of the recent and the mean rate, and leaves a
+    /// pause of `pause_ms` out of the mean.
+    fn predict_owed_ms(&self, pause_ms: u64) -> u64 {
+        let mean_rate = 1000.0 * self.sent_bytes.max(1) as f64 / self.owed_ms.saturating_sub(pause_ms) as f64;
+        let remaining_ms = 1000.0 * self.remaining_bytes as f64 / mean_rate.max(self.recent_rate as f64);
+        self.owed_ms.saturating_add(remaining_ms as u64)
+    }
+}
+
+/// Returns a wait for which `predicate` holds, if it holds for at least half. One connection's rate is too noisy.
+fn find_majority<'a>(observations: &[Observation<'a>], predicate: impl Fn(&SiteWait) -> bool) -> Option<&'a SiteWait> {
+    let mut matching = observations.iter().map(|observation| observation.wait).filter(|wait| predicate(wait));
+    matching.next().filter(|_| 2 * (1 + matching.count()) >= observations.len())
+}
+
+impl Review<'_> {
+    /// While `is_delay_common`, a comparison with the sites that finished earlier says nothing about this one.
+    pub(super) fn check_deadline(
+        &self,
+        site: SiteId,
+        record: &SiteRecord,
+        observations: &[Observation],
+        is_delay_common: bool,
+    ) -> Option<Violation> {
+        let overtime_ms = self.round.get_max_overtime_ms();
+        let has_overtime_ended = self.clock.get_wall_time() >= self.limits.deadline_at_ms.saturating_add(overtime_ms);
+        if observations.is_empty() && !has_overtime_ended {
+            return None;
+        }
+        let allowance_ms = self.limits.deadline_at_ms.saturating_sub(self.round.get_offer_time(site));
+        let describe_allowance = || format!("it had {allowance_ms} ms from its offer to the deadline");
+        let describe_slow_site = |SiteWait { owed_ms, median_ms, .. }: &SiteWait| {
+            let comparison = format!("it took {owed_ms} ms for bytes that the median site sent in {median_ms} ms");
+            (ErrorCode::DroppedSlow, format!("it is too slow to finish: {comparison}, and {}", describe_allowance()))
+        };
+
+        if let Some(upload_ms) = record.min_upload_ms.filter(|&time| time > allowance_ms.saturating_add(overtime_ms))
+            && has_overtime_ended
+        {
+            let cause = format!("its own max_rate makes the upload take {upload_ms} ms, and {}", describe_allowance());
+            return Some(Violation::Definite((ErrorCode::DroppedSlow, cause)));
+        }
+        let get_overrun_ms = |wait: &SiteWait| wait.owed_ms.checked_sub(wait.extend_allowance_ms(allowance_ms));
+        if let Some(Observation { wait, .. }) =
+            observations.iter().find(|o| get_overrun_ms(o.wait) >= Some(overtime_ms))
+        {
+            let slow_cause = find_majority(observations, SiteWait::is_slow).map(describe_slow_site);
+            return Some(Violation::Definite(slow_cause.unwrap_or_else(|| {
+                let cause = format!(
+                    "its upload was unfinished after {} ms; {}, and max_overtime is {overtime_ms} ms. The other sites \
+                     were not much faster, so the limit may be the cluster's or the network's",
+                    wait.owed_ms,
+                    describe_allowance()
+                );
+                (ErrorCode::DroppedOvertime, cause)
+            })));
+        }
+        if is_delay_common || observations.iter().any(|o| self.is_aggregator_partitioned(record, o)) {
+            return None;
+        }
+        // Any site may pause for the site timeout, and may have been unable to connect during the outages.
+        let planned_at_ms = self.round.opened_at_ms.saturating_add(self.round.planned_deadline_ms);
+        let pause_ms =
+            self.limits.deadline_at_ms.saturating_sub(planned_at_ms).saturating_add(self.limits.get_timeout_ms());
+        let is_far_behind = |wait: &SiteWait| wait.is_slow() && wait.get_lag_ms() > pause_ms;
+        let has_overrun = |wait: &SiteWait| {
+            is_far_behind(wait)
+                && wait.owed_ms > CONTENDED_SLOW_FACTOR * wait.median_ms
+                && get_overrun_ms(wait).is_some()
+        };
+        if let Some(wait) = find_majority(observations, has_overrun) {
+            return Some(Violation::Definite(describe_slow_site(wait)));
+        }
+        let will_overrun = |wait: &SiteWait| {
+            is_far_behind(wait)
+                && wait.is_recent_rate_low()
+                && wait.predict_owed_ms(pause_ms) > wait.extend_allowance_ms(allowance_ms)
+        };
+        let wait = find_majority(observations, |wait| wait.is_connected && !record.is_suspect() && will_overrun(wait))?;
+        Some(Violation::Provisional(describe_slow_site(wait)))
+    }
+}

@@ -1,0 +1,114 @@
+//! The site timeout: a site is dropped once its bytes or its heartbeats have stopped while an aggregator waits for it.
+
+use std::collections::BTreeMap;
+
+use super::{DropCause, FEW_SITES_DIVISOR, Limits, Observation, Review, SiteRecord};
+use crate::error::ErrorCode;
+use crate::ids::SiteId;
+use crate::lease::{REPLY_TIMEOUT, are_others_responsive};
+use crate::protocol::report::{LeaseReport, MIN_REPORTED_WAIT_MS};
+
+/// The least `site_timeout` for a site without heartbeats. A healthy site loses a few seconds to each lost poll.
+const MIN_ABSENT_TIMEOUT_MS: u64 = 5000;
+/// The least one for a site whose heartbeat arrives, so that it can report an unreachable aggregator first, and for a
+/// site that has yet to find this leader.
+const MIN_PRESENT_TIMEOUT_MS: u64 = 10_000;
+/// The timeout is this many times longer while most sites are missing.
+const COMMON_DELAY_FACTOR: usize = 4;
+/// Before the deadline, each this many missing sites beyond a few add one timeout, if that is longer.
+const SITES_PER_TIMEOUT: usize = 16;
+
+impl Limits {
+    pub(in crate::leader) fn get_timeout_ms(&self) -> u64 {
+        self.site_timeout_ms.max(MIN_PRESENT_TIMEOUT_MS)
+    }
+}
+
+impl SiteRecord {
+    pub(super) fn is_suspect(&self) -> bool {
+        u128::from(self.silent_ms) >= REPLY_TIMEOUT.as_millis()
+    }
+}
+
+impl Review<'_> {
+    /// Returns how many times longer an observer's timeout is. The more sites it misses at once, the less probable it
+    /// is that each has failed, and the longer their return takes.
+    fn compute_timeout_factor(&self, responsive_count: usize, expected_count: usize) -> u64 {
+        let surplus_count = expected_count.saturating_sub(responsive_count + expected_count / FEW_SITES_DIVISOR);
+        let factor = if are_others_responsive(responsive_count, expected_count) { 1 } else { COMMON_DELAY_FACTOR };
+        factor.max(if self.has_deadline_passed() { 0 } else { surplus_count / SITES_PER_TIMEOUT }) as u64
+    }
+
+    fn compute_aggregator_factor(&self, report: &LeaseReport) -> u64 {
+        self.compute_timeout_factor(report.responsive_count as usize, report.expected_count as usize)
+    }
+
+    /// Returns the timeout factor of the leader or of the median aggregator, whichever is higher.
+    pub(super) fn compute_cluster_factor(&self, records: &BTreeMap<SiteId, SiteRecord>) -> u64 {
+        let median_factor = self
+            .aggregators
+            .compute_median(|_, progress| Some(self.compute_aggregator_factor(&progress.leases) as f64));
+        let present = records.values().filter(|record| record.is_present(self.limits, self.clock.get_now()));
+        self.compute_timeout_factor(present.count(), records.len()).max(median_factor.unwrap_or(1.0) as u64)
+    }
+
+    /// Returns whether the site reports an aggregator that many others cannot reach either. Dropping most sites for a
+    /// broken network would abort a round that can still meet its deadline.
+    pub(super) fn is_aggregator_partitioned(&self, record: &SiteRecord, observation: &Observation) -> bool {
+        let Observation { aggregator, report, .. } = observation;
+        let are_most_missing = report.expected_count > (2 * report.responsive_count).max(1);
+        record.unreachable_since.contains_key(aggregator)
+            && (self.suspected_aggregators.contains(aggregator) || (are_most_missing && !self.has_deadline_passed()))
+    }
+
+    /// Returns the part of an observed silence that the aggregator's own state does not explain.
+    fn compute_own_silence_ms(&self, record: &SiteRecord, observation: &Observation) -> u64 {
+        let (&Observation { aggregator, report, wait }, now) = (observation, self.clock.get_now());
+        let silent_ms = wait.silent_ms.min(now - self.aggregators[aggregator].responsive_since);
+        let (silent_ms, is_explained) = if record.unreachable_since.contains_key(&aggregator) {
+            (silent_ms, self.is_aggregator_partitioned(record, observation))
+        } else {
+            // A site with a slow uplink can be busy with the other aggregators. One that is neither connected nor
+            // reports a failure is waiting for its handshake.
+            (silent_ms.min(now - record.progressed_at), report.is_congested || !wait.is_connected)
+        };
+        if is_explained && record.is_present(self.limits, now) { 0 } else { silent_ms }
+    }
+
+    pub(super) fn advance_timeouts(
+        &self,
+        record: &mut SiteRecord,
+        observations: &[Observation],
+        elapsed_ms: u64,
+        cluster_factor: u64,
+    ) {
+        // While the leader holds a site's poll, no heartbeat is due.
+        if record.heartbeat_at.is_none_or(|at| self.clock.get_now() - at > self.limits.poll_ms) {
+            record.absent_ms += elapsed_ms / cluster_factor;
+        }
+        let compute_silence_ms = |observation: &Observation| {
+            let factor = cluster_factor.max(self.compute_aggregator_factor(observation.report));
+            let counted_ms = (record.silent_ms + elapsed_ms / factor).max(MIN_REPORTED_WAIT_MS);
+            self.compute_own_silence_ms(record, observation).min(counted_ms)
+        };
+        record.silent_ms = observations.iter().map(compute_silence_ms).max().unwrap_or(0);
+    }
+
+    pub(super) fn find_timeout(&self, record: &SiteRecord, observations: &[Observation]) -> Option<DropCause> {
+        let timeout_ms = self.limits.site_timeout_ms;
+        let min_absent_ms = if record.heartbeat_at.is_some() { MIN_ABSENT_TIMEOUT_MS } else { MIN_PRESENT_TIMEOUT_MS };
+        // The timeout of a site that failed before its turn has run since its last heartbeat.
+        let is_absent = record.absent_ms >= timeout_ms.max(min_absent_ms) && record.is_suspect();
+        if !is_absent && record.silent_ms < self.limits.get_timeout_ms() {
+            return None;
+        }
+        let mut indexes = observations.iter().map(|observation| observation.aggregator);
+        Some(match indexes.find(|index| !is_absent && record.unreachable_since.contains_key(index)) {
+            Some(index) => {
+                let spec = &self.aggregators[index].spec;
+                (ErrorCode::DroppedUnreachable, format!("it cannot reach {} at {}", spec.name, spec.public_address))
+            }
+            None => (ErrorCode::DroppedSilent, format!("it sent nothing for site_timeout ({timeout_ms} ms)")),
+        })
+    }
+}

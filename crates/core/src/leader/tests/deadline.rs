@@ -1,0 +1,158 @@
+//! The deadline, with the aggregators' real lease tables and scripted uploads.
+
+use std::time::Duration;
+
+use super::*;
+use crate::lease::{Demand, LeaseTable, LeaseTick};
+use crate::protocol::control::RoundOptions;
+
+const SHARE_BYTES: u64 = 1_200_000;
+const OVERTIME_DROP: ErrorCode = ErrorCode::DroppedOvertime;
+const SLOW_DROP: ErrorCode = ErrorCode::DroppedSlow;
+
+#[derive(Clone, Copy)]
+enum Activity {
+    /// At the rate at which the whole share takes this many seconds.
+    Sending(u64),
+    Disconnected,
+    WithoutCredit,
+}
+
+/// A round of eight sites. The deadline is 200 s, the overtime 100 s and the site timeout 30 s.
+struct Uploads {
+    harness: Harness,
+    table: LeaseTable,
+    remaining_bytes: [u64; 8],
+    second: u64,
+    /// The second, the site and the reason.
+    drops: Vec<(u64, u64, ErrorCode)>,
+}
+
+impl Uploads {
+    fn new() -> Self {
+        let mut harness = Harness::new(8, 2, 2);
+        let (cutoff_ms, deadline_ms, max_overtime_ms) = (150_000, 200_000, Some(100_000));
+        harness.fixture.open_round(RoundOptions { cutoff_ms, deadline_ms, max_overtime_ms, ..build_options(None) });
+        Self { harness, table: LeaseTable::default(), remaining_bytes: [SHARE_BYTES; 8], second: 0, drops: Vec::new() }
+    }
+
+    fn start_all() -> Self {
+        let mut uploads = Self::new();
+        uploads.harness.fixture.offer_updates(1..=8);
+        uploads
+    }
+
+    /// `get_activity` takes the site and the second.
+    fn run_for(&mut self, seconds: u64, get_activity: impl Fn(u64, u64) -> Activity) {
+        for _ in 0..seconds {
+            self.second += 1;
+            let (mut demands, mut ingress_bytes) = (Vec::new(), 0);
+            for site in self.harness.fixture.get_round().iterate_uploading_sites().collect::<Vec<_>>() {
+                let (activity, remaining) =
+                    (get_activity(site.0, self.second), &mut self.remaining_bytes[site.0 as usize - 1]);
+                let is_owing = *remaining > 0 && !matches!(activity, Activity::WithoutCredit);
+                let is_connected = !matches!(activity, Activity::Disconnected);
+                if let (Activity::Sending(seconds), true) = (activity, is_owing) {
+                    let byte_count = SHARE_BYTES.div_ceil(seconds).min(*remaining);
+                    (*remaining, ingress_bytes) = (*remaining - byte_count, ingress_bytes + byte_count);
+                    self.table.record_payload(site, byte_count);
+                }
+                if is_connected {
+                    self.table.record_pong(site);
+                    self.harness.send_heartbeats([site.0]);
+                }
+                demands.push(Demand { site, is_connected, is_owing, remaining_bytes: *remaining });
+            }
+            let elapsed = Duration::from_secs(1);
+            self.table.advance_time(
+                LeaseTick { elapsed, ingress_bytes, share_bytes: SHARE_BYTES, is_throttled: false },
+                demands,
+            );
+            self.harness.scripts.iter_mut().for_each(|script| script.progress.leases = self.table.build_report());
+            let previous = self.harness.list_drops();
+            self.harness.run_for(1000);
+            let drops = self.harness.list_drops().into_iter().filter(|drop| !previous.contains(drop));
+            self.drops.extend(drops.map(|(site, code)| (self.second, site, code)));
+        }
+    }
+}
+
+fn list_drops(get_activity: impl Fn(u64, u64) -> Activity) -> Vec<(u64, u64, ErrorCode)> {
+    let mut uploads = Uploads::start_all();
+    uploads.run_for(400, get_activity);
+    uploads.drops
+}
+
+/// Site 2 has `activity`. The others send for 50 s each in turn, so that it is not the only one left before 350 s.
+fn select_activity(site: u64, second: u64, activity: Activity) -> Activity {
+    match site {
+        2 => activity,
+        _ if second <= (site.max(2) - 2) * 50 => Activity::WithoutCredit,
+        _ => Activity::Sending(50),
+    }
+}
+
+#[test]
+fn drop_a_slow_site_at_the_end_of_its_allowance() {
+    for (credit_second, upload_seconds, expected) in
+        [(0, 190, None), (0, 250, Some(200)), (60, 190, None), (60, 250, Some(260))]
+    {
+        let drops = list_drops(|site, second| {
+            let activity =
+                if second > credit_second { Activity::Sending(upload_seconds) } else { Activity::WithoutCredit };
+            select_activity(site, second, activity)
+        });
+        assert_eq!(drops, Vec::from_iter(expected.map(|second| (second, 2, SLOW_DROP))));
+    }
+}
+
+#[test]
+fn drop_sites_that_cannot_finish_once_only_they_remain() {
+    let drops = list_drops(|site, _| Activity::Sending(if site <= 2 { 2000 } else { 60 }));
+    assert_eq!(drops, [(61, 1, SLOW_DROP), (61, 2, SLOW_DROP)]);
+}
+
+#[test]
+fn keep_the_last_site_while_it_can_finish() {
+    assert_eq!(list_drops(|site, _| Activity::Sending(if site == 2 { 195 } else { 10 })), []);
+    let get_recovered_seconds = |second| if second < 55 { 2000 } else { 60 };
+    assert_eq!(
+        list_drops(|site, second| Activity::Sending(if site == 2 { get_recovered_seconds(second) } else { 60 })),
+        []
+    );
+}
+
+#[test]
+fn drop_equally_slow_sites_only_after_the_overtime() {
+    assert_eq!(list_drops(|site, _| Activity::Sending(280 + site)), []);
+    let expected: Vec<_> = (1..=8).map(|site| (300, site, OVERTIME_DROP)).collect();
+    assert_eq!(list_drops(|site, _| Activity::Sending(2000 + 200 * site)), expected);
+}
+
+#[test]
+fn keep_the_clock_and_the_offer_time_across_restarts_and_changes_of_leader() {
+    let mut uploads = Uploads::new();
+    uploads.harness.fixture.offer_updates([1, 3, 4, 5, 6, 7, 8]);
+    for step in 0..12 {
+        if step == 4 {
+            uploads.harness.fixture.offer_updates([2]);
+        }
+        uploads.run_for(25, |site, second| {
+            select_activity(site, second, if second % 5 == 0 { Activity::Sending(50) } else { Activity::Disconnected })
+        });
+        uploads.harness.replace_leader();
+    }
+    assert!(matches!(uploads.drops[..], [(200..=201, 2, SLOW_DROP)]), "{:?}", uploads.drops);
+}
+
+#[test]
+fn extend_the_allowance_in_proportion_to_resends() {
+    for (upload_seconds, expected) in [(190, vec![]), (250, vec![(300, 2, SLOW_DROP)])] {
+        let mut uploads = Uploads::start_all();
+        for (seconds, resent_bytes) in [(150, SHARE_BYTES / 2), (250, 0)] {
+            uploads.run_for(seconds, |site, second| select_activity(site, second, Activity::Sending(upload_seconds)));
+            uploads.remaining_bytes[1] += resent_bytes;
+        }
+        assert_eq!(uploads.drops, expected);
+    }
+}
