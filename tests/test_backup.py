@@ -1,7 +1,7 @@
 """`backup create` and `backup restore`."""
 
 from tests.support.command import EXIT_REFUSED, EXIT_USAGE, run_shardfold
-from tests.support.recovery import wait_for_warning
+from tests.support.recovery import recover_after_all_reports, wait_for_stored_actions, wait_for_warning
 
 
 def create_backup(cluster):
@@ -99,3 +99,39 @@ def test_refused_restore_changes_nothing(start_cluster, cluster, workload):
         backup_path.write_bytes(damaged)
         restore_backup(cluster, backup_path, node, "--replace").expect_error(EXIT_USAGE, cause)
     assert set(cluster.get_data_directory(node).rglob("*")) == paths
+
+
+def test_restore_keeps_the_records_of_deleted_rounds_and_of_actions(cluster, workload):
+    workload.run_round(cluster)
+    backup_path = create_backup(cluster)
+    cluster.run_command("round", "abort", cluster.open_round()).expect_success()
+    for _ in range(2):
+        workload.run_round(cluster)
+    cluster.run_command("round", "delete", 3).expect_success()
+    cluster.run_command("site", "add", "100-400").expect_success()
+    rounds, actions = (cluster.run_command("audit", kind).lines[:-1] for kind in ("rounds", "actions"))
+
+    def restore_and_recover(*deleted_patterns):
+        cluster.kill_nodes(*cluster.list_nodes())
+        for pattern in deleted_patterns:
+            for path in cluster.directory.glob(f"nodes/*/data/metadata/{pattern}"):
+                path.unlink()
+        for node in cluster.list_nodes("coordinator"):
+            restore_backup(cluster, backup_path, node, "--replace").expect_success()
+        cluster.spawn_nodes(cluster.list_nodes())
+        return recover_after_all_reports(cluster)
+
+    wait_for_stored_actions(cluster, "aggregator-0")
+    recovered = restore_and_recover()
+    assert (recovered["missing_rounds"], recovered["action_gaps_at_ms"]) == ([], [])
+    assert cluster.run_command("audit", "rounds").lines[:-1] == rounds
+    assert cluster.run_command("audit", "actions").lines[:-2] == actions
+    later_actions = cluster.run_command("audit", "actions", after=actions[-1]["version"]).lines[:-1]
+    assert [action["action"] for action in later_actions] == ["recover"]
+    receipt_path = cluster.get_output_path(".json")
+    cluster.run_command("receipt", "get", 3, receipt_path, site=1).expect_success()
+    cluster.run_command("receipt", "verify", receipt_path, update=workload.paths[1]).expect_success()
+
+    recovered = restore_and_recover("round-3", "actions-1")
+    assert recovered["missing_rounds"] == [[3, 3]] and len(recovered["action_gaps_at_ms"]) == 1
+    assert cluster.run_command("audit", "rounds").last_line["missing_rounds"] == [[3, 3]]

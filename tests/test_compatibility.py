@@ -108,9 +108,11 @@ def test_fetch_stored_rounds_and_commit_a_new_one(stored_cluster, tmp_path, cert
         "verify", 1, *(f"--update={site}={path}" for site, path in paths.items())
     ).expect_success()
     if "live_round" in manifest:
-        # Site 3 never returns, so too few sites remain.
-        cluster.run_command("settings", "set", site_timeout="5s").expect_success()
-        cluster.run_command("round", "wait", manifest["live_round"]).expect_error(EXIT_ABORTED)
+        if manifest.get("release", "0.1.0") not in ("0.1.0", "0.2.0"):
+            # A round stays live across releases of one protocol.
+            cluster.run_command("round", "abort", manifest["live_round"]).expect_success()
+        resubmitted = cluster.submit_update(3, paths[3], manifest["live_round"])
+        resubmitted.expect_error(EXIT_ABORTED)
         cluster.spawn(
             "enroll", manifest["token"], "--output", cluster.get_profile(9)
         ).wait_for_exit().expect_success()

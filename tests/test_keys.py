@@ -1,9 +1,14 @@
 """Named operators, rotation of the CA, and renewal of certificates."""
 
 import shutil
+import ssl
 import tomllib
+from pathlib import Path
+
+import pytest
 
 from tests.support.command import EXIT_REFUSED, EXIT_UNAVAILABLE, EXIT_USAGE, wait_until
+from tests.support.connections import create_tls_context, get_node_address, open_connection
 from tests.support.monitor import fetch_metrics
 from tests.support.recovery import wait_for_warning
 from tests.test_backup import create_backup, restore_backup
@@ -224,3 +229,46 @@ def test_nodes_and_active_sites_outlive_their_first_certificates(start_cluster, 
     cluster.run_command("round", "list", site=9).expect_error(EXIT_REFUSED, "expired")
     cluster.run_command("site", "revoke", 9).expect_success()
     wait_until(get_expiry, "later expiry", lambda expiry: expiry > first_expiry + 699 * DAY_SECONDS)
+
+
+def test_revoking_an_operator_lists_the_credentials_that_it_issued(cluster):
+    profile = cluster.directory / "former.toml"
+    cluster.run_command("operator", "add", "former", output=profile).expect_success()
+    for arguments in [("add", 5), ("add", 6), ("invite", 7), ("revoke", 6)]:
+        cluster.run_command("site", *arguments, profile=profile).expect_success()
+    cluster.run_command("site", "add", 8).expect_success()
+    add_operator(cluster, "deputy", profile=profile)
+    revoked = cluster.run_command("operator", "revoke", "former").expect_success()
+    assert revoked["issued"] == {"sites": [5, 7], "operators": ["deputy"]}
+
+
+def test_nodes_on_old_configurations_never_trust_a_retired_ca(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, [1], aggregators=2)
+    old_authority = copy_file(cluster, cluster.directory / "authority.toml")
+    old_site = Path(copy_file(cluster, cluster.get_profile(1)))
+    unrotated = {path: path.read_text() for path in list_config_paths(cluster)}
+    rotate_ca(cluster).expect_success()
+    wait_for_outdated(cluster, ["site 1"])
+    unretired = {path: path.read_text() for path in list_config_paths(cluster)}
+    retire_cas(cluster, "--force")
+
+    cluster.kill_nodes(*cluster.list_nodes())
+    for path, text in unretired.items():
+        path.write_text(text)
+    addition = cluster.start_command(
+        "operator", "add", "x", authority=old_authority, output=cluster.get_output_path(), leader_timeout="3m"
+    )
+    cluster.start_nodes(*cluster.list_nodes())
+    addition.wait_for_exit().expect_error(EXIT_REFUSED, "retired CA")
+    address = get_node_address(cluster, "aggregator-0")
+    with (
+        pytest.raises((ssl.SSLError, ConnectionError)),
+        open_connection(address, create_tls_context(old_site)) as connection,
+    ):
+        connection.recv(1)
+
+    cluster.kill_nodes("coordinator-0")
+    path = cluster.directory / "nodes/coordinator-0/config.toml"
+    path.write_text(unrotated[path])
+    result = cluster.spawn("coordinator", "--config", path).wait_for_exit()
+    assert result.exit_code != 0 and "only a retired CA" in result.stdout + result.stderr

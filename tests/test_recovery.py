@@ -110,7 +110,8 @@ def test_deleted_round_stays_expired_after_a_second_recovery(cluster, workload):
         restore_coordinators(cluster, snapshots)
         cluster.run_command("recover").expect_success()
         result = cluster.run_command("fetch", cluster.get_output_path(), round=2)
-        result.expect_error(EXIT_REFUSED, "older than the kept history")
+        result.expect_error(EXIT_REFUSED, "round 2 is deleted")
+        assert result.last_line["error"] == "expired"
         cluster.wait_until_healthy()
 
 

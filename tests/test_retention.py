@@ -50,8 +50,8 @@ def test_only_kept_and_pinned_rounds_remain(start_cluster, tmp_path, element_cou
 
     def wait_for_two_copies(round_count):
         copy_bytes = workload.update_bytes + SLICE_COUNT * FILE_OVERHEAD_BYTES
-        # A page for each round's record, and one for the head and the configuration.
-        max_metadata_bytes = len(cluster.list_nodes("aggregator")) * (round_count + 1) * 4096
+        # A page for each of the six rounds' records, and one for the head, the configuration and the actions.
+        max_metadata_bytes = len(cluster.list_nodes("aggregator")) * 7 * 4096
 
         def is_expected(sizes):
             total_bytes, metadata_bytes = sizes
@@ -75,10 +75,17 @@ def test_only_kept_and_pinned_rounds_remain(start_cluster, tmp_path, element_cou
         assert result.expect_error(EXIT_REFUSED)["error"] == "expired"
     cluster.run_command("round", "unpin", 1).expect_success()
     wait_for_two_copies(2)
+
+
+def test_records_of_deleted_rounds_take_a_bounded_part_of_the_disk(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, keep_rounds=1, disk_limit="192MiB")
+    cluster.run_command("round", "pin", workload.run_round(cluster)).expect_success()
+    for _ in range(5):
+        cluster.run_round(workload.paths, workload.weights)
     wait_until(
         lambda: {path.name for path in cluster.directory.glob("nodes/*/data/metadata/round-*")},
-        "records of the kept rounds",
-        lambda names: names == {"round-5", "round-6"},
+        "records of the kept and the last three rounds",
+        lambda names: names == {"round-1", "round-4", "round-5", "round-6"},
     )
 
 

@@ -183,6 +183,7 @@ class RoundRecord(TypedDict):
 
 class ActionRecord(TypedDict):
     version: int
+    entry: dict[str, int] | None
     time_ms: int
     caller: str
     action: str

@@ -16,6 +16,7 @@ _PREAMBLE = struct.Struct("<8sII")
 _PAYLOAD_OFFSET = 4096
 # The compressed form of a slice, which exists while readers download its round.
 _ENCODED_PATH = re.compile(r"work/round-(?P<round>\d+)-slice-\d+-encoded-[0-9a-f]{16}")
+_METADATA_PATH = re.compile(r"disk|metadata/(head|configuration|round-\d+|actions-\d+)")
 _RESULT_PATH = re.compile(
     r"(?:sums/round-|cold/\d+/)(?P<round>\d+)(?:-slice-|/)(?P<slice>\d+)-[fF]inal-[\w-]+"
 )
@@ -41,12 +42,6 @@ def _read_copy(path: Path) -> dict:
     return {"slice": header["key"]["slice"], "byte_count": header["byte_count"], "digest": digest}
 
 
-def _is_needed_metadata(name: str, kept_rounds: Container[int]) -> bool:
-    if record := re.fullmatch(r"metadata/round-(\d+)", name):
-        return int(record[1]) in kept_rounds
-    return name in ("disk", "metadata/head", "metadata/configuration")
-
-
 def list_leftover_files(
     cluster: Cluster, kept_rounds: Container[int], has_readers: bool = False
 ) -> list[str]:
@@ -65,7 +60,7 @@ def list_leftover_files(
             result = _RESULT_PATH.fullmatch(str(path.relative_to(directory)))
             if result and int(result["round"]) in kept_rounds and result.groups() not in stored_slices:
                 stored_slices.add(result.groups())
-            elif not _is_needed_metadata(str(path.relative_to(directory)), kept_rounds):
+            elif not _METADATA_PATH.fullmatch(str(path.relative_to(directory))):
                 leftover_files.append(str(path))
         descriptors = list_descriptors(cluster.get_pid(node))
         leftover_files += [target for target in descriptors if target.endswith("(deleted)")]

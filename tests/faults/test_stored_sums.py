@@ -26,8 +26,8 @@ def test_inspection_reports_changed_files(start_cluster, workload):
     first, second = list_copies(cluster, round_number)
     assert (first["digest"], first["byte_count"]) == (second["digest"], workload.update_bytes)
     results = cluster.directory.glob("nodes/*/data/sums/*")
-    assert sorted(list_leftover_files(cluster, [])) == sorted(map(str, [*results, *records]))
-    assert len(list_leftover_files(cluster, [])) == 4
+    assert sorted(list_leftover_files(cluster, [])) == sorted(map(str, results))
+    assert len(list_leftover_files(cluster, [])) == 2
 
     (path,) = cluster.get_data_directory("aggregator-0").glob("sums/*")
     flip_bit(path, path.stat().st_size // 2)

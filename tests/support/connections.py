@@ -37,9 +37,8 @@ def open_connection(address: tuple[str, int], context: ssl.SSLContext | None = N
 
 def exchange_messages(connection: socket.socket, requests: list) -> list:
     """Sends a hello and `requests` on a new connection. Returns the peer's hello and its replies."""
-    for message in [{"release": "9.0.0", "capabilities": ["unknown"]}, *requests]:
-        body = msgpack.packb(message)
-        connection.sendall(len(body).to_bytes(4, "little") + body)
+    bodies = map(msgpack.packb, [{"release": "9.0.0", "capabilities": ["unknown"]}, *requests])
+    connection.sendall(b"".join(len(body).to_bytes(4, "little") + body for body in bodies))
     with connection.makefile("rb") as stream:
         lengths = (int.from_bytes(stream.read(4), "little") for _ in range(len(requests) + 1))
         return [msgpack.unpackb(stream.read(length)) for length in lengths]

@@ -61,14 +61,14 @@ async fn run_node(config: AggregatorConfig, config_path: PathBuf) -> anyhow::Res
     let node = Arc::new(Node::new(config, tls, control, vector, directory, scrub_sender)?);
     let (timeline_sender, timelines) = tokio::sync::watch::channel(Default::default());
     let mirror = tokio::spawn(metadata::mirror_metadata(node.clone(), timeline_sender));
-    scrub::load_sums(&node).await?;
+    let unverified_sums = scrub::load_sums(&node).await?;
     metrics::start_metrics(&node)?;
     tokio::spawn(server::serve_connections(node.clone(), listener));
     tokio::spawn(upload::dispatch::run_ticks(node.clone()));
     node.copies.start_executor(node.clone());
     tokio::spawn(cold::maintain_cold_store(node.clone()));
     tokio::spawn(step::run_steps(node.clone()));
-    tokio::spawn(scrub::run_scrubber(node.clone()));
+    tokio::spawn(scrub::run_scrubber(node.clone(), unverified_sums));
     tokio::spawn(scrub::serve_scrub_requests(node.clone(), scrub_requests));
     tokio::select! {
         biased;

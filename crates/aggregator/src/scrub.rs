@@ -88,7 +88,7 @@ async fn evict_oldest_files(node: &Node) -> anyhow::Result<Vec<PathBuf>> {
 }
 
 /// Indexes `sums/`. The highest round's sums may still be accepted, so they are verified before any report names them.
-pub async fn load_sums(node: &Arc<Node>) -> anyhow::Result<()> {
+pub async fn load_sums(node: &Arc<Node>) -> anyhow::Result<UnverifiedSums> {
     if node.config.disk_limit.is_some() {
         node.directory.cold.measure_used_bytes()?;
     }
@@ -100,11 +100,62 @@ pub async fn load_sums(node: &Arc<Node>) -> anyhow::Result<()> {
             node.state.lock().index.insert_sum(stored);
         }
     }
-    let sums = list_sums(node);
-    for stored in sums.iter().take_while(|stored| stored.sum.key.name.round == sums[0].sum.key.name.round) {
-        scrub_sum(node, stored).await;
+    let mut sums = list_sums(node);
+    let newest_count = sums.partition_point(|stored| stored.sum.key.name.round == sums[0].sum.key.name.round);
+    let mut unverified = sums.split_off(newest_count);
+    for stored in sums {
+        if !try_scrub_sum(node, &stored).await {
+            unverified.insert(0, stored);
+        }
     }
-    Ok(())
+    let mut rounds = node.directory.cold.get_rounds();
+    rounds.extend(unverified.iter().map(|stored| stored.sum.key.name.round.0));
+    node.state.lock().index.cold.unverified_round_count = rounds.len();
+    Ok(UnverifiedSums { rounds, hot_sums: unverified })
+}
+
+/// What an earlier process has stored. A disk that has just returned is the most likely to be damaged.
+pub struct UnverifiedSums {
+    rounds: RoundSet,
+    /// Newest round first.
+    hot_sums: Vec<StoredSum>,
+}
+
+async fn verify_stored_rounds(node: &Arc<Node>, UnverifiedSums { rounds, hot_sums }: UnverifiedSums) {
+    #[cfg(feature = "failpoints")]
+    let _ = tokio::task::spawn_blocking(|| fail::fail_point!("aggregator-before-verification")).await;
+    let mut hot_sums = hot_sums.into_iter().peekable();
+    for round in rounds.into_iter().rev().map(RoundId) {
+        while let Some(stored) = hot_sums.next_if(|stored| stored.sum.key.name.round == round) {
+            scrub_until_decided(node, &stored).await;
+        }
+        // This listing comes second, so it has any file that has moved before its verification.
+        let cold_sums = loop {
+            let cold = node.directory.cold.clone();
+            match node.run_disk_operation(move |_| cold.list_sums(round)).await {
+                Err(error) if !is_read_failure(&error) => tracing::warn!(%round, %error, "cannot list an old round"),
+                listing => break listing.unwrap_or_default(),
+            }
+            tokio::time::sleep(READ_RETRY_DELAY).await;
+        };
+        for stored in cold_sums {
+            scrub_until_decided(node, &stored).await;
+        }
+        node.state.lock().index.cold.unverified_round_count -= 1;
+    }
+    node.report_signal.notify_one();
+}
+
+/// Leaves half of the time to a live round.
+async fn scrub_until_decided(node: &Arc<Node>, stored: &StoredSum) {
+    let mut started_at = Instant::now();
+    while !try_scrub_sum(node, stored).await {
+        tokio::time::sleep(READ_RETRY_DELAY).await;
+        started_at = Instant::now();
+    }
+    if node.state.lock().round.is_some() {
+        tokio::time::sleep(started_at.elapsed()).await;
+    }
 }
 
 /// Returns the durable sums, newest round first.
@@ -112,20 +163,20 @@ fn list_sums(node: &Node) -> Vec<StoredSum> {
     node.state.lock().index.iterate_sums().rev().filter(|stored| stored.is_durable()).cloned().collect()
 }
 
-/// The first cycle is fast, because a disk that has just returned is the most likely to be damaged.
-pub async fn run_scrubber(node: Arc<Node>) {
-    for rest_factor in std::iter::once(1).chain(std::iter::repeat(REST_FACTOR)) {
+pub async fn run_scrubber(node: Arc<Node>, unverified: UnverifiedSums) {
+    verify_stored_rounds(&node, unverified).await;
+    loop {
+        tokio::time::sleep(CYCLE_PAUSE).await;
         let cold = &node.directory.cold;
         let cold_sums =
             cold.get_rounds().into_iter().rev().flat_map(|id| cold.list_sums(RoundId(id)).unwrap_or_default());
         for stored in list_sums(&node).into_iter().chain(cold_sums) {
-            if node.state.lock().retention.is_kept_result(&stored.sum.key.name) || rest_factor == 1 {
+            if node.state.lock().retention.is_kept_result(&stored.sum.key.name) {
                 let started_at = Instant::now();
                 scrub_sum(&node, &stored).await;
-                tokio::time::sleep(started_at.elapsed() * rest_factor).await;
+                tokio::time::sleep(started_at.elapsed() * REST_FACTOR).await;
             }
         }
-        tokio::time::sleep(CYCLE_PAUSE).await;
     }
 }
 
@@ -138,17 +189,35 @@ pub async fn serve_scrub_requests(node: Arc<Node>, mut requests: mpsc::Unbounded
 }
 
 pub async fn scrub_sum(node: &Arc<Node>, stored: &StoredSum) {
+    try_scrub_sum(node, stored).await;
+}
+
+/// Returns false after an error that says nothing about the file.
+async fn try_scrub_sum(node: &Arc<Node>, stored: &StoredSum) -> bool {
     let mut result = verify_sum(node, stored).await;
     if result.as_ref().is_err_and(is_read_failure) {
         tokio::time::sleep(READ_RETRY_DELAY).await;
         result = verify_sum(node, stored).await;
     }
-    let Some(error) = result.err().filter(|error| is_damage(error) || is_read_failure(error)) else { return };
+    match result {
+        Ok(()) => {}
+        Err(error) if is_damage(&error) || is_read_failure(&error) => discard_sum(node, stored, error),
+        Err(error) => {
+            tracing::warn!(path = ?stored.get_path(), %error, "cannot verify a sum");
+            return false;
+        }
+    }
+    true
+}
+
+fn discard_sum(node: &Arc<Node>, stored: &StoredSum, error: io::Error) {
     let (key, path) = (stored.sum.key, stored.get_path());
     // A cold file must leave the listings before the leader learns of the loss.
     match stored.is_cold() {
         true if is_damage(&error) && node.directory.cold.delete_sum(stored).is_ok() => {}
         true => node.directory.cold.record_unreadable_file(path),
+        // It may have left the index, and be about to move to `cold/`.
+        false if is_damage(&error) => _ = std::fs::remove_file(path),
         false => {}
     }
     update_state(node, |state| {

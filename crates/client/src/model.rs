@@ -10,7 +10,7 @@ use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::geometry::VectorSpec;
 use shardfold_core::ids::RoundId;
 use shardfold_core::layout::Layout;
-use shardfold_core::model::Model;
+use shardfold_core::model::{Model, ModelName};
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::view::RoundView;
 use tokio::sync::OnceCell;
@@ -25,10 +25,10 @@ use crate::source::{RangeSource, Update};
 pub(crate) struct ModelCache {
     /// `None` selects the current model, which any publish can change.
     round: Option<RoundId>,
-    /// The origin and the vector of the model of `round`.
-    header: Arc<OnceCell<(RoundId, Arc<VectorSpec>)>>,
+    /// The name and the vector of the model of `round`.
+    header: Arc<OnceCell<(ModelName, Arc<VectorSpec>)>>,
     /// The last model that any clone of the client has downloaded.
-    last_model: Arc<Mutex<Option<Model>>>,
+    last_model: Arc<Mutex<Option<(ModelName, Model)>>>,
 }
 
 impl Client {
@@ -39,10 +39,10 @@ impl Client {
         client
     }
 
-    async fn get_model_header(&self) -> Result<(RoundId, Arc<VectorSpec>)> {
+    async fn get_model_header(&self) -> Result<(ModelName, Arc<VectorSpec>)> {
         let request_header = async || {
             let response = self.call(Request::GetModel { with_layout: false, round: self.model.round }).await?;
-            expect_response!(response, Response::Model { origin, vector, .. } => (origin, vector))
+            expect_response!(response, Response::Model { name, vector, .. } => (name, vector))
         };
         match self.model.round {
             Some(_) => self.model.header.get_or_try_init(request_header).await.cloned(),
@@ -55,8 +55,8 @@ impl Client {
         let build_request = || Cow::Owned(Request::GetRound { round });
         let next_request = Request::GetModel { with_layout: false, round: self.model.round };
         let (response, header) = self.control.call_pipelined(build_request, Some(&next_request), self.timeout).await?;
-        if let Some(Response::Model { origin, vector, .. }) = header {
-            self.model.header.set((origin, vector)).unwrap_or_default();
+        if let Some(Response::Model { name, vector, .. }) = header {
+            self.model.header.set((name, vector)).unwrap_or_default();
         }
         self.renew_due_certificate().await;
         expect_response!(response, Response::Round(view) => view)
@@ -69,16 +69,16 @@ impl Client {
     /// Downloads the list of tensors only if the model is not the last one.
     pub async fn get_model(&self) -> Result<Model> {
         let last_model = self.model.last_model.lock().clone();
-        if let Some(model) = last_model
-            && model.origin == self.get_model_header().await?.0
+        if let Some((name, model)) = last_model
+            && name == self.get_model_header().await?.0
         {
             return Ok(model);
         }
         let response = self.call(Request::GetModel { with_layout: true, round: self.model.round }).await?;
-        let model = expect_response!(response, Response::Model { origin, vector, layout: Some(layout), frozen } => {
-            Model { origin, layout, vector, frozen }
+        let model = expect_response!(response, Response::Model { name, vector, layout: Some(layout), frozen } => {
+            (name, Model { origin: name.origin, layout, vector, frozen })
         })?;
-        Ok(self.model.last_model.lock().insert(model).clone())
+        Ok(self.model.last_model.lock().insert(model).1.clone())
     }
 
     /// Returns the tensors that are not frozen.

@@ -6,7 +6,7 @@ use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::geometry::{Geometry, RoundKind};
 use shardfold_core::ids::{RoundId, SiteId, Version};
 use shardfold_core::protocol::control::{Request, Response};
-use shardfold_core::protocol::records::{ActionRecord, Inclusion, RoundRecord, SignedReceipt};
+use shardfold_core::protocol::records::{ActionRecord, Inclusion, RecordGaps, RoundRecord, SignedReceipt};
 use shardfold_transport::receipt::verify_signature;
 
 use crate::client::{Client, expect_response};
@@ -23,6 +23,10 @@ impl Client {
     /// Returns the next actions after `after`, or none at the end.
     pub async fn list_actions(&self, after: Version) -> Result<Vec<ActionRecord>> {
         expect_response!(self.call(Request::ListActions { after }).await?, Response::Actions(page) => page)
+    }
+
+    pub async fn get_record_gaps(&self) -> Result<RecordGaps> {
+        expect_response!(self.call(Request::GetRecordGaps).await?, Response::RecordGaps(gaps) => gaps)
     }
 
     /// Only an operator names the `site`.

@@ -65,6 +65,7 @@ async fn run_node(config: CoordinatorConfig, config_path: Option<PathBuf>, trust
             let replica = service.get_replica();
             tokio::select! {
                 result = run_replica(&service, &replica, &config.data_directory, trust_disk) => result.context("Raft has stopped")?,
+                result = service.keys.follow_retirements(&replica.storage.machine) => result?,
                 result = replica.wait_until_retired() => result?,
             }
             tracing::warn!("this disk was replaced earlier, so its Raft state is discarded and fetched again");

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::digest::Digest;
 use crate::geometry::{Geometry, RoundKind, VectorSpec};
 use crate::ids::RoundId;
 use crate::layout::Layout;
@@ -36,7 +37,25 @@ pub struct FrozenTensors {
     pub slice_count: u32,
 }
 
+/// Identifies a model, even if a restore has given its origin's number to another round. The default names the model
+/// that the cluster was created with.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ModelName {
+    pub origin: RoundId,
+    /// Covers the tensors, their metadata and their slices.
+    pub definition: Digest,
+    /// The digest of the origin's result, if that has frozen tensors.
+    frozen_digest: Option<Digest>,
+}
+
 impl Model {
+    /// `result_digest` is the origin's, once it has committed.
+    pub(crate) fn build_name(&self, result_digest: Option<Digest>) -> ModelName {
+        let encoded = serde_json::to_vec(&(&self.layout, &self.vector, &self.frozen)).expect("a model is plain data");
+        let frozen_digest = result_digest.filter(|_| self.frozen.is_some());
+        ModelName { origin: self.origin, definition: Digest::hash_parts(&[&encoded]), frozen_digest }
+    }
+
     /// Returns the updated tensors, followed by the frozen ones.
     pub fn build_full_layout(&self) -> Arc<Layout> {
         let mut layout = self.layout.clone();

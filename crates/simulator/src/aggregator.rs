@@ -176,6 +176,7 @@ impl Simulation {
             cold: ColdInventory {
                 indexed_rounds: memory.retention.get_listed_rounds().clone(),
                 lost_sum_count: memory.lost_sum_count,
+                unverified_round_count: 0,
             },
             added: sums.values().filter(is_new).copied().collect(),
             removed: reported.iter().flat_map(BTreeMap::keys).filter(|key| !sums.contains_key(key)).copied().collect(),

@@ -147,12 +147,20 @@ impl Simulation {
             let stored = self.aggregators[parse_aggregator_index(&node)].disk.metadata.clone().expect("it has a head");
             let configuration = stored.build_configuration();
             for id in self.get_state().list_lost_rounds(&head, &configuration) {
-                let round = stored.load_round(RoundId(id)).expect("a kept round is stored");
-                self.apply_timeline_command(TimelineCommand::ImportRound(round));
+                let round = stored.load_round(RoundId(id)).expect("the round is stored");
+                let command = self.get_state().build_import(&head, &configuration, (*round).clone());
+                self.apply_timeline_command(command.expect("the model is stored"));
             }
             (head, configuration)
         });
-        let recovery = Recovery { timeline, source, has_silent_aggregator: false };
+        let recovery = Recovery {
+            timeline,
+            source,
+            has_silent_aggregator: false,
+            feature_version: shardfold_core::cluster::FeatureVersion::BASELINE,
+            has_action_gap: false,
+            discarded_rounds: Vec::new(),
+        };
         self.apply_timeline_command(TimelineCommand::Recover(Box::new(recovery)));
     }
 

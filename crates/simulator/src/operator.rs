@@ -127,7 +127,8 @@ impl Simulation {
                         let request =
                             Request::Offer { round: id, offer: conflicting_offer, layout_id, base: None, waited_ms: 0 };
                         simulation.call_leader(Process::Operator, identity, request, |_, response| match response {
-                            Some(Response::Error(error)) if error.code == ErrorCode::Conflict => {}
+                            Some(Response::Error(error))
+                                if matches!(error.code, ErrorCode::Conflict | ErrorCode::Aborted) => {}
                             response => assert_eq!(response, None, "P3: a conflicting offer was not refused"),
                         });
                     }

@@ -9,7 +9,7 @@ use parking_lot::RwLock;
 use rustls::pki_types::ServerName;
 use rustls::{ClientConnection, ServerConfig, ServerConnection};
 use shardfold_config::Credentials;
-use shardfold_core::error::Result;
+use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::gateway::split_address;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::NodeName;
@@ -17,6 +17,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio_util::sync::CancellationToken;
 
+use crate::ca_chain::CaChain;
 use crate::dial::connect_socket;
 use crate::frame::{FrameReader, FrameWriter};
 use crate::pki::{self, CertificateInfo};
@@ -77,21 +78,32 @@ impl TlsContext {
 
     /// Applies to the later handshakes of every clone. `credentials` must have the same identity.
     pub fn replace_credentials(&self, credentials: &Credentials) -> Result<()> {
-        let (servers, clients) = build_configs(credentials)?;
-        let mut current = self.current.write();
+        self.install_credentials(&mut self.current.write(), credentials.clone())
+    }
+
+    fn install_credentials(&self, current: &mut CurrentCredentials, mut credentials: Credentials) -> Result<()> {
+        credentials.retired_ca_count = credentials.retired_ca_count.max(current.credentials.retired_ca_count);
+        let (servers, clients) = build_configs(&credentials)?;
         if credentials.retired_ca_count > current.credentials.retired_ca_count {
             std::mem::take(&mut current.retirement).cancel();
         }
-        (current.credentials, current.servers, *self.dialer.configs.write()) = (credentials.clone(), servers, clients);
+        (current.credentials, current.servers, *self.dialer.configs.write()) = (credentials, servers, clients);
         Ok(())
     }
 
-    pub(crate) fn retire_cas(&self, retired_ca_count: u32) -> Result<()> {
-        let credentials = self.get_credentials();
-        if retired_ca_count <= credentials.retired_ca_count {
+    /// Stops trusting the first `retired_ca_count` CAs, which no later credentials undo. Fails if no CA would remain.
+    pub fn retire_cas(&self, retired_ca_count: u32) -> Result<()> {
+        let mut current = self.current.write();
+        if retired_ca_count <= current.credentials.retired_ca_count {
             return Ok(());
         }
-        self.replace_credentials(&Credentials { retired_ca_count, ..credentials })
+        if retired_ca_count >= CaChain::parse(&current.credentials.ca_certificate)?.count_cas() {
+            let message =
+                format!("{} has only a retired CA; run `shardfold renew --authority FILE` on its file", self.identity);
+            return Err(Error::new(ErrorCode::Unauthorized, message));
+        }
+        let credentials = Credentials { retired_ca_count, ..current.credentials.clone() };
+        self.install_credentials(&mut current, credentials)
     }
 
     /// Returns a token that is cancelled when a CA is retired. A server then closes its connections.

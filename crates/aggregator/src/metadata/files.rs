@@ -1,4 +1,4 @@
-//! The directory `metadata/`: `head`, `configuration`, and `round-N` for each kept round. Every function here blocks.
+//! The directory `metadata/`: `head`, `configuration`, `round-N` and `actions-N`. Every function here blocks.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -16,6 +16,7 @@ use crate::store::DataDirectory;
 
 const HEAD_FILE: &str = "head";
 const ROUND_PREFIX: &str = "round-";
+const ACTIONS_PREFIX: &str = "actions-";
 const TEMPORARY_PREFIX: &str = ".tmp";
 
 #[derive(Clone)]
@@ -29,26 +30,31 @@ impl MetadataFiles {
         Self { path: directory.sums_path.with_file_name("metadata"), directory: directory.clone() }
     }
 
-    /// Returns the head, unless it is missing or damaged, and the rounds that have a file.
-    pub fn open_directory(&self) -> io::Result<(Option<MetadataHead>, RoundSet)> {
+    /// Returns the head, unless it is missing or damaged, and the rounds and the pages of actions that have a file.
+    pub fn open_directory(&self) -> io::Result<(Option<MetadataHead>, [RoundSet; 2])> {
         fs::create_dir_all(&self.path)?;
         File::open(self.path.join(".."))?.sync_all()?;
-        let (mut head, mut rounds) = (None, RoundSet::new());
+        let (mut head, mut records) = (None, <[RoundSet; 2]>::default());
         for entry in fs::read_dir(&self.path)? {
             let path = entry?.path();
             self.directory.metadata_bytes.fetch_add(measure_file_bytes(&path), Ordering::Relaxed);
             match path.file_name().and_then(|name| name.to_str()).unwrap_or_default() {
                 HEAD_FILE => head = decode_head(&fs::read(&path)?),
                 name if name.starts_with(TEMPORARY_PREFIX) => self.delete_file(&path)?,
-                name => rounds.extend(name.strip_prefix(ROUND_PREFIX).and_then(|id| id.parse::<u64>().ok())),
+                name => {
+                    for (numbers, prefix) in records.iter_mut().zip([ROUND_PREFIX, ACTIONS_PREFIX]) {
+                        numbers.extend(name.strip_prefix(prefix).and_then(|number| number.parse::<u64>().ok()));
+                    }
+                }
             }
         }
-        Ok((head, rounds))
+        Ok((head, records))
     }
 
     pub fn get_path(&self, part: MetadataPart) -> PathBuf {
         match part {
             MetadataPart::Configuration => self.path.join("configuration"),
+            MetadataPart::Actions(index) => self.path.join(format!("{ACTIONS_PREFIX}{index}")),
             MetadataPart::Round(id) => self.path.join(format!("{ROUND_PREFIX}{id}")),
         }
     }

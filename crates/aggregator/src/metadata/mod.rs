@@ -13,7 +13,7 @@ use shardfold_core::error::{Error, ErrorCode};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{RoundId, RoundSet, TimelineId};
 use shardfold_core::protocol::control::{Request, Response};
-use shardfold_core::protocol::metadata::{MetadataHead, MetadataPart, Position, Witness};
+use shardfold_core::protocol::metadata::{MIRRORED_RECORD_COUNT, MetadataHead, MetadataPart, Position, Witness};
 use shardfold_transport::FrameWriter;
 use tokio::io::AsyncReadExt;
 use tokio::sync::watch;
@@ -27,8 +27,12 @@ use crate::reply::{WRITE_TIMEOUT, send_reply};
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A restarted leader refuses reads until this aggregator has polled, so a read must fail within its grace period.
 const READ_RETRY_DURATION: Duration = Duration::from_millis(100);
-/// A head is stored after the records of this many of its newest rounds. Older ones follow at `BACKFILL_INTERVAL`.
-const RECENT_ROUND_COUNT: usize = 4;
+/// A head is stored after this many of its newest records of each kind. Older ones follow at `BACKFILL_INTERVAL`.
+const RECENT_RECORD_COUNT: usize = 4;
+/// A record of 1,800 sites and 4,096 slices takes about 1% of this much of `disk_limit`.
+const DISK_BYTES_PER_RECORD: u64 = 64 << 20;
+/// The kinds of numbered parts.
+const RECORD_KINDS: [fn(u64) -> MetadataPart; 2] = [|id| MetadataPart::Round(RoundId(id)), MetadataPart::Actions];
 const BACKFILL_INTERVAL: Duration = Duration::from_millis(50);
 const READ_BYTES: usize = 64 << 10;
 
@@ -36,8 +40,8 @@ struct Mirror {
     node: Arc<Node>,
     files: MetadataFiles,
     head: Option<MetadataHead>,
-    /// The rounds that have a file.
-    rounds: RoundSet,
+    /// The numbers that have a file, for each of `RECORD_KINDS`.
+    records: [RoundSet; 2],
     /// `None` at the start, so that a damaged file is replaced.
     configuration: Option<Position>,
 }
@@ -45,16 +49,18 @@ struct Mirror {
 /// Sends to `timelines` each timeline whose leader has checked what this aggregator has seen.
 pub async fn mirror_metadata(node: Arc<Node>, timelines: watch::Sender<TimelineId>) -> anyhow::Result<Infallible> {
     let files = MetadataFiles::new(&node.directory);
-    let mut mirror = Mirror { node, files, head: None, rounds: RoundSet::new(), configuration: None };
-    (mirror.head, mirror.rounds) =
+    let mut mirror = Mirror { node, files, head: None, records: Default::default(), configuration: None };
+    (mirror.head, mirror.records) =
         mirror.run_blocking(MetadataFiles::open_directory).await.context("cannot read metadata/")?;
+    mirror.node.tls.retire_cas(mirror.head.as_ref().map_or(0, |head| head.retired_ca_count))?;
     loop {
         let (node, request) = (mirror.node.clone(), Request::PollMetadata(Box::new(mirror.build_witness())));
         let response = tokio::select! {
             response = call_leader(&node.control, &request) => response?,
-            never = mirror.reconcile_rounds() => match never {},
+            never = mirror.reconcile_records() => match never {},
         };
         let Response::MetadataHead(head) = response else { continue };
+        node.tls.retire_cas(head.retired_ca_count)?;
         if *timelines.borrow() != head.position.timeline {
             // The versions of two timelines do not compare, so the next assignment must be a whole one.
             let state = &mut *node.state.lock();
@@ -68,6 +74,10 @@ pub async fn mirror_metadata(node: Arc<Node>, timelines: watch::Sender<TimelineI
             }
         }
     }
+}
+
+fn select_newest(numbers: &RoundSet, count: usize) -> RoundSet {
+    numbers.iter().rev().take(count).collect()
 }
 
 impl Mirror {
@@ -87,16 +97,30 @@ impl Mirror {
         spawn_blocking(move || operation(&files)).await?
     }
 
+    /// Returns the records to store with `head`.
+    fn list_records(&self, head: &MetadataHead) -> [RoundSet; 2] {
+        let count = (self.node.directory.limit_bytes / DISK_BYTES_PER_RECORD).clamp(1, MIRRORED_RECORD_COUNT);
+        [head.collect_mirrored_rounds(count), select_newest(&head.actions.indexes, count as usize)]
+    }
+
     async fn store_head(&mut self, head: MetadataHead) -> anyhow::Result<()> {
-        if self.head.as_ref().map_or(0, |stored| stored.fork_count) != head.fork_count {
-            self.delete_rounds(self.rounds.clone()).await?;
-        }
+        // A file that the stored head does not list may be an incomplete page, or from a log that was lost since.
+        let stored = self.head.as_ref().filter(|stored| stored.fork_count == head.fork_count);
+        let grown_page =
+            stored.filter(|stored| stored.actions != head.actions).and_then(|stored| stored.actions.indexes.max());
+        self.delete_other_records(&stored.map(|stored| self.list_records(stored)).unwrap_or_default()).await?;
         if self.configuration != Some(head.configuration) {
             self.fetch_part(MetadataPart::Configuration, head.position).await?;
             self.configuration = Some(head.configuration);
         }
-        for id in head.rounds.kept.iter().rev().take(RECENT_ROUND_COUNT).collect::<RoundSet>() - &self.rounds {
-            self.fetch_round(id, head.position).await?;
+        let [rounds, pages] = self.list_records(&head).map(|numbers| select_newest(&numbers, RECENT_RECORD_COUNT));
+        let rounds = rounds | select_newest(&head.rounds.kept, RECENT_RECORD_COUNT);
+        let mut missing = [rounds - &self.records[0], pages - &self.records[1]];
+        missing[1].extend(grown_page);
+        for (kind, numbers) in missing.into_iter().enumerate() {
+            for number in numbers {
+                self.fetch_record(kind, number, head.position).await?;
+            }
         }
         if self.head.as_ref() != Some(&head) {
             self.head = Some(self.run_blocking(|files| files.write_head(&head).map(|()| head)).await?);
@@ -104,30 +128,33 @@ impl Mirror {
         Ok(())
     }
 
-    /// Deletes and fetches records until they are those of the head's kept rounds. The next call repeats what fails.
-    async fn reconcile_rounds(&mut self) -> Infallible {
-        if let Some(MetadataHead { position, rounds, .. }) = self.head.clone() {
-            let _ = self.delete_rounds(&self.rounds - &rounds.kept).await;
-            for id in (rounds.kept - &self.rounds).into_iter().rev() {
-                let _ = self.fetch_round(id, position).await;
-                sleep(BACKFILL_INTERVAL).await;
+    /// Deletes and fetches records until they are those of the head. The next call repeats what fails.
+    async fn reconcile_records(&mut self) -> Infallible {
+        if let Some((position, records)) = self.head.as_ref().map(|head| (head.position, self.list_records(head))) {
+            let _ = self.delete_other_records(&records).await;
+            for (kind, numbers) in records.into_iter().enumerate() {
+                for number in (numbers - &self.records[kind]).into_iter().rev() {
+                    let _ = self.fetch_record(kind, number, position).await;
+                    sleep(BACKFILL_INTERVAL).await;
+                }
             }
         }
         std::future::pending().await
     }
 
-    async fn delete_rounds(&mut self, rounds: RoundSet) -> io::Result<()> {
-        for id in rounds {
-            self.rounds.remove(id);
-            self.run_blocking(move |files| files.delete_file(&files.get_path(MetadataPart::Round(RoundId(id)))))
-                .await?;
+    async fn delete_other_records(&mut self, kept: &[RoundSet; 2]) -> io::Result<()> {
+        for (kind, kept) in kept.iter().enumerate() {
+            for number in &self.records[kind] - kept {
+                self.records[kind].remove(number);
+                self.run_blocking(move |files| files.delete_file(&files.get_path(RECORD_KINDS[kind](number)))).await?;
+            }
         }
         Ok(())
     }
 
-    async fn fetch_round(&mut self, id: u64, position: Position) -> anyhow::Result<()> {
-        self.fetch_part(MetadataPart::Round(RoundId(id)), position).await?;
-        self.rounds.insert(id);
+    async fn fetch_record(&mut self, kind: usize, number: u64, position: Position) -> anyhow::Result<()> {
+        self.fetch_part(RECORD_KINDS[kind](number), position).await?;
+        self.records[kind].insert(number);
         Ok(())
     }
 

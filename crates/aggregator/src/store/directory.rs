@@ -1,7 +1,7 @@
 //! Opens and locks the data directory, and measures its space.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -53,23 +53,24 @@ impl DataDirectory {
         fs::create_dir_all(&sums_path)?;
         let root = File::open(path)?;
         root.try_lock().context("another aggregator is using it")?;
-        let disk = match fs::read(&record_path).and_then(|page| decode_record::<DiskRecord>(&page)) {
-            Ok(record) => {
-                ensure!(record.cluster == cluster, "it belongs to another cluster");
-                record.disk
-            }
-            Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData) => {
-                let (disk, mut page) = (DiskId(rand::random()), [0; PAGE_BYTES]);
-                encode_record(&DiskRecord { disk, cluster }, &mut page);
-                // A torn record only gives the disk another new ID at the next start.
-                let mut file = File::create(&record_path)?;
-                file.write_all(&page)?;
-                file.sync_all()?;
-                File::open(path.join(".."))?.sync_all()?;
-                disk
-            }
-            Err(error) => return Err(error.into()),
+        let stored_page = match fs::read(&record_path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            page => page?,
         };
+        let record = match decode_record::<DiskRecord>(&stored_page) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                DiskRecord { disk: DiskId(rand::random()), cluster }
+            }
+            record => record?,
+        };
+        ensure!(record.cluster == cluster, "it belongs to another cluster");
+        let (disk, mut page) = (record.disk, vec![0; PAGE_BYTES]);
+        encode_record(&record, &mut page);
+        // The record's format version keeps an earlier release out of the directory.
+        if page != stored_page {
+            shardfold_config::write_private_file(&record_path, &page)?;
+            File::open(path.join(".."))?.sync_all()?;
+        }
         fs::create_dir_all(&work_path)?;
         list_own_files(&work_path)?.try_for_each(|path| fs::remove_file(path?))?;
         root.sync_all()?;

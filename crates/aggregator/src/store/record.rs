@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use crate::buffer::PAGE_BYTES;
 
 const MAGIC: &[u8; 8] = b"SHRDFOLD";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 const BODY_OFFSET: usize = 16;
 const CRC_OFFSET: usize = PAGE_BYTES - 8;
 
@@ -32,7 +32,7 @@ pub fn decode_record<T: DeserializeOwned>(page: &[u8]) -> io::Result<T> {
     }
     let read_u32 = |offset: usize| u32::from_le_bytes(*page[offset..].first_chunk().expect("the page is whole"));
     let (version, length) = (read_u32(8), read_u32(12) as usize);
-    if version != FORMAT_VERSION {
+    if version > FORMAT_VERSION {
         let message = format!("format_version={version} is from a later release, which this one cannot read");
         return Err(io::Error::new(io::ErrorKind::Unsupported, message));
     }

@@ -142,7 +142,7 @@ impl MockCluster {
         let mut state = self.state.lock();
         match request {
             Request::GetModel { with_layout, .. } => Response::Model {
-                origin: RoundId(0),
+                name: Default::default(),
                 frozen: None,
                 vector: self.vector.clone(),
                 layout: with_layout.then(|| self.layout.clone()),

@@ -141,6 +141,7 @@ impl Mirrors {
         }
         let record: Arc<[u8]> = match part {
             MetadataPart::Configuration => encode_record(&state.build_configuration()).into(),
+            MetadataPart::Actions(index) => encode_record(&state.load_action_page(index)).into(),
             MetadataPart::Round(id) => encode_record(&state.load_round(id)?).into(),
         };
         cache.push_front(CachedPart { key, record: record.clone() });

@@ -17,9 +17,10 @@ pub use keys::Keys;
 use leadership::Leadership;
 use mirrors::Mirrors;
 use parking_lot::RwLock;
-use restore_check::RestoreCheck;
+use restore_check::{RestoreCheck, propose_command_as};
 use rustix::process::{Resource, getrlimit};
 pub use server::serve_connections;
+use shardfold_core::cluster::{Command, FeatureVersion};
 use shardfold_core::error::Result;
 use shardfold_core::identity::Identity;
 use shardfold_core::leader::{Step, build_leaderless_status, compute_site_poll_ms};
@@ -78,10 +79,20 @@ impl Service {
         let replica = self.get_replica();
         loop {
             let leadership = Arc::new(Leadership::acquire(&replica, raft, &self.metrics).await?);
+            // No request may be answered on a connection from before the log was applied, if it has a retirement.
+            self.keys.retire_cas(replica.storage.machine.read_state().get_trusted_cas().first_index)?;
             if RestoreCheck::is_needed(&replica) {
                 let check = self.restore_check.write().insert(Arc::new(RestoreCheck::new(replica.clone()))).clone();
                 check.run_until_decided(raft).await;
                 *self.restore_check.write() = None;
+                continue;
+            }
+            if !replica.storage.machine.read_state().is_upgraded() {
+                let (caller, command) = (
+                    Identity::Coordinator(replica.name.clone()),
+                    Command::RaiseFeatureVersion(FeatureVersion::BASELINE),
+                );
+                let _ = propose_command_as(&replica, Some(caller), command).await;
                 continue;
             }
             replica.client_traffic.record_election();

@@ -4,11 +4,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
-use shardfold_core::cluster::{Configuration, Recovery, TimelineCommand, Witnesses};
+use shardfold_core::cluster::{Command, Configuration, FeatureVersion, Recovery, TimelineCommand, Witnesses};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{NodeName, RoundId, TimelineId};
 use shardfold_core::protocol::metadata::{MetadataHead, MetadataPart, RecoveryOptions};
+use shardfold_core::protocol::records::ActionRecord;
 
 use super::aggregator_calls::read_part;
 use super::restore_check::{format_names, propose_command, propose_command_as};
@@ -56,6 +57,7 @@ pub async fn recover_state(
         let configuration: Configuration = read
             .await
             .map_err(|error| Error::new(error.code, format!("cannot recover the list of sites and nodes: {error}")))?;
+        configuration.get_revocations().check_identity(&caller)?;
         source = Some((latest, configuration));
     }
     let later_configuration = source.as_ref().map(|(_, configuration)| configuration);
@@ -68,40 +70,74 @@ pub async fn recover_state(
         return Err(Error::new(ErrorCode::Conflict, message));
     }
 
-    if let Some((latest, configuration)) = &source {
-        let lost_rounds = machine.read_state().list_lost_rounds(latest, configuration);
-        for id in lost_rounds {
-            import_round(&mut sources, latest, RoundId(id), options).await?;
-        }
-    }
     let (timeline, has_silent_aggregator) = (TimelineId(rand::random()), !silent_names.is_empty());
-    let command = match machine.read_state().get_suspension() {
-        Some(_) => TimelineCommand::Recover(Box::new(Recovery { timeline, source, has_silent_aggregator })),
-        None => TimelineCommand::Begin(timeline),
-    };
-    let caller = matches!(command, TimelineCommand::Recover(_)).then_some(caller);
-    propose_command_as(&replica, caller, command).await.inspect(|()| tracing::info!(?options, "recovered"))
+    if machine.read_state().get_suspension().is_none() {
+        return propose_command(&replica, TimelineCommand::Begin(timeline)).await;
+    }
+    let (mut discarded_rounds, mut has_action_gap) = (Vec::new(), has_silent_aggregator);
+    if let Some((latest, configuration)) = &source {
+        // Aggregators of another lost log have other records under the same numbers.
+        sources
+            .heads
+            .retain(|(_, head)| head.fork_count == latest.fork_count && configuration.has_reached(head.position));
+        discarded_rounds = import_rounds(&mut sources, latest, configuration, options).await?;
+        has_action_gap |= !import_actions(&mut sources, latest).await?;
+    }
+    let feature_version = FeatureVersion::BASELINE;
+    let recovery =
+        Recovery { timeline, source, has_silent_aggregator, feature_version, has_action_gap, discarded_rounds };
+    let command = Command::Timeline(TimelineCommand::Recover(Box::new(recovery)));
+    propose_command_as(&replica, Some(caller), command).await.inspect(|()| tracing::info!(?options, "recovered"))
 }
 
-async fn import_round(
+/// Returns the committed rounds that it could not import.
+async fn import_rounds(
     sources: &mut Sources<'_>,
     latest: &MetadataHead,
-    id: RoundId,
+    configuration: &Configuration,
     options: RecoveryOptions,
-) -> Result<()> {
-    let import = async {
-        let round = sources.read_part(MetadataPart::Round(id), |head| head.fork_count == latest.fork_count).await?;
-        propose_command(sources.replica, TimelineCommand::ImportRound(round)).await
-    };
-    match import.await {
-        Ok(()) => tracing::info!(round = %id, "recovered a round"),
-        Err(error) if error.code != ErrorCode::Conflict => return Err(error),
-        Err(error) if options.discard_unrecoverable => tracing::warn!(round = %id, "discarding a round: {error}"),
-        Err(error) => {
-            let message =
-                format!("cannot recover round {id}: {error}; pass --discard-unrecoverable to delete its result");
-            return Err(Error::new(error.code, message));
+) -> Result<Vec<RoundId>> {
+    let (replica, mut discarded_rounds) = (sources.replica, Vec::new());
+    let lost_rounds = replica.storage.machine.read_state().list_lost_rounds(latest, configuration);
+    for id in lost_rounds.into_iter().map(RoundId) {
+        let import = async {
+            let round = sources.read_part(MetadataPart::Round(id), |_| true).await?;
+            let command = replica.storage.machine.read_state().build_import(latest, configuration, round)?;
+            propose_command(replica, command).await
+        };
+        match import.await {
+            Ok(()) => tracing::info!(round = %id, "recovered a round"),
+            Err(error) if error.code != ErrorCode::Conflict => return Err(error),
+            Err(error) if latest.rounds.kept.contains(id.0) && !options.discard_unrecoverable => {
+                let message =
+                    format!("cannot recover round {id}: {error}; pass --discard-unrecoverable to delete its result");
+                return Err(Error::new(error.code, message));
+            }
+            Err(error) => {
+                tracing::warn!(round = %id, "discarding a round: {error}");
+                discarded_rounds.extend(latest.rounds.committed.contains(id.0).then_some(id));
+            }
         }
     }
-    Ok(())
+    Ok(discarded_rounds)
+}
+
+/// Returns whether the readable pages reach back to an action that the state had, or to the cluster's creation.
+async fn import_actions(sources: &mut Sources<'_>, latest: &MetadataHead) -> Result<bool> {
+    let (replica, mut is_complete) = (sources.replica, latest.actions.is_complete);
+    for index in &latest.actions.indexes {
+        let page: Result<Vec<ActionRecord>> = sources
+            .read_part(MetadataPart::Actions(index), |head| {
+                head.actions.last_version == latest.actions.last_version || head.actions.indexes.max() > Some(index)
+            })
+            .await;
+        is_complete &= page.is_ok();
+        for action in page.unwrap_or_default() {
+            is_complete |= action.entry.is_some_and(|entry| replica.storage.machine.read_state().has_reached(entry));
+            if replica.storage.machine.read_state().is_action_lost(&action) {
+                propose_command(replica, TimelineCommand::ImportAction(Box::new(action))).await?;
+            }
+        }
+    }
+    Ok(is_complete)
 }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use shardfold_core::cluster::{Command, TimelineCommand, Witnesses};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
-use shardfold_core::ids::TimelineId;
+use shardfold_core::ids::{RoundId, TimelineId};
 use shardfold_core::protocol::control::{LONG_POLL_MS, Request, Response};
 use shardfold_core::protocol::metadata::RecoveryOptions;
 use shardfold_core::settings::NodeSpec;
@@ -36,13 +36,13 @@ pub struct RestoreCheck {
 }
 
 pub async fn propose_command(replica: &Replica, command: TimelineCommand) -> Result<()> {
-    propose_command_as(replica, None, command).await
+    propose_command_as(replica, None, Command::Timeline(command)).await
 }
 
-pub async fn propose_command_as(replica: &Replica, caller: Option<Identity>, command: TimelineCommand) -> Result<()> {
+pub async fn propose_command_as(replica: &Replica, caller: Option<Identity>, command: Command) -> Result<()> {
     let offset_ms = replica.storage.machine.read_state().get_clock_offset_ms();
     let now_ms = replica.clock.get_reading().now_ms.saturating_add_signed(offset_ms);
-    let proposal = Proposal { caller, now_ms, command: Arc::new(Command::Timeline(command)) };
+    let proposal = Proposal { caller, now_ms, command: Arc::new(command) };
     let response = replica.get_raft().expect("a leader runs Raft").client_write(proposal).await;
     let result = response.ok().and_then(|response| response.data);
     result
@@ -126,8 +126,9 @@ impl RestoreCheck {
             }
             // An aggregator needs this to start.
             (Some(Identity::Aggregator(_)), Request::GetModel { .. }) => {
-                let model = self.replica.storage.machine.read_state().get_model().clone();
-                Ok(Response::Model { origin: model.origin, vector: model.vector, layout: None, frozen: None })
+                let state = self.replica.storage.machine.read_state();
+                let (name, vector) = (state.find_model_name(RoundId(u64::MAX)), state.get_model().vector.clone());
+                Ok(Response::Model { name, vector, layout: None, frozen: None })
             }
             // `Unavailable` would send all of the aggregator's calls to another coordinator, its poll included.
             (Some(Identity::Aggregator(_)), _) => Err(Error { code: ErrorCode::Overloaded, ..self.build_refusal() }),

@@ -30,7 +30,7 @@ pub(super) fn apply_proposal(
             (Some(site), _) => tracing::info!(%version, "site {site} was revoked by {caller}"),
             _ => tracing::info!(%version, "{name} by {caller}: {:.MAX_LOGGED_CHARACTERS$}", parameters.to_string()),
         }
-        state.history.append_action(action);
+        state.record_action(action);
     }
     if let Some(round) = live_round.filter(|_| !is_replay).and_then(|id| state.get_round(id).ok()) {
         log_outcome(round);

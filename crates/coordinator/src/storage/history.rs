@@ -70,8 +70,8 @@ impl HistoryRow {
         Self { key: (version, round.shape.round), parts }
     }
 
-    fn from_action(action: &ActionRecord) -> Self {
-        Self { key: (action.version, ACTION_ROUND), parts: vec![encode_part(action)] }
+    fn from_action((&version, action): (&Version, &ActionRecord)) -> Self {
+        Self { key: (version, ACTION_ROUND), parts: vec![encode_part(action)] }
     }
 
     fn decode_part<T: DeserializeOwned>(&self, index: usize) -> T {
@@ -127,7 +127,7 @@ impl HistoryFile {
     pub(super) fn flush_buffer(&self, version: Version) {
         let records = self.buffer.lock_records().clone();
         let rounds = records.rounds.values().map(|(version, round)| HistoryRow::from_round(*version, round));
-        exit_on_error(self.write_rows(rounds.chain(records.actions.values().map(HistoryRow::from_action)), version));
+        exit_on_error(self.write_rows(rounds.chain(records.actions.iter().map(HistoryRow::from_action)), version));
         let mut buffered = self.buffer.lock_records();
         buffered.rounds.retain(|id, _| !records.rounds.contains_key(id));
         buffered.actions.retain(|version, _| !records.actions.contains_key(version));
@@ -178,8 +178,8 @@ impl HistoryStore for HistoryFile {
         self.buffer.append_round(version, round);
     }
 
-    fn append_action(&self, action: ActionRecord) {
-        self.buffer.append_action(action);
+    fn append_action(&self, version: Version, action: ActionRecord) {
+        self.buffer.append_action(version, action);
     }
 
     fn load_round(&self, id: RoundId) -> Option<Arc<Round>> {

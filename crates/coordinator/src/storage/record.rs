@@ -7,7 +7,8 @@ use crc_fast::CrcAlgorithm::Crc64Nvme;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-const FORMAT_VERSION: u8 = 1;
+/// A release raises this if an earlier one would misread its records by skipping their new fields.
+const FORMAT_VERSION: u8 = 2;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StorageError {
@@ -57,9 +58,9 @@ pub fn verify_record(bytes: &[u8]) -> Result<&[u8], StorageError> {
         .and_then(|(content, _)| content.split_first());
     match verified {
         None => Err(StorageError::Corrupt(format!("a record of {} bytes does not match its checksum", bytes.len()))),
-        Some((&FORMAT_VERSION, payload)) => Ok(payload),
+        Some((1..=FORMAT_VERSION, payload)) => Ok(payload),
         Some((version, _)) => {
-            Err(StorageError::Incompatible(format!("format_version={version}, expected {FORMAT_VERSION}")))
+            Err(StorageError::Incompatible(format!("format_version={version}, expected at most {FORMAT_VERSION}")))
         }
     }
 }

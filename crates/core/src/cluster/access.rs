@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::lost_revocations::{AccessEvent, Change};
 use super::{ClusterState, Outcome, check_argument};
 use crate::error::{Error, ErrorCode, Result};
 use crate::gateway::build_routed_address;
@@ -19,6 +20,8 @@ pub(crate) struct Access {
     operators: BTreeMap<String, Operator>,
     pub trusted_cas: TrustedCas,
     gateway: Option<String>,
+    #[serde(default)]
+    pub(super) events: Vec<AccessEvent>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -30,7 +33,7 @@ struct Operator {
 impl Default for Access {
     fn default() -> Self {
         let operators = [(FIRST_OPERATOR_NAME.into(), Operator::default())].into();
-        Self { operators, trusted_cas: TrustedCas::default(), gateway: None }
+        Self { operators, trusted_cas: TrustedCas::default(), gateway: None, events: Vec::new() }
     }
 }
 
@@ -51,9 +54,9 @@ impl ClusterState {
         // Checked in the log too, so that two operators cannot revoke each other at once.
         self.revocations.check_identity(caller)?;
         match (change, caller) {
-            (AccessChange::AddOperator { name }, _) => return self.add_operator(name),
+            (AccessChange::AddOperator { name }, _) => return self.add_operator(caller, name),
             (AccessChange::RenewOperator, Identity::Operator { name, .. }) => {
-                return self.add_operator(name.to_string());
+                return self.add_operator(caller, name.to_string());
             }
             (AccessChange::ConfirmRenewal, Identity::Operator { name, generation }) => {
                 self.revoke_generations(name, Some(*generation))?
@@ -67,7 +70,7 @@ impl ClusterState {
                     let message = format!("only another operator can revoke {name}; `renew` replaces a leaked profile");
                     return Err(Error::new(ErrorCode::Conflict, message));
                 }
-                self.revoke_generations(&name, None)?
+                self.revoke_operator(name)?
             }
             (AccessChange::RotateCa { ca_count }, _) => {
                 let last_index = &mut self.access.trusted_cas.last_index;
@@ -81,7 +84,7 @@ impl ClusterState {
         Ok(Outcome::Done)
     }
 
-    fn add_operator(&mut self, name: String) -> Result<Outcome> {
+    fn add_operator(&mut self, caller: &Identity, name: String) -> Result<Outcome> {
         let is_valid = name.len() <= MAX_NAME_BYTES
             && name.starts_with(|c: char| c.is_ascii_alphanumeric())
             && name.chars().all(|c| c.is_ascii_alphanumeric() || "._-@".contains(c));
@@ -97,7 +100,15 @@ impl ClusterState {
         })?;
         let operator = operators.entry(name.clone()).or_default();
         *operator = Operator { last_generation: operator.last_generation + 1, is_revoked: false };
-        Ok(Outcome::Generation(operator.last_generation))
+        let (generation, first_ca_index) = (operator.last_generation, self.access.trusted_cas.first_index);
+        self.record_access_event(Change::AdmitOperator { name, issuer: caller.clone(), first_ca_index });
+        Ok(Outcome::Generation(generation))
+    }
+
+    pub(super) fn revoke_operator(&mut self, name: String) -> Result<()> {
+        self.revoke_generations(&name, None)?;
+        self.record_access_event(Change::RevokeOperator(name));
+        Ok(())
     }
 
     fn revoke_generations(&mut self, name: &str, kept_generation: Option<u32>) -> Result<()> {
@@ -187,6 +198,11 @@ impl ClusterState {
             *own = std::cmp::max_by_key(*own, revocation, |entry| {
                 (entry.last_generation, entry.kept_generation.is_none())
             });
+        }
+        for event in other.events {
+            if !self.access.events.contains(&event) {
+                self.access.events.push(event);
+            }
         }
         let own = &mut self.access.trusted_cas;
         own.first_index = own.first_index.max(other.trusted_cas.first_index);

@@ -1,11 +1,18 @@
-//! Which log entries get a permanent record, and what it says.
+//! Which log entries get a permanent record, what it says, and how a recovery adds the records of lost entries.
+//!
+//! Invariant: the actions' versions rise in the order of the entries that append them. A restored log uses its indexes
+//! again, so the two numbers can differ.
 
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use super::Command;
+use super::{ClusterState, Command};
 use crate::identity::Identity;
-use crate::ids::{UnixMillis, Version};
-use crate::protocol::records::ActionRecord;
+use crate::ids::{RoundId, TimelineId, UnixMillis, Version};
+use crate::protocol::metadata::{ActionPages, MIRRORED_RECORD_COUNT, PAGE_VERSION_COUNT};
+use crate::protocol::records::{ActionRecord, RecordGaps};
 
 /// Parameters that are secret, internal, or as large as a model's list of tensors or a recovered state.
 const OMITTED_KEYS: [&str; 5] = ["secret_hash", "checked_at", "layout", "segments", "source"];
@@ -25,7 +32,7 @@ impl Command {
     /// Returns the record of this entry, without its outcome. What sites and nodes do in a round is in the round's.
     pub fn build_action(&self, version: Version, time_ms: UnixMillis, caller: Identity) -> Option<ActionRecord> {
         let is_recorded = match self {
-            Self::Enroll { .. } | Self::ExpireRounds(_) => true,
+            Self::Enroll { .. } | Self::ExpireRounds(_) | Self::RaiseFeatureVersion(_) => true,
             Self::Offer { .. } | Self::RecordCertificate(_) => false,
             _ => !caller.is_node() && !matches!(caller, Identity::Site { .. }),
         };
@@ -43,6 +50,86 @@ impl Command {
         };
         remove_omitted_keys(&mut parameters);
         let action = heck::AsSnakeCase(name).to_string();
-        Some(ActionRecord { version, time_ms, caller: caller.to_string(), action, parameters, error: None })
+        Some(ActionRecord {
+            version,
+            entry: None,
+            time_ms,
+            caller: caller.to_string(),
+            action,
+            parameters,
+            error: None,
+        })
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct ActionIndex {
+    pub pages: ActionPages,
+    /// The last entry of each lost timeline whose action was imported.
+    imported: BTreeMap<TimelineId, Version>,
+}
+
+impl ClusterState {
+    /// Appends the action of the entry that was just applied.
+    pub fn record_action(&mut self, action: ActionRecord) {
+        if !self.is_upgraded() && self.actions.imported.is_empty() {
+            return self.history.append_action(self.version, action);
+        }
+        self.append_action(ActionRecord { entry: Some(self.get_position()), ..action });
+    }
+
+    fn append_action(&mut self, action: ActionRecord) {
+        let ActionPages { indexes, is_complete, last_version } = &mut self.actions.pages;
+        *last_version = action.version.max(Version(last_version.0 + 1));
+        indexes.insert(last_version.0 / PAGE_VERSION_COUNT);
+        if let Some(oldest) = indexes.min().filter(|_| indexes.len() > MIRRORED_RECORD_COUNT) {
+            indexes.remove(oldest);
+            *is_complete = false;
+        }
+        self.history.append_action(self.version, ActionRecord { version: *last_version, ..action });
+        self.timelines.mark_head_changed(self.version);
+    }
+
+    /// Returns whether `action` is of an entry that this log lacks, and is not imported yet.
+    pub fn is_action_lost(&self, action: &ActionRecord) -> bool {
+        action.entry.is_some_and(|entry| {
+            !self.has_reached(entry) && self.actions.imported.get(&entry.timeline) < Some(&entry.version)
+        })
+    }
+
+    pub(super) fn import_action(&mut self, action: ActionRecord) {
+        if let Some(entry) = action.entry.filter(|_| self.is_action_lost(&action)) {
+            self.actions.imported.insert(entry.timeline, entry.version);
+            self.append_action(action);
+        }
+    }
+
+    /// Returns the first `limit` actions whose version is above `after`.
+    pub fn list_actions(&self, after: Version, limit: usize) -> Vec<ActionRecord> {
+        let (mut low, mut high) = (0, self.version.0);
+        while low < high {
+            let middle = low.midpoint(high);
+            match self.history.list_actions(Version(middle), 1).first() {
+                Some(next) if next.version <= after => low = middle + 1,
+                _ => high = middle,
+            }
+        }
+        self.history.list_actions(Version(low), limit)
+    }
+
+    pub fn load_action_page(&self, index: u64) -> Vec<ActionRecord> {
+        let after = Version(index.saturating_mul(PAGE_VERSION_COUNT).saturating_sub(1));
+        let mut actions = self.list_actions(after, PAGE_VERSION_COUNT as usize);
+        actions.retain(|action| action.version.0 / PAGE_VERSION_COUNT == index);
+        actions
+    }
+
+    pub fn find_record_gaps(&self) -> RecordGaps {
+        let rounds: Vec<_> = self.collect_round_sets().unrecorded.into_iter().map(RoundId).collect();
+        let runs = rounds.chunk_by(|previous, next| previous.0 + 1 == next.0);
+        RecordGaps {
+            missing_rounds: runs.map(|run| (run[0], run[run.len() - 1])).collect(),
+            action_gaps_at_ms: self.timelines.action_gaps_at_ms.iter().copied().collect(),
+        }
     }
 }

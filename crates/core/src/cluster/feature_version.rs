@@ -14,7 +14,7 @@ use crate::error::{Error, ErrorCode, Result};
 #[serde(transparent)]
 pub struct FeatureVersion(pub u32);
 
-/// What every node that speaks this protocol supports.
+/// The version of a state or an entry that 0.1.0 or 0.2.0 wrote.
 impl Default for FeatureVersion {
     fn default() -> Self {
         Self(2)
@@ -28,20 +28,38 @@ impl fmt::Display for FeatureVersion {
 }
 
 impl FeatureVersion {
+    /// What every node that speaks this protocol supports.
+    pub const BASELINE: Self = Self(3);
+
     pub fn get_supported() -> Self {
-        fail::fail_point!("next-release", |_| Self(3));
-        Self::default()
+        fail::fail_point!("next-release", |_| Self(4));
+        Self::BASELINE
     }
 }
 
 impl Command {
     fn get_feature_version(&self) -> FeatureVersion {
-        fail::fail_point!("next-release", matches!(self, Self::SetMaxWeight { .. }), |_| FeatureVersion(3));
+        fail::fail_point!("next-release", matches!(self, Self::SetMaxWeight { .. }), |_| FeatureVersion(4));
         FeatureVersion::default()
     }
 }
 
 impl ClusterState {
+    /// Returns false while the entries of 0.1.0 or 0.2.0 are applied, which must keep their effect.
+    pub fn is_upgraded(&self) -> bool {
+        self.feature_version >= FeatureVersion::BASELINE
+    }
+
+    /// Aborts a round that is live across a change of the protocol, because its sites cannot repeat their offers.
+    pub(super) fn raise_feature_version(&mut self, raised: FeatureVersion) -> Result<()> {
+        let is_new_protocol = !self.is_upgraded() && raised >= FeatureVersion::BASELINE;
+        self.feature_version = self.feature_version.max(raised);
+        if is_new_protocol && self.get_live_round().is_some() {
+            self.update_round(self.last_round, |round, _| round.abort("the cluster was upgraded while it ran".into()))?;
+        }
+        Ok(())
+    }
+
     /// Fails unless `command` may be logged.
     pub fn check_feature_version(&self, command: &Command) -> Result<()> {
         let (required, current) = (command.get_feature_version(), self.feature_version);

@@ -18,12 +18,12 @@ use crate::protocol::view::RoundSummary;
 pub trait HistoryStore: Send + Sync {
     fn append_round(&self, version: Version, round: Arc<Round>);
 
-    fn append_action(&self, action: ActionRecord);
+    fn append_action(&self, version: Version, action: ActionRecord);
 
     /// Returns the round as it was when it was appended.
     fn load_round(&self, id: RoundId) -> Option<Arc<Round>>;
 
-    /// Returns the first `limit` actions after `after`.
+    /// Returns the first `limit` actions that the log entries after `after` have appended.
     fn list_actions(&self, after: Version, limit: usize) -> Vec<ActionRecord>;
 
     fn load_manifest(&self, id: RoundId) -> Option<Acceptance> {
@@ -56,8 +56,8 @@ impl HistoryStore for MemoryHistory {
         self.lock_records().rounds.insert(round.shape.round, (version, round));
     }
 
-    fn append_action(&self, action: ActionRecord) {
-        self.lock_records().actions.insert(action.version, action);
+    fn append_action(&self, version: Version, action: ActionRecord) {
+        self.lock_records().actions.insert(version, action);
     }
 
     fn load_round(&self, id: RoundId) -> Option<Arc<Round>> {

@@ -78,7 +78,7 @@ impl ClusterState {
             sites.retain(|site| self.sites.get(site).is_some_and(|site| !site.is_revoked));
         }
         if schedule.is_base_latest {
-            options.base = self.get_latest_kept_round().filter(|&base| base >= self.get_model().origin);
+            options.base = self.get_latest_kept_round().filter(|&base| self.has_current_model(base));
         }
         self.build_round(&options)
     }
@@ -164,13 +164,14 @@ impl ClusterState {
             abort_reason: None,
             is_pinned: false,
             is_deleted: false,
+            model: None,
             new_model: None,
             deleted_digest: None,
             is_hidden_from_sites: false,
         }
     }
 
-    pub(super) fn insert_round(&mut self, round: Round) -> Result<RoundId> {
+    pub(super) fn insert_round(&mut self, mut round: Round) -> Result<RoundId> {
         if self.get_live_round().is_some() {
             let message = format!("round {} is still running; wait for it or abort it", self.last_round);
             return Err(Error::new(ErrorCode::RoundInProgress, message));
@@ -179,6 +180,7 @@ impl ClusterState {
         check_argument(aggregator_count >= 2, || {
             format!("a round needs 2 aggregators for its two copies, but the cluster has {aggregator_count}")
         })?;
+        self.assign_model(&mut round)?;
         self.last_round = round.shape.round;
         self.rounds.insert(self.last_round, Arc::new(round));
         self.round_opened_at = self.version;

@@ -11,7 +11,9 @@ mod command;
 mod feature_version;
 mod groups;
 mod history;
+mod imports;
 mod lifecycle;
+mod lost_revocations;
 mod models;
 mod nodes;
 mod recovery;
@@ -31,10 +33,11 @@ use std::sync::Arc;
 
 pub use self::groups::build_groups;
 use access::Access;
+use actions::ActionIndex;
 pub use command::{Acceptance, Command, Outcome, SliceCopies, SliceMove};
 pub use feature_version::FeatureVersion;
 pub use history::{History, HistoryStore, MemoryHistory};
-use models::ModelChanges;
+use models::Models;
 pub use nodes::{Node, Registration, Shard};
 pub use recovery::{Configuration, Recovery};
 use retention::ColdRounds;
@@ -76,8 +79,8 @@ pub struct ClusterState {
     pub(crate) resumed_at_ms: UnixMillis,
     /// The model that the cluster was created with.
     model: Option<Model>,
-    #[serde(default)]
-    models: ModelChanges,
+    #[serde(default, deserialize_with = "Models::decode_any_version")]
+    models: Models,
     /// The entry that opened the last round.
     #[serde(default)]
     pub(crate) round_opened_at: Version,
@@ -112,6 +115,8 @@ pub struct ClusterState {
     pub(crate) kept_changed_at: Version,
     #[serde(default)]
     timelines: Timelines,
+    #[serde(default)]
+    actions: ActionIndex,
 }
 
 impl Default for ClusterState {
@@ -122,7 +127,7 @@ impl Default for ClusterState {
             clock_offset_ms: 0,
             resumed_at_ms: 0,
             model: None,
-            models: ModelChanges::default(),
+            models: Models::default(),
             round_opened_at: Version::default(),
             settings: ClusterSettings { site_timeout_ms: 0, keep_rounds: None, ..Default::default() },
             feature_version: FeatureVersion::default(),
@@ -142,6 +147,7 @@ impl Default for ClusterState {
             history: History::default(),
             kept_changed_at: Version::default(),
             timelines: Timelines::default(),
+            actions: ActionIndex::default(),
         }
     }
 }
@@ -191,7 +197,7 @@ impl ClusterState {
             Command::AddNode(spec) => self.add_node(spec)?,
             Command::DrainNode { node } => self.drain_node(&node)?,
             Command::RemoveNode { node, checked_at } => self.remove_node(&node, checked_at)?,
-            Command::RaiseFeatureVersion(raised) => self.feature_version = self.feature_version.max(raised),
+            Command::RaiseFeatureVersion(raised) => self.raise_feature_version(raised)?,
             Command::MoveSlices(moves) => self.move_slices(moves),
             Command::ChangeRound { round, change } => self.change_round(round, change)?,
             Command::Offer { round, site, offer, base, waited_ms } => {
@@ -269,6 +275,7 @@ impl ClusterState {
         self.assign_initial_slices(genesis.nodes, genesis.vector.slice_count);
         self.sites = genesis.sites.into_iter().map(|site| (site, Site::default())).collect();
         self.settings = genesis.settings;
+        (self.feature_version, self.actions.pages.is_complete) = (FeatureVersion::BASELINE, true);
         self.model = Some(Model { layout: genesis.layout, vector: genesis.vector, origin: RoundId(0), frozen: None });
     }
 

@@ -1,64 +1,107 @@
 //! Changing the model. A publish round carries the new one, which becomes current when that round commits.
+//!
+//! Invariant: a round's model is fixed when it opens. A recovery can interleave the rounds of two logs, so the order
+//! of round numbers does not determine it.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
-use super::{ClusterState, Round, Shard, check_argument};
+use super::{Acceptance, ClusterState, Round, Shard, check_argument};
 use crate::chain::RoundShape;
-use crate::error::Result;
+use crate::digest::Digest;
+use crate::error::{Error, ErrorCode, Result};
 use crate::geometry::{Geometry, VectorSpec};
 use crate::ids::{RoundId, RoundSet};
-use crate::model::{MAX_SLICE_COUNT, Model};
+use crate::model::{MAX_SLICE_COUNT, Model, ModelName};
 use crate::settings::NodeRole;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct ModelChanges {
-    /// By first origin. Publishing the same model again only changes the entry's `origin`.
-    distinct_models: BTreeMap<RoundId, Model>,
-    /// The committed rounds that introduced a model.
-    origins: RoundSet,
-    /// Those of `origins` that store frozen tensors.
-    frozen_origins: RoundSet,
+#[serde(default)]
+pub(crate) struct Models {
+    /// By `ModelName::definition`. The model that the cluster was created with is not among them.
+    definitions: BTreeMap<Digest, Model>,
+    /// An index of `Round::model`, by the first of each run of rounds with one model.
+    runs: BTreeMap<RoundId, ModelName>,
+    current: ModelName,
     /// The most slices that any earlier round has had.
     pub max_slice_count: usize,
+    /// Version 0.2.0's models by first origin, and all of their origins. Both are empty once decoded.
+    distinct_models: BTreeMap<RoundId, Model>,
+    origins: RoundSet,
 }
 
-impl ModelChanges {
-    fn find_model(&self, id: RoundId) -> Option<Model> {
-        let origin = RoundId(self.origins.select(self.origins.rank(id.0).checked_sub(1)?)?);
-        Some(Model { origin, ..self.distinct_models.range(..=id).next_back()?.1.clone() })
+impl Models {
+    pub fn decode_any_version<'de, D: Deserializer<'de>>(deserializer: D) -> std::result::Result<Self, D::Error> {
+        let mut models = Self::deserialize(deserializer)?;
+        let distinct_models = std::mem::take(&mut models.distinct_models);
+        for origin in std::mem::take(&mut models.origins).into_iter().map(RoundId) {
+            if let Some((_, model)) = distinct_models.range(..=origin).next_back() {
+                models.insert_unnamed_model(Model { origin, ..model.clone() });
+            }
+        }
+        Ok(models)
     }
 
-    fn insert_model(&mut self, model: Model) {
-        let origin = model.origin;
-        self.origins.insert(origin.0);
-        self.frozen_origins.extend(model.frozen.as_ref().map(|_| origin.0));
-        match self.distinct_models.range_mut(..=origin).next_back() {
-            Some((_, previous)) if model == (Model { origin, ..previous.clone() }) => {
-                previous.origin = previous.origin.max(origin);
+    pub fn find_name(&self, id: RoundId) -> ModelName {
+        self.runs.range(..=id).next_back().map(|(_, &name)| name).unwrap_or_default()
+    }
+
+    pub fn find_definition(&self, name: ModelName) -> Option<Model> {
+        Some(Model { origin: name.origin, ..self.definitions.get(&name.definition)?.clone() })
+    }
+
+    fn set_current(&mut self, name: ModelName) {
+        self.current = name;
+        self.definitions.entry(name.definition).and_modify(|model| model.origin = name.origin);
+    }
+
+    /// Leaves the model of every other round up to `last_round` as it is.
+    fn index_round(&mut self, id: RoundId, name: ModelName, last_round: RoundId) {
+        let previous = self.find_name(id);
+        if previous != name {
+            self.runs.insert(id, name);
+            if id < last_round {
+                self.runs.entry(RoundId(id.0 + 1)).or_insert(previous);
             }
-            _ => _ = self.distinct_models.insert(origin, model),
         }
+    }
+
+    /// In the entries of version 0.2.0, a model applies to all rounds from its origin to the next one.
+    fn insert_unnamed_model(&mut self, model: Model) {
+        let name = model.build_name(None);
+        self.definitions.insert(name.definition, model);
+        self.runs.insert(name.origin, name);
+        self.set_current(self.find_name(RoundId(u64::MAX)));
     }
 }
 
 impl ClusterState {
     /// Returns the model of the next averaging round. Panics before the genesis entry.
     pub fn get_model(&self) -> &Model {
-        self.models
-            .distinct_models
-            .values()
-            .next_back()
-            .or(self.model.as_ref())
-            .expect("the genesis entry is applied first")
+        self.get_definition(self.models.current)
+    }
+
+    fn get_definition(&self, name: ModelName) -> &Model {
+        let model = self.models.definitions.get(&name.definition).or(self.model.as_ref());
+        model.expect("the genesis entry is applied first")
     }
 
     /// Returns the model of a round of any age. A later round has the current one.
     pub fn find_model(&self, id: RoundId) -> Model {
-        let introduced = self.rounds.get(&id).and_then(|round| round.new_model.clone());
-        let model = introduced.or_else(|| self.models.find_model(id)).or_else(|| self.model.clone());
-        model.expect("the genesis entry is applied first")
+        let (introduced, name) =
+            (self.rounds.get(&id).and_then(|round| round.new_model.clone()), self.find_model_name(id));
+        introduced.unwrap_or_else(|| Model { origin: name.origin, ..self.get_definition(name).clone() })
+    }
+
+    pub fn find_model_name(&self, id: RoundId) -> ModelName {
+        let name = self.rounds.get(&id).and_then(|round| round.model);
+        name.unwrap_or_else(|| if id > self.last_round { self.models.current } else { self.models.find_name(id) })
+    }
+
+    pub fn has_current_model(&self, id: RoundId) -> bool {
+        self.find_model_name(id) == self.models.current
     }
 
     /// Returns the geometry of the live round, or of one that could open next.
@@ -71,15 +114,43 @@ impl ClusterState {
 
     /// Returns whether the round stores the frozen tensors of the current model, or of another kept round.
     pub(super) fn has_needed_frozen_tensors(&self, id: RoundId) -> bool {
-        self.models.frozen_origins.contains(id.0)
-            && (self.models.origins.iter().find(|&origin| origin > id.0))
-                .is_none_or(|next| self.collect_kept_rounds().range_cardinality(id.0 + 1..next) > 0)
+        let name = self.models.find_name(id);
+        if name.origin != id || self.get_definition(name).frozen.is_none() {
+            return false;
+        }
+        let mut later_rounds = self.collect_kept_rounds();
+        later_rounds.remove_range(..=id.0);
+        name == self.models.current || later_rounds.iter().any(|later| self.models.find_name(RoundId(later)) == name)
+    }
+
+    /// Fails if a recovery has given up the round that stores the model's frozen tensors.
+    fn check_frozen_tensors(&self, name: ModelName) -> Result<()> {
+        let origin = name.origin;
+        if self.get_definition(name).frozen.is_none()
+            || self.models.find_name(origin) == name && self.collect_kept_rounds().contains(origin.0)
+        {
+            return Ok(());
+        }
+        Err(Error::new(ErrorCode::Conflict, format!("the frozen tensors that round {origin} published are lost")))
     }
 
     pub(super) fn check_base_model(&self, base: Option<RoundId>) -> Result<()> {
-        let origin = self.get_model().origin;
-        let base = base.unwrap_or(origin);
-        check_argument(base >= origin, || format!("base {base} has the model that round {origin} replaced"))
+        let Some(base) = base else { return Ok(()) };
+        check_argument(self.has_current_model(base), || match self.models.current.origin {
+            origin if origin > base => format!("base {base} has the model that round {origin} replaced"),
+            _ => format!("base {base} has another model than the current one"),
+        })
+    }
+
+    /// Fails unless the aggregators can read `manifest` by the slices of the current model.
+    pub(super) fn check_step_input(&self, manifest: &Acceptance) -> Result<()> {
+        let (id, model) = (manifest.name.round, self.get_model());
+        let frozen_count = model.frozen.as_ref().filter(|_| id == model.origin).map_or(0, |frozen| frozen.slice_count);
+        let (actual, expected) = (manifest.slices.len(), (model.vector.slice_count + frozen_count) as usize);
+        // A recovery by version 0.2.0 could change a round's model, and its entries did not check this.
+        check_argument(actual == expected || !self.is_upgraded(), || {
+            format!("base {id} has {actual} slices, but its model has {expected}; publish the model again")
+        })
     }
 
     pub(crate) fn open_model_change(&mut self, request_id: u64, model: Model) -> Result<RoundId> {
@@ -103,23 +174,73 @@ impl ClusterState {
         self.insert_round(Round { request_id: Some(request_id), new_model, ..round })
     }
 
+    /// Names the model of a round that is about to open.
+    pub(super) fn assign_model(&mut self, round: &mut Round) -> Result<()> {
+        if self.is_upgraded() {
+            let current = self.models.current;
+            round.model = Some(match &round.new_model {
+                Some(model) => model.build_name(None),
+                None => self.check_frozen_tensors(current).map(|()| current)?,
+            });
+            self.models.index_round(round.shape.round, current, self.last_round);
+        }
+        Ok(())
+    }
+
     /// Follows the end of the hot round `id`.
     pub(super) fn finish_model_change(&mut self, id: RoundId) {
         if let Some(model) = self.rounds[&id].new_model.clone().filter(|_| self.is_committed(id)) {
-            self.models.insert_model(model);
+            if let Some(round) = self.rounds.get_mut(&id).filter(|round| round.model.is_some()) {
+                let name = model.build_name(round.compute_result_digest());
+                Arc::make_mut(round).model = Some(name);
+                self.models.definitions.insert(name.definition, model);
+                self.models.index_round(id, name, self.last_round);
+                self.models.set_current(name);
+            } else {
+                self.models.insert_unnamed_model(model);
+            }
             self.timelines.configuration_changed_at = self.version;
         }
         self.reassign_slices();
     }
 
-    /// Adds the changes that a restored state has lost, unless it has used their round numbers otherwise.
-    pub(super) fn merge_models(&mut self, other: ModelChanges) {
-        for origin in other.origins.iter().map(RoundId) {
-            if !self.load_round(origin).is_ok_and(|round| round.new_model.is_none()) {
-                self.models.insert_model(other.find_model(origin).expect("an origin has a model"));
+    /// Indexes the model of a recovered round. `definition` is given if this state lacks it.
+    pub(super) fn import_model(&mut self, round: &Round, definition: Option<Model>) -> Result<()> {
+        let (id, name) = (round.shape.round, round.model.unwrap_or_default());
+        if let Some(model) = definition {
+            self.models.definitions.entry(name.definition).or_insert(model);
+        }
+        if round.get_manifest().is_some() && name.origin != id {
+            self.check_frozen_tensors(name)?;
+        }
+        self.models.index_round(id, name, self.last_round);
+        Ok(())
+    }
+
+    /// Continues with the model of the last commit in either log. `lost_commits` are the other log's committed rounds.
+    pub(super) fn merge_models(&mut self, other: &Models, lost_commits: &RoundSet) {
+        let last_commit = self.get_last_committed_round();
+        let mut candidates: Vec<_> = last_commit.map(|id| self.models.find_name(id)).into_iter().collect();
+        // The last commit may have no record. A configuration can be later than the head that it is stored with.
+        if lost_commits.max().map(RoundId) > last_commit
+            && lost_commits.contains(other.current.origin.0)
+            && let Some(model) = other.find_definition(other.current)
+        {
+            self.models.definitions.entry(other.current.definition).or_insert(model);
+            candidates.push(other.current);
+        }
+        if let Some(name) = candidates.into_iter().rfind(|&name| self.check_frozen_tensors(name).is_ok()) {
+            self.models.set_current(name);
+        }
+    }
+
+    /// Replays a recovery by version 0.2.0.
+    pub(super) fn merge_unnamed_models(&mut self, other: &Models) {
+        for model in other.runs.values().filter_map(|&name| other.find_definition(name)) {
+            if !self.load_round(model.origin).is_ok_and(|round| round.new_model.is_none()) {
+                self.models.insert_unnamed_model(model);
             }
         }
-        self.models.max_slice_count = self.models.max_slice_count.max(other.max_slice_count);
     }
 
     /// Follows a change of the slice count. Assigning in turn gives each aggregator a share of any frozen tensors.

@@ -8,15 +8,15 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::models::ModelChanges;
+use super::lost_revocations::LostRevocations;
+use super::models::Models;
 use super::timeline::{TimelineEnd, Timelines};
-use super::{Access, ClusterState, Node, Round, Site};
-use crate::error::{Error, ErrorCode, Result};
+use super::{Access, ClusterState, FeatureVersion, Node, Round, Site};
 use crate::geometry::RoundKind;
 use crate::identity::Revocations;
-use crate::ids::{NodeName, RoundId, RoundSet, SiteId, TimelineId};
+use crate::ids::{NodeName, RoundId, RoundSet, SiteId, TimelineId, Version};
 use crate::protocol::control::{RoundChange, Schedule};
-use crate::protocol::metadata::{MetadataHead, RoundSets};
+use crate::protocol::metadata::{MetadataHead, Position, RoundSets};
 use crate::settings::{ClusterSettings, NodeRole};
 
 const ABORT_REASON: &str = "it had not committed when the coordinators lost their state";
@@ -24,17 +24,29 @@ const ABORT_REASON: &str = "it had not committed when the coordinators lost thei
 /// The part of the state that operators and enrolling sites change.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Configuration {
-    timelines: Timelines,
-    models: ModelChanges,
+    pub(super) timelines: Timelines,
+    #[serde(deserialize_with = "Models::decode_any_version")]
+    pub(super) models: Models,
     settings: ClusterSettings,
     schedule: Option<Schedule>,
-    sites: BTreeMap<SiteId, Site>,
+    pub(super) sites: BTreeMap<SiteId, Site>,
     /// Of the invitations' expiry times.
     clock_offset_ms: i64,
     pub(crate) nodes: BTreeMap<NodeName, Node>,
     pub(crate) revocations: Revocations,
     #[serde(default)]
-    access: Access,
+    pub(super) access: Access,
+}
+
+impl Configuration {
+    /// Returns whether `position` is in the log that this configuration is from.
+    pub fn has_reached(&self, position: Position) -> bool {
+        self.timelines.has_reached(position, Version(u64::MAX))
+    }
+
+    pub fn get_revocations(&self) -> &Revocations {
+        &self.revocations
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,6 +57,15 @@ pub struct Recovery {
     /// An aggregator that has not reported may have a later head than `source`.
     #[serde(default)]
     pub has_silent_aggregator: bool,
+    /// Tells this entry from one of version 0.2.0, because the restored state may be of that version.
+    #[serde(default)]
+    pub feature_version: FeatureVersion,
+    /// Some actions of the lost entries may not have been imported.
+    #[serde(default)]
+    pub has_action_gap: bool,
+    /// The committed rounds that were not imported. They are listed for the record of this action.
+    #[serde(default)]
+    pub discarded_rounds: Vec<RoundId>,
 }
 
 impl ClusterState {
@@ -62,38 +83,10 @@ impl ClusterState {
         }
     }
 
-    /// Returns the kept rounds of `head` that ended after its log and this one parted.
-    pub fn list_lost_rounds(&self, head: &MetadataHead, configuration: &Configuration) -> RoundSet {
-        let other = &configuration.timelines;
-        let shared = self.timelines.ends.iter().filter(|(timeline, _)| other.is_known(**timeline));
-        let last_shared_round = shared
-            .map(|(timeline, end)| end.last_ended_round.min(other.ends.get(timeline).unwrap_or(end).last_ended_round))
-            .max();
-        let mut rounds = head.rounds.kept.clone();
-        rounds.remove_range(..=last_shared_round.unwrap_or_default().0);
-        rounds
-    }
-
-    /// Rounds are imported in ascending order.
-    pub(super) fn import_round(&mut self, round: Arc<Round>) -> Result<()> {
-        let id = round.shape.round;
-        match self.load_round(id) {
-            Ok(known) if known.get_manifest() == round.get_manifest() => return Ok(()),
-            Ok(known) if !known.is_live() || known.get_logged_opening_time() != round.get_logged_opening_time() => {
-                let message = format!("the restored coordinators have used the number {id} for another round");
-                return Err(Error::new(ErrorCode::Conflict, message));
-            }
-            _ => {}
-        }
-        self.rounds.insert(id, round);
-        self.last_round = self.last_round.max(id);
-        if let Some(last_round) = self.find_eviction_limit() {
-            self.evict_kept_rounds(last_round);
-        }
-        Ok(())
-    }
-
-    pub(super) fn apply_recovery(&mut self, Recovery { timeline, source, has_silent_aggregator }: Recovery) {
+    pub(super) fn apply_recovery(&mut self, recovery: Recovery) {
+        let Recovery { timeline, source, has_silent_aggregator, feature_version, has_action_gap, .. } = recovery;
+        self.feature_version = self.feature_version.max(feature_version);
+        self.timelines.action_gaps_at_ms.extend(has_action_gap.then_some(self.applied_at_ms));
         let (mut possibly_committed, live_round) = match &source {
             Some((head, _)) => (
                 &head.rounds.committed | &head.rounds.unrecorded,
@@ -103,11 +96,21 @@ impl ClusterState {
         };
         possibly_committed.extend(live_round.filter(|_| has_silent_aggregator).map(|id| id.0));
         self.end_live_rounds(&possibly_committed);
+        let mut revocations = LostRevocations::default();
         if let Some((head, configuration)) = source {
             let has_forked = !configuration.timelines.is_known(self.timelines.current);
             self.timelines.fork_count = self.timelines.fork_count.max(head.fork_count) + u64::from(has_forked);
             self.add_aborted_rounds(&head, &possibly_committed);
             self.merge_round_sets(&head.rounds, has_forked);
+            if self.is_upgraded() {
+                revocations = self.find_lost_revocations(&configuration);
+                self.merge_models(&configuration.models, &head.rounds.committed);
+                // An export may have reached any version of the lost log.
+                let last_version = &mut self.actions.pages.last_version;
+                *last_version = head.actions.last_version.max(head.position.version).max(*last_version);
+            } else {
+                self.merge_unnamed_models(&configuration.models);
+            }
             self.merge_timelines(&head, &configuration.timelines);
             self.merge_configuration(configuration, has_forked);
         }
@@ -116,6 +119,7 @@ impl ClusterState {
         self.timelines.ends.values_mut().for_each(|end| end.is_recovered = true);
         (self.kept_changed_at, self.revocations_changed_at) = (self.version, self.version);
         self.begin_timeline(timeline);
+        self.apply_lost_revocations(revocations);
     }
 
     /// A round that may have committed in the lost entries, and whose record was not imported, stays without one.
@@ -158,6 +162,7 @@ impl ClusterState {
     }
 
     fn merge_timelines(&mut self, head: &MetadataHead, other: &Timelines) {
+        self.timelines.action_gaps_at_ms.extend(&other.action_gaps_at_ms);
         let last_ended_round = RoundId(head.rounds.committed.max().unwrap_or_default());
         let head_end = TimelineEnd { version: head.position.version, last_ended_round, is_recovered: true };
         for (&timeline, &end) in other.ends.iter().chain([(&head.position.timeline, &head_end)]) {
@@ -180,7 +185,7 @@ impl ClusterState {
         } = other;
         let Revocations { site_generations, mut removed_nodes, operators } = revocations;
         self.merge_access(access, operators, has_forked);
-        self.merge_models(models);
+        self.models.max_slice_count = self.models.max_slice_count.max(models.max_slice_count);
         if !has_forked {
             (self.settings, self.schedule) = (settings, schedule);
         }

@@ -12,7 +12,7 @@ use crate::digest::Digest;
 use crate::error::{Error, ErrorCode, Result};
 use crate::identity::Identity;
 use crate::ids::{RoundId, SiteId, UnixMillis, Version};
-use crate::model::Model;
+use crate::model::{Model, ModelName};
 use crate::protocol::view::{RoundState, SiteOutcome};
 use crate::step::Step;
 
@@ -67,6 +67,9 @@ pub struct Round {
     pub abort_reason: Option<String>,
     pub is_pinned: bool,
     pub is_deleted: bool,
+    /// `None` before version 0.3.0.
+    #[serde(default)]
+    pub model: Option<ModelName>,
     /// The model that this publish round introduces.
     #[serde(default)]
     pub new_model: Option<Model>,
@@ -163,6 +166,7 @@ impl Round {
     pub fn get_settled_reply(&self, site: SiteId, offer: Offer) -> Option<Result<()>> {
         match self.members.get(&site) {
             Some(member) if (member.offer.weight, member.offer.digest) == (offer.weight, offer.digest) => Some(Ok(())),
+            _ if self.state == RoundState::Aborted => Some(Err(self.build_abort_error())),
             Some(member) => {
                 let (round, Offer { weight, digest, .. }) = (self.shape.round, member.offer);
                 let message = format!(
@@ -171,7 +175,6 @@ impl Round {
                 );
                 Some(Err(Error::new(ErrorCode::Conflict, message)))
             }
-            None if self.state == RoundState::Aborted => Some(Err(self.build_abort_error())),
             None => self.get_final_refusal(site).cloned().map(Err),
         }
     }

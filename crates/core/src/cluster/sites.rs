@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::lost_revocations::Change;
 use super::{ClusterState, check_argument};
 use crate::arithmetic::MAX_WEIGHT;
 use crate::digest::Digest;
@@ -106,6 +107,7 @@ impl ClusterState {
         (site.is_revoked, site.invitation) = (true, None);
         *self.revocations.site_generations.entry(id).or_default() += 1;
         self.revocations_changed_at = self.version;
+        self.record_access_event(Change::RevokeSite(id));
         if self.get_live_round().is_none_or(|round| round.shape.kind == RoundKind::Publish) {
             return Ok(());
         }

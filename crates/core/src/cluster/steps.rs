@@ -35,6 +35,7 @@ impl ClusterState {
         self.check_base_model(Some(base))?;
         let round = self.load_round(base)?;
         let manifest = round.get_manifest().cloned();
+        manifest.iter().try_for_each(|manifest| self.check_step_input(manifest))?;
         let build_error =
             || Error::new(ErrorCode::Expired, format!("round {base} is deleted, so no round can continue from it"));
         Ok((round, manifest.ok_or_else(build_error)?))

@@ -4,15 +4,17 @@
 //! That fixes the end of the previous one. A position beyond that end, or on an unknown timeline, is from entries that
 //! this log lacks, however long the log has become since.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterState, Command, Recovery, Round};
 use crate::error::{Error, ErrorCode, Result};
-use crate::ids::{Incarnation, NodeName, RoundId, TimelineId, Version};
+use crate::ids::{Incarnation, NodeName, RoundId, TimelineId, UnixMillis, Version};
+use crate::model::Model;
 use crate::protocol::metadata::{MetadataHead, Position, Witness};
+use crate::protocol::records::ActionRecord;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum TimelineCommand {
@@ -22,8 +24,14 @@ pub enum TimelineCommand {
         node: NodeName,
         witness: Box<Witness>,
     },
-    /// Adds a round that committed in the lost entries.
+    /// Found only in logs of version 0.2.0, whose rounds name no model.
     ImportRound(Arc<Round>),
+    /// Adds a round that ended in the lost entries, and its model if the state lacks that.
+    ImportRecord {
+        round: Arc<Round>,
+        definition: Option<Model>,
+    },
+    ImportAction(Box<ActionRecord>),
     /// Ends the suspension.
     Recover(Box<Recovery>),
 }
@@ -38,6 +46,9 @@ pub(crate) struct Timelines {
     pub suspension: Option<Error>,
     head_changed_at: Version,
     pub(super) configuration_changed_at: Version,
+    /// The time of each recovery that may have missed actions.
+    #[serde(default)]
+    pub action_gaps_at_ms: BTreeSet<UnixMillis>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -51,6 +62,14 @@ pub(crate) struct TimelineEnd {
 impl Timelines {
     pub fn is_known(&self, timeline: TimelineId) -> bool {
         self.current == timeline || self.ends.contains_key(&timeline)
+    }
+
+    /// `version` is the last one of the current timeline.
+    pub fn has_reached(&self, position: Position, version: Version) -> bool {
+        match self.ends.get(&position.timeline) {
+            Some(end) => position.version <= end.version,
+            None => position.timeline == self.current && position.version <= version,
+        }
     }
 
     /// Refuses `command` during a suspension, and otherwise notes what the aggregators must store because of it.
@@ -106,14 +125,18 @@ impl ClusterState {
             has_last_round_ended: self.get_live_round().is_none(),
             rounds: self.collect_round_sets(),
             address,
+            actions: self.actions.pages.clone(),
+            retired_ca_count: self.access.trusted_cas.first_index,
         }
     }
 
     pub fn has_reached(&self, position: Position) -> bool {
-        match self.timelines.ends.get(&position.timeline) {
-            Some(end) => position.version <= end.version,
-            None => position.timeline == self.timelines.current && position.version <= self.version,
-        }
+        self.timelines.has_reached(position, self.version)
+    }
+
+    /// Returns the position of the last applied entry.
+    pub(super) fn get_position(&self) -> Position {
+        Position { timeline: self.timelines.current, version: self.version }
     }
 
     pub fn is_behind(&self, witness: &Witness) -> bool {
@@ -141,7 +164,9 @@ impl ClusterState {
                 }
             }
             (TimelineCommand::Suspend { .. }, _) => {}
-            (TimelineCommand::ImportRound(round), Some(_)) => self.import_round(round)?,
+            (TimelineCommand::ImportRound(round), Some(_)) => self.import_unnamed_round(round)?,
+            (TimelineCommand::ImportRecord { round, definition }, Some(_)) => self.import_round(round, definition)?,
+            (TimelineCommand::ImportAction(action), Some(_)) => self.import_action(*action),
             (TimelineCommand::Recover(recovery), Some(_)) => self.apply_recovery(*recovery),
             (_, None) => return Err(Error::new(ErrorCode::Unavailable, "the cluster is no longer suspended")),
         }

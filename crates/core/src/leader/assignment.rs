@@ -20,7 +20,8 @@ fn build_kept_results(state: &ClusterState) -> KeptResults {
 fn find_upload_reference(state: &ClusterState) -> Option<SumName> {
     let base = state.get_live_round()?.base;
     let is_reference = |round: &Round| !round.is_hidden_from_sites && base.is_none_or(|base| base == round.shape.round);
-    state.iterate_hot_results().rfind(|(round, _)| is_reference(round)).map(|(_, manifest)| manifest.name)
+    let mut results = state.iterate_hot_results().filter(|(round, _)| state.has_current_model(round.shape.round));
+    results.rfind(|(round, _)| is_reference(round)).map(|(_, manifest)| manifest.name)
 }
 
 impl Leader {

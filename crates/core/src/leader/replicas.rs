@@ -1,6 +1,7 @@
 //! Whether a sum has enough copies, and which aggregator gets the next one.
 
 use super::aggregators::{AggregatorIndex, Aggregators};
+use super::explain::format_list;
 use crate::chain::SumKey;
 use crate::digest::Digest;
 use crate::failure_domain::{are_independent, has_independent_pair};
@@ -19,6 +20,19 @@ impl Aggregators {
 
     pub(super) fn is_replicated(&self, key: SumKey, digest: Digest) -> bool {
         has_independent_pair(self.iterate_counted_holders(key, digest))
+    }
+
+    /// Describes the aggregators, other than `excluded`, that may report damaged copies. Such copies delay repairs, so
+    /// that a restart copies nothing, but they must not justify giving up another copy.
+    pub(super) fn describe_unverified_copies(&self, excluded: Option<AggregatorIndex>) -> Option<String> {
+        let entries = self.iterate_entries().filter(|&(index, _)| Some(index) != excluded).map(|(_, entry)| entry);
+        let verifying = entries.filter(|entry| entry.is_up() && entry.cold.unverified_round_count > 0);
+        let list = format_list(
+            verifying.map(|entry| format!("{} ({} rounds left)", entry.spec.name, entry.cold.unverified_round_count)),
+        )?;
+        Some(format!(
+            "copies are still being verified after a restart of {list}; replace no disk until `status` is healthy"
+        ))
     }
 
     /// Returns whether a copy on `destination` would be the first that counts in its failure domain.

@@ -184,9 +184,10 @@ impl Leader {
         let propose = Step::Propose;
         Ok(match request {
             &Request::GetModel { with_layout, round } => {
-                let Model { origin, layout, vector, frozen } = state.find_model(round.unwrap_or(RoundId(u64::MAX)));
+                let id = round.unwrap_or(RoundId(u64::MAX));
+                let Model { layout, vector, frozen, .. } = state.find_model(id);
                 let (layout, frozen) = if with_layout { (Some(layout), frozen) } else { (None, None) };
-                respond(Response::Model { origin, vector, layout, frozen })
+                respond(Response::Model { name: state.find_model_name(id), vector, layout, frozen })
             }
             Request::GetDirectory => respond(build_directory(state, identity)),
             Request::RenewCertificate { .. } if identity.is_operator() => {
@@ -194,6 +195,12 @@ impl Leader {
             }
             Request::AddOperator { name, .. } => {
                 propose_change(identity, AccessChange::AddOperator { name: name.clone() })
+            }
+            // A retirement closes the connection before its reply, so the request is always repeated.
+            &Request::ChangeAccess(AccessChange::RetireCa { retired_count, .. })
+                if retired_count <= state.get_trusted_cas().first_index =>
+            {
+                respond(Response::Done)
             }
             Request::ChangeAccess(change) => propose_change(identity, change.clone()),
             Request::GetAccess => respond(Response::Access(state.build_access_view())),
@@ -273,9 +280,8 @@ impl Leader {
                 propose(command)
             }
             &Request::ListRoundRecords { after } => respond(Response::RoundRecords(list_round_records(state, after)?)),
-            &Request::ListActions { after } => {
-                respond(Response::Actions(state.history.list_actions(after, MAX_PAGE_LENGTH)))
-            }
+            &Request::ListActions { after } => respond(Response::Actions(state.list_actions(after, MAX_PAGE_LENGTH))),
+            Request::GetRecordGaps => respond(Response::RecordGaps(state.find_record_gaps())),
             &Request::GetReceipt { round, site } => Step::SignReceipt(build_inclusion(state, identity, round, site)?),
             &Request::ChangeRound { round, change } => propose(Command::ChangeRound { round, change }),
             Request::ExplainRound { round } => {

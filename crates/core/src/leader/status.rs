@@ -117,8 +117,10 @@ impl Leader {
         };
         let is_drained = aggregator.slices.is_empty()
             && iterate_required_sums(state).all(is_replaced)
-            && (self.aggregators.find_index(&aggregator.spec.name))
-                .is_some_and(|index| self.cold.is_drained(&self.aggregators, index));
+            && (self.aggregators.find_index(&aggregator.spec.name)).is_some_and(|index| {
+                self.cold.is_drained(&self.aggregators, index)
+                    && self.aggregators.describe_unverified_copies(Some(index)).is_none()
+            });
         if is_drained { NodeState::Drained } else { NodeState::Draining }
     }
 
@@ -130,7 +132,9 @@ impl Leader {
                 && self.aggregators.iterate_valid_copies(key, digest).all(|copy| copy.holder == index)
         };
         let Some((key, _)) = iterate_required_sums(state).find(is_last_copy) else {
-            return self.cold.check_removal(&self.aggregators, index);
+            self.cold.check_removal(&self.aggregators, index)?;
+            let unverified = self.aggregators.describe_unverified_copies(Some(index));
+            return unverified.map_or(Ok(()), |message| Err(Error::new(ErrorCode::Unavailable, message)));
         };
         let message = format!(
             "{} may have the last copy of slice {} of round {}; drain it first, or use --force to give up that round",
@@ -153,6 +157,8 @@ impl Leader {
             ),
             ..build_leaderless_status(state)
         };
+        let is_verifying = self.aggregators.describe_unverified_copies(None).is_some();
+        status.under_replicated_slice_count.take_if(|count| *count == 0 && is_verifying);
         if is_known {
             let shape = state.predict_round_shape();
             status.opening_error = self.check_opening(state, &shape).err();

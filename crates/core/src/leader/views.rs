@@ -190,7 +190,8 @@ impl Leader {
         let layout_id = model.vector.layout_id;
         let mut earlier = state
             .iterate_hot_results()
-            .filter(|(kept, _)| (model.origin..id).contains(&kept.shape.round) && kept.is_readable_by(reader));
+            .filter(|(kept, _)| kept.shape.round < id && kept.is_readable_by(reader))
+            .filter(|(kept, _)| state.find_model_name(kept.shape.round) == state.find_model_name(id));
         let (previous, ticket) = (earlier.next_back().map(|(_, kept)| kept.name), self.issue_ticket(state, reader));
         let derive_secrets = |root: Secret| ResultSecrets {
             result: root.derive_result_secret(manifest.name),

@@ -56,6 +56,7 @@ impl Leader {
         warnings.extend(status.outliers.as_ref().and_then(super::outliers::describe_outliers));
         warnings.extend(describe_expiring_certificates(state, self.clock.get_wall_time()));
         warnings.extend(self.describe_unreadable_rounds(state).or_else(|| self.describe_repairs(state, status)));
+        warnings.extend(self.aggregators.describe_unverified_copies(None));
         warnings.extend(self.cold.describe_unchecked_rounds(&self.aggregators));
         if let Some(count @ 1..MIN_STORABLE_ROUND_COUNT) = status.rounds_until_disk_full {
             warnings.push(format!(

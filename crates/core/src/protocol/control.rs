@@ -87,6 +87,8 @@ pub enum Request {
     ListRoundRecords { after: RoundId },
     /// Replies `Actions`, which is empty once there is no later one.
     ListActions { after: crate::ids::Version },
+    /// Replies `RecordGaps`.
+    GetRecordGaps,
     /// Opens a round that commits the result and the optimizer state of `base` again. Replies `Round`.
     OpenRollback { request_id: u64, base: RoundId },
     /// Replies `Round`.
@@ -172,7 +174,7 @@ pub enum Response {
     Model {
         vector: Arc<VectorSpec>,
         layout: Option<Arc<Layout>>,
-        origin: RoundId,
+        name: crate::model::ModelName,
         frozen: Option<FrozenTensors>,
     },
     Directory {
@@ -191,6 +193,7 @@ pub enum Response {
     Rounds(Vec<RoundSummary>),
     RoundRecords(Vec<RoundRecord>),
     Actions(Vec<ActionRecord>),
+    RecordGaps(super::records::RecordGaps),
     Receipt(SignedReceipt),
     Download(Box<Download>),
     Ticket(Ticket),

@@ -7,6 +7,11 @@ use serde_bytes::ByteBuf;
 
 use crate::ids::{RoundId, RoundSet, TimelineId, Version};
 
+/// Aggregators store this many pages of actions, and the records of this many recent rounds besides the kept ones.
+pub const MIRRORED_RECORD_COUNT: u64 = 1024;
+/// A page has the actions of this many consecutive versions.
+pub const PAGE_VERSION_COUNT: u64 = 256;
+
 /// Names one replicated state. A version alone does not, because a restored log uses its indexes again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Position {
@@ -14,7 +19,7 @@ pub struct Position {
     pub version: Version,
 }
 
-/// An aggregator stores a head after its configuration and the records of its newest kept rounds.
+/// An aggregator stores a head after its configuration and its newest records.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MetadataHead {
     pub position: Position,
@@ -30,6 +35,30 @@ pub struct MetadataHead {
     pub rounds: RoundSets,
     /// The aggregator's own private address, which a restored coordinator may not know.
     pub address: String,
+    #[serde(default)]
+    pub actions: ActionPages,
+    #[serde(default)]
+    pub retired_ca_count: u32,
+}
+
+impl MetadataHead {
+    /// Returns the kept rounds, and those of the last `recent_count` ended rounds that have a record.
+    pub fn collect_mirrored_rounds(&self, recent_count: u64) -> RoundSet {
+        let last_ended = self.last_round.0.saturating_sub(u64::from(!self.has_last_round_ended));
+        let mut rounds = RoundSet::new();
+        rounds.insert_range(last_ended.saturating_sub(recent_count) + 1..=last_ended);
+        (rounds - &self.rounds.unrecorded) | &self.rounds.kept
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ActionPages {
+    /// The newest pages that have an action.
+    pub indexes: roaring::RoaringTreemap,
+    /// The pages have every action since the cluster's creation.
+    pub is_complete: bool,
+    /// No action has a higher version.
+    pub last_version: Version,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -48,8 +77,10 @@ pub struct RoundSets {
 pub enum MetadataPart {
     /// A `cluster::Configuration`.
     Configuration,
-    /// The `cluster::Round` of a kept round.
+    /// The `cluster::Round` of an ended round.
     Round(RoundId),
+    /// The `ActionRecord`s of the page with this index.
+    Actions(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

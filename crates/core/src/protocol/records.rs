@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::metadata::Position;
 use super::view::RoundState;
 use crate::digest::Digest;
 use crate::error::{Error, ErrorCode};
@@ -15,7 +16,11 @@ use crate::step::{Constant, Optimizer, UpdateKind};
 /// A logged request of an operator, an enrollment, or a deletion by `keep_rounds`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ActionRecord {
+    /// Rises with each action, also across a restore.
     pub version: Version,
+    /// Identifies the log entry. `None` before version 0.3.0.
+    #[serde(default)]
+    pub entry: Option<Position>,
     pub time_ms: UnixMillis,
     /// The caller's `Identity`, as text.
     pub caller: String,
@@ -24,6 +29,15 @@ pub struct ActionRecord {
     pub parameters: serde_json::Value,
     /// Why the action had no effect.
     pub error: Option<Error>,
+}
+
+/// The records that the cluster has lost.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordGaps {
+    /// The first and the last of each run of rounds without a record.
+    pub missing_rounds: Vec<(RoundId, RoundId)>,
+    /// The time of each recovery before which actions may be missing.
+    pub action_gaps_at_ms: Vec<UnixMillis>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

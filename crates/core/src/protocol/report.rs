@@ -44,6 +44,8 @@ pub struct ColdInventory {
     pub indexed_rounds: RoundSet,
     /// How many durable sums this process has found damaged, missing or unreadable, whether reported or not.
     pub lost_sum_count: u64,
+    /// How many rounds have sums that an earlier process wrote and this one has yet to verify, reported or not.
+    pub unverified_round_count: u64,
 }
 
 impl ColdInventory {

@@ -8,7 +8,7 @@ use shardfold_client::{Update, verify_receipt};
 use shardfold_config::{Profile, build_file_error, read_limited_text, read_text, write_private_file};
 use shardfold_core::error::Result;
 use shardfold_core::ids::{RoundId, SiteId, Version};
-use shardfold_core::protocol::records::{ActionRecord, Inclusion, RoundRecord, SignedReceipt};
+use shardfold_core::protocol::records::{ActionRecord, Inclusion, RecordGaps, RoundRecord, SignedReceipt};
 
 use super::round_text::format_round_kind;
 use crate::context::Context;
@@ -74,7 +74,7 @@ fn format_round_record(record: &RoundRecord) -> String {
     )
 }
 
-fn format_action(ActionRecord { version, time_ms, caller, action, parameters, error }: &ActionRecord) -> String {
+fn format_action(ActionRecord { version, time_ms, caller, action, parameters, error, .. }: &ActionRecord) -> String {
     let refusal = error.as_ref().map(|error| format!("; refused: {error}")).unwrap_or_default();
     sanitize_text(&format!("{} version {version}: {action} by {caller}: {parameters}{refusal}", format_time(*time_ms)))
 }
@@ -104,7 +104,30 @@ pub async fn run_audit_command(command: AuditCommand, context: &Context) -> Comm
         },
     };
     let text = format!("Records: {record_count}. Later ones follow --after {last}.");
-    output.finish_command(&json!({"record_count": record_count, "after": last}), text, None)
+    finish_with_gaps(
+        context,
+        json!({"record_count": record_count, "after": last}),
+        text,
+        client.get_record_gaps().await?,
+    )
+}
+
+/// Adds to a command's result the records that the cluster has lost.
+pub fn finish_with_gaps(
+    context: &Context,
+    mut result: serde_json::Value,
+    mut text: String,
+    gaps: RecordGaps,
+) -> CommandResult {
+    for (first, last) in &gaps.missing_rounds {
+        text += &format!("\nThe records of rounds {first} to {last} are lost.");
+    }
+    for &time_ms in &gaps.action_gaps_at_ms {
+        text += &format!("\nActions before the recovery at {} may be lost.", format_time(time_ms));
+    }
+    result["missing_rounds"] = json!(gaps.missing_rounds);
+    result["action_gaps_at_ms"] = json!(gaps.action_gaps_at_ms);
+    context.output.finish_command(&result, text, None)
 }
 
 fn read_receipt(path: &Path) -> Result<SignedReceipt> {

@@ -4,6 +4,7 @@ use clap::Args;
 use serde_json::json;
 use shardfold_core::protocol::metadata::RecoveryOptions;
 
+use super::records::finish_with_gaps;
 use crate::context::Context;
 use crate::output::CommandResult;
 
@@ -28,5 +29,5 @@ pub async fn recover_cluster(arguments: RecoverArguments, context: &Context) -> 
         "The cluster is running. Latest committed round: {}",
         latest_round.map_or("none".into(), |round| round.to_string())
     );
-    context.output.finish_command(&json!({"latest_committed_round": latest_round}), text, None)
+    finish_with_gaps(context, json!({"latest_committed_round": latest_round}), text, client.get_record_gaps().await?)
 }

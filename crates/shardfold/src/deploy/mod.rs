@@ -8,6 +8,7 @@ mod gateway;
 mod identity_file;
 mod init;
 mod inventory;
+mod issued;
 mod local;
 mod node;
 mod operator;

@@ -10,6 +10,7 @@ use shardfold_core::identity::Identity;
 use shardfold_core::protocol::access::AccessChange;
 
 use super::directory::{list_coordinator_addresses, load_authority};
+use super::issued::IssuedCredentials;
 use super::refuse_existing_output;
 use crate::Context;
 use crate::output::{format_table, format_time};
@@ -52,8 +53,11 @@ pub async fn run_operator_command(command: OperatorCommand, context: &Context) -
             context.output.print_result(&json!({"operator": name, "profile": path.to_string_lossy()}), text);
         }
         OperatorCommand::Revoke { name } => {
-            context.create_client()?.change_access(AccessChange::RevokeOperator { name: name.clone() }).await?;
-            context.output.print_result(&json!({"operator": name}), format!("Revoked operator {name}."));
+            let client = context.create_client()?;
+            client.change_access(AccessChange::RevokeOperator { name: name.clone() }).await?;
+            let issued = IssuedCredentials::find_by_operator(&client, &name).await?;
+            let text = format!("Revoked operator {name}.{}", issued.format_lines());
+            context.output.print_result(&json!({"operator": name, "issued": issued}), text);
         }
         OperatorCommand::List => {
             let client = context.create_client()?;
