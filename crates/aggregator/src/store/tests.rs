@@ -61,7 +61,7 @@ fn read_header(path: &Path) -> io::Result<HeldSum> {
 /// Gives the record at the start of the file format version 2 and a valid checksum.
 fn raise_format_version(path: &Path) {
     let mut bytes = fs::read(path).unwrap();
-    bytes[8] = 2;
+    bytes[8] += 1;
     let crc = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &bytes[..PAGE_BYTES - 8]);
     bytes[PAGE_BYTES - 8..PAGE_BYTES].copy_from_slice(&crc.to_le_bytes());
     fs::write(path, bytes).unwrap();
