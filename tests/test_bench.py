@@ -1,5 +1,6 @@
 """`demo` and `bench`: their figures, their faults, their verification and their clean-up."""
 
+import os
 import signal
 import subprocess
 from pathlib import Path
@@ -241,3 +242,21 @@ def test_periods_code_both_directions_against_kept_results(tmp_path):
     # Byte planes alone give 0.835.
     for direction in ("sent", "download"):
         assert report[f"{direction}_wire_bytes"] < 0.82 * report[f"{direction}_bytes"]
+
+
+def test_production_rate_reports_the_period_of_production(tmp_path):
+    cores = ",".join(map(str, os.sched_getaffinity(0)))
+    options = {"sites": 20, "update_size": "3.75MB", "aggregator_cores": cores, "site_cores": cores}
+    report = run_bench(tmp_path, workload="production-rate", dropout_fraction=0, **options).expect_success()
+    assert (report["verified"], report["accepted_count"]) == (True, 20)
+    assert report["production_period_seconds"] == pytest.approx(500 * report["period_seconds"])
+    assert report["site_cpu_seconds"] > 0
+
+
+@pytest.mark.parametrize(("max_staleness", "expected_bound"), [(1, 2.0), (2, 1.0)])
+def test_stale_sites_overlap_their_stages(tmp_path, max_staleness, expected_bound):
+    options = {"sites": 6, "update_size": "2MB", "slow_site": "2MB/s", "training_time": "1s", "rounds": 3}
+    report = run_bench(tmp_path, values="deltas", max_staleness=max_staleness, **options).expect_success()
+    assert (report["verified"], report["accepted_count"], report["round_count"]) == (True, 6, 3)
+    assert report["period_lower_bound_seconds"] == pytest.approx(expected_bound)
+    assert report["period_seconds"] >= 1.0 + (max_staleness == 1) * report["download_seconds"]

@@ -28,7 +28,7 @@ def test_names_a_remedy_when_the_round_does_not_close():
     exit_code, plan = run_plan(f"{HARDWARE} --uplink 100KB/s --period 2m")
     assert exit_code == 0
     assert (plan["bottleneck"], plan["closes_in_time"]) == ("site uplinks", False)
-    assert plan["remedies"][0]["change"] == "twice the site uplinks"
+    assert plan["remedies"][0]["change"] == "twice the site uplinks, from 200 KB/s"
     assert plan["remedies"][0]["period_seconds"] < 120
 
 
@@ -36,6 +36,7 @@ def test_names_a_remedy_when_the_round_does_not_close():
     ("options", "expected"),
     [
         (f"{HARDWARE} --uplink 2MB/s --ready-spread 20s", "late offers"),
+        (f"{HARDWARE} --uplink 2MB/s --thread-count 1 --thread-rate 5MB/s", "aggregator CPU"),
         (f"{HARDWARE} --uplink 2MB/s --lose-aggregator", "the lost aggregator's slices"),
         (
             f"{HARDWARE} --uplink 2MB/s --dropout-fraction 0.1 --site-timeout 5s",
@@ -80,7 +81,8 @@ def test_signal_ends_the_simulation(signal_number):
     wait_until(lambda: psutil.Process(plan.child.pid).cpu_times().user > 0.2, "the start of the simulation")
     plan.send_signal(signal_number)
     result = plan.wait_for_exit()
-    assert (result.exit_code, result.lines) == (-signal_number, [])
+    assert result.exit_code == -signal_number
+    assert [line for line in result.lines if line.get("event") != "progress"] == []
 
 
 def test_gives_faster_aggregators_more_slices():
@@ -89,6 +91,34 @@ def test_gives_faster_aggregators_more_slices():
     # With equal shares the slow aggregator would need 128 s.
     assert plan["lower_bound_seconds"] == 32
     assert 32 < plan["round_seconds"] < 32 * 1.15
+
+
+def test_prints_progress_before_the_result():
+    first_line = run_shardfold("plan", *f"{HARDWARE} --uplink 2MB/s".split()).lines[0]
+    assert (first_line["event"], first_line["phase"]) == ("progress", "simulating")
+
+
+def test_timeline_follows_the_round():
+    *samples, plan = run_shardfold(
+        "plan", *f"{HARDWARE} --uplink 2MB/s --round-only --timeline 5s".split()
+    ).lines
+    assert [sample["seconds"] for sample in samples[:5]] == [5, 10, 15, 20, 25]
+    assert samples[1]["ingress_utilization"] > 0.9
+    assert samples[1]["folded_fraction"] == pytest.approx(10 / plan["round_seconds"], abs=0.1)
+    assert samples[-1]["accepted_fraction"] == 1
+
+
+@pytest.mark.parametrize(("cache_count", "expected_copy_count"), [(0, 128), (2, 2.64)])
+def test_states_the_egress_for_each_day(cache_count, expected_copy_count):
+    _, plan = run_plan(f"{HARDWARE} --uplink 2MB/s --period 1h --caches {cache_count}")
+    assert plan["egress_bytes_per_day"] == pytest.approx(24 * expected_copy_count * 8e6)
+
+
+def test_staleness_overlaps_training_with_the_transfers():
+    options = f"{HARDWARE} --uplink 2MB/s --training-time 1m --max-staleness"
+    serial, one_stale, two_stale = (run_plan(f"{options} {staleness}")[1] for staleness in range(3))
+    assert two_stale["period_seconds"] == 60
+    assert one_stale["period_seconds"] == 60 + one_stale["download_seconds"] < serial["period_seconds"]
 
 
 def test_refuses_a_missing_uplink():

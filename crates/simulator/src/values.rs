@@ -103,15 +103,28 @@ impl ValueGenerator {
         };
         let own_share = if self.site == MODEL_SITE { 0.0 } else { 1.0 - correlation };
         let [first_scale, second_scale] = [own_share, correlation].map(|share| deviation * share.sqrt());
-        let [first, second, weights] = [site_seed, second_seed, 0].map(|seed| get_term(&NORMAL_TABLE, seed));
-        let changes = first.iter().zip(second).map(|(first, second)| first_scale * first + second_scale * second);
-        let lanes = values.iter_mut().zip(changes.zip(weights.iter().map(|weight| WEIGHT_DEVIATION * weight)));
-        match self.distribution {
-            Distribution::Weights => lanes.for_each(|(value, (change, weight))| *value = weight + change),
+        let terms = [site_seed, second_seed, 0].map(|seed| get_term(&NORMAL_TABLE, seed));
+        combine_terms(self.distribution, terms, first_scale, second_scale, values);
+    }
+}
+
+#[multiversion::multiversion(targets("x86_64+avx2"))]
+fn combine_terms(
+    distribution: Distribution,
+    terms: [&[f32]; 3],
+    first_scale: f32,
+    second_scale: f32,
+    values: &mut [f32],
+) {
+    let [first, second, weights] = terms;
+    for (value, ((first, second), weight)) in values.iter_mut().zip(first.iter().zip(second).zip(weights)) {
+        let (change, weight) = (first_scale * first + second_scale * second, WEIGHT_DEVIATION * weight);
+        *value = match distribution {
+            Distribution::Weights => weight + change,
             // The subtraction leaves trailing zero bits, as it does in real deltas.
-            Distribution::Deltas => lanes.for_each(|(value, (change, weight))| *value = (weight + change) - weight),
-            _ => lanes.for_each(|(value, (change, _))| *value = change),
-        }
+            Distribution::Deltas => (weight + change) - weight,
+            Distribution::Noise | Distribution::WideNoise => change,
+        };
     }
 }
 

@@ -56,6 +56,8 @@ fn build_scenario(spool_policy: SpoolPolicy, disk_rate: u64, change: fn(usize, &
             disk_bytes: u64::MAX,
             limits,
             core_count: 1.0,
+            download_core_count: 0.0,
+            download_seconds: 0.0,
             costs: Costs::default(),
             congestion_loss: 0.0,
         },

@@ -23,7 +23,7 @@ pub const UNREACHED_TIME: Duration = Duration::from_secs(12 * 3600);
 #[command(mut_arg("keep_rounds", |argument| argument.help("How many committed rounds to keep [default: 2]")))]
 pub struct BenchArguments {
     #[command(flatten)]
-    reference: ReferenceArguments,
+    pub reference: ReferenceArguments,
     #[command(flatten)]
     pub workload: Workload,
     /// The fraction of packets that are lost in each direction between a site and the cluster
@@ -145,6 +145,8 @@ impl BenchArguments {
             && self.rounds.cutoff.is_none()
         {
             "--training-time with --absent-fraction needs a --cutoff that allows for the download".to_owned()
+        } else if self.workload.max_staleness > 0 && self.rounds.training_time.is_none() {
+            "--max-staleness needs --training-time".to_owned()
         } else if self.is_download_concurrent() && self.rounds.round_count < 2 {
             "--download concurrent needs --rounds 2 or more".to_owned()
         } else if self.get_cutoff() <= self.workload.ready_spread {

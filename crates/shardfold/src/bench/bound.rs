@@ -43,8 +43,27 @@ impl Capacity {
         site_bounds.chain(egress_seconds).reduce(f64::max)
     }
 
+    /// Returns the least period of sites that overlap their stages as far as `max_staleness` allows.
+    pub fn compute_period_bound(
+        self,
+        plans: &[SitePlan],
+        [update_bytes, result_bytes]: [u64; 2],
+        training_seconds: f64,
+        max_staleness: u32,
+    ) -> Option<f64> {
+        if max_staleness == 0 {
+            return Some(self.compute_transfer_bound(plans, update_bytes, result_bytes)? + training_seconds);
+        }
+        let healthy: Vec<_> = plans.iter().filter(|plan| plan.is_healthy()).cloned().collect();
+        let upload_seconds = self.compute_round_bound(plans, update_bytes, result_bytes)?;
+        let download_seconds = self.compute_download_bound(&healthy, result_bytes).unwrap_or(0.0);
+        // With a staleness of 1, each site's training follows its own download.
+        let own_seconds = Self::default().compute_download_bound(&healthy, result_bytes).filter(|_| max_staleness == 1);
+        Some(upload_seconds.max(download_seconds).max(own_seconds.unwrap_or(0.0) + training_seconds))
+    }
+
     /// Returns the least time in which the healthy sites download a result and then upload, or `None` if no rate is known.
-    pub fn compute_period_bound(self, plans: &[SitePlan], update_bytes: u64, result_bytes: u64) -> Option<f64> {
+    fn compute_transfer_bound(self, plans: &[SitePlan], update_bytes: u64, result_bytes: u64) -> Option<f64> {
         let healthy = plans.iter().filter(|plan| plan.is_healthy());
         let (site_count, uplinks) = (healthy.clone().count() as f64, healthy.filter_map(|plan| plan.uplink));
         // In one direction: the time of all sites, and that of the fastest site alone.
@@ -79,8 +98,11 @@ mod tests {
                 total_egress: Some(total_egress),
                 total_disk_rate: None,
             };
-            assert_eq!(capacity.compute_period_bound(&plans, 100, 200), Some(expected));
+            assert_eq!(capacity.compute_period_bound(&plans, [100, 200], 0.0, 0), Some(expected));
         }
+        let bounds =
+            [0, 1, 2].map(|staleness| Capacity::default().compute_period_bound(&plans, [100, 200], 15.0, staleness));
+        assert_eq!(bounds, [45.0, 35.0, 20.0].map(Some));
     }
 
     #[test]

@@ -12,6 +12,7 @@ use shardfold_core::ids::{NodeName, RoundId, SiteId};
 use shardfold_core::protocol::control::RoundOptions;
 use shardfold_core::protocol::view::RoundView;
 use shardfold_core::settings::NodeRole;
+use shardfold_core::step::UpdateKind;
 use shardfold_simulator::values::MODEL_SITE;
 use shardfold_simulator::workload::{NodeFault, SitePlan};
 
@@ -203,6 +204,7 @@ impl<'a> Driver<'a> {
         deadline: Duration,
         base: Option<RoundId>,
     ) -> Result<RoundView> {
+        let max_staleness = base.map_or(0, |_| self.arguments.workload.max_staleness);
         let options = RoundOptions {
             sites: Some((1..=site_count).map(SiteId).collect()),
             cutoff_ms: cutoff.as_millis() as u64,
@@ -210,6 +212,9 @@ impl<'a> Driver<'a> {
             min_sites: 1,
             base,
             pass_size: self.arguments.rounds.pass_size,
+            updates: Some(if max_staleness > 0 { UpdateKind::Deltas } else { UpdateKind::Weights }),
+            max_staleness,
+            is_optimizer_disabled: true,
             ..Default::default()
         };
         match self.arguments.existing.share.index {
@@ -242,14 +247,18 @@ impl<'a> Driver<'a> {
         if let Some(operator) = &self.operator {
             counters.update_after_reports(operator, self.cluster).await?;
         }
-        let start_counters = counters.clone();
+        let (start_counters, start_cpu_seconds) = (counters.clone(), self.pool.read_cpu_seconds());
 
         let requested_at = Instant::now();
         let base = arguments.rounds.training_time.and(self.last_result);
-        let RoundView { round, base, .. } =
+        let RoundView { round, base, stale_bases, .. } =
             self.open_or_join_round(report.site_count, arguments.get_cutoff(), arguments.get_deadline(), base).await?;
-        let period =
-            base.zip(arguments.rounds.training_time).map(|(base, training_time)| Period { base, training_time });
+        let period = base.zip(arguments.rounds.training_time).map(|(base, training_time)| Period {
+            base,
+            training_time,
+            max_staleness: arguments.workload.max_staleness,
+            oldest_base: stale_bases.last().copied().unwrap_or(base),
+        });
         let opened_at = if arguments.existing.share.index == 0 { requested_at } else { Instant::now() };
         let download = async {
             let Some(round) = download_round else { return Ok(None) };
@@ -280,6 +289,7 @@ impl<'a> Driver<'a> {
         report.last_byte_to_commit_seconds =
             end.time.duration_since(upload.last_byte_at).unwrap_or_default().as_secs_f64();
         report.usage = counters.compute_usage_since(&start_counters);
+        report.site_cpu_seconds = self.pool.read_cpu_seconds() - start_cpu_seconds;
         report.download = download;
         if let Some(period) = period {
             self.record_period(period, plans, &upload.sites, &end, report);
@@ -297,22 +307,27 @@ impl<'a> Driver<'a> {
         end: &RoundEnd,
         report: &mut RoundReport,
     ) {
-        let (period_seconds, training_seconds) = (end.elapsed.as_secs_f64(), period.training_time.as_secs_f64());
+        let (commit_seconds, training_seconds) = (end.elapsed.as_secs_f64(), period.training_time.as_secs_f64());
         let get_seconds_to_commit = |time: Option<SystemTime>| {
             end.time.duration_since(time.unwrap_or(end.time)).unwrap_or_default().as_secs_f64()
         };
         report.round_seconds = get_seconds_to_commit(sites.iter().map(|site| site.offered_at).min());
         let download_seconds =
-            period_seconds - get_seconds_to_commit(sites.iter().map(|site| site.downloaded_at).max());
+            commit_seconds - get_seconds_to_commit(sites.iter().map(|site| site.downloaded_at).max());
         let traffic = sites.iter().map(|site| site.download).sum();
         report.download = Some(self.build_download_report(period.base, plans, download_seconds, traffic));
-        let bound = self.capacity.compute_period_bound(plans, report.update_bytes, self.result_bytes);
-        let bound = bound.map(|seconds| seconds + training_seconds);
+        // Sites that overlap their stages can still be training at the commit.
+        let overruns = sites.iter().filter_map(|site| site.trained_at.duration_since(end.time).ok());
+        let period_seconds = commit_seconds + overruns.max().unwrap_or_default().as_secs_f64();
+        let sizes = [report.update_bytes, self.result_bytes];
+        let bound = self.capacity.compute_period_bound(plans, sizes, training_seconds, period.max_staleness);
+        let production_scale = self.arguments.reference.compute_production_scale(report.update_bytes, true);
         report.period = Some(PeriodReport {
             period_seconds,
             training_seconds,
             period_lower_bound_seconds: bound,
             period_lower_bound_ratio: bound.map(|bound| period_seconds / bound),
+            production_period_seconds: production_scale.map(|scale| period_seconds * scale),
         });
     }
 

@@ -1,5 +1,7 @@
 //! A downloaded result that the sites of one process share, as the reference of their next transfers.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use parking_lot::RwLock;
 use shardfold_client::{RangeSink, RangeSource};
 use shardfold_core::error::Result;
@@ -10,11 +12,20 @@ pub const MAX_KEPT_RESULT_BYTES: u64 = 1_000_000_000;
 const CHUNK_BYTES: usize = 256 << 10;
 
 /// Every site writes the same bytes, so it is whole once one of them has finished its download.
-pub struct KeptResult(Vec<RwLock<Vec<u8>>>);
+pub struct KeptResult {
+    chunks: Vec<RwLock<Vec<u8>>>,
+    is_complete: AtomicBool,
+}
 
 impl KeptResult {
     pub fn new(byte_count: u64) -> Self {
-        Self((0..byte_count.div_ceil(CHUNK_BYTES as u64)).map(|_| RwLock::new(vec![0; CHUNK_BYTES])).collect())
+        let chunks = (0..byte_count.div_ceil(CHUNK_BYTES as u64)).map(|_| RwLock::new(vec![0; CHUNK_BYTES]));
+        Self { chunks: chunks.collect(), is_complete: AtomicBool::new(false) }
+    }
+
+    /// Makes later writes do nothing, so that the sites do not compete for the memory's bandwidth.
+    pub fn mark_complete(&self) {
+        self.is_complete.store(true, Ordering::Relaxed);
     }
 
     /// Calls `visit` with each chunk of the range, the offsets in the chunk and in the range, and the length.
@@ -23,7 +34,7 @@ impl KeptResult {
         while done_count < length {
             let position = offset as usize + done_count;
             let byte_count = (length - done_count).min(CHUNK_BYTES - position % CHUNK_BYTES);
-            visit(&self.0[position / CHUNK_BYTES], position % CHUNK_BYTES, done_count, byte_count);
+            visit(&self.chunks[position / CHUNK_BYTES], position % CHUNK_BYTES, done_count, byte_count);
             done_count += byte_count;
         }
     }
@@ -31,6 +42,9 @@ impl KeptResult {
 
 impl RangeSink for KeptResult {
     fn write_range(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        if self.is_complete.load(Ordering::Relaxed) {
+            return Ok(());
+        }
         self.visit_chunks(offset, bytes.len(), |chunk, start, done_count, length| {
             chunk.write()[start..][..length].copy_from_slice(&bytes[done_count..][..length]);
         });

@@ -129,6 +129,12 @@ pub struct CoordinatorUsage {
     pub log_bytes: u64,
 }
 
+/// Returns `None` if the process has ended.
+pub fn read_cpu_seconds(pid: u32) -> Option<f64> {
+    let stat = Process::new(pid as i32).ok()?.stat().ok()?;
+    Some((stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64)
+}
+
 pub struct TemporaryCluster {
     pub local: LocalCluster,
     directory: TempDir,
@@ -209,10 +215,9 @@ impl TemporaryCluster {
     /// Returns `None` if the coordinator is not running.
     pub fn read_coordinator_usage(&self, name: &str) -> Option<CoordinatorUsage> {
         let process = Process::new(self.local.get_pid(name).ok()?? as i32).ok()?;
-        let stat = process.stat().ok()?;
         let entries = std::fs::read_dir(self.directory.path().join("nodes").join(name).join("data/raft")).ok()?;
         Some(CoordinatorUsage {
-            cpu_seconds: (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64,
+            cpu_seconds: read_cpu_seconds(process.pid as u32)?,
             peak_memory_bytes: process.status().ok()?.vmhwm? * 1024,
             log_bytes: entries.filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len())).sum(),
         })

@@ -17,6 +17,7 @@ use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
 use tokio::sync::oneshot;
 
+use super::local::read_cpu_seconds;
 use super::network::Link;
 use super::site::{Period, Traffic};
 use super::worker::{Preparation, UploadResult, WorkerRequest};
@@ -32,7 +33,7 @@ type PendingReplies = Mutex<Option<HashMap<u64, oneshot::Sender<Result<Value>>>>
 
 struct WorkerProcess {
     /// Dropping it kills the process.
-    _child: Child,
+    child: Child,
     input: tokio::sync::Mutex<ChildStdin>,
     next_request_id: AtomicU64,
     pending: Arc<PendingReplies>,
@@ -88,6 +89,11 @@ impl WorkerPool {
         Ok(self.call_all::<u64>(|_| WorkerRequest::GetSentBytes).await?.into_iter().sum())
     }
 
+    /// Returns the processes' user and system time so far.
+    pub fn read_cpu_seconds(&self) -> f64 {
+        self.workers.iter().filter_map(|worker| read_cpu_seconds(worker.child.id()?)).sum()
+    }
+
     pub async fn download_result(&self, round: RoundId) -> Result<Traffic> {
         Ok(self.call_all::<Traffic>(|_| WorkerRequest::Download(round)).await?.into_iter().sum())
     }
@@ -112,7 +118,7 @@ impl WorkerProcess {
         let pending = Arc::new(Mutex::new(Some(HashMap::new())));
         tokio::spawn(dispatch_replies(child.stdout.take().expect("the output is piped"), pending.clone()));
         let input = tokio::sync::Mutex::new(child.stdin.take().expect("the input is piped"));
-        Ok(Self { _child: child, input, next_request_id: AtomicU64::new(0), pending })
+        Ok(Self { child, input, next_request_id: AtomicU64::new(0), pending })
     }
 
     async fn call<T: DeserializeOwned>(&self, request: WorkerRequest) -> Result<T> {

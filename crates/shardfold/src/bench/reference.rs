@@ -5,6 +5,12 @@ use std::ffi::OsString;
 use clap::parser::ValueSource;
 use clap::{ArgMatches, Args, Command, ValueEnum};
 
+/// The update sizes at which `production-rate` and a replica move the bytes of a production period.
+const FULL_RATE_UPDATE_BYTES: f64 = 1875e6;
+const FULL_REPLICA_UPDATE_BYTES: f64 = 480e6;
+/// `production-rate` runs at about a fifth of its full length unless `--update-size` is given.
+const DEFAULT_RATE_UPDATE_BYTES: u64 = 384_000_000;
+
 #[derive(Args)]
 #[command(next_help_heading = "Reference workload")]
 pub struct ReferenceArguments {
@@ -12,7 +18,7 @@ pub struct ReferenceArguments {
     #[arg(long, value_name = "NAME")]
     workload: Option<ReferenceWorkload>,
     /// Add its faults: sites are ready over 60 s, 1% drop out, 4% restart for 15 s, the leader is killed, and one
-    /// aggregator is lost halfway
+    /// aggregator is lost halfway. In `consortium`, one site drops out late and one aggregator is lost
     #[arg(long, requires = "workload")]
     faults: bool,
 }
@@ -27,25 +33,50 @@ enum ReferenceWorkload {
     ProductionFast,
     /// 1,800 sites x 120 GB at 2 to 20 Gbit/s; 128 aggregators with large disks. `bench` runs its replica
     ProductionSlow,
+    /// A period on 2 of production-fast's aggregators at their true rates, with all sites and their faults. `bench`
+    /// uses cores 0 to 31
+    ProductionRate,
+    /// 28 sites x 3 GB at 0.3 to 1.2 Gbit/s; 6 aggregators of 1 Gbit/s, whose disks hold part of the input
+    Consortium,
+}
+
+impl ReferenceArguments {
+    /// Returns production's period over that of the workload, if it is a reduction of production.
+    pub fn compute_production_scale(&self, update_bytes: u64, is_replica: bool) -> Option<f64> {
+        let full_bytes = match self.workload? {
+            ReferenceWorkload::ProductionRate => FULL_RATE_UPDATE_BYTES,
+            ReferenceWorkload::ProductionFast | ReferenceWorkload::ProductionSlow if is_replica => {
+                FULL_REPLICA_UPDATE_BYTES
+            }
+            _ => return None,
+        };
+        Some(full_bytes / update_bytes as f64)
+    }
 }
 
 /// Options, each as `name=value` or `name`.
 struct Definition {
-    sites: &'static str,
+    sites: String,
     /// What an existing cluster and its network decide for themselves.
     cluster: String,
     /// What only `plan` models.
     model: &'static str,
-    /// How many times faster than real time it runs.
-    time_scale: u32,
+    /// What only a local cluster has.
+    local: &'static str,
 }
 
 const ROUND_TRIPS: &str = "round-trip=20ms round-trip-spread=12";
 
+/// `time_scale` is the workload's length over production's.
+fn describe_site_faults(time_scale: f64) -> String {
+    let [ready_ms, restart_ms] = [60e3, 15e3].map(|duration_ms| (duration_ms * time_scale).round());
+    format!(" ready-spread={ready_ms}ms dropout-fraction=0.01 restart-fraction=0.04 stall-time={restart_ms}ms")
+}
+
 impl ReferenceWorkload {
     /// A replica has 16 of the 128 aggregators, divides the rates and the memory of each by 31.25, and runs 4 times
     /// faster. Round trips stay, which keeps bandwidth x round trip in proportion to the memory.
-    fn build_definition(self, is_replica: bool) -> Definition {
+    fn build_definition(self, is_replica: bool, has_faults: bool, update_bytes: Option<u64>) -> Definition {
         let describe_cluster = |update_size, count, rate, rest| {
             format!("update-size={update_size} aggregators={count} max-ingress={rate} max-egress={rate} {rest}")
         };
@@ -56,7 +87,24 @@ impl ReferenceWorkload {
                 false => describe_cluster("120GB", 128, "23.2Gbit/s", rest + " memory-limit=8GB"),
             }
         };
-        let (sites, cluster, model, time_scale) = match (self, is_replica) {
+        let (sites, mut cluster, model, speedup) = match (self, is_replica) {
+            (Self::ProductionRate, _) => {
+                let length =
+                    update_bytes.unwrap_or(DEFAULT_RATE_UPDATE_BYTES) as f64 / DEFAULT_RATE_UPDATE_BYTES as f64;
+                let [disk_mb, timeout_ms] = [25e3 * length, 6e3 * length.max(1.0)].map(f64::ceil);
+                let rest = format!("memory-limit=8GB disk-limit={disk_mb}MB site-timeout={timeout_ms}ms");
+                let sites = "sites=1800 uplink=156Mbit/s uplink-spread=4 training-time=0s";
+                return Definition {
+                    sites: sites.to_owned() + &describe_site_faults(length / 5.0),
+                    cluster: describe_cluster("384MB", 2, "23.2Gbit/s", rest),
+                    model: "disk-rate=500MB/s",
+                    local: "aggregator-cores=0-7 site-cores=8-31",
+                };
+            }
+            (Self::Consortium, _) => {
+                let cluster = describe_cluster("3GB", 6, "1Gbit/s", format!("{ROUND_TRIPS} disk-limit=8GB"));
+                ("sites=28 uplink=300Mbit/s uplink-spread=4", cluster, "", 1)
+            }
             (Self::Regions, _) => {
                 let round_trips = "round-trip=40ms,40ms,40ms,100ms,100ms,100ms,100ms,250ms,250ms".to_owned();
                 ("sites=36", describe_cluster("2GB", 16, "781Mbit/s", round_trips), "uplink=100Gbit/s", 1)
@@ -78,27 +126,27 @@ impl ReferenceWorkload {
                 ("sites=1800 uplink=8Mbit/s uplink-spread=10", describe_production("16GB"), "disk-rate=160MB/s", 4)
             }
         };
-        Definition { sites, cluster, model, time_scale }
+        let (site_faults, node_faults) = match self {
+            _ if !has_faults => (String::new(), ""),
+            Self::Consortium => (" dropout-fraction=0.01 dropout-at=0.9".to_owned(), " lose-aggregator"),
+            _ => (describe_site_faults(f64::from(speedup).recip()), " lose-aggregator kill-leader-at=0.25"),
+        };
+        cluster += node_faults;
+        Definition { sites: sites.to_owned() + &site_faults, cluster, model, local: "" }
     }
 }
 
 fn list_options(is_plan: bool, matches: &ArgMatches) -> Option<String> {
     let is_given = |id| matches.value_source(id) == Some(ValueSource::CommandLine);
     let workload = matches.get_one::<ReferenceWorkload>("workload")?;
-    let Definition { sites, mut cluster, model, time_scale } =
-        workload.build_definition(!is_plan || is_given("replica"));
-    let mut sites = format!("{sites} values=weights");
-    if is_given("faults") {
-        let [ready_ms, restart_ms] = [60_000, 15_000].map(|duration_ms| duration_ms / time_scale);
-        sites += &format!(
-            " ready-spread={ready_ms}ms dropout-fraction=0.01 restart-fraction=0.04 stall-time={restart_ms}ms"
-        );
-        cluster += " lose-aggregator kill-leader-at=0.25";
-    }
+    let update_bytes = matches.get_one::<u64>("update_size").copied().filter(|_| is_given("update_size"));
+    let Definition { sites, cluster, model, local } =
+        workload.build_definition(!is_plan || is_given("replica"), is_given("faults"), update_bytes);
+    let sites = format!("{sites} values=weights");
     Some(match is_plan {
         true => format!("{sites} {cluster} {model}"),
         false if is_given("site_profiles") => sites,
-        false => format!("{sites} {cluster}"),
+        false => format!("{sites} {cluster} {local}"),
     })
 }
 

@@ -1,7 +1,9 @@
 //! The figures of a benchmark. The field names are the keys of its JSON output.
 
+use std::time::Duration;
+
 use serde::Serialize;
-use shardfold_config::{format_rate, format_size};
+use shardfold_config::{format_duration, format_rate, format_size};
 use shardfold_core::ids::{NodeName, RoundId};
 use shardfold_core::protocol::view::Explanation;
 
@@ -27,6 +29,7 @@ pub struct RoundReport {
     pub sent_bytes_per_accepted_byte: Option<f64>,
     pub written_bytes_per_accepted_byte: Option<f64>,
     pub last_byte_to_commit_seconds: f64,
+    pub site_cpu_seconds: f64,
     pub killed_nodes: Vec<NodeName>,
     #[serde(flatten)]
     pub usage: Usage,
@@ -48,6 +51,7 @@ pub struct PeriodReport {
     pub training_seconds: f64,
     pub period_lower_bound_seconds: Option<f64>,
     pub period_lower_bound_ratio: Option<f64>,
+    pub production_period_seconds: Option<f64>,
 }
 
 #[derive(Clone, Serialize)]
@@ -144,7 +148,9 @@ impl RoundReport {
         let cpu = usage.aggregator_cpu_seconds.zip(self.accepted_bytes_per_cpu_second);
         let memory = usage.aggregator_peak_memory_bytes.zip(usage.aggregator_memory_limit_bytes);
         let coordinator = usage.coordinator_cpu_seconds.zip(usage.coordinator_peak_memory_bytes);
+        let production_seconds = self.period.and_then(|period| period.production_period_seconds);
         let rows = [
+            ("period in production", production_seconds.map(Duration::from_secs_f64).map(format_duration)),
             ("throughput", Some(format_rate(self.accepted_bytes_per_second as u64))),
             ("sent", self.sent_bytes_per_accepted_byte.map(format_sent)),
             (
@@ -157,6 +163,7 @@ impl RoundReport {
                 "aggregator CPU",
                 cpu.map(|(seconds, rate)| format!("{seconds:.2} s, {} per CPU-second", format_size(rate as u64))),
             ),
+            ("site CPU", Some(format!("{:.2} s", self.site_cpu_seconds))),
             (
                 "aggregator peak memory",
                 memory.map(|(peak, limit)| format!("{} of {}", format_size(peak), format_size(limit))),

@@ -14,6 +14,7 @@ use shardfold_core::ids::{RoundId, SiteId};
 use shardfold_core::protocol::control::RoundSelector;
 use shardfold_simulator::workload::{SiteFault, SitePlan};
 use tokio::sync::{OnceCell, Semaphore, oneshot};
+use tokio::time::Instant;
 
 use super::kept_result::KeptResult;
 use super::synthetic::SyntheticSource;
@@ -27,6 +28,9 @@ static CHECKSUM_PERMITS: LazyLock<Semaphore> =
 pub struct Period {
     pub base: RoundId,
     pub training_time: Duration,
+    pub max_staleness: u32,
+    /// The oldest round that an update may be trained from.
+    pub oldest_base: RoundId,
 }
 
 /// What a site's transfers in a period are coded against.
@@ -66,6 +70,7 @@ pub struct SiteResult {
     pub error: Option<Error>,
     pub download: Traffic,
     pub downloaded_at: SystemTime,
+    pub trained_at: SystemTime,
     pub offered_at: SystemTime,
 }
 
@@ -158,31 +163,51 @@ impl SyntheticSite {
             ..Default::default()
         };
         self.client.fetch_to_sink(&result, sink, &options).await?;
+        self.references.iter().for_each(|references| references.base.mark_complete());
         Ok(Traffic::from(&options.progress))
     }
 
+    /// With staleness the stages belong to different updates, as in the steady state of a pipeline.
     pub async fn run_round(self: Arc<Self>, round: RoundId, period: Option<Period>) -> Result<SiteResult> {
-        let download = match period {
-            Some(period) => self.download_result(period.base).await?,
-            None => Traffic::default(),
+        let (training, upload) = (self.download_and_train(period), self.offer_update(round, period));
+        let ((download, downloaded_at, trained_at), (offered_at, error)) = match period {
+            Some(Period { max_staleness: 1.., .. }) => tokio::try_join!(training, upload)?,
+            _ => (training.await?, upload.await?),
         };
-        let downloaded_at = SystemTime::now();
-        let delay = self.plan.ready_after + period.map_or(Duration::ZERO, |period| period.training_time);
-        if !delay.is_zero() {
-            tokio::time::sleep(delay).await;
-        }
-        self.prepare_update().await?;
-        let offered_at = SystemTime::now();
-        let error = self.upload_update(round, period.map(|period| period.base)).await.err();
-        Ok(SiteResult { site: self.plan.site, error, download, downloaded_at, offered_at })
+        Ok(SiteResult { site: self.plan.site, error, download, downloaded_at, trained_at, offered_at })
     }
 
-    async fn upload_update(self: &Arc<Self>, round: RoundId, base: Option<RoundId>) -> Result<()> {
+    /// Returns the download's traffic, and the ends of the download and the training.
+    async fn download_and_train(&self, period: Option<Period>) -> Result<(Traffic, SystemTime, SystemTime)> {
+        let Some(period) = period else { return Ok((Traffic::default(), SystemTime::now(), SystemTime::now())) };
+        let started_at = Instant::now();
+        let (download, downloaded_at) = (self.download_result(period.base).await?, SystemTime::now());
+        let training_start = if period.max_staleness > 1 { started_at } else { Instant::now() };
+        tokio::time::sleep_until(training_start + period.training_time).await;
+        Ok((download, downloaded_at, SystemTime::now()))
+    }
+
+    /// Returns the time of the offer, and what the site was told.
+    async fn offer_update(
+        self: &Arc<Self>,
+        round: RoundId,
+        period: Option<Period>,
+    ) -> Result<(SystemTime, Option<Error>)> {
+        if !self.plan.ready_after.is_zero() {
+            tokio::time::sleep(self.plan.ready_after).await;
+        }
+        self.prepare_update().await?;
+        Ok((SystemTime::now(), self.upload_update(round, period).await.err()))
+    }
+
+    async fn upload_update(self: &Arc<Self>, round: RoundId, period: Option<Period>) -> Result<()> {
+        // A site that is still downloading the base cannot code its upload against it.
+        let references = self.references.clone().filter(|_| period.is_some_and(|period| period.max_staleness == 0));
         let [options, resumed_options] = (self.progress.clone()).map(|progress| SubmitOptions {
             is_uncompressed: self.is_uncompressed,
             max_rate: self.plan.uplink,
-            base,
-            reference: self.references.clone().map(|references| Update::Source(references.base)),
+            base: period.map(|period| period.oldest_base),
+            reference: references.clone().map(|references| Update::Source(references.base)),
             progress,
             ..Default::default()
         });

@@ -54,13 +54,22 @@ fn encode_values<const WIDTH: usize>(values: &[f32], bytes: &mut [u8], encode_va
 
 impl RangeSource for SyntheticSource {
     fn read_range(&self, mut offset: u64, mut buffer: &mut [u8]) -> Result<()> {
-        let (mut values, mut bytes) = ([0.0; BATCH_LANE_COUNT], [0; 4 * BATCH_LANE_COUNT]);
         while !buffer.is_empty() {
             let index = self.segment_ends.partition_point(|(end, _)| *end <= offset);
             let (segment_end, lane_type) = self.segment_ends[index];
             let segment_start = index.checked_sub(1).map_or(0, |previous| self.segment_ends[previous].0);
             let width = lane_type.get_byte_width();
             let (lane, skipped) = ((offset - segment_start) / width, (offset - segment_start) % width);
+            let run_bytes = (segment_end - offset).min(buffer.len() as u64) as usize / 4 * 4;
+            // Aligned float32 lanes need no intermediate copy.
+            if let (LaneType::F32, 0, Ok(values @ [_, ..])) =
+                (lane_type, skipped, bytemuck::try_cast_slice_mut(&mut buffer[..run_bytes]))
+            {
+                self.generator.fill_values(segment_start + lane, values);
+                (offset, buffer) = (offset + run_bytes as u64, &mut buffer[run_bytes..]);
+                continue;
+            }
+            let (mut values, mut bytes) = ([0.0; BATCH_LANE_COUNT], [0; 4 * BATCH_LANE_COUNT]);
             let length = (BATCH_LANE_COUNT as u64 * width - skipped).min(segment_end - offset).min(buffer.len() as u64);
             let values = &mut values[..(skipped + length).div_ceil(width) as usize];
             self.generator.fill_values(segment_start + lane, values);

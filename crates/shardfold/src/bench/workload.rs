@@ -41,6 +41,9 @@ pub struct Workload {
     /// Rates are log-uniform from --uplink to this multiple of it
     #[arg(long, value_name = "FACTOR", default_value_t = 1.0, value_parser = parse_factor, requires = "uplink")]
     uplink_spread: f64,
+    /// Give one healthy site in the middle of the ID order this rate instead
+    #[arg(long, value_name = "RATE", value_parser = parse_rate)]
+    slow_site: Option<u64>,
     /// Sites offer at uniform times up to this long after the opening or their training, the lowest ID last
     #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = parse_duration)]
     pub ready_spread: Duration,
@@ -63,12 +66,19 @@ pub struct Workload {
     /// The fraction of sites that hang for good in mid-upload, with their connections open
     #[arg(long, value_name = "FRACTION", default_value_t = 0.0, value_parser = parse_fraction)]
     dropout_fraction: f64,
+    /// The fraction of its update after which such a site hangs [default: uniform from 0.05 to 0.95]
+    #[arg(long, value_name = "FRACTION", value_parser = parse_fraction)]
+    dropout_at: Option<f64>,
     /// The fraction of sites that never offer
     #[arg(long, value_name = "FRACTION", default_value_t = 0.0, value_parser = parse_fraction)]
     pub absent_fraction: f64,
     /// Give the faults to the same sites in every round
     #[arg(long)]
     repeat_faults: bool,
+    /// Sites of a period upload deltas from up to K commits before the base. With 1 they upload while they download
+    /// and then train, and with 2 they do all three at once
+    #[arg(long, value_name = "K", default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=2))]
+    pub max_staleness: u32,
 }
 
 pub fn parse_fraction(text: &str) -> std::result::Result<f64, &'static str> {
@@ -131,7 +141,12 @@ impl Workload {
             round_trip: round_trips[index % round_trips.len()],
             fault: faults[index],
         };
-        (0..self.site_count as usize).map(build_plan).collect()
+        let mut plans: Vec<_> = (0..self.site_count as usize).map(build_plan).collect();
+        let candidates = plans.iter_mut().filter(|plan| plan.is_healthy());
+        if let Some(plan) = candidates.min_by_key(|plan| plan.site.0.abs_diff(self.site_count / 2)) {
+            plan.uplink = self.slow_site.or(plan.uplink);
+        }
+        plans
     }
 
     /// Returns evenly spaced values from 0 to 1 in random order, so that each seed has the same extremes.
@@ -145,13 +160,14 @@ impl Workload {
     fn draw_faults(&self, random: &mut StdRng, update_bytes: u64) -> Vec<Option<SiteFault>> {
         let mut faults = Vec::new();
         let duration = self.stall_time;
+        let dropout_bytes = self.dropout_at.map(|fraction| (update_bytes as f64 * fraction) as u64);
         for (kind_index, count) in self.get_fault_counts().into_iter().enumerate() {
             for _ in 0..count {
                 let after_bytes = (update_bytes as f64 * random.random_range(0.05..0.95)) as u64;
                 let kinds = [
                     SiteFault::Stall { after_bytes, duration },
                     SiteFault::Restart { after_bytes, duration },
-                    SiteFault::Dropout { after_bytes },
+                    SiteFault::Dropout { after_bytes: dropout_bytes.unwrap_or(after_bytes) },
                     SiteFault::Absent,
                 ];
                 faults.push(Some(kinds[kind_index]));
@@ -214,6 +230,16 @@ pub(super) mod tests {
     pub fn parse_workload(options: &str) -> Workload {
         let command = Workload::augment_args(clap::Command::new("bench").no_binary_name(true));
         Workload::from_arg_matches(&command.get_matches_from(options.split(' '))).unwrap()
+    }
+
+    #[test]
+    fn plans_a_late_dropout_and_one_slow_site() {
+        let workload =
+            parse_workload("--sites 9 --uplink 1MB/s --slow-site 1KB/s --dropout-fraction 0.1 --dropout-at 0.9");
+        let plans = workload.build_plans(0, 1000);
+        let faults: Vec<_> = plans.iter().filter_map(|plan| plan.fault).collect();
+        assert_eq!(faults, [SiteFault::Dropout { after_bytes: 900 }]);
+        assert_eq!(plans.iter().filter(|plan| plan.is_healthy() && plan.uplink == Some(1000)).count(), 1);
     }
 
     #[test]

@@ -70,6 +70,9 @@ pub fn predict_timeline(scenario: &Scenario, interval: Duration, mut observe: im
 
     let (mut node_faults, mut times, mut has_offer) = (scenario.node_faults.clone(), TimeBreakdown::default(), false);
     loop {
+        let Hardware { core_count, download_core_count, download_seconds, .. } = scenario.hardware;
+        let busy_count = if get_seconds(&simulation) < download_seconds { download_core_count } else { 0.0 };
+        simulation.workload.as_mut().expect("it is set above").hardware.core_count = core_count - busy_count;
         simulation.run_for(STEP);
         let Ok(round) = simulation.get_state().get_round(ROUND) else { continue };
         if !round.is_live() || get_seconds(&simulation) >= scenario.max_seconds {

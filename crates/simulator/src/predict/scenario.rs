@@ -44,6 +44,9 @@ pub struct Hardware {
     pub disk_bytes: u64,
     pub limits: Limits,
     pub core_count: f64,
+    /// Downloads take this many of the cores, for `download_seconds` from the opening.
+    pub download_core_count: f64,
+    pub download_seconds: f64,
     pub costs: Costs,
     /// The probability that a block from a distant site loses a packet while the ingress is congested.
     pub congestion_loss: f64,

@@ -4,26 +4,37 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use serde::Serialize;
-use shardfold_simulator::predict::{Scenario, predict_round};
+use shardfold_config::{format_duration, format_rate, format_size};
+use shardfold_simulator::predict::{Prediction, Scenario};
 use shardfold_simulator::workload::{NodeFault, SiteFault};
 
-use super::predict_period;
+use super::deployment::{Deployment, scale_rates};
 
 /// A change counts if it leaves at most this fraction of the time.
 const MAX_CAUSE_FRACTION: f64 = 0.96;
 const MAX_REMEDY_FRACTION: f64 = 0.9;
+/// Cores that are less busy than this over the whole round do not limit it.
+const MIN_CPU_UTILIZATION: f64 = 0.3;
+/// One for each region of a typical federation.
+const SUGGESTED_CACHE_COUNT: u32 = 3;
 
-/// A name, and a function that changes a scenario and returns whether the change applies to it.
-type Change = (&'static str, fn(&mut Scenario) -> bool);
+/// A name, and a function that removes the cause from a scenario and returns whether it was present.
+type Cause = (&'static str, fn(&mut Scenario) -> bool);
+/// Upgrades a deployment and describes the result, unless the upgrade does not apply.
+type Upgrade = fn(&mut Deployment) -> Option<String>;
 
 #[derive(Serialize)]
 pub struct Remedy {
-    pub change: &'static str,
+    pub change: String,
     pub period_seconds: f64,
 }
 
-/// Each removes one reason for a round to exceed what its links allow.
-const CAUSES: [Change; 7] = [
+/// Each removes one reason for a round to exceed what its links allow. The CPU is first.
+const CAUSES: [Cause; 8] = [
+    ("aggregator CPU", |scenario| {
+        scenario.hardware.core_count = f64::INFINITY;
+        true
+    }),
     ("the aggregators' connection limit", |scenario| {
         std::mem::replace(&mut scenario.hardware.limits.upload_connection_limit, scenario.sites.len())
             < scenario.sites.len()
@@ -49,26 +60,47 @@ const CAUSES: [Change; 7] = [
     }),
 ];
 
-const UPGRADES: [Change; 5] = [
-    ("twice the link rates and cores on each aggregator", |scenario| {
-        scenario.hardware.ingress_rates.iter_mut().for_each(|rate| *rate = rate.saturating_mul(2));
-        scenario.hardware.total_egress = scenario.hardware.total_egress.saturating_mul(2);
-        true
-    }),
-    ("a spool disk for every input, at twice the ingress rate", add_spool_disk),
-    ("twice the site uplinks", |scenario| {
-        scenario.sites.iter_mut().flat_map(|site| &mut site.uplink).for_each(|rate| *rate = rate.saturating_mul(2));
-        true
-    }),
-    ("four times the aggregator memory", |scenario| {
+const UPGRADES: [Upgrade; 7] = [
+    |Deployment { scenario: Scenario { hardware, .. }, .. }| {
+        let needed_count = hardware.ingress_rates[0] as f64 * hardware.costs.received_byte;
+        let is_busy = needed_count > MIN_CPU_UTILIZATION * hardware.core_count;
+        hardware.core_count *= 2.0;
+        is_busy.then(|| format!("{} cores on each aggregator", hardware.core_count))
+    },
+    |Deployment { scenario: Scenario { hardware, .. }, .. }| {
+        scale_rates(hardware.ingress_rates.iter_mut().chain([&mut hardware.total_egress]), 2.0);
+        hardware.core_count *= 2.0;
+        let rate = format_rate(hardware.ingress_rates[0]);
+        Some(format!("links of {rate} and {} cores on each aggregator", hardware.core_count))
+    },
+    |deployment| {
+        let size = format_size((deployment.count_input_bytes() / deployment.count_aggregators()) as u64);
+        let is_changed = add_spool_disk(&mut deployment.scenario);
+        let rate = format_rate(deployment.scenario.hardware.disk_rate);
+        is_changed.then(|| format!("a spool of {size} at {rate} on each aggregator"))
+    },
+    |Deployment { scenario, .. }| {
+        scale_rates(scenario.sites.iter_mut().flat_map(|site| &mut site.uplink), 2.0);
+        let rate = format_rate(scenario.sites.iter().filter_map(|site| site.uplink).min()?);
+        Some(format!("twice the site uplinks, from {rate}"))
+    },
+    |Deployment { scenario, memory_limit, .. }| {
         scenario.hardware.limits.memory_block_count *= 4;
         scenario.hardware.limits.upload_connection_limit *= 4;
-        true
-    }),
-    ("half the site timeout", |scenario| {
+        Some(format!("{} of memory on each aggregator", format_size(memory_limit.saturating_mul(4))))
+    },
+    |Deployment { scenario, .. }| {
         scenario.site_timeout /= 2;
-        scenario.sites.iter().any(|site| !site.is_healthy())
-    }),
+        let has_lost_site = scenario.sites.iter().any(|site| !site.is_healthy());
+        has_lost_site.then(|| format!("a site timeout of {}", format_duration(scenario.site_timeout)))
+    },
+    |deployment| {
+        let wire_bytes = deployment.count_egress_bytes() / f64::from(SUGGESTED_CACHE_COUNT);
+        (std::mem::replace(&mut deployment.cache_count, SUGGESTED_CACHE_COUNT) == 0).then(|| {
+            let rate = format_rate((wire_bytes / deployment.build_period().hardware.download_seconds) as u64);
+            format!("{SUGGESTED_CACHE_COUNT} download caches of at least {rate} each")
+        })
+    },
 ];
 
 fn replace_faults(scenario: &mut Scenario, is_replaced: fn(SiteFault) -> bool, replacement: Option<SiteFault>) -> bool {
@@ -86,37 +118,28 @@ fn add_spool_disk(scenario: &mut Scenario) -> bool {
         || previous != (hardware.disk_rate, u64::MAX)
 }
 
-/// Returns the changes with which `predict_seconds` is below `max_seconds`, fastest first.
-fn rank_changes(
-    scenario: &Scenario,
-    changes: &[Change],
-    max_seconds: f64,
-    predict_seconds: impl Fn(&Scenario) -> Option<f64> + Sync,
-) -> Vec<(&'static str, f64)> {
-    let try_change = |&(name, apply_change): &Change| {
-        let mut changed = Scenario { max_seconds: scenario.max_seconds.min(max_seconds), ..scenario.clone() };
-        Some((name, apply_change(&mut changed).then(|| predict_seconds(&changed))??))
+/// Returns the cause whose removal shortens `round` most.
+pub fn find_bottleneck(deployment: &Deployment, round: &Prediction) -> Option<&'static str> {
+    let mut scenario = deployment.build_round();
+    scenario.max_seconds = round.round_seconds.map_or(scenario.max_seconds, |seconds| seconds * MAX_CAUSE_FRACTION);
+    let predict_removal = |&(name, remove_cause): &Cause| {
+        let mut changed = scenario.clone();
+        Some((name, remove_cause(&mut changed).then(|| deployment.simulate_round(&changed))?.round_seconds?))
     };
-    let mut ranking: Vec<_> = changes.par_iter().filter_map(try_change).collect();
-    ranking.sort_by(|left, right| left.1.total_cmp(&right.1));
-    ranking
+    let causes = &CAUSES[usize::from(round.cpu_utilization < MIN_CPU_UTILIZATION)..];
+    Some(causes.par_iter().filter_map(predict_removal).min_by(|left, right| left.1.total_cmp(&right.1))?.0)
 }
 
-/// Returns the cause whose removal shortens the round most.
-pub fn find_bottleneck(scenario: &Scenario, round_seconds: f64) -> Option<&'static str> {
-    let predict_seconds = |scenario: &Scenario| predict_round(scenario).round_seconds;
-    Some(rank_changes(scenario, &CAUSES, round_seconds * MAX_CAUSE_FRACTION, predict_seconds).first()?.0)
-}
-
-/// `transfer_seconds` is the period without `training_seconds`.
-pub fn find_remedies(
-    scenario: &Scenario,
-    download_scale: f64,
-    transfer_seconds: f64,
-    training_seconds: f64,
-) -> Vec<Remedy> {
-    let ranking = rank_changes(scenario, &UPGRADES, transfer_seconds * MAX_REMEDY_FRACTION, |upgraded| {
-        predict_period(upgraded, download_scale)
-    });
-    ranking.into_iter().map(|(change, seconds)| Remedy { change, period_seconds: seconds + training_seconds }).collect()
+/// Returns the upgrades that shorten a period whose upload commits after `commit_seconds`, fastest first.
+pub fn find_remedies(deployment: &Deployment, commit_seconds: f64) -> Vec<Remedy> {
+    let predict_upgrade = |apply_upgrade: &Upgrade| {
+        let mut upgraded = deployment.clone();
+        upgraded.scenario.max_seconds = deployment.scenario.max_seconds.min(commit_seconds * MAX_REMEDY_FRACTION);
+        let change = apply_upgrade(&mut upgraded)?;
+        let period_seconds = upgraded.add_training(upgraded.simulate_round(&upgraded.build_period()).round_seconds?);
+        (period_seconds < deployment.add_training(commit_seconds)).then_some(Remedy { change, period_seconds })
+    };
+    let mut remedies: Vec<_> = UPGRADES.par_iter().filter_map(predict_upgrade).collect();
+    remedies.sort_by(|left, right| left.period_seconds.total_cmp(&right.period_seconds));
+    remedies
 }

@@ -2,26 +2,27 @@
 
 mod advice;
 mod compression;
+mod deployment;
 mod timeline;
 
 use std::fmt::Write;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use clap::Args;
 use serde::Serialize;
 use shardfold_aggregator::Budget;
-use shardfold_config::{format_duration, parse_duration, parse_rate, parse_size};
+use shardfold_config::{format_duration, format_size, parse_duration, parse_rate, parse_size};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::fold::Limits;
 use shardfold_core::geometry::VectorSpec;
 use shardfold_core::model::choose_slice_count;
-use shardfold_simulator::predict::{
-    Costs, Hardware, Prediction, Scenario, count_simulated_blocks, predict_downloads, predict_round, predict_timeline,
-};
+use shardfold_simulator::predict::{Costs, Hardware, Prediction, Scenario, count_simulated_blocks};
 use shardfold_simulator::values::{Distribution, MODEL_SITE};
 
 use self::advice::{Remedy, find_bottleneck, find_remedies};
 use self::compression::measure_wire_fraction;
+use self::deployment::{COSTS, Deployment};
 use self::timeline::build_sample_printer;
 use super::arguments::ABSENCE_CUTOFF_MARGIN;
 use super::bound::Capacity;
@@ -31,6 +32,7 @@ use super::workload::{AggregatorSpeeds, NodeFaults, Workload, parse_fraction};
 use crate::context::Context;
 use crate::deploy::{AggregatorOptions, build_argument_error};
 use crate::output::{CommandResult, Output};
+use crate::progress::{ProgressDisplay, ProgressSample};
 
 /// The model gives up at this multiple of the lower bound.
 const MAX_BOUND_RATIO: f64 = 12.0;
@@ -38,15 +40,9 @@ const MAX_BOUND_RATIO: f64 = 12.0;
 const NEAR_BOUND_RATIO: f64 = 1.15;
 /// The most blocks that a simulated aggregator receives, which takes a few minutes.
 const MAX_BLOCK_COUNT: u64 = 30_000_000;
-/// journal/simulator.md has the calibration. `--thread-rate` gives the cost of a received byte.
-const COSTS: Costs = Costs {
-    received_byte: 0.0,
-    block: 20e-6,
-    handshake: 1e-3,
-    disk_byte: 0.5e-9,
-    disk_call: 30e-6,
-    disk_operation: 0.0,
-};
+const DEFAULT_PERIOD: Duration = Duration::from_secs(20 * 60);
+const DAY_SECONDS: f64 = 86_400.0;
+const PROGRESS_EVENT_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Args)]
 pub struct PlanArguments {
@@ -57,14 +53,18 @@ pub struct PlanArguments {
     #[arg(long, default_value = "f32")]
     dtype: Dtype,
     /// The time from one commit to the next, in which every site must download, train and upload
-    #[arg(long, alias = "round-time", value_name = "DURATION", default_value = "20m", value_parser = parse_duration)]
-    period: Duration,
+    /// [default: 20m, or its equivalent in a reduction of production]
+    #[arg(long, alias = "round-time", value_name = "DURATION", value_parser = parse_duration)]
+    period: Option<Duration>,
     /// How long each site trains between its download and its offer
     #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = parse_duration)]
     training_time: Duration,
     /// Predict only the round: one simulation, without the period, the bottleneck and the remedies
     #[arg(long)]
     round_only: bool,
+    /// How many HTTP caches serve the downloads
+    #[arg(long = "caches", value_name = "COUNT", default_value_t = 0)]
+    cache_count: u32,
     /// Predict transfers without compression
     #[arg(long = "no-compression")]
     is_uncompressed: bool,
@@ -85,7 +85,7 @@ pub struct PlanArguments {
     #[arg(long, value_name = "RATE", default_value = "850MB/s", value_parser = parse_rate)]
     thread_rate: u64,
     /// The fraction of blocks that lose a packet while an aggregator's link is congested
-    #[arg(long, value_name = "FRACTION", default_value_t = 0.05, value_parser = parse_fraction)]
+    #[arg(long, value_name = "FRACTION", default_value_t = 0.07, value_parser = parse_fraction)]
     congestion_loss: f64,
     /// Each aggregator's link rate varies at random by up to this fraction
     #[arg(long, value_name = "FRACTION", default_value_t = 0.0, value_parser = parse_fraction)]
@@ -93,7 +93,7 @@ pub struct PlanArguments {
     /// How many of the aggregators to simulate. More can diverge, and take longer
     #[arg(long, value_name = "COUNT", default_value_t = 2, value_parser = clap::value_parser!(u16).range(2..=128))]
     simulated_aggregators: u16,
-    /// Print the round's state at this interval of simulated time
+    /// Print the state of the period, or with --round-only of the round, at this interval of simulated time
     #[arg(long, value_name = "DURATION", num_args = 0..=1, default_missing_value = "5s", value_parser = parse_duration)]
     timeline: Option<Duration>,
     /// How long a site may stay silent before it is dropped
@@ -119,6 +119,7 @@ struct Forecast {
     round: Prediction,
     lower_bound_seconds: f64,
     lower_bound_ratio: Option<f64>,
+    bottleneck: Option<&'static str>,
     #[serde(flatten)]
     period: Option<PeriodForecast>,
 }
@@ -128,23 +129,15 @@ struct PeriodForecast {
     download_seconds: f64,
     period_seconds: Option<f64>,
     period_lower_bound_seconds: f64,
+    /// Present if the workload is a reduction of production.
+    production_period_seconds: Option<f64>,
+    /// From the aggregators to sites and caches.
+    egress_bytes_per_day: u64,
     /// The longest training time that fits `--period`. `None` if the transfers alone take longer.
     max_training_seconds: Option<f64>,
-    /// Of the round.
-    bottleneck: &'static str,
     closes_in_time: bool,
     /// Fastest first. Empty if the period fits.
     remedies: Vec<Remedy>,
-}
-
-/// Returns the period without training time. A training time that all sites share only adds to it.
-/// `download_scale` is the download's time with compression over its time at the scenario's rates.
-fn predict_period(scenario: &Scenario, download_scale: f64) -> Option<f64> {
-    let mut delayed = scenario.clone();
-    for (site, seconds) in delayed.sites.iter_mut().zip(predict_downloads(scenario)) {
-        site.ready_after += Duration::from_secs_f64(seconds * download_scale);
-    }
-    predict_round(&delayed).round_seconds
 }
 
 fn add_rates(rates: &[u64]) -> u64 {
@@ -154,10 +147,6 @@ fn add_rates(rates: &[u64]) -> u64 {
 impl PlanArguments {
     fn get_thread_count(&self) -> usize {
         self.aggregator.thread_count.unwrap_or(4)
-    }
-
-    fn get_cpu_rate(&self) -> u64 {
-        self.thread_rate.saturating_mul(self.get_thread_count() as u64)
     }
 
     /// Returns each aggregator's rate through links of `link_rate`, in ascending order.
@@ -207,6 +196,8 @@ impl PlanArguments {
                     ..COSTS
                 },
                 congestion_loss: self.congestion_loss,
+                download_core_count: 0.0,
+                download_seconds: 0.0,
             },
             sites,
             node_faults: self.node_faults.list_faults(),
@@ -218,20 +209,8 @@ impl PlanArguments {
         })
     }
 
-    /// Returns the resource that sets the round's lower bound.
-    fn name_bounding_resource(&self, scenario: &Scenario, bound_seconds: f64) -> &'static str {
-        let size = self.update_size;
-        match () {
-            () if Capacity::default().compute_round_bound(&scenario.sites, size, size) >= Some(bound_seconds) => {
-                "site uplinks"
-            }
-            () if Some(self.get_cpu_rate()) < self.aggregator.max_ingress => "aggregator CPU",
-            () => "aggregator ingress",
-        }
-    }
-
-    fn build_forecast(&self, output: Output) -> Result<Forecast> {
-        let (mut scenario, size) = (self.build_scenario()?, self.update_size);
+    fn build_deployment(&self) -> Result<Deployment> {
+        let scenario = self.build_scenario()?;
         let block_count = count_simulated_blocks(&scenario);
         if block_count > MAX_BLOCK_COUNT {
             return Err(build_argument_error(format!(
@@ -239,73 +218,109 @@ impl PlanArguments {
                  raise --aggregators or --memory-limit"
             )));
         }
-        let capacity = Capacity {
-            total_ingress: Some(add_rates(&scenario.hardware.ingress_rates)),
-            total_egress: Some(scenario.hardware.total_egress),
-            total_disk_rate: Some(self.disk_rate.saturating_mul(self.aggregator_count.into())),
-        };
-        let [round_bound, period_bound] = [Capacity::compute_round_bound, Capacity::compute_period_bound]
-            .map(|compute_bound| compute_bound(capacity, &scenario.sites, size, size).expect("the rates are known"));
-        scenario.max_seconds += round_bound.max(period_bound) * MAX_BOUND_RATIO;
         let lane_type = scenario.vector.segments[0].lane_type;
         let get_wire_fraction = |distribution, site| {
             if self.is_uncompressed { 1.0 } else { measure_wire_fraction(lane_type, distribution, site) }
         };
-        let upload_fraction = get_wire_fraction(scenario.distribution, scenario.sites[0].site);
-        let convert_to_payload = |wire_rate: u64| (wire_rate as f64 / upload_fraction) as u64;
-        for rate in &mut scenario.hardware.ingress_rates {
-            *rate = convert_to_payload(*rate);
-        }
-        for rate in
-            scenario.sites.iter_mut().flat_map(|site| &mut site.uplink).chain([&mut scenario.hardware.total_egress])
-        {
-            *rate = convert_to_payload(*rate);
-        }
-        // A mean of any updates has no trailing zero bits, and so compresses as weights do.
-        let download_scale = get_wire_fraction(Distribution::Weights, MODEL_SITE) / upload_fraction;
-        let scenario = &scenario;
-        let (round, transfer_seconds) = rayon::join(
-            || match self.timeline {
-                Some(interval) => predict_timeline(scenario, interval, build_sample_printer(output)),
-                None => predict_round(scenario),
-            },
-            || (!self.round_only).then(|| predict_period(scenario, download_scale)),
-        );
-
-        let period = transfer_seconds.map(|transfer_seconds| {
-            let training_seconds = self.training_time.as_secs_f64();
-            let [round_seconds, seconds] =
-                [round.round_seconds, transfer_seconds].map(|seconds| seconds.unwrap_or(f64::INFINITY));
-            let spare_seconds = self.period.as_secs_f64() - seconds;
-            let closes_in_time = training_seconds <= spare_seconds;
-            let (cause, remedies) = rayon::join(
-                || {
-                    (round_seconds > round_bound * upload_fraction * NEAR_BOUND_RATIO)
-                        .then(|| find_bottleneck(scenario, round_seconds))?
-                },
-                || {
-                    if closes_in_time {
-                        Vec::new()
-                    } else {
-                        find_remedies(scenario, download_scale, seconds, training_seconds)
-                    }
-                },
-            );
-            PeriodForecast {
-                download_seconds: download_scale * predict_downloads(scenario).into_iter().fold(0.0, f64::max),
-                period_seconds: transfer_seconds.map(|seconds| seconds + training_seconds),
-                period_lower_bound_seconds: period_bound + training_seconds,
-                max_training_seconds: (spare_seconds >= 0.0).then_some(spare_seconds),
-                bottleneck: cause.unwrap_or_else(|| self.name_bounding_resource(scenario, round_bound)),
-                closes_in_time,
-                remedies,
-            }
-        });
-        let lower_bound_ratio = round.round_seconds.map(|seconds| seconds / round_bound);
-        Ok(Forecast { round, lower_bound_seconds: round_bound, lower_bound_ratio, period })
+        Ok(Deployment {
+            memory_limit: self.aggregator.get_memory_limit(),
+            upload_wire_fraction: get_wire_fraction(scenario.distribution, scenario.sites[0].site),
+            // A mean of any updates has no trailing zero bits, and so compresses as weights do.
+            download_wire_fraction: get_wire_fraction(Distribution::Weights, MODEL_SITE),
+            cache_count: self.cache_count,
+            training_seconds: self.training_time.as_secs_f64(),
+            max_staleness: self.sites.max_staleness,
+            progress: Default::default(),
+            scenario,
+        })
     }
 
-    fn format_forecast(&self, Forecast { round, lower_bound_seconds, period, .. }: &Forecast) -> String {
+    /// Returns the cause of the round's time above its lower bound, or else the resource that sets that bound.
+    fn name_bottleneck(&self, deployment: &Deployment, round: &Prediction, bound_seconds: f64) -> &'static str {
+        let (size, max_seconds) =
+            (self.update_size, bound_seconds * deployment.upload_wire_fraction * NEAR_BOUND_RATIO);
+        let is_slow = round.round_seconds.is_none_or(|seconds| seconds > max_seconds);
+        let uplink_seconds = Capacity::default().compute_round_bound(&deployment.scenario.sites, size, size);
+        let resource = if uplink_seconds >= Some(bound_seconds) { "site uplinks" } else { "aggregator ingress" };
+        is_slow.then(|| find_bottleneck(deployment, round)).flatten().unwrap_or(resource)
+    }
+
+    fn build_forecast(&self, mut deployment: Deployment, output: Output) -> Forecast {
+        let (Scenario { sites, hardware, .. }, size) = (&deployment.scenario, self.update_size);
+        let capacity = Capacity {
+            total_ingress: Some(add_rates(&hardware.ingress_rates)),
+            total_egress: (self.cache_count == 0).then_some(hardware.total_egress),
+            total_disk_rate: Some(self.disk_rate.saturating_mul(self.aggregator_count.into())),
+        };
+        let [lower_bound_seconds, period_lower_bound_seconds] = [
+            capacity.compute_round_bound(sites, size, size),
+            capacity.compute_period_bound(sites, [size; 2], deployment.training_seconds, deployment.max_staleness),
+        ]
+        .map(|bound| bound.expect("the rates are known"));
+        deployment.scenario.max_seconds += lower_bound_seconds.max(period_lower_bound_seconds) * MAX_BOUND_RATIO;
+        let deployment = &deployment;
+        let simulate_round = |scenario: Scenario| match self.timeline {
+            Some(interval) => deployment.simulate_timeline(&scenario, interval, build_sample_printer(output)),
+            None => deployment.simulate_round(&scenario),
+        };
+        let predict_round = || {
+            let round = deployment.simulate_round(&deployment.build_round());
+            (Some(self.name_bottleneck(deployment, &round, lower_bound_seconds)), round)
+        };
+        let predict_period = || {
+            let commit_seconds = simulate_round(deployment.build_period()).round_seconds;
+            Some(self.build_period_forecast(deployment, commit_seconds, period_lower_bound_seconds))
+        };
+        let ((bottleneck, round), period) = match self.round_only {
+            true => ((None, simulate_round(deployment.build_round())), None),
+            false => rayon::join(predict_round, predict_period),
+        };
+        let lower_bound_ratio = round.round_seconds.map(|seconds| seconds / lower_bound_seconds);
+        Forecast { round, lower_bound_seconds, lower_bound_ratio, bottleneck, period }
+    }
+
+    fn compute_production_scale(&self) -> Option<f64> {
+        self.reference.compute_production_scale(self.update_size, self.replica)
+    }
+
+    fn get_period(&self) -> Duration {
+        self.period.unwrap_or(DEFAULT_PERIOD.div_f64(self.compute_production_scale().unwrap_or(1.0)))
+    }
+
+    fn build_period_forecast(
+        &self,
+        deployment: &Deployment,
+        commit_seconds: Option<f64>,
+        period_lower_bound_seconds: f64,
+    ) -> PeriodForecast {
+        let (max_seconds, download_seconds) =
+            (self.get_period().as_secs_f64(), deployment.build_period().hardware.download_seconds);
+        let period_seconds = commit_seconds.map(|seconds| deployment.add_training(seconds));
+        let closes_in_time = period_seconds.is_some_and(|seconds| seconds <= max_seconds);
+        // The transfers that do not overlap the training, by staleness.
+        let get_serial_seconds =
+            |commit_seconds| [commit_seconds, download_seconds, 0.0][deployment.max_staleness as usize];
+        let periods_per_day = DAY_SECONDS / period_seconds.unwrap_or(0.0).max(max_seconds);
+        PeriodForecast {
+            download_seconds,
+            period_seconds,
+            period_lower_bound_seconds,
+            production_period_seconds: period_seconds
+                .zip(self.compute_production_scale())
+                .map(|(seconds, scale)| seconds * scale),
+            egress_bytes_per_day: (deployment.count_egress_bytes() * periods_per_day) as u64,
+            max_training_seconds: commit_seconds
+                .filter(|seconds| seconds.max(download_seconds) <= max_seconds)
+                .map(|seconds| max_seconds - get_serial_seconds(seconds)),
+            closes_in_time,
+            remedies: match closes_in_time {
+                true => Vec::new(),
+                false => find_remedies(deployment, commit_seconds.unwrap_or(f64::INFINITY)),
+            },
+        }
+    }
+
+    fn format_forecast(&self, Forecast { round, lower_bound_seconds, bottleneck, period, .. }: &Forecast) -> String {
         let format_seconds = |seconds: f64| format_duration(Duration::from_secs_f64(seconds));
         let format_time = |seconds: Option<f64>, bound: f64| match seconds {
             Some(seconds) => {
@@ -327,7 +342,7 @@ impl PlanArguments {
         if round.dropped_healthy_count > 0 {
             let _ = write!(text, "\nHealthy sites that are dropped: {}", round.dropped_healthy_count);
         }
-        let Some(period) = period else { return text };
+        let (Some(period), Some(bottleneck)) = (period, bottleneck) else { return text };
         let verdict = match period.max_training_seconds.map(format_seconds) {
             Some(training_time) if period.closes_in_time => format!("fits, with up to {training_time} of training"),
             Some(training_time) => format!("leaves only {training_time} for training"),
@@ -335,12 +350,19 @@ impl PlanArguments {
         };
         let _ = write!(
             text,
-            "\nBottleneck of the upload: {}\nDownload by all sites: {}\nPeriod with {} of training: {}\nA period of {} {verdict}.",
-            period.bottleneck,
+            "\nBottleneck of the upload: {bottleneck}\nDownload by all sites: {}\nPeriod with {} of training: {}",
             format_seconds(period.download_seconds),
             format_duration(self.training_time),
             format_time(period.period_seconds, period.period_lower_bound_seconds),
-            format_duration(self.period),
+        );
+        if let Some(seconds) = period.production_period_seconds {
+            let _ = write!(text, "\nPeriod in production: {}", format_seconds(seconds));
+        }
+        let _ = write!(
+            text,
+            "\nEgress of the aggregators: {} a day\nA period of {} {verdict}.",
+            format_size(period.egress_bytes_per_day),
+            format_duration(self.get_period()),
         );
         for Remedy { change, period_seconds } in &period.remedies {
             let _ = write!(text, "\n  With {change}: {}", format_seconds(*period_seconds));
@@ -351,13 +373,21 @@ impl PlanArguments {
 
 /// The simulations run off the runtime's threads, so that a signal ends the command.
 pub async fn run_plan(arguments: PlanArguments, context: &Context) -> CommandResult {
-    let output = context.output;
+    let (output, deployment) = (context.output, arguments.build_deployment()?);
+    let (progress, has_timeline) = (deployment.progress.clone(), arguments.timeline.is_some());
     let planning = tokio::task::spawn_blocking(move || {
-        arguments.build_forecast(output).map(|forecast| (arguments.format_forecast(&forecast), forecast))
+        let forecast = arguments.build_forecast(deployment, output);
+        (arguments.format_forecast(&forecast), forecast)
     });
-    let (text, forecast) = planning
-        .await
-        .map_err(|error| Error::new(ErrorCode::Unavailable, format!("the simulation failed: {error}")))??;
-    context.output.print_result(&forecast, text);
+    let display = ProgressDisplay { output, event_interval: PROGRESS_EVENT_INTERVAL, event_key: "bytes_folded" };
+    let take_sample = || ProgressSample {
+        label: "simulating",
+        done_bytes: progress.folded_bytes.load(Ordering::Relaxed),
+        total_bytes: progress.total_bytes.load(Ordering::Relaxed),
+    };
+    let outcome = if has_timeline { planning.await } else { display.show_during(planning, take_sample).await };
+    let (text, forecast) =
+        outcome.map_err(|error| Error::new(ErrorCode::Unavailable, format!("the simulation failed: {error}")))?;
+    output.print_result(&forecast, text);
     Ok(())
 }
