@@ -25,3 +25,13 @@ def test_averaged_round_shows_its_sites(cluster, workload):
     assert receipt.startswith("Update with weight 7 committed in round 1:")
     lines = {" ".join(line.split()) for line in read_output(cluster, "round", "show", 1).splitlines()}
     assert {"Round 1: committed", "deadline after 10m00s", "invited 1,3", "accepted 1"} <= lines
+
+
+def test_rollback_is_labeled_in_lists_and_records(cluster, workload):
+    read_output(cluster, "model", "rollback", workload.run_round(cluster))
+    assert [line.split()[2] for line in read_output(cluster, "round", "list").splitlines()] == [
+        "KIND",
+        "average",
+        "rollback",
+    ]
+    assert "round 2 (rollback)" in read_output(cluster, "audit", "rounds")

@@ -80,8 +80,11 @@ def test_update_of_the_other_kind_is_refused(cluster, workload):
         workload.check_commit(
             cluster, round_number, workload.start_submits(cluster, round_number, updates=kind)
         )
-    result = cluster.run_command("round", "open", base=round_number, **NESTEROV)
-    result.expect_error(EXIT_USAGE, "mean of deltas")
+    for base in [
+        round_number,
+        cluster.run_command("model", "rollback", round_number).expect_success()["round"],
+    ]:
+        cluster.run_command("round", "open", base=base, **NESTEROV).expect_error(EXIT_USAGE, "mean of deltas")
 
 
 def test_outliers_are_named_to_operators_only(cluster, workload):
@@ -144,6 +147,7 @@ def test_reference_or_update_that_matches_nothing_is_refused(cluster, workload, 
         ]:
             result = cluster.run_command(*command, reference=tmp_path / name, site=1)
             result.expect_error(EXIT_USAGE, "reference", name)
+    cluster.submit_update(1, workload.paths[1], live, base=99).expect_error(EXIT_USAGE, "base 99")
     assert cluster.show_round(live)["offered"] == [] and not list(output_path.parent.iterdir())
     updates = [f"{site}={path}" for site, path in (workload.paths | {9: tmp_path / "missing.npy"}).items()]
     cluster.run_command("verify", committed, "--update", *updates).expect_error(EXIT_USAGE, "missing.npy")

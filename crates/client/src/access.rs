@@ -32,12 +32,15 @@ impl SiteRenewal {
 }
 
 impl Client {
-    /// Like `new`. A site's client also renews the certificate in the file when that is due.
+    /// Like `new`. A site's client also renews the certificate in the file when that is due, and an
+    /// operator's adopts a renewal by another process.
     pub fn load_profile(path: &Path) -> Result<Self> {
         let mut client = Self::new(&Profile::load(path)?)?;
         if matches!(client.get_identity(), Identity::Site { .. }) {
-            let renewer = Renewer::new(path.into(), client.tls.clone(), client.control.clone());
+            let renewer = Renewer::new(path.into(), client.tls.clone(), (*client.control).clone());
             client.renewal = Some(Arc::new(SiteRenewal { renewer, due_at: Mutex::new(Instant::now()) }));
+        } else if client.get_identity().is_operator() {
+            client.control.follow_profile(path, client.tls.clone());
         }
         Ok(client)
     }

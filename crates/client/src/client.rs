@@ -13,6 +13,7 @@ use shardfold_core::protocol::view::Endpoint;
 use shardfold_transport::{ControlClient, ExpectedPeer, FrameReader, FrameWriter, RateLimiter, TlsContext};
 
 use crate::access::SiteRenewal;
+use crate::control::ReloadingControl;
 use crate::model::ModelCache;
 use crate::ranks::RankGroup;
 
@@ -26,7 +27,7 @@ pub(crate) const MAX_DATA_MESSAGE_BYTES: usize = 64 << 10;
 #[derive(Clone)]
 pub struct Client {
     pub(crate) tls: TlsContext,
-    pub(crate) control: ControlClient,
+    pub(crate) control: ReloadingControl,
     pub(crate) timeout: Duration,
     /// Distinguishes this identity in this cluster from all others on the machine.
     pub(crate) profile_id: Digest,
@@ -67,7 +68,7 @@ impl Client {
     /// Opens no connection yet.
     pub fn new(profile: &Profile) -> Result<Self> {
         let tls = TlsContext::new(&profile.credentials)?;
-        let control = ControlClient::new(tls.clone(), profile.coordinators.clone());
+        let control = ReloadingControl::new(ControlClient::new(tls.clone(), profile.coordinators.clone()));
         let profile_id = Digest::hash_parts(&[
             profile.credentials.ca_certificate.as_bytes(),
             tls.get_identity().to_string().as_bytes(),

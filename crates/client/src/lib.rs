@@ -7,6 +7,7 @@ mod archive;
 mod cache_file;
 mod calls;
 mod client;
+mod control;
 mod fetch;
 pub mod files;
 mod model;

@@ -136,3 +136,16 @@ pub(crate) async fn bind_update(tensors: TensorSet, model: &Model) -> Result<Arc
     let layout = append_frozen_tensors(&model.layout, model, &given.iter().map(|tensor| &tensor.name).collect());
     run_blocking(move || tensors.bind(&layout)).await
 }
+
+/// Like `bind_update`. With `has_frozen`, every frozen tensor is required.
+pub(crate) async fn bind_published_tensors(
+    tensors: TensorSet,
+    model: &Model,
+    has_frozen: bool,
+) -> Result<Arc<dyn RangeSource>> {
+    if !has_frozen {
+        return bind_update(tensors, model).await;
+    }
+    let layout = model.build_full_layout();
+    run_blocking(move || tensors.bind(&layout)).await
+}

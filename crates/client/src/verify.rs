@@ -23,8 +23,8 @@ use self::base::{BaseRound, iterate_sums};
 use self::step::StepReplay;
 use crate::client::Client;
 use crate::files::format_list;
-use crate::model::open_tensors;
-use crate::parallel::{Worker, map_parallel, run_blocking};
+use crate::model::{bind_published_tensors, open_tensors};
+use crate::parallel::{Worker, map_parallel};
 use crate::source::{RangeSource, Update};
 
 const CONCURRENT_OPEN_COUNT: usize = 8;
@@ -91,11 +91,11 @@ impl Client {
         }
         let has_frozen = model.origin == round && model.frozen.is_some();
         let open_update = async |update| {
-            if !has_frozen {
+            if !download.kind.is_publish() {
                 return client.open_update(update).await;
             }
-            let (tensors, layout) = (open_tensors(update).await?, model.build_full_layout());
-            run_blocking(move || tensors.bind(&layout)).await
+            let (tensors, model) = (open_tensors(update).await?, model.clone().apply_result_dtypes(download.kind));
+            bind_published_tensors(tensors, &model, has_frozen).await
         };
         let openings: Vec<_> = sites.iter().filter_map(|site| updates.remove(site)).map(open_update).collect();
         let sources: Vec<_> = futures::stream::iter(openings).buffered(CONCURRENT_OPEN_COUNT).try_collect().await?;
@@ -121,7 +121,7 @@ impl Client {
         Ok(Verification { round, sites, slice_count, result_bytes })
     }
 
-    async fn fetch_manifest(&self, round: RoundId) -> Result<Download> {
+    pub(crate) async fn fetch_manifest(&self, round: RoundId) -> Result<Download> {
         let reader = rand::random();
         let download = self.get_download(RoundSelector::Exactly(round), reader).await?;
         self.release_download(round, reader, None).await;

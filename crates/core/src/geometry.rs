@@ -49,6 +49,11 @@ impl VectorSpec {
         }
     }
 
+    /// Returns whether a round of `kind` has float32 results for BF16 and F16 tensors.
+    pub fn is_result_widened(&self, kind: RoundKind) -> bool {
+        self.is_output_f32 && kind != RoundKind::Publish
+    }
+
     /// Lowers the block size until `site_count` sites can hold credit at once.
     pub fn fit_sites(self, site_count: usize, memory_limit_bytes: u64) -> Self {
         let block_count = TARGET_BLOCKS_PER_SITE * site_count.max(1) as u64;
@@ -64,6 +69,23 @@ pub enum RoundKind {
     Average,
     /// `model publish`: the one update is the result, bit for bit.
     Publish,
+    /// A publish whose averaged tensors are all float32, like the results of `--output-dtype f32`.
+    PublishF32,
+}
+
+impl RoundKind {
+    pub fn from_publish(is_f32: bool) -> Self {
+        if is_f32 { Self::PublishF32 } else { Self::Publish }
+    }
+
+    pub fn is_publish(self) -> bool {
+        self != Self::Average
+    }
+
+    /// Returns `Average` or `Publish`.
+    pub fn erase_dtype(self) -> Self {
+        if self.is_publish() { Self::Publish } else { self }
+    }
 }
 
 /// A run of lanes of one type, with its offsets from the start of the vector or of the requested lane range.
@@ -80,6 +102,7 @@ pub struct Run {
 /// A `VectorSpec` indexed for one kind of round.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Geometry {
+    /// `Average` or `Publish`. The runs have the dtypes.
     pub kind: RoundKind,
     pub lane_count: u64,
     pub slice_count: u32,
@@ -94,8 +117,9 @@ impl Geometry {
         let (mut lane_offset, mut input_offset, mut output_offset) = (0, 0, 0);
         let mut runs = Vec::with_capacity(spec.segments.len());
         for &Segment { lane_type, lane_count } in &spec.segments {
-            let is_widened = spec.is_output_f32 && kind == RoundKind::Average && lane_type != LaneType::Byte;
+            let is_widened = spec.is_result_widened(kind) && lane_type != LaneType::Byte;
             let output_type = if is_widened { LaneType::F32 } else { lane_type };
+            let lane_type = if kind.is_publish() { output_type } else { lane_type };
             runs.push(Run { lane_type, output_type, lane_count, lane_offset, input_offset, output_offset });
             lane_offset += lane_count;
             input_offset += lane_count * lane_type.get_byte_width();
@@ -103,7 +127,7 @@ impl Geometry {
         }
         let (slice_count, block_lane_count) = (spec.slice_count, spec.block_lane_count);
         Self {
-            kind,
+            kind: kind.erase_dtype(),
             lane_count: lane_offset,
             slice_count,
             block_lane_count,

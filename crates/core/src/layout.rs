@@ -86,6 +86,16 @@ impl Layout {
         Digest::hash_parts(&[b"layout", &bytes])
     }
 
+    /// Returns the layout of a result under `--output-dtype f32`.
+    pub fn widen_tensors(&self) -> Self {
+        let mut widened = self.clone();
+        for tensor in widened.tensors.iter_mut().filter(|tensor| tensor.lane_type != LaneType::Byte) {
+            tensor.byte_count = tensor.get_lane_count() * 4;
+            (tensor.dtype, tensor.lane_type) = ("F32".into(), LaneType::F32);
+        }
+        widened
+    }
+
     /// Merges adjacent tensors of one lane type.
     pub fn build_segments(&self) -> Vec<Segment> {
         let mut segments: Vec<Segment> = Vec::new();

@@ -56,6 +56,14 @@ impl Model {
         ModelName { origin: self.origin, definition: Digest::hash_parts(&[&encoded]), frozen_digest }
     }
 
+    /// Returns this model with the dtypes that the result of a round of `kind` has.
+    pub fn apply_result_dtypes(mut self, kind: RoundKind) -> Self {
+        if self.vector.is_result_widened(kind) {
+            self.layout = Arc::new(self.layout.widen_tensors());
+        }
+        self
+    }
+
     /// Returns the updated tensors, followed by the frozen ones.
     pub fn build_full_layout(&self) -> Arc<Layout> {
         let mut layout = self.layout.clone();

@@ -37,7 +37,7 @@ impl Simulation {
         }
         let (request_id, live_round) = (self.random.random(), self.get_state().get_live_round().map(|r| r.shape.round));
         match (self.random.random_range(0..200), live_round) {
-            (0..10, None) => self.call_as_operator(Request::OpenPublish { request_id }),
+            (0..10, None) => self.call_as_operator(Request::OpenPublish { request_id, is_f32: false }),
             (10..100, None) => {
                 let options = RoundOptions { sites: None, ..self.config.round_options.clone() };
                 self.call_as_operator(Request::OpenRound { request_id, options });

@@ -50,7 +50,7 @@ pub(crate) struct Site {
 fn get_identity(index: usize, submission: &Submission) -> Identity {
     match submission.geometry.kind {
         RoundKind::Average => Identity::Site { site: get_site_id(index), generation: 0 },
-        RoundKind::Publish => Identity::FIRST_OPERATOR,
+        RoundKind::Publish | RoundKind::PublishF32 => Identity::FIRST_OPERATOR,
     }
 }
 

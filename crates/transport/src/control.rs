@@ -346,6 +346,10 @@ impl ControlClient {
                 state.find_or_add_endpoint(self.get_address(node));
             }
         }
+        // A connection keeps the certificate of its handshake, which may have been replaced since.
+        if matches!(&response, Response::Error(error) if error.code == ErrorCode::Unauthorized) {
+            state.idle_channels.clear();
+        }
         match response {
             Response::Error(error) => Err(error),
             response => Ok(response),

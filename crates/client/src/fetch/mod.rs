@@ -18,15 +18,16 @@ use std::time::Duration;
 
 use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, ErrorCode, Result};
-use shardfold_core::geometry::{Geometry, RoundKind};
+use shardfold_core::geometry::Geometry;
 use shardfold_core::ids::{RoundId, SliceIndex};
-use shardfold_core::layout::{LaneType, Layout};
+use shardfold_core::layout::Layout;
 use shardfold_core::model::Model;
 use shardfold_core::protocol::control::{ReaderId, Request, Response, RoundSelector};
 use shardfold_core::protocol::download::DownloadReport;
 use shardfold_core::protocol::view::Download;
 
-use self::local::{LocalCopy, has_layout, open_reference};
+pub(crate) use self::local::LocalCopy;
+use self::local::{has_layout, open_reference};
 pub(crate) use self::transfer::get_key;
 use self::transfer::{Destination, PIN_RENEWAL_INTERVAL, Transfer};
 use crate::client::{Client, expect_response};
@@ -72,10 +73,8 @@ pub struct RoundResult {
 
 impl RoundResult {
     fn new(download: Download, reader: ReaderId, model: Model, has_frozen: bool) -> Self {
-        let mut fetched = Model { frozen: model.frozen.clone().filter(|_| has_frozen), ..model.clone() };
-        if model.vector.is_output_f32 && download.kind == RoundKind::Average {
-            fetched.layout = Arc::new(widen_layout(&model.layout));
-        }
+        let fetched = Model { frozen: model.frozen.clone().filter(|_| has_frozen), ..model.clone() }
+            .apply_result_dtypes(download.kind);
         let (layout, geometry) = (fetched.build_full_layout(), Arc::new(fetched.build_full_geometry(download.kind)));
         Self { round: download.name.round, byte_count: layout.count_bytes(), layout, download, reader, model, geometry }
     }
@@ -113,7 +112,7 @@ impl Client {
     pub async fn check_output(&self, output: &Path) -> Result<()> {
         let (path, mut layout) = (output.to_owned(), self.get_layout().await?);
         if self.get_vector().await?.is_output_f32 {
-            layout = Arc::new(widen_layout(&layout));
+            layout = Arc::new(layout.widen_tensors());
         }
         run_blocking(move || StagedOutput::check_path(&path, &layout)).await
     }
@@ -281,14 +280,4 @@ impl Client {
         self.release_download(result.round, result.reader, report).await;
         outcome
     }
-}
-
-/// Returns the layout of a result under `--output-dtype f32`.
-fn widen_layout(layout: &Layout) -> Layout {
-    let mut widened = layout.clone();
-    for tensor in widened.tensors.iter_mut().filter(|tensor| tensor.lane_type != LaneType::Byte) {
-        tensor.byte_count = tensor.get_lane_count() * 4;
-        (tensor.dtype, tensor.lane_type) = ("F32".into(), LaneType::F32);
-    }
-    widened
 }

@@ -12,9 +12,9 @@ use shardfold_core::settings::NodeRole;
 
 use super::{Receipt, SubmitOptions};
 use crate::client::Client;
+use crate::fetch::LocalCopy;
 use crate::files::TensorSet;
-use crate::model::open_tensors;
-use crate::parallel::run_blocking;
+use crate::model::{bind_published_tensors, open_tensors};
 use crate::source::{RangeSource, Update};
 
 /// How a publish changes the model. The default changes nothing.
@@ -31,6 +31,13 @@ pub struct ModelChange {
     pub rank_count: Option<u32>,
 }
 
+struct Publication {
+    source: Arc<dyn RangeSource>,
+    kind: RoundKind,
+    /// The model that the round introduces.
+    new_model: Option<Model>,
+}
+
 impl Client {
     /// Commits `update`, bit for bit, as the next round.
     pub async fn publish(&self, update: Update, options: &SubmitOptions) -> Result<Receipt> {
@@ -39,43 +46,41 @@ impl Client {
 
     /// Like `publish`. The changed model applies from this round on, if it commits.
     pub async fn publish_model(&self, update: Update, change: ModelChange, options: &SubmitOptions) -> Result<Receipt> {
-        let (source, new_model) = match update {
-            Update::Source(source) => (source, None),
+        let Publication { source, kind, new_model } = match update {
+            Update::Source(source) => Publication { source, kind: RoundKind::Publish, new_model: None },
             update => self.bind_publication(open_tensors(update).await?, change).await?,
         };
         let (geometry, layout_id) = match &new_model {
-            Some(model) => (model.build_full_geometry(RoundKind::Publish), model.vector.layout_id),
-            None => {
-                self.get_vector().await.map(|vector| (Geometry::new(&vector, RoundKind::Publish), vector.layout_id))?
-            }
+            Some(model) => (model.build_full_geometry(kind), model.vector.layout_id),
+            None => self.get_vector().await.map(|vector| (Geometry::new(&vector, kind), vector.layout_id))?,
         };
         let new_layout = new_model.as_ref().map(|model| model.layout.clone());
         let prepared = self.prepare_geometry(source, geometry, layout_id, new_layout, 1, &options.progress).await?;
         let request_id = self.generate_request_id().await?;
-        let request =
-            new_model.map_or(Request::OpenPublish { request_id }, |model| Request::ChangeModel { request_id, model });
+        let is_f32 = kind == RoundKind::PublishF32;
+        let request = new_model.map_or(Request::OpenPublish { request_id, is_f32 }, |model| Request::ChangeModel {
+            request_id,
+            model,
+            is_f32,
+        });
         let round = self.call_for_round(request).await?.round;
         let result = self.submit_prepared(round, &prepared, options).await;
-        if result.as_ref().is_err_and(|error| error.code == ErrorCode::InvalidFile)
+        if result.as_ref().is_err_and(|error| !error.code.is_retryable())
             && let Err(error) = self.change_round(round, RoundChange::Abort).await
         {
-            tracing::warn!("cannot abort round {round} after a failed read: {error}");
+            tracing::warn!("cannot abort round {round} after its publish failed: {error}");
         }
         result
     }
 
-    /// Returns the bytes to publish, and the model that the round introduces. A file with the frozen tensors
-    /// introduces the same model again, so that their values are published too.
-    async fn bind_publication(
-        &self,
-        tensors: TensorSet,
-        change: ModelChange,
-    ) -> Result<(Arc<dyn RangeSource>, Option<Model>)> {
+    /// A file with other values in the frozen tensors introduces the same model again, so that they are published too.
+    async fn bind_publication(&self, tensors: TensorSet, change: ModelChange) -> Result<Publication> {
         if let Some(count) = change.slice_count.filter(|count| !(1..=MAX_SLICE_COUNT).contains(count)) {
             let message = format!("slices={count}, but must be from 1 to {MAX_SLICE_COUNT}");
             return Err(Error::new(ErrorCode::InvalidArgument, message));
         }
-        let (mut model, mut slice_count) = (self.get_model().await?, change.slice_count);
+        let current = self.get_model().await?;
+        let (mut model, mut slice_count) = (current.clone(), change.slice_count);
         let is_new_layout = change.is_new_layout || !change.copy_globs.is_empty() || !change.freeze_globs.is_empty();
         if is_new_layout || change.rank_count.is_some() {
             tensors.check_completeness(change.rank_count, Some(&model.build_full_layout()))?;
@@ -95,19 +100,54 @@ impl Client {
             let vector = VectorSpec::new(&model.layout, slice_count, 0, is_output_f32);
             model.vector = Arc::new(VectorSpec { block_lane_count, ..vector });
         }
-        let names: HashSet<_> = tensors.describe_tensors().tensors.into_iter().map(|tensor| tensor.name).collect();
+        let given = tensors.describe_tensors();
+        let names: HashSet<_> = given.tensors.iter().map(|tensor| &tensor.name).collect();
         let has_frozen = (model.frozen.as_ref())
             .is_some_and(|frozen| frozen.layout.tensors.iter().any(|tensor| names.contains(&tensor.name)));
-        let is_changed = slice_count.is_some() || has_frozen;
-        let layout = if is_changed { model.build_full_layout() } else { model.layout.clone() };
-        let source = run_blocking(move || tensors.bind(&layout)).await.map_err(|error| match error.code {
+        let kind = choose_round_kind(&given, &model);
+        let published = model.clone().apply_result_dtypes(kind);
+        let binding = bind_published_tensors(tensors, &published, has_frozen || slice_count.is_some()).await;
+        let source = binding.map_err(|error| match error.code {
             ErrorCode::LayoutMismatch => {
                 Error::new(error.code, format!("{error}. To change the model, pass --new-layout"))
             }
             _ => error,
         })?;
-        Ok((source, is_changed.then_some(model)))
+        let is_changed = change.slice_count.is_some()
+            || model != current
+            || has_frozen && !self.has_stored_frozen_tensors(&model, kind, source.clone()).await?;
+        Ok(Publication { source, kind, new_model: is_changed.then_some(model) })
     }
+
+    /// Returns whether the cluster holds the frozen tensors of `model` with the values that `source` has.
+    async fn has_stored_frozen_tensors(
+        &self,
+        model: &Model,
+        kind: RoundKind,
+        source: Arc<dyn RangeSource>,
+    ) -> Result<bool> {
+        let geometry = Arc::new(model.build_full_geometry(kind));
+        let own_slices: Vec<_> = geometry.iterate_slices().filter(|&slice| self.is_own_slice(slice)).collect();
+        let frozen_slices = &own_slices[own_slices.partition_point(|slice| slice.0 < model.vector.slice_count)..];
+        let is_stored = match self.fetch_manifest(model.origin).await {
+            Ok(download) if download.slices.iter().all(|slice| !slice.holders.is_empty()) => {
+                let copy = LocalCopy { source, geometry: &geometry, download: &download };
+                copy.find_current_slices(frozen_slices).await? == frozen_slices
+            }
+            Err(error) if error.code.is_retryable() => return Err(error),
+            _ => false,
+        };
+        Ok(!self.gather_slice_values(vec![is_stored; own_slices.len()]).await?.contains(&false))
+    }
+}
+
+/// Under `--output-dtype f32`, `given` may have the dtypes of a result instead of the model's.
+fn choose_round_kind(given: &Layout, model: &Model) -> RoundKind {
+    let f32_names: HashSet<_> =
+        given.tensors.iter().filter(|tensor| tensor.lane_type == LaneType::F32).map(|tensor| &tensor.name).collect();
+    let is_widened = (model.layout.tensors.iter())
+        .any(|tensor| matches!(tensor.lane_type, LaneType::BF16 | LaneType::F16) && f32_names.contains(&tensor.name));
+    RoundKind::from_publish(model.vector.is_output_f32 && is_widened)
 }
 
 /// Returns the updated tensors and the frozen ones.

@@ -68,6 +68,8 @@ pub enum Command {
     },
     OpenPublish {
         request_id: u64,
+        #[serde(default)]
+        is_f32: bool,
     },
     OpenRollback {
         request_id: u64,
@@ -77,6 +79,8 @@ pub enum Command {
     ChangeModel {
         request_id: u64,
         model: Model,
+        #[serde(default)]
+        is_f32: bool,
     },
     /// Changes nothing. It gives a certificate that an operator requested a permanent record.
     IssueCertificate {

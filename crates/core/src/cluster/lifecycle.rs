@@ -125,9 +125,13 @@ impl ClusterState {
     }
 
     pub(crate) fn build_publish_round(&self) -> Round {
+        self.build_typed_publish_round(false)
+    }
+
+    pub(crate) fn build_typed_publish_round(&self, is_f32: bool) -> Round {
         let (cutoff_ms, deadline_ms) = (PUBLISH_CUTOFF_MS, PUBLISH_DEADLINE_MS);
         let options = RoundOptions { cutoff_ms, deadline_ms, min_sites: 1, ..RoundOptions::default() };
-        self.assemble_round(RoundKind::Publish, vec![PUBLISHER_SITE], &options)
+        self.assemble_round(RoundKind::from_publish(is_f32), vec![PUBLISHER_SITE], &options)
     }
 
     fn assemble_round(&self, kind: RoundKind, invited: Vec<SiteId>, options: &RoundOptions) -> Round {

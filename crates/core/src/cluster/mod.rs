@@ -171,8 +171,10 @@ impl ClusterState {
             Command::OpenRound { request_id, options } => {
                 return self.open_round(request_id, |state| state.build_round(&options)).map(Outcome::Opened);
             }
-            Command::OpenPublish { request_id } => {
-                return self.open_round(request_id, |state| Ok(state.build_publish_round())).map(Outcome::Opened);
+            Command::OpenPublish { request_id, is_f32 } => {
+                return self
+                    .open_round(request_id, |state| Ok(state.build_typed_publish_round(is_f32)))
+                    .map(Outcome::Opened);
             }
             Command::OpenRollback { request_id, base } => {
                 return self.open_round(request_id, |state| state.build_rollback_round(base)).map(Outcome::Opened);
@@ -180,8 +182,8 @@ impl ClusterState {
             Command::OpenScheduled { last_round, deleted_base, gradient_base } => {
                 return self.open_scheduled_round(last_round, deleted_base, gradient_base).map(Outcome::Opened);
             }
-            Command::ChangeModel { request_id, model } => {
-                return self.open_model_change(request_id, model).map(Outcome::Opened);
+            Command::ChangeModel { request_id, model, is_f32 } => {
+                return self.open_model_change(request_id, model, is_f32).map(Outcome::Opened);
             }
             Command::IssueCertificate { .. } => {}
             Command::ChangeAccess { caller, change } => return self.change_access(&caller, change),

@@ -153,7 +153,7 @@ impl ClusterState {
         })
     }
 
-    pub(crate) fn open_model_change(&mut self, request_id: u64, model: Model) -> Result<RoundId> {
+    pub(crate) fn open_model_change(&mut self, request_id: u64, model: Model, is_f32: bool) -> Result<RoundId> {
         if let Some(round) = self.find_opened_round(request_id) {
             return Ok(round.shape.round);
         }
@@ -169,7 +169,7 @@ impl ClusterState {
         check_argument(*model.vector == expected && !expected.segments.is_empty() && are_frozen_valid, || {
             "the new model's slices or blocks do not match its tensors".into()
         })?;
-        let round = self.build_publish_round();
+        let round = self.build_typed_publish_round(is_f32);
         let new_model = Some(Model { origin: round.shape.round, ..model });
         self.insert_round(Round { request_id: Some(request_id), new_model, ..round })
     }

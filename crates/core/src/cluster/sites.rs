@@ -7,7 +7,6 @@ use super::{ClusterState, check_argument};
 use crate::arithmetic::MAX_WEIGHT;
 use crate::digest::Digest;
 use crate::error::{Error, ErrorCode, Result};
-use crate::geometry::RoundKind;
 use crate::identity::Identity;
 use crate::ids::{SiteId, UnixMillis};
 use crate::protocol::control::NewSite;
@@ -108,7 +107,7 @@ impl ClusterState {
         *self.revocations.site_generations.entry(id).or_default() += 1;
         self.revocations_changed_at = self.version;
         self.record_access_event(Change::RevokeSite(id));
-        if self.get_live_round().is_none_or(|round| round.shape.kind == RoundKind::Publish) {
+        if self.get_live_round().is_none_or(|round| round.shape.kind.is_publish()) {
             return Ok(());
         }
         self.update_round(self.last_round, |round, version| {

@@ -47,7 +47,7 @@ impl ClusterState {
             return Err(Error::new(ErrorCode::InvalidArgument, message));
         };
         let ((base, manifest), model) = (self.load_step_base(base)?, self.get_model());
-        check_argument(base.step.is_some() || base.get_update_kind() == UpdateKind::Weights, || {
+        check_argument(base.get_result_kind() == UpdateKind::Weights, || {
             format!(
                 "base {} is a mean of deltas, but an optimizer needs weights; `model publish` commits them",
                 base.shape.round
@@ -77,6 +77,7 @@ impl ClusterState {
             ..self.build_publish_round()
         };
         (round.shape.kind, round.shape.groups) = (base.shape.kind, Vec::new());
+        round.update_rules.kind = base.get_result_kind();
         let kinds = manifest.iterate_names().map(|name| name.kind).collect();
         Ok(round.add_step(Step::new(None, Vec::new(), base.shape.kind, manifest.iterate_names(), kinds)))
     }

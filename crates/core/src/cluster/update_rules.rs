@@ -18,7 +18,7 @@ pub const MAX_STALENESS: u32 = 64;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct UpdateRules {
     /// A round that release 0.2.0 stored has its kind only in its optimizer.
-    kind: UpdateKind,
+    pub(super) kind: UpdateKind,
     pub max_staleness: u32,
     /// The nearest `max_staleness` ancestors of the round's base, newest first.
     pub stale_bases: Vec<RoundId>,
@@ -62,6 +62,11 @@ impl Round {
 
     pub fn get_update_kind(&self) -> UpdateKind {
         self.get_optimizer().map_or(self.update_rules.kind, |optimizer| optimizer.updates)
+    }
+
+    /// Returns what the round's result is. An optimizer turns deltas into weights.
+    pub(super) fn get_result_kind(&self) -> UpdateKind {
+        if self.get_optimizer().is_some() { UpdateKind::Weights } else { self.update_rules.kind }
     }
 
     /// Returns the round that the member `site` trained from.
@@ -128,7 +133,7 @@ impl ClusterState {
     /// of the weights that either discards enters a later round.
     fn find_parent_round(&self, round: &Round) -> Option<RoundId> {
         let find_previous_commit = || (1..round.shape.round.0).map(RoundId).rfind(|&id| self.is_committed(id));
-        (round.shape.kind == RoundKind::Average).then(|| round.base.or_else(find_previous_commit))?
+        round.base.or_else(|| (round.shape.kind == RoundKind::Average).then(find_previous_commit)?)
     }
 
     /// Returns `keep_rounds`, raised so that a site can finish downloading any base that is still valid.

@@ -63,7 +63,7 @@ pub(super) fn authorize_request(state: &ClusterState, identity: &Identity, reque
 /// Returns the site ID under which `identity` takes part in `round`.
 pub(super) fn get_participant(round: &Round, identity: &Identity) -> Result<SiteId> {
     let id = round.shape.round;
-    match (identity, round.shape.kind) {
+    match (identity, round.shape.kind.erase_dtype()) {
         (Identity::Site { site, .. }, RoundKind::Average) => Ok(*site),
         (Identity::Operator { .. }, RoundKind::Publish) => Ok(PUBLISHER_SITE),
         // A recovery records a lost round without its sites and its kind, so it may have been a publish.

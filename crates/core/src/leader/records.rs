@@ -33,7 +33,7 @@ fn build_round_record(state: &ClusterState, round: &Round) -> RoundRecord {
     let sites: BTreeSet<_> = round.invited.iter().chain(round.refusals.keys()).collect();
     RoundRecord {
         round: round.shape.round,
-        kind: round.shape.kind,
+        kind: round.shape.kind.erase_dtype(),
         is_rollback: round.is_rollback(),
         state: round.state,
         base: round.base,

@@ -58,6 +58,7 @@ fn handle_offer(state: &ClusterState, now_ms: UnixMillis, identity: &Identity, r
     if let Some(reply) = round.get_settled_reply(site, offer) {
         return reply.map(|()| Step::Respond(Response::Done));
     }
+    state.check_base(base.filter(|&base| round.base.is_none() && base >= id))?;
     // A cold round's record never changes, so its refusal is not logged.
     if state.get_round(id).is_err() {
         round.check_offer(site, offer, base, Default::default())?;
@@ -256,9 +257,15 @@ impl Leader {
                 let command = Command::OpenRound { request_id: *request_id, options: options.clone() };
                 self.handle_opening(state, *request_id, || state.build_round(options), command, may_wait)?
             }
-            &Request::OpenPublish { request_id } => {
-                let command = Command::OpenPublish { request_id };
-                self.handle_opening(state, request_id, || Ok(state.build_publish_round()), command, may_wait)?
+            &Request::OpenPublish { request_id, is_f32 } => {
+                let command = Command::OpenPublish { request_id, is_f32 };
+                self.handle_opening(
+                    state,
+                    request_id,
+                    || Ok(state.build_typed_publish_round(is_f32)),
+                    command,
+                    may_wait,
+                )?
             }
             &Request::OpenRollback { request_id, base } => {
                 let command = Command::OpenRollback { request_id, base };
@@ -267,11 +274,11 @@ impl Leader {
             &Request::FailStep { result, lane } => {
                 build_step_abort(state, result, lane).map_or(respond(Response::Done), propose)
             }
-            &Request::ChangeModel { request_id, ref model } => {
-                let command = Command::ChangeModel { request_id, model: model.clone() };
+            &Request::ChangeModel { request_id, ref model, is_f32 } => {
+                let command = Command::ChangeModel { request_id, model: model.clone(), is_f32 };
                 if state.find_opened_round(request_id).is_none() {
                     let mut changed = state.clone();
-                    let round = changed.open_model_change(request_id, model.clone())?;
+                    let round = changed.open_model_change(request_id, model.clone(), is_f32)?;
                     if may_wait && !self.has_current_reports(state) {
                         return Ok(Step::Wait(Topic::Reports));
                     }

@@ -34,7 +34,7 @@ pub(super) fn build_round_view(round: &Round, reader: &Identity) -> RoundView {
     let mut view = RoundView {
         round: round.shape.round,
         state: round.state,
-        kind: round.shape.kind,
+        kind: round.shape.kind.erase_dtype(),
         base: round.base,
         optimizer: round.get_optimizer().cloned(),
         updates: round.get_update_kind(),
@@ -81,7 +81,7 @@ pub fn build_round_summary(round: &Round) -> RoundSummary {
     RoundSummary {
         round: round.shape.round,
         state: round.state,
-        kind: round.shape.kind,
+        kind: round.shape.kind.erase_dtype(),
         is_rollback: round.is_rollback(),
         opened_at_ms: round.opened_at_ms,
         ended_at_ms: round.ended_at_ms,

@@ -79,10 +79,10 @@ pub enum Request {
     // Operators.
     /// Replies `Round`.
     OpenRound { request_id: u64, options: RoundOptions },
-    /// Opens a publish round. Replies `Round`.
-    OpenPublish { request_id: u64 },
+    /// Opens a publish round, of `RoundKind::PublishF32` if `is_f32`. Replies `Round`.
+    OpenPublish { request_id: u64, is_f32: bool },
     /// Opens a publish round that introduces `model`. Replies `Round`.
-    ChangeModel { request_id: u64, model: Model },
+    ChangeModel { request_id: u64, model: Model, is_f32: bool },
     /// Replies `RoundRecords`, which is empty once no later round has ended.
     ListRoundRecords { after: RoundId },
     /// Replies `Actions`, which is empty once there is no later one.

@@ -29,10 +29,7 @@ impl StepBuffers {
     /// `geometry` is that of the step's round. Clones share the geometries.
     pub fn new(vector: &VectorSpec, geometry: Arc<Geometry>, step: &Step) -> Self {
         let kinds = step.output_kinds.iter().copied().chain([SumKind::Partial, SumKind::MasterWeights]);
-        let base_geometry = match step.base_kind == geometry.kind {
-            true => geometry.clone(),
-            false => Arc::new(Geometry::new(vector, step.base_kind)),
-        };
+        let base_geometry = Arc::new(Geometry::new(vector, step.base_kind));
         Self { geometry, base_geometry, lanes: 0..0, buffers: kinds.map(|kind| (kind, Vec::new())).collect() }
     }
 

@@ -63,7 +63,7 @@ fn keep_site_zero_out_of_a_publish_round() {
         max_weight: None,
         invitation: None,
     }]));
-    harness.call(&Identity::FIRST_OPERATOR, Request::OpenPublish { request_id: 1 });
+    harness.call(&Identity::FIRST_OPERATOR, Request::OpenPublish { request_id: 1, is_f32: false });
     let request = build_offer_request(&harness);
     assert_eq!(harness.get_error_code(&get_site_identity(0), request.clone()), Some(ErrorCode::NotInvited));
     assert_eq!(harness.get_error_code(&Identity::FIRST_OPERATOR, request), None);
