@@ -15,3 +15,10 @@ before it reports the failure; otherwise one flipped exponent bit on a disk woul
 
 Flower's `FedAdam` has a bias correction that the specified arithmetic lacks. It is one scalar for each round, so the strategy
 multiplies it into the learning rate, and the test compares with Flower's own result.
+
+## The gradient of 16-bit weights
+
+The gradient was `base - mean`, with the unrounded base. Sites train from the rounded one, so the rounding error of the base became a
+gradient that undid each small step. With one of four sites adding one BF16 unit in each of 20 Nesterov rounds, the weight stayed at
+1.000. From `served_base` it reaches 1.180, the BF16 value nearest to the exact 1.176. The step already read the rounded result, so this
+costs no I/O. Each step records its formula, which its outputs' names cover, so the rounds of 0.2.0 still verify.

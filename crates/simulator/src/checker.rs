@@ -142,6 +142,7 @@ impl Simulation {
             _ => {}
         }
         if let Some(previous) = previous {
+            self.check_admitted_offer(&previous, &command);
             self.check_transition(&previous, now_ms);
         }
         if self.config.has_extended_faults && self.get_state().get_head_position() != head_position {

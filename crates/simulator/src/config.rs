@@ -41,6 +41,8 @@ pub struct Config {
     pub disk_error_probability: f64,
     /// Whether faults may destroy every copy of a sum. A round may then abort or become unreadable, but never wrong.
     pub may_lose_all_copies: bool,
+    /// Faulted rounds take stale deltas, and the operator limits magnitudes.
+    pub has_update_rules: bool,
     /// Adds slow links, hung disks, overloads, clock steps, and replaced, cloned and restored nodes.
     pub has_extended_faults: bool,
     /// How many rounds run before the faults start.
@@ -73,6 +75,7 @@ impl Default for Config {
                 deadline_ms: 3_600_000,
                 min_sites: 1,
                 base: None,
+                updates: Some(shardfold_core::step::UpdateKind::Weights),
                 pass_size: None,
                 ..Default::default()
             },
@@ -84,6 +87,7 @@ impl Default for Config {
             message_loss_probability: 0.0,
             disk_error_probability: 0.0,
             may_lose_all_copies: false,
+            has_update_rules: false,
             has_extended_faults: false,
             history_round_count: 0,
             is_traced: false,
@@ -158,6 +162,7 @@ impl Config {
             message_loss_probability: choose_value(random, &[0.0, 0.002, 0.02]),
             disk_error_probability: choose_value(random, &[0.0, 0.0, 0.002]),
             may_lose_all_copies: random.random_bool(0.15),
+            has_update_rules: seed / 10_000 % 2 == 1,
             ..defaults
         };
         if seed % 1000 < 500 { config } else { config.extend_workload(random, rate) }

@@ -19,6 +19,7 @@ mod operator;
 pub mod predict;
 pub mod reference;
 mod site;
+mod update_rules;
 mod upload;
 pub mod values;
 pub mod workload;
@@ -47,6 +48,7 @@ pub struct Statistics {
     pub checkpoint_count: u64,
     pub rejected_acceptance_count: u64,
     pub late_offer_count: u64,
+    pub stale_offer_count: u64,
     pub drop_count: u64,
     pub slice_move_count: u64,
     pub rebased_row_count: u64,
@@ -78,6 +80,7 @@ impl std::iter::Sum for Statistics {
             checkpoint_count: total.checkpoint_count + run.checkpoint_count,
             rejected_acceptance_count: total.rejected_acceptance_count + run.rejected_acceptance_count,
             late_offer_count: total.late_offer_count + run.late_offer_count,
+            stale_offer_count: total.stale_offer_count + run.stale_offer_count,
             drop_count: total.drop_count + run.drop_count,
             slice_move_count: total.slice_move_count + run.slice_move_count,
             rebased_row_count: total.rebased_row_count + run.rebased_row_count,
@@ -158,6 +161,7 @@ impl Simulation {
         self.is_faulty = true;
         self.start_operator();
         self.schedule_random_fault();
+        self.toggle_update_limit();
         self.run_for(self.config.fault_duration);
         self.is_faulty = false;
         self.run_for(faults::MAX_FAULT_DURATION);
@@ -167,6 +171,7 @@ impl Simulation {
         });
         self.config.round_options.deadline_ms = Config::default().round_options.deadline_ms;
         self.config.round_options.max_overtime_ms = None;
+        self.remove_update_limit();
         let round = self.run_round(300 * SECOND);
         self.check_all_sites_accepted(round);
         self.run_until("every kept slice has two copies and no garbage is left", 120 * SECOND, Self::is_converged);

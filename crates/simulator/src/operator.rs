@@ -39,7 +39,7 @@ impl Simulation {
         match (self.random.random_range(0..200), live_round) {
             (0..10, None) => self.call_as_operator(Request::OpenPublish { request_id, is_f32: false }),
             (10..100, None) => {
-                let options = RoundOptions { sites: None, ..self.config.round_options.clone() };
+                let options = self.add_staleness(RoundOptions { sites: None, ..self.config.round_options.clone() });
                 self.call_as_operator(Request::OpenRound { request_id, options });
             }
             (0, Some(round)) => self.call_as_operator(Request::ChangeRound { round, change: RoundChange::Abort }),
@@ -95,7 +95,8 @@ impl Simulation {
         for &site in &round.invited {
             let index = get_site_index(site);
             let has_nan = self.draw_fault(0.01);
-            let update = Rc::new(Update::generate(&geometry, &mut self.random, has_nan));
+            let mut update = Update::generate(&geometry, &mut self.random, has_nan);
+            let (base, update) = (self.draw_declaration(round, site, &mut update), Rc::new(update));
             let corruption_probability = if self.draw_fault(0.04) { 0.05 } else { 0.0 };
             self.history.record_update(id, site, update.clone());
             if has_nan || corruption_probability > 0.0 {
@@ -106,7 +107,7 @@ impl Simulation {
             }
             let identity = Identity::Site { site, generation: 0 };
             let conflicting_offer = Offer { weight: update.offer.weight ^ 2, ..update.offer };
-            let submission = Submission { round: id, geometry: geometry.clone(), update, corruption_probability };
+            let submission = Submission { round: id, base, geometry: geometry.clone(), update, corruption_probability };
             self.crash_site(index);
             self.sites[index].submission = Some(Rc::new(submission));
             let is_one_of_several = round.invited.len() > 1;

@@ -10,6 +10,7 @@ use shardfold_core::digest::{DigestTree, InputDigests};
 use shardfold_core::geometry::{Geometry, RoundKind, get_length};
 use shardfold_core::ids::SliceIndex;
 use shardfold_core::layout::LaneType;
+use shardfold_core::statistics::PartialStatistics;
 
 use crate::values::ValueGenerator;
 
@@ -92,7 +93,15 @@ impl Update {
             values[0] = f32::NAN;
         }
         let max_weight = 1 << random.random_range(3..30);
-        Self::new(geometry, Values::Stored(values), random.random_range(4..max_weight))
+        let averaged = iterate_lane_types(geometry, 0..geometry.lane_count)
+            .zip(&values)
+            .filter(|(lane_type, _)| *lane_type != LaneType::Byte);
+        let statistics = (averaged.map(|(lane_type, &value)| round_value(lane_type, value).abs().max(0.0)))
+            .map(|max_magnitude| PartialStatistics { sum_of_squares: f64::from(max_magnitude).powi(2), max_magnitude })
+            .reduce(PartialStatistics::merge_statistics);
+        let mut update = Self::new(geometry, Values::Stored(values), random.random_range(4..max_weight));
+        update.offer.statistics = statistics.map(Into::into);
+        update
     }
 
     pub(crate) fn from_generator(geometry: &Geometry, generator: ValueGenerator, weight: u64) -> Self {

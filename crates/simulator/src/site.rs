@@ -27,6 +27,7 @@ const TARGET_TIMEOUT: u64 = 3 * SECOND;
 /// What a site submits in one round. It survives the site's restart.
 pub(crate) struct Submission {
     pub round: RoundId,
+    pub base: Option<RoundId>,
     pub geometry: Geometry,
     pub update: Rc<Update>,
     /// The probability that a block is sent with a flipped bit.
@@ -73,7 +74,8 @@ impl Simulation {
         self.crash_site(index);
         let Some(submission) = self.sites[index].submission.clone() else { return };
         let (round, offer) = (submission.round, submission.update.offer);
-        let request = Request::Offer { round, offer, layout_id: self.vector.layout_id, base: None, waited_ms: 0 };
+        let request =
+            Request::Offer { round, offer, layout_id: self.vector.layout_id, base: submission.base, waited_ms: 0 };
         self.events.schedule(Process::Site(index), delay, move |simulation| {
             let identity = get_identity(index, &submission);
             simulation.history.record_readiness(round, get_site_id(index), simulation.events.get_now_ms());

@@ -39,7 +39,7 @@ pub(super) fn has_layout(path: &Path, layout: &Layout) -> bool {
 }
 
 /// Local bytes in the layout of a result.
-pub(super) struct LocalCopy<'a> {
+pub(crate) struct LocalCopy<'a> {
     pub source: Arc<dyn RangeSource>,
     pub geometry: &'a Arc<Geometry>,
     pub download: &'a Download,

@@ -235,6 +235,10 @@ impl ClusterState {
         self.version
     }
 
+    pub fn get_settings(&self) -> &ClusterSettings {
+        &self.settings
+    }
+
     pub fn get_shards(&self) -> &[Shard] {
         &self.shards
     }
