@@ -1,6 +1,7 @@
 """One site: trains in every round that invites it, until it is stopped."""
 
 import argparse
+import logging
 
 import torch
 from corpus import generate_text
@@ -9,29 +10,39 @@ from training import load_model, tokenize_text, train_model
 import shardfold
 
 
-def run_site(profile: str | None, step_count: int) -> None:
-    client = shardfold.Client(profile)
+def run_site(options: argparse.Namespace) -> None:
+    client = shardfold.Client(options.profile)
     assert client.site is not None, "the profile must be a site's"
-    torch.manual_seed(client.site)
+    torch.manual_seed(client.site + 1000 * options.seed)
     model = load_model()
     sequences = tokenize_text(generate_text(client.site, 40 + 20 * (client.site % 3), "training"))
 
-    last_round = 0
-    while True:
-        try:
-            view = client.wait_for_next_round(after=last_round)
-            base = client.fetch_into(model.state_dict(), view["base"])
-            train_model(model, sequences, step_count)
-            last_round = view["round"]
-            client.submit(model.state_dict(), last_round, weight=len(sequences), base=base)
-        except (shardfold.MissedRoundError, shardfold.AbortedError, shardfold.UnavailableError) as error:
-            # The next iteration fetches the base again, which replaces whatever the model holds now.
-            print(f"site {client.site}: {error}", flush=True)
+    def resize_vocabulary(description: shardfold.views.ModelDescription) -> None:
+        specs = {spec["name"]: spec for spec in description["tensors"] + description["frozen"]}
+        model.resize_token_embeddings(specs["transformer.wte.weight"]["shape"][0], mean_resizing=False)
+
+    with shardfold.SiteLoop(
+        client,
+        model,
+        state_directory=options.state_directory,
+        resize=resize_vocabulary,
+        apply_pending=options.apply_pending,
+        max_rate=options.max_rate,
+    ) as loop:
+        for _base in loop:
+            train_model(model, sequences, options.steps)
+            loop.submit(weight=len(sequences))
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--profile", help="the site's profile (default: SHARDFOLD_PROFILE)")
     parser.add_argument("--steps", type=int, default=3, help="optimizer steps per round")
-    arguments = parser.parse_args()
-    run_site(arguments.profile, arguments.steps)
+    parser.add_argument("--state-directory", help="keeps updates across a restart")
+    parser.add_argument("--max-rate", help="limits each direction, such as 100MB/s")
+    parser.add_argument(
+        "--apply-pending", action=argparse.BooleanOptionalAction, default=True, help="as in SiteLoop"
+    )
+    parser.add_argument("--seed", type=int, default=0)
+    logging.basicConfig()
+    run_site(parser.parse_args())

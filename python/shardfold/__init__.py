@@ -3,6 +3,7 @@
 from shardfold._command import run_command
 from shardfold._native import __version__
 from shardfold._progress import Progress
+from shardfold._site_loop.loop import SiteLoop
 from shardfold.client import Client, Operator
 from shardfold.errors import (
     AbortedError,
@@ -16,6 +17,7 @@ from shardfold.errors import (
     ShardfoldError,
     StaleBaseError,
     UnavailableError,
+    ValueLimitError,
 )
 from shardfold.local import LocalCluster
 from shardfold.optimizer import Optimizer
@@ -35,8 +37,10 @@ __all__ = [
     "Progress",
     "RefusedError",
     "ShardfoldError",
+    "SiteLoop",
     "StaleBaseError",
     "UnavailableError",
+    "ValueLimitError",
     "__version__",
     "run_command",
 ]

@@ -1,10 +1,12 @@
 """The calls of sites and operators."""
 
 import json
+import math
 import os
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import AbstractContextManager, nullcontext, suppress
 from copy import copy
+from functools import partial
 from itertools import chain
 from operator import index
 from pathlib import Path
@@ -26,9 +28,10 @@ from shardfold._tensors import (
     allocate_torch_tensor,
     convert_update,
     name_tensors,
+    open_update,
 )
-from shardfold._ties import check_ties
-from shardfold.errors import AbortedError, build_argument_error
+from shardfold._ties import check_ties, index_specs
+from shardfold.errors import AbortedError, LayoutMismatchError, build_argument_error
 from shardfold.optimizer import Optimizer
 from shardfold.views import (
     ActionRecord,
@@ -44,6 +47,7 @@ from shardfold.views import (
     SignedReceipt,
     SiteInfo,
     TensorSpec,
+    UpdateKind,
     Verification,
 )
 
@@ -87,10 +91,6 @@ def _format_duration(duration: Duration | None) -> str | None:
 
 def _format_rate(rate: Rate | None) -> str | None:
     return rate if rate is None or isinstance(rate, str) else f"{rate:.0f}B/s"
-
-
-def _convert_reference(reference: Update | None) -> Path | _native.TensorSet | None:
-    return None if reference is None else convert_update(reference)
 
 
 class Client:
@@ -177,6 +177,21 @@ class Client:
         check_timeout = self._add_cancellation(build_timeout_check(timeout, f"result of {name}"))
         return json.loads(self._get_native().call(_encode_arguments({name: arguments}), check_timeout))
 
+    def _convert_reference(
+        self, reference: Update | None, round: int | None
+    ) -> Path | _native.TensorSet | None:
+        """Refuses tensors of which the model of `round` has none. The Rust client checks files."""
+        source = None if reference is None else open_update(reference)
+        if not isinstance(source, HostTensors):
+            return source
+        specs = index_specs(self.describe_model(round))
+        shapes = {name: spec["shape"] for name, spec in specs.items()}
+        shapes.setdefault(_native.FLAT_TENSOR_NAME, [sum(map(math.prod, shapes.values()))])
+        if not any(shapes.get(name) == list(view.shape) for name, view in source.views.items()):
+            message = f"no tensor of reference has a name and shape of the model of round {round}"
+            raise LayoutMismatchError(message, "layout_mismatch")
+        return source.native
+
     def _upload(
         self,
         update: Update,
@@ -209,7 +224,10 @@ class Client:
             opening = nullcontext(view_tensors(update).native)
         with opening as source, report_progress(progress, description) as on_poll:
             receipt = self._get_native().upload(
-                source, _convert_reference(reference), encode_options(), self._add_cancellation(on_poll)
+                source,
+                self._convert_reference(reference, options.get("round")),
+                encode_options(),
+                self._add_cancellation(on_poll),
             )
         return cast(Receipt, json.loads(receipt))
 
@@ -220,6 +238,7 @@ class Client:
         *,
         weight: int = 1,
         base: int | None = None,
+        updates: UpdateKind | None = None,
         reference: Update | None = None,
         max_rate: Rate | None = None,
         until: Literal["accepted", "committed"] = "committed",
@@ -230,7 +249,8 @@ class Client:
 
         `update` is a path, a mapping of arrays or tensors such as a state dict, or one flat vector. Tensors
         in host memory are read in place and must not change until the call returns. Calling again with the
-        same update resumes the upload or reports its outcome.
+        same update resumes the upload or reports its outcome. With `updates`, a round that takes the other
+        kind refuses the update.
 
         `reference` is an unchanged copy of the round that the update was trained from, and makes an upload of
         weights smaller. The default is the output of the site's last `fetch`, if it is unchanged.
@@ -248,6 +268,7 @@ class Client:
             round=round,
             weight=weight,
             base=base,
+            updates=updates,
             reference=reference,
             max_rate=_format_rate(max_rate),
             until=until,
@@ -265,9 +286,12 @@ class Client:
         return self._get_native().find_result(_encode_arguments(selector), check_timeout)
 
     def _find_common_result(
-        self, exchange: Exchange, round: int | None, after: int | None, timeout: float | None
+        self, collective: Collective | None, round: int | None, after: int | None, timeout: float | None
     ) -> _native.RoundResult:
         """A round can commit between two ranks' lookups, so all ranks take the latest that any found."""
+        if collective is None:
+            return self._find_result(round, after, timeout)
+        exchange = collective.exchange
         results: dict[int | None, _native.RoundResult] = {}
 
         def find_round(round: int | None, after: int | None) -> int:
@@ -287,7 +311,7 @@ class Client:
         progress: ProgressOption,
         reference: Update | None = None,
     ) -> int:
-        source, rate = _convert_reference(reference), _format_rate(max_rate)
+        source, rate = self._convert_reference(reference, result.round), _format_rate(max_rate)
         with report_progress(progress, f"fetch round {result.round}") as on_poll:
             self._get_native().download(
                 result, target, source, rate, not self.compression, self._add_cancellation(on_poll)
@@ -348,33 +372,35 @@ class Client:
         `tied` maps the name of each separate copy of a tied tensor to the name that the model stores, unless
         the model's metadata does. With DTensors or a `group`, the call is collective, as in `submit`.
         """
-
-        def view_tensors(tensors: Tensors) -> HostTensors:
-            return HostTensors(
-                tensors,
-                is_target=True,
-                describe_model=lambda: self.describe_model(result.round),
-                skip_frozen=skip_frozen,
-            )
-
-        opening: AbstractContextManager[_native.TensorSet | RankArguments]
         tied, names = dict(sorted((tied or {}).items())), list(name_tensors(target))
         if collective := self._start_collective(target, group):
             arguments = {"round": round, "after": after, "skip_frozen": skip_frozen, "tied": tied}
             collective.check_equal_arguments("download", lambda: _encode_arguments(arguments))
-            result = self._find_common_result(collective.exchange, round, after, timeout)
-            tensors = collective.view_parts(view_tensors)
             if tied:
                 names = list(chain(*collective.exchange.gather_results("the name exchange", names.copy)))
-            opening = collective.connect_ranks(tensors)
-        else:
-            result = self._find_result(round, after, timeout)
-            tensors = view_tensors(target)
-            opening = nullcontext(tensors.native)
+        result = self._find_common_result(collective, round, after, timeout)
         result = result.skip_frozen_tensors() if skip_frozen else result
         if tied:
             check_ties(tied, names, self.describe_model(result.round))
             result = result.add_ties(tied)
+        return self._write_result(result, target, collective, max_rate, progress, reference, skip_frozen)
+
+    def _write_result(
+        self,
+        result: _native.RoundResult,
+        target: Tensors,
+        collective: Collective | None,
+        max_rate: Rate | None,
+        progress: ProgressOption,
+        reference: Update | None = None,
+        skip_frozen: bool = False,
+    ) -> int:
+        describe_model = partial(self.describe_model, result.round)
+        view_tensors = partial(
+            HostTensors, is_target=True, describe_model=describe_model, skip_frozen=skip_frozen
+        )
+        tensors = collective.view_parts(view_tensors) if collective else view_tensors(target)
+        opening = collective.connect_ranks(tensors) if collective else nullcontext(tensors.native)
         try:
             with opening as native_target:
                 self._download(result, native_target, max_rate, progress, reference)
@@ -515,13 +541,25 @@ class Operator(Client):
         max_overtime: Duration | None = None,
         min_sites: int = 2,
         base: int | None = None,
-        optimizer: Optimizer | None = None,
+        optimizer: Optimizer | Literal["none"] | None = None,
+        updates: UpdateKind | None = None,
+        max_staleness: int = 0,
     ) -> RoundView:
         """Opens the next round for `sites`, or for all. `cutoff` and `deadline` count from the opening.
 
         `max_overtime` limits how much longer than until the deadline any upload may take.
+
+        After a round with an optimizer, name one or "none". After a round of deltas, state `updates`. A round
+        of deltas also accepts updates that were trained from up to `max_staleness` commits before `base`.
         """
-        options = _build_round_options(sites, cutoff, deadline, max_overtime, min_sites, optimizer)
+        options = _build_round_options(
+            sites,
+            cutoff,
+            deadline,
+            max_overtime,
+            min_sites,
+            _build_step_options(optimizer, updates, max_staleness),
+        )
         return cast(RoundView, self._call("open_round", options=options, base=base))
 
     def roll_back(self, round: int) -> RoundView:
@@ -571,12 +609,21 @@ class Operator(Client):
         max_overtime: Duration | None = None,
         min_sites: int = 2,
         base: Literal["latest"] | None = None,
-        optimizer: Optimizer | None = None,
+        optimizer: Optimizer | Literal["none"] | None = None,
+        updates: UpdateKind | None = None,
+        max_staleness: int = 0,
     ) -> None:
         """Opens a round at most once in `every`. `base="latest"` bases each on the latest committed round."""
         if base not in ("latest", None):
             raise build_argument_error(f"base={base!r}; expected 'latest' or None")
-        options = _build_round_options(sites, cutoff, deadline, max_overtime, min_sites, optimizer)
+        options = _build_round_options(
+            sites,
+            cutoff,
+            deadline,
+            max_overtime,
+            min_sites,
+            _build_step_options(optimizer, updates, max_staleness),
+        )
         self._call("set_schedule", every=_format_duration(every), options=options, is_base_latest=bool(base))
 
     def clear_schedule(self) -> None:
@@ -604,6 +651,14 @@ class Operator(Client):
         """Limits the weight that `site` can offer. None removes the limit."""
         self._call("set_max_weight", site=site, max_weight=max_weight)
 
+    def set_max_norm(self, limit: float | None) -> None:
+        """Refuses each offer whose L2 norm is above `limit`. None removes the limit."""
+        self._call("set_update_limit", statistic="norm", limit=limit and float(limit))
+
+    def set_max_magnitude(self, limit: float | None) -> None:
+        """Refuses each offer with a value whose magnitude is above `limit`. None removes the limit."""
+        self._call("set_update_limit", statistic="max_magnitude", limit=limit and float(limit))
+
     def revoke_site(self, site: int) -> None:
         self._call("revoke_site", site=site)
 
@@ -618,13 +673,24 @@ class Operator(Client):
         self._call("remove_node", node=node, force=force)
 
 
+def _build_step_options(
+    optimizer: Optimizer | str | None, updates: UpdateKind | None, max_staleness: int
+) -> dict[str, object]:
+    options: dict[str, object] = {"optimizer": optimizer}
+    if isinstance(optimizer, Optimizer):
+        if updates and optimizer.updates not in (None, updates):
+            raise build_argument_error(f"updates={updates!r}, but the optimizer has {optimizer.updates!r}")
+        options, updates = {"optimizer": optimizer.name, **vars(optimizer)}, updates or optimizer.updates
+    return {**options, "updates": updates, "max_staleness": max_staleness}
+
+
 def _build_round_options(
     sites: Iterable[int] | None,
     cutoff: Duration | None,
     deadline: Duration | None,
     max_overtime: Duration | None,
     min_sites: int,
-    optimizer: Optimizer | None,
+    step_options: dict[str, object],
 ) -> dict[str, object]:
     return {
         "sites": None if sites is None else list(sites),
@@ -632,5 +698,5 @@ def _build_round_options(
         "deadline": _format_duration(deadline),
         "max_overtime": _format_duration(max_overtime),
         "min_sites": min_sites,
-        "optimizer": optimizer and {"optimizer": optimizer.name, **vars(optimizer)},
+        "optimizer": step_options,
     }

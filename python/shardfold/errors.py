@@ -39,7 +39,11 @@ class LateError(MissedRoundError):
 
 
 class StaleBaseError(MissedRoundError):
-    """The update was not trained from the round's base."""
+    """The update was not trained from a base that the round accepts."""
+
+
+class ValueLimitError(MissedRoundError):
+    """The update's norm or largest magnitude is above the operator's limit."""
 
 
 class DroppedError(MissedRoundError):
@@ -59,6 +63,7 @@ _CLASS_BY_CODE: dict[str, type[ShardfoldError]] = {
     "invalid_value": InvalidValueError,
     "late": LateError,
     "stale_base": StaleBaseError,
+    "value_limit": ValueLimitError,
     "dropped_silent": DroppedError,
     "dropped_slow": DroppedError,
     "dropped_overtime": DroppedError,

@@ -4,6 +4,8 @@ from typing import Any, Literal, TypedDict
 
 RoundState = Literal["open", "closed", "committed", "aborted"]
 RoundKind = Literal["average", "publish"]
+UpdateKind = Literal["weights", "deltas"]
+Statistic = Literal["norm", "max_magnitude"]
 
 
 class Receipt(TypedDict):
@@ -40,12 +42,35 @@ class Refusal(TypedDict):
     message: str
 
 
+class Offer(TypedDict):
+    site: int
+    weight: int
+    base: int | None
+    norm: float | None
+    max_magnitude: float | None
+
+
+class Outlier(TypedDict):
+    """A site whose `statistic` is far from the round's median."""
+
+    site: int
+    statistic: Statistic
+    value: float
+    median: float
+
+
+class RoundOutliers(TypedDict):
+    round: int
+    sites: list[Outlier]
+
+
 class _RoundBase(TypedDict):
     round: int
     state: RoundState
     kind: RoundKind
     opened_at_ms: int
     ended_at_ms: int | None
+    is_rollback: bool
     is_pinned: bool
     is_deleted: bool
 
@@ -55,7 +80,9 @@ class RoundView(_RoundBase):
 
     base: int | None
     optimizer: dict[str, Any] | None
-    is_rollback: bool
+    updates: UpdateKind
+    max_staleness: int
+    stale_bases: list[int]
     min_sites: int
     first_offer_at_ms: int | None
     cutoff_at_ms: int
@@ -63,6 +90,8 @@ class RoundView(_RoundBase):
     max_overtime_ms: int | None
     invited: list[int]
     offered: list[int]
+    offers: list[Offer]
+    outliers: list[Outlier]
     accepted: list[int]
     refused: list[Refusal]
     abort_reason: str | None
@@ -135,6 +164,7 @@ class ClusterStatus(TypedDict):
     opening_error: dict[str, str] | None
     rounds_until_disk_full: int | None
     under_replicated_slice_count: int | None
+    outliers: RoundOutliers | None
     warnings: list[str]
 
 
@@ -163,6 +193,9 @@ class SiteRecord(TypedDict):
     is_included: bool
     weight: int | None
     digest: str | None
+    base: int | None
+    norm: float | None
+    max_magnitude: float | None
     reason: str | None
     message: str | None
 
@@ -172,6 +205,10 @@ class RoundRecord(TypedDict):
     kind: RoundKind
     state: RoundState
     base: int | None
+    is_rollback: bool
+    optimizer: dict[str, Any] | None
+    updates: UpdateKind
+    max_staleness: int
     opened_at_ms: int
     cutoff_at_ms: int
     ended_at_ms: int

@@ -1,6 +1,7 @@
 """A small model with every kind of tensor, and the specified arithmetic in PyTorch."""
 
-from collections.abc import Mapping
+import time
+from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -13,11 +14,20 @@ EXAMPLES_DIRECTORY = Path(__file__).resolve().parents[2] / "examples"
 TIMEOUT_SECONDS = 180
 WEIGHTS = {1: 3, 2: 1000, 2**63 + 5: 17}
 SITES = list(WEIGHTS)
+# Adds the mean delta to the base.
+SUM_OF_DELTAS = shardfold.Optimizer("sgd", updates="deltas", learning_rate=1, momentum=0)
 
 torch._lazy.ts_backend.init()
 DEVICES = ["lazy", *(["cuda"] if torch.cuda.device_count() else [])]
 
 StateDict = Mapping[str, torch.Tensor]
+
+
+def wait_until(condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not condition():
+        assert time.monotonic() < deadline, f"the condition is false after {TIMEOUT_SECONDS} s"
+        time.sleep(0.02)
 
 
 def build_model(seed: int) -> torch.nn.Module:

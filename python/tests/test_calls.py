@@ -9,6 +9,7 @@ import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -69,6 +70,51 @@ def test_offer_after_the_cutoff_raises_late_error(cluster, operator):
     )
     with pytest.raises(shardfold.LateError):
         cluster.connect_site(2).submit(state, round)
+
+
+def test_arguments_that_match_nothing_are_refused(cluster, operator, tmp_path):
+    state, client = build_model(1).state_dict(), cluster.connect_site(1)
+    base = operator.publish(state)["round"]
+    for option in ("freeze", "copy"):
+        with pytest.raises(shardfold.InvalidInputError, match="absent"):
+            operator.publish(state, **{option: "absent"})
+    with pytest.raises(shardfold.InvalidInputError, match=r"absent.*matches no"):
+        operator.open_round(base=base, optimizer=shardfold.Optimizer("sgd", no_step="absent"))
+    round = operator.open_round([1], min_sites=1)["round"]
+    for reference in (
+        tmp_path / "absent.safetensors",
+        tmp_path / "absent.pt",
+        {},
+        {"absent": state["scale"]},
+    ):
+        with pytest.raises(shardfold.InvalidInputError):
+            client.submit(state, round, reference=reference)
+        with pytest.raises(shardfold.InvalidInputError):
+            client.fetch_into(state, reference=reference)
+        with pytest.raises(shardfold.InvalidInputError):
+            client.fetch(tmp_path / "output.safetensors", reference=reference)
+    assert operator.get_round(round)["offered"] == []
+
+
+def test_update_kinds_outliers_and_limits():
+    values = {site: np.full(4, value, np.float32) for site, value in enumerate([1, 1, 1, 1, 1e6], 1)}
+    with shardfold.LocalCluster(values[1], values, aggregators=2, coordinators=1) as cluster:
+        operator, client = cluster.connect_operator(), cluster.connect_site(5)
+        round = operator.open_round(updates="deltas")["round"]
+        with pytest.raises(shardfold.RefusedError) as refusal:
+            client.submit(values[5], round, updates="weights")
+        assert refusal.value.code == "update_kind_mismatch"
+        for set_limit in (operator.set_max_norm, operator.set_max_magnitude):
+            set_limit(np.float32(10))
+            with pytest.raises(shardfold.ValueLimitError):
+                client.submit(values[5], round)
+            set_limit(None)
+        with ThreadPoolExecutor(len(values)) as executor:
+            list(executor.map(lambda site: cluster.connect_site(site).submit(values[site], round), values))
+        view = operator.get_round(round)
+        assert view["offers"][0] == {"site": 1, "weight": 1, "base": None, "norm": 2, "max_magnitude": 1}
+        assert {outlier["site"] for outlier in view["outliers"]} == {5}
+        assert view["outliers"][0].keys() == views.Outlier.__required_keys__
 
 
 def test_sigint_cancels_a_submit_that_then_resumes(cluster, operator):

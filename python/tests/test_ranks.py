@@ -9,6 +9,7 @@ import threading
 import time
 from concurrent.futures import ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
+from contextlib import suppress
 
 import pytest
 import torch
@@ -16,12 +17,14 @@ import torch.distributed as distributed
 import torch.distributed.checkpoint as checkpoint
 from support import (
     SITES,
+    SUM_OF_DELTAS,
     TIMEOUT_SECONDS,
     WEIGHTS,
     assert_same_tensors,
     build_model,
     compute_mean,
     remove_tied_name,
+    wait_until,
 )
 from torch.distributed.fsdp import fully_shard
 from torch.distributed.tensor import DTensor, Partial, Replicate, Shard, distribute_tensor, init_device_mesh
@@ -149,6 +152,44 @@ def test_fsdp2_sites_train_from_and_load_the_mean(start_ranks):
     for _, output, fetched in results[1] + results[2]:
         assert_same_tensors(fetched, expected)
         torch.testing.assert_close(output, network(torch.arange(37)))
+
+
+def run_fsdp_site_loop(client, state_directory, is_interrupted):
+    """Returns the bases. Each iteration runs the group's collectives while the transfers go on."""
+    network, bases = build_network(9), []
+    fully_shard(network)
+    with (
+        suppress(InterruptedError),
+        shardfold.SiteLoop(client, network, state_directory=state_directory, last_round=5) as loop,
+    ):
+        for base in loop:
+            if is_interrupted and bases:
+                wait_until(lambda: client.get_round(2)["offered"])
+                raise InterruptedError
+            bases.append(base)
+            network(torch.arange(5)).sum().backward()
+            for parameter in network.parameters():
+                parameter.detach().add_(1)
+            loop.submit()
+    return bases
+
+
+def test_fsdp2_site_loop_overlaps_and_resumes(start_ranks, tmp_path):
+    state = build_network(0).state_dict()
+    with shardfold.LocalCluster(state, [1, 2], aggregators=2, coordinators=1, site_timeout="3m") as cluster:
+        operator, client = cluster.connect_operator(), cluster.connect_site(2)
+        operator.publish(state)
+        options = {"optimizer": SUM_OF_DELTAS, "max_staleness": 1, "min_sites": 1, "cutoff": TIMEOUT_SECONDS}
+        operator.open_round(base=1, **options)
+        wait_for_results(start_ranks(3, run_fsdp_site_loop, client, tmp_path / "state", True))
+        operator.set_schedule(0.01, [2], base="latest", deadline=2 * TIMEOUT_SECONDS, **options)
+        cluster.connect_site(1).decline_round(2)
+        first, *others = wait_for_results(
+            start_ranks(3, run_fsdp_site_loop, client, tmp_path / "state", False)
+        )
+        assert len(first) == 3 and others == [first, first]
+        for name, tensor in operator.fetch_state_dict(5)[1].items():
+            torch.testing.assert_close(tensor, state[name] + 4)
 
 
 def submit_until_signal(client, round, failing_rank, signal_number):

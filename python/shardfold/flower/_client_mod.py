@@ -57,6 +57,7 @@ def offload_arrays(
                 settings["round"],
                 weight=weight,
                 base=settings["base"],
+                updates="weights",
                 reference=view_record(base_record, stored_names) if has_base else None,
                 until="accepted",
                 progress=False,

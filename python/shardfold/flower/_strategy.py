@@ -176,7 +176,8 @@ class ShardfoldFedAvg(FedAvg):
             deadline=2 * timeout_seconds,
             min_sites=self.min_sites,
             base=self._base,
-            optimizer=self.build_optimizer(server_round),
+            optimizer=self.build_optimizer(server_round) or "none",
+            updates="weights",
         )["round"]
         self._open_round = round
         self._round_cleanup.callback(setattr, self, "_open_round", None)

@@ -1,0 +1,1 @@
+"""The implementation of `shardfold.SiteLoop`. journal/site-loop.md has the alternatives."""

@@ -1,0 +1,93 @@
+"""Downloads one round at a time into new buffers, on a background thread."""
+
+import json
+from collections.abc import Callable, Mapping
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+from typing import Any, NamedTuple
+
+from shardfold._sharding import Shards
+from shardfold._site_loop.model import LocalModel, copy_values, describe_tensor
+from shardfold._site_loop.worker import Worker
+from shardfold.errors import RefusedError
+from shardfold.views import ModelDescription
+
+
+class Base(NamedTuple):
+    """This rank's part of a committed round. Its buffers never change."""
+
+    round: int
+    opened_at_ms: int
+    description: ModelDescription
+    tensors: Shards
+
+
+class Downloader:
+    """`options` are the `max_rate` and `progress` of a download."""
+
+    future: "Future[Base]"
+    description: ModelDescription
+    """The model of the last download, also if that failed."""
+
+    def __init__(
+        self,
+        worker: Worker,
+        tied: Mapping[str, str],
+        skip_frozen: bool,
+        options: dict[str, Any],
+        on_change: Callable[[], None],
+    ) -> None:
+        self._worker = worker
+        self._tied = tied
+        self._skip_frozen = skip_frozen
+        self._options = options
+        self._on_change = on_change
+        self._executor = ThreadPoolExecutor(1, "shardfold-download")
+
+    def close(self) -> None:
+        self._worker.cancellation.set()
+        self._executor.shutdown()
+
+    def cancel_download(self) -> None:
+        self._worker.cancellation.set()
+        wait([self.future])
+        self._worker.cancellation.clear()
+
+    def start_download(
+        self, shards: Shards, previous: Base | None, *, round: int | None = None, after: int | None = None
+    ) -> None:
+        """The result has the frozen tensors only if its model is not that of `previous`."""
+        results: list[Base] = []
+
+        def download_once() -> None:
+            try:
+                results[:] = [self._download_round(shards, previous, round, after)]
+            except RefusedError as error:
+                # Retention deleted the round, so there is a later one.
+                error.retryable |= error.code == "expired" and round is None
+                raise
+
+        def run_download() -> Base:
+            self._worker.run_on_all_ranks("the start of a download", lambda: None)
+            self._worker.run_on_all_ranks("the download", download_once)
+            return results[0]
+
+        self.future = self._executor.submit(run_download)
+        self.future.add_done_callback(lambda _: self._on_change())
+
+    def _download_round(
+        self, shards: Shards, previous: Base | None, round: int | None, after: int | None
+    ) -> Base:
+        client, group = self._worker.client, self._worker.group
+        result = client._find_common_result(client._start_collective(shards, group), round, after, None)
+        description = self.description = client.describe_model(result.round)
+        is_new_model = previous is None or previous.description["origin"] != description["origin"]
+        has_frozen = is_new_model and not self._skip_frozen
+        result = result if has_frozen else result.skip_frozen_tensors()
+        model = LocalModel(shards, description, self._tied)
+        buffers = model.allocate_buffers(json.loads(result.encode_tensor_specs()), has_frozen)
+        # What a download overwrites is its reference.
+        for name, values in previous.tensors.items() if previous else ():
+            if name in buffers and describe_tensor(name, values) == describe_tensor(name, buffers[name]):
+                copy_values(buffers[name], values)
+        client._write_result(result, buffers, client._start_collective(buffers, group), **self._options)
+        return Base(result.round, client.get_round(result.round)["opened_at_ms"], description, buffers)

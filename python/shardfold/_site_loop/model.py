@@ -1,0 +1,129 @@
+"""Moves values between the site's model and buffers in host memory. A buffer has its tensor's library."""
+
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+from shardfold._sharding import Shards
+from shardfold._tensors import (
+    allocate_array,
+    allocate_torch_tensor,
+    convert_dtype,
+    get_library_dtype,
+    identify_memory,
+    is_instance,
+    name_tensors,
+)
+from shardfold._ties import index_specs
+from shardfold.errors import build_argument_error
+from shardfold.views import ModelDescription, TensorSpec
+
+FLOAT_DTYPES = ("F16", "BF16", "F32", "F64")
+
+
+def is_torch_tensor(tensor: Any) -> bool:
+    return is_instance(tensor, "torch", "Tensor")
+
+
+def list_model_tensors(model: Any) -> Mapping[str, Any]:
+    """`model` is a module, a function that returns tensors, or the tensors."""
+    source = getattr(model, "state_dict", model)
+    return name_tensors(source() if callable(source) else source)
+
+
+def describe_tensor(name: str, tensor: Any) -> TensorSpec:
+    if not is_torch_tensor(tensor) and not is_instance(tensor, "numpy", "ndarray"):
+        message = f"{name!r} has type {type(tensor).__name__}; expected a NumPy array or a PyTorch tensor"
+        raise build_argument_error(message)
+    dtype = convert_dtype(name, str(tensor.dtype).removeprefix("torch."))
+    return {"name": name, "dtype": dtype, "shape": list(tensor.shape), "is_averaged": dtype in FLOAT_DTYPES}
+
+
+def allocate_buffer(spec: TensorSpec, is_torch: bool) -> Any:
+    return allocate_torch_tensor(spec) if is_torch else allocate_array(spec)
+
+
+def convert_tensor(tensor: Any, dtype_name: str = "float32", *, copy: bool = False) -> Any:
+    """Returns the values in row-major order in host memory."""
+    if is_torch_tensor(tensor):
+        import torch
+
+        return tensor.detach().cpu().to(getattr(torch, dtype_name), copy=copy and tensor.is_cpu).contiguous()
+    import numpy as np
+
+    return np.asarray(tensor).astype(dtype_name, order="C", copy=copy)
+
+
+def copy_values(target: Any, values: Any) -> None:
+    if is_torch_tensor(target):
+        target.detach().copy_(values)
+    else:
+        target[...] = values
+
+
+class LocalModel:
+    """This rank's tensors, matched to the cluster's model. Buffers have the names that the cluster stores."""
+
+    def __init__(self, shards: Shards, description: ModelDescription, tied: Mapping[str, str]) -> None:
+        self._shards = shards
+        self._local_specs = {name: describe_tensor(name, tensor) for name, tensor in shards.items()}
+        self._specs = index_specs(description)
+        self.frozen_names = {spec["name"] for spec in description["frozen"]}
+        # For each stored name, the names of the local tensors that have its values.
+        self._local_names: dict[str, list[str]] = {}
+        name_by_memory = {identify_memory(shards[name]): name for name in shards if name in self._specs}
+        tied = {**description["tied"], **tied}
+        for name in sorted(shards, key=lambda name: name not in self._specs):
+            stored_name = name
+            if name not in self._specs:
+                stored_name = tied.get(name) or name_by_memory.get(identify_memory(shards[name]), name)
+            self._local_names.setdefault(stored_name, []).append(name)
+        self.parts = {
+            stored_name: shards.parts[name]
+            for stored_name, (name, *_) in self._local_names.items()
+            if name in shards.parts
+        }
+
+    def allocate_buffers(self, result_specs: Sequence[TensorSpec], has_frozen: bool) -> Shards:
+        """Returns a download's target. It has the local names and shapes, so the download checks them."""
+        dtypes = {spec["name"]: spec["dtype"] for spec in result_specs if spec["is_averaged"]}
+        buffers = {}
+        for stored_name, (name, *_) in self._local_names.items():
+            if has_frozen or stored_name not in self.frozen_names:
+                spec = self._local_specs[name].copy()
+                if spec["is_averaged"]:
+                    spec["dtype"] = dtypes.get(stored_name, spec["dtype"])
+                buffers[stored_name] = allocate_buffer(spec, is_torch_tensor(self._shards[name]))
+        return Shards(buffers, self.parts)
+
+    def load_values(self, base: Shards, deltas: Sequence[Shards] = ()) -> None:
+        """Sets the tensors that `base` has to `base` plus `deltas`."""
+        for stored_name in base:
+            values = self._compute_start(stored_name, base, deltas)
+            tensors = [self._shards[name] for name in self._local_names[stored_name]]
+            for tensor in {identify_memory(tensor): tensor for tensor in reversed(tensors)}.values():
+                copy_values(tensor, values)
+
+    def build_update(self, base: Shards, deltas: Sequence[Shards], is_delta: bool) -> Shards:
+        """Returns a copy of the tensors, or their change since `load_values(base, deltas)`."""
+        update = {}
+        for stored_name in base:
+            name = self._local_names[stored_name][0]
+            tensor, spec = self._shards[name], self._get_spec(stored_name)
+            if is_delta and spec["is_averaged"]:
+                start = self._compute_start(stored_name, base, deltas)
+                start = convert_tensor(start, get_library_dtype(self._local_specs[name]))
+                update[stored_name] = convert_tensor(
+                    convert_tensor(tensor) - convert_tensor(start), get_library_dtype(spec)
+                )
+            else:
+                update[stored_name] = convert_tensor(tensor, get_library_dtype(spec), copy=True)
+        return Shards(update, self.parts)
+
+    def _get_spec(self, stored_name: str) -> TensorSpec:
+        return self._specs.get(stored_name) or self._local_specs[self._local_names[stored_name][0]]
+
+    def _compute_start(self, stored_name: str, base: Shards, deltas: Sequence[Shards]) -> Any:
+        values = base[stored_name]
+        for delta in deltas if self._get_spec(stored_name)["is_averaged"] else ():
+            values = convert_tensor(values) + convert_tensor(delta[stored_name])
+        return values

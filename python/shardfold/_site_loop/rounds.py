@@ -1,0 +1,85 @@
+"""Decides from the recent rounds which one an update can enter, and whether a base is recent enough."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from shardfold.client import Client
+from shardfold.errors import RefusedError, build_argument_error
+from shardfold.views import RoundView
+
+# After these refusals, a site can offer again in the same round.
+REPEATABLE_REFUSALS = ("stale_base", "weight_limit", "value_limit", "update_kind_mismatch")
+
+
+def is_live(view: RoundView) -> bool:
+    return view["state"] in ("open", "closed")
+
+
+def is_awaiting_offer(view: RoundView) -> bool:
+    """A site's view lists only that site."""
+    is_refused = any(refusal["reason"] not in REPEATABLE_REFUSALS for refusal in view["refused"])
+    return view["state"] == "open" and is_invited(view) and not view["offered"] and not is_refused
+
+
+def is_invited(view: RoundView) -> bool:
+    return view["kind"] == "average" and bool(view["invited"])
+
+
+def check_result_kind(view: RoundView) -> None:
+    if view["updates"] == "deltas" and view["optimizer"] is None and not view["is_rollback"]:
+        raise build_argument_error(
+            f"round {view['round']} commits a mean of deltas, which is not a model; open rounds with an "
+            "optimizer, such as --optimizer sgd --momentum 0"
+        )
+
+
+def find_round(client: Client, round: int) -> RoundView | None:
+    try:
+        return client.get_round(round)
+    except RefusedError as error:
+        if error.code not in ("not_found", "expired"):
+            raise
+        return None
+
+
+def find_newest_round(client: Client, known_round: int) -> RoundView:
+    view = client.get_round(known_round)
+    while not is_live(view) and (following := find_round(client, view["round"] + 1)):
+        view = following
+    return view
+
+
+def list_bases(client: Client, view: RoundView) -> list[int]:
+    """Returns the rounds that an update for `view` may be trained from, newest first.
+
+    A round without a base accepts any update, but only one from the preceding commit belongs in its mean.
+    """
+    if view["base"] is not None:
+        return [view["base"], *view["stale_bases"]]
+    earlier_views = filter(None, (find_round(client, round) for round in range(view["round"] - 1, 0, -1)))
+    return next(([earlier["round"]] for earlier in earlier_views if earlier["state"] == "committed"), [])
+
+
+class Forecast(NamedTuple):
+    """The round that a site's next update will enter, and the committed bases that it will accept."""
+
+    round: int
+    bases: list[int]
+
+
+def forecast_round(newest: RoundView, bases: list[int], pending_rounds: Sequence[int | None]) -> Forecast:
+    """Assumes that later rounds commit, and have the options of `newest`, which accepts `bases`.
+
+    `pending_rounds` has the round of each of the site's earlier updates, or None if it has none yet.
+    """
+    queued_count = sum(round != newest["round"] for round in pending_rounds)
+    is_available = is_awaiting_offer(newest) and newest["round"] not in pending_rounds
+    round = newest["round"] + queued_count + (not is_available)
+    if round == newest["round"]:
+        return Forecast(round, bases)
+    if newest["max_staleness"] == 0 or not is_invited(newest):
+        return Forecast(round, [])
+    if newest["state"] == "committed":
+        bases = [newest["round"], *bases]
+    future_commit_count = queued_count + (is_live(newest) and not is_available)
+    return Forecast(round, bases[: max(0, newest["max_staleness"] + 1 - future_commit_count)])
