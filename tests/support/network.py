@@ -100,6 +100,10 @@ class Network:
         """Sets the rate of one link that carries all packets to `ports`. None removes the limit."""
         self._limit_rate(f"tcp dport {{ {', '.join(map(str, sorted(ports)))} }}", megabits_per_second)
 
+    def limit_egress(self, port: int, megabits_per_second: float | None) -> None:
+        """Sets the rate of one link that carries all packets from `port`."""
+        self._limit_rate(f"tcp sport {port}", megabits_per_second)
+
     def limit_uplink(self, name: str, megabits_per_second: float | None) -> None:
         """Sets the rate at which the process `name` sends on the connections that it dialled."""
         self._limit_rate(f"ct mark {self._get_group_id(name)} ct direction original", megabits_per_second)

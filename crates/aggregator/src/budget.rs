@@ -10,6 +10,7 @@ use shardfold_config::{AggregatorConfig, SpoolPolicy};
 use shardfold_core::fold::Limits;
 use shardfold_core::slice_memory::{SLICE_MEMORY_BYTES, compute_slice_limit};
 use shardfold_core::step::StepBuffers;
+use shardfold_transport::ADMISSION_BYTES_PER_HANDSHAKE;
 
 use crate::buffer::HUGE_PAGE_BYTES;
 
@@ -44,8 +45,8 @@ const BASE_BYTES: u64 = 16 * MIB;
 const THREAD_BYTES: u64 = MIB;
 /// An upload connection's ciphers, task and socket. A partly received record counts toward its block.
 const CONNECTION_BYTES: u64 = 14 * KIB;
-/// A connection in its TLS handshake, or a stripe with its partly received records.
-const HANDSHAKE_BYTES: u64 = 48 * KIB;
+/// A stripe with its partly received records.
+const STRIPE_BYTES: u64 = 48 * KIB;
 /// A copy source's two chunks and the ciphertext that waits for the socket.
 const COPY_USER_BYTES: u64 = 2 * COPY_CHUNK_BYTES as u64 + 80 * KIB;
 /// Linux's default ceiling for a send buffer.
@@ -73,7 +74,7 @@ pub struct Budget {
     /// What the leader plans with. A few more are admitted, for sites that are about to leave.
     pub upload_connection_limit: usize,
     pub upload_connection_count: usize,
-    /// Connections in their handshake.
+    /// Connections in their handshake. The waiting sockets and the listen backlog are multiples of it.
     pub handshake_count: usize,
     /// What the readers' connections and sockets share.
     pub download_bytes: u64,
@@ -131,7 +132,7 @@ impl Budget {
         // Large blocks leave credit for few sites, so their memory is not spent on connections.
         let bytes_per_site = (block_bytes as u64 * 5 / 2).max(100_000);
         let upload_connection_limit = (memory_limit.saturating_sub(56_000_000) / bytes_per_site).clamp(160, 12_000);
-        let handshake_count = (memory_limit / 2_000_000).clamp(40, 3000);
+        let handshake_count = (memory_limit / 2_400_000).clamp(40, 2048);
         let upload_connection_count = upload_connection_limit + handshake_count;
         let disk_operation_count = (memory_limit / 32_000_000).clamp(2, 12);
         let step_count = disk_operation_count / 2;
@@ -148,7 +149,8 @@ impl Budget {
             + memory_limit / METADATA_DIVISOR
             + thread_count as u64 * (THREAD_BYTES + 3 * block_bytes as u64) // A decoder's scratch, reference and output.
             + upload_connection_count * CONNECTION_BYTES
-            + (handshake_count + stripe_count) * HANDSHAKE_BYTES
+            + handshake_count * ADMISSION_BYTES_PER_HANDSHAKE as u64
+            + stripe_count * STRIPE_BYTES
             + download_bytes
             + 2 * slab_bytes as u64 // Blocks and disk chunks may each have a slab that is mostly unused.
             + copy_count * (COPY_USER_BYTES + 2 * DISK_CHUNK_BYTES as u64)

@@ -44,6 +44,7 @@ impl Collector for NodeCollector {
                 "Bytes of copies that arrived while their source was still folding",
                 self.0.copies.get_staged_bytes() as f64,
             ),
+            ("busy_replies", "Connections that were told to retry later", self.0.busy_replies.get() as f64),
             ("cpu_seconds", "CPU time of the process", resources.cpu_seconds),
         ];
         let gauges = [

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
 use shardfold_config::AggregatorConfig;
 use shardfold_core::collect::Retention;
 use shardfold_core::error::{Error, ErrorCode};
@@ -44,6 +45,7 @@ pub struct Node {
     pub uploads: Uploads,
     pub downloads: Downloads,
     pub copies: Copies,
+    pub busy_replies: Counter,
     /// Wakes the reporter before its interval ends.
     pub report_signal: Notify,
     /// Changes with each applied assignment.
@@ -122,6 +124,7 @@ impl Node {
             copies: Copies::new(&budget, &tls, egress, disk_chunk_pool.clone()),
             disk_chunk_pool,
             disk_permits: Arc::new(Semaphore::new(budget.disk_operation_count)),
+            busy_replies: Counter::default(),
             report_signal: Notify::new(),
             step_order: watch::Sender::new(None),
             assignment_signal: watch::Sender::new(()),

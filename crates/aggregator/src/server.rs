@@ -1,4 +1,4 @@
-//! Accepts connections within fixed counts, and routes their requests.
+//! Authenticates the admitted connections, and routes their requests.
 
 use std::collections::HashMap;
 use std::io;
@@ -9,8 +9,8 @@ use parking_lot::Mutex;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
 use shardfold_core::protocol::data::DataRequest;
-use shardfold_transport::FrameReader;
-use tokio::net::{TcpListener, TcpStream};
+use shardfold_transport::{Admission, FrameReader, Listener, TrafficClass};
+use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
@@ -21,49 +21,35 @@ use crate::sum_source::SumSource;
 use crate::upload::connection::serve_upload;
 use crate::upload::stripes::Stripes;
 
-/// How long a peer may take to send its first byte or its next request.
+/// How long a peer may take to send its next request.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
-/// Accepted sockets that have not sent their first request. Each holds a few kilobytes, except in its handshake.
-const MAX_WAITING_SOCKETS: usize = 2048;
+/// A reader beyond the connection limit is refused or displaces another, so its handshake adds no throughput. It keeps
+/// its handshake permit for this long, and most such readers get a busy reply instead.
+const SURPLUS_READER_DELAY: Duration = Duration::from_millis(250);
 /// A distant site uses many connections in each direction, and so does each of its ranks.
 const MAX_CONNECTIONS_PER_SITE: usize = 64;
 
 struct Server {
     node: Arc<Node>,
-    handshake_permits: Arc<Semaphore>,
     stripes: Stripes,
     site_permits: Mutex<HashMap<Identity, Arc<Semaphore>>>,
 }
 
-pub async fn serve_connections(node: Arc<Node>, listener: TcpListener) {
-    let create_semaphore = |count| Arc::new(Semaphore::new(count));
-    let waiting_permits = create_semaphore(MAX_WAITING_SOCKETS);
-    let server = Arc::new(Server {
-        handshake_permits: create_semaphore(node.budget.handshake_count),
-        stripes: Stripes::new(node.budget.stripe_count),
-        site_permits: Mutex::default(),
-        node,
-    });
-    while let Ok(waiting_permit) = waiting_permits.clone().acquire_owned().await {
-        match listener.accept().await {
-            Ok((socket, address)) => {
-                let server = server.clone();
-                tokio::spawn(async move {
-                    let retirement = server.node.tls.get_retirement_token();
-                    let result = tokio::select! {
-                        result = server.serve_socket(socket, waiting_permit) => result,
-                        () = retirement.cancelled() => Ok(()),
-                    };
-                    if let Err(error) = result {
-                        tracing::debug!(%address, %error, "connection ended");
-                    }
-                });
+pub async fn serve_connections(node: Arc<Node>, mut listener: Listener) {
+    let server =
+        Arc::new(Server { stripes: Stripes::new(node.budget.stripe_count), site_permits: Mutex::default(), node });
+    loop {
+        let (admission, server) = (listener.accept_connection().await, server.clone());
+        tokio::spawn(async move {
+            let (address, retirement) = (admission.address, server.node.tls.get_retirement_token());
+            let result = tokio::select! {
+                result = server.serve_socket(admission) => result,
+                () = retirement.cancelled() => Ok(()),
+            };
+            if let Err(error) = result {
+                tracing::debug!(%address, %error, "connection ended");
             }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection");
-                tokio::time::sleep(Duration::from_millis(100)).await;
-            }
-        }
+        });
     }
 }
 
@@ -72,13 +58,16 @@ async fn read_request(reader: &mut FrameReader) -> io::Result<DataRequest> {
 }
 
 impl Server {
-    async fn serve_socket(&self, socket: TcpStream, waiting_permit: OwnedSemaphorePermit) -> io::Result<()> {
-        // A socket that never sends takes no handshake permit.
-        timeout(REQUEST_TIMEOUT, socket.readable()).await??;
-        let handshake_permit = self.handshake_permits.clone().acquire_owned().await.map_err(io::Error::other)?;
+    async fn serve_socket(&self, admission: Admission) -> io::Result<()> {
+        let Admission { socket, class, socket_permit: waiting_permit, mut handshake_permit, .. } = admission;
+        let socket = TcpStream::from_std(socket)?;
         // The handshake's state is large, and boxed so that it does not stay in every connection's task.
-        let connection = Box::pin(self.node.tls.accept(socket)).await?;
-        drop(handshake_permit);
+        let connection = handshake_permit.run_handshake(Box::pin(self.node.tls.accept(socket))).await?;
+        if class == TrafficClass::Reader && self.node.downloads.is_full() {
+            handshake_permit.release_after(SURPLUS_READER_DELAY);
+        } else {
+            drop(handshake_permit);
+        }
         let identity = connection.get_peer_identity().cloned().ok_or(io::ErrorKind::PermissionDenied)?;
         let (mut reader, mut writer) = connection.split();
         let _site_permit = match self.admit_identity(&identity) {

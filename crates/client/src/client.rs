@@ -10,7 +10,9 @@ use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::view::Endpoint;
-use shardfold_transport::{ControlClient, ExpectedPeer, FrameReader, FrameWriter, RateLimiter, TlsContext};
+use shardfold_transport::{
+    ControlClient, ExpectedPeer, FrameReader, FrameWriter, RateLimiter, TlsContext, TrafficClass,
+};
 
 use crate::access::SiteRenewal;
 use crate::control::ReloadingControl;
@@ -55,13 +57,6 @@ pub(crate) fn build_response_error(expected: &str) -> Error {
 /// Returns a power of two from 1 KiB to `max_bytes` that is at most 20 ms of traffic, so that a limited rate is even.
 pub(crate) fn choose_chunk_bytes(limiter: &RateLimiter, max_bytes: u64) -> u64 {
     limiter.get_rate().map_or(max_bytes, |rate| 1 << (rate / 50).clamp(1 << 10, max_bytes).ilog2())
-}
-
-/// Sleeps for half to all of `backoff`, so that sites that failed together do not retry together.
-pub(crate) async fn sleep_with_jitter(backoff: Duration) {
-    if !backoff.is_zero() {
-        tokio::time::sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
-    }
 }
 
 impl Client {
@@ -112,8 +107,16 @@ impl Client {
     }
 
     pub(crate) async fn connect_aggregator(&self, endpoint: &Endpoint) -> io::Result<(FrameReader, FrameWriter)> {
-        // Boxed, so that the handshake's state does not stay in the task for the life of the connection.
-        let connecting = Box::pin(self.tls.connect(&endpoint.address, ExpectedPeer::Aggregator(endpoint.node.clone())));
-        Ok(connecting.await?.split())
+        connect_endpoint(&self.tls, endpoint).await
     }
+
+    /// Connects for a download, which a busy aggregator admits after uploads.
+    pub(crate) async fn connect_holder(&self, endpoint: &Endpoint) -> io::Result<(FrameReader, FrameWriter)> {
+        connect_endpoint(&self.tls.clone().with_traffic_class(TrafficClass::Reader), endpoint).await
+    }
+}
+
+async fn connect_endpoint(tls: &TlsContext, endpoint: &Endpoint) -> io::Result<(FrameReader, FrameWriter)> {
+    // Boxed, so that the handshake's state does not stay in the task for the life of the connection.
+    Ok(Box::pin(tls.connect(&endpoint.address, ExpectedPeer::Aggregator(endpoint.node.clone()))).await?.split())
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use shardfold_core::error::Result;
 use shardfold_core::protocol::data::DataRequest;
 use shardfold_core::protocol::view::Endpoint;
-use shardfold_transport::{FrameReader, FrameWriter};
+use shardfold_transport::{FrameReader, FrameWriter, apply_jitter, get_retry_delay};
 
 use crate::client::{Client, MAX_DATA_MESSAGE_BYTES};
 
@@ -95,7 +95,14 @@ impl Client {
     }
 
     pub(crate) async fn dial_stripe(self, endpoint: Endpoint, stream: u64) -> io::Result<FrameWriter> {
-        let (mut reader, mut writer) = self.connect_aggregator(&endpoint).await?;
+        let (mut reader, mut writer) = loop {
+            match self.connect_aggregator(&endpoint).await {
+                Err(error) if let Some(delay) = get_retry_delay(&error) => {
+                    tokio::time::sleep(apply_jitter(delay)).await
+                }
+                result => break result?,
+            }
+        };
         writer.send_message(&DataRequest::Join { stream }).await?;
         read_reply(&mut reader).await?.map_err(io::Error::other)?;
         Ok(writer)

@@ -1,5 +1,7 @@
 //! Identities, mutual TLS, control calls and data frames.
 
+mod admission;
+mod backoff;
 pub mod ca_chain;
 mod compression;
 mod control;
@@ -24,6 +26,10 @@ mod tls;
 mod tls_config;
 mod upgrade_notice;
 
+pub use admission::{
+    ADMISSION_BYTES_PER_HANDSHAKE, Admission, HandshakePermit, Listener, Permit, TrafficClass, get_retry_delay,
+};
+pub use backoff::{Backoff, apply_jitter};
 pub use compression::{CODEC_BYTES_PER_SECOND, CpuGovernor, DiskWaitBudget, LinkMeter, is_link_slower_than_codec};
 pub use control::{ControlClient, MAX_CONTROL_MESSAGE_BYTES};
 pub use frame::{FrameDecoder, FrameReader, FrameWriter};

@@ -17,6 +17,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio_util::sync::CancellationToken;
 
+use crate::admission::{TrafficClass, decode_busy_reply};
 use crate::ca_chain::CaChain;
 use crate::dial::connect_socket;
 use crate::frame::{FrameReader, FrameWriter};
@@ -24,14 +25,16 @@ use crate::pki::{self, CertificateInfo};
 use crate::proxy::{Proxy, ProxySettings};
 use crate::record::{RecordCipher, convert_tls_error, extract_ciphers};
 use crate::stream::{StreamReader, StreamWriter, complete_handshake};
-use crate::tls_config::{ClientConfigs, ServerConfigs, build_anonymous_configs, build_configs};
+use crate::tls_config::{ClientConfigs, PROTOCOL_NAME, ServerConfigs, build_anonymous_configs, build_configs};
 use crate::upgrade_notice::{RETIRED_PROTOCOL_NAME, send_upgrade_notice};
 
 /// Covers name resolution, the TCP handshake and the TLS handshake.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// The kernel lowers it to `net.core.somaxconn`.
-const LISTEN_BACKLOG: u32 = 16_384;
-const KEEPALIVE: TcpKeepalive =
+/// A `Listener` replaces it with what its memory allows.
+const LISTEN_BACKLOG: u32 = 256;
+/// More than the number of times that a handshake waits for its peer.
+const TIMEOUT_STEP_COUNT: u32 = 4;
+pub(crate) const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(15)).with_interval(Duration::from_secs(5)).with_retries(6);
 
 /// The identity that a dialed node must prove.
@@ -63,12 +66,19 @@ impl TlsContext {
         let identity = Arc::new(pki::read_certificate(&credentials.certificate)?.identity);
         let current =
             CurrentCredentials { credentials: credentials.clone(), servers, retirement: CancellationToken::new() };
-        Ok(Self { dialer: Dialer::new(clients, identity.is_node()), identity, current: Arc::new(RwLock::new(current)) })
+        let dialer = Dialer::new(clients, identity.is_node(), TrafficClass::from_identity(&identity));
+        Ok(Self { dialer, identity, current: Arc::new(RwLock::new(current)) })
     }
 
     /// Dials as a node does: private addresses, and never through a proxy.
     pub fn with_private_addresses(mut self) -> Self {
         self.dialer.uses_private_addresses = true;
+        self
+    }
+
+    /// Dials with the priority of `class`, instead of that of the identity.
+    pub fn with_traffic_class(mut self, class: TrafficClass) -> Self {
+        self.dialer.class = class;
         self
     }
 
@@ -122,7 +132,8 @@ impl TlsContext {
 
     /// Dials `address` (`host:port` or `label@host:port`) and verifies the peer's CA and identity, not its host name.
     ///
-    /// In TLS 1.3 the peer's refusal of this side's certificate surfaces at the first read.
+    /// In TLS 1.3 the peer's refusal of this side's certificate surfaces at the first read. `get_retry_delay` recognizes
+    /// the error of a busy node.
     pub async fn connect(&self, address: &str, expected: ExpectedPeer) -> io::Result<Connection> {
         self.dialer.connect(address, expected).await
     }
@@ -146,16 +157,17 @@ pub(crate) struct Dialer {
     configs: Arc<RwLock<ClientConfigs>>,
     proxy_settings: Option<Arc<ProxySettings>>,
     pub uses_private_addresses: bool,
+    class: TrafficClass,
 }
 
 impl Dialer {
-    fn new(configs: ClientConfigs, uses_private_addresses: bool) -> Self {
+    fn new(configs: ClientConfigs, uses_private_addresses: bool, class: TrafficClass) -> Self {
         let proxy_settings = ProxySettings::read_environment().map(Arc::new);
-        Self { configs: Arc::new(RwLock::new(configs)), proxy_settings, uses_private_addresses }
+        Self { configs: Arc::new(RwLock::new(configs)), proxy_settings, uses_private_addresses, class }
     }
 
     pub fn new_anonymous(ca_certificate: &str) -> Result<Self> {
-        Ok(Self::new(build_anonymous_configs(ca_certificate)?, false))
+        Ok(Self::new(build_anonymous_configs(ca_certificate)?, false, TrafficClass::Site))
     }
 
     fn find_proxy(&self, address: &str) -> io::Result<Option<Proxy>> {
@@ -182,12 +194,14 @@ impl Dialer {
                 Some(proxy) => Box::pin(proxy.open_tunnel(address)).await?,
                 None => connect_socket(address).await?,
             };
-            let session = ClientConnection::new(config, server_name).map_err(convert_tls_error)?;
+            let protocols = vec![PROTOCOL_NAME.into(), self.class.get_alpn_name().into()];
+            let session = ClientConnection::new_with_alpn(config, server_name, protocols).map_err(convert_tls_error)?;
             let started_at = Instant::now();
             let connection = Connection::complete_handshake(socket, Box::new(session.into())).await?;
             Ok(Connection { relayed_round_trip: is_relayed.then(|| started_at.elapsed()), ..connection })
         })
-        .await?;
+        .await
+        .map_err(decode_busy_reply)?;
         match (expected_identity, connection.get_peer_identity()) {
             (Some(expected), Some(actual)) if expected != *actual => {
                 Err(io::Error::new(io::ErrorKind::InvalidData, format!("the peer is {actual}, expected {expected}")))
@@ -268,14 +282,20 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     bind().map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))
 }
 
+/// `timeout` passes in steps, each of which starts when the task runs. Time for which this process is paused or starved
+/// therefore costs one step at most, and is not attributed to the peer.
 pub(crate) async fn run_with_timeout<T>(
     timeout: Duration,
     operation: &str,
     future: impl Future<Output = io::Result<T>>,
 ) -> io::Result<T> {
-    tokio::time::timeout(timeout, future).await.unwrap_or_else(|_| {
-        Err(io::Error::new(io::ErrorKind::TimedOut, format!("{operation} timed out after {timeout:?}")))
-    })
+    let mut future = std::pin::pin!(future);
+    for _ in 0..TIMEOUT_STEP_COUNT {
+        if let Ok(result) = tokio::time::timeout(timeout / TIMEOUT_STEP_COUNT, &mut future).await {
+            return result;
+        }
+    }
+    Err(io::Error::new(io::ErrorKind::TimedOut, format!("{operation} timed out after {timeout:?}")))
 }
 
 async fn accept_with_config(config: Arc<ServerConfig>, socket: TcpStream) -> io::Result<Connection> {

@@ -18,7 +18,7 @@ use crate::pki::{self, build_credential_error};
 use crate::upgrade_notice::RETIRED_PROTOCOL_NAME;
 
 /// The ALPN name of the wire protocol version.
-const PROTOCOL_NAME: &[u8] = b"shardfold/3";
+pub(crate) const PROTOCOL_NAME: &[u8] = b"shardfold/3";
 
 type TlsResult<T> = std::result::Result<T, rustls::Error>;
 
@@ -84,7 +84,6 @@ fn build_client_configs(roots: Arc<RootCertStore>, resolver: Option<Arc<SingleCe
             Some(resolver) => builder.with_client_cert_resolver(resolver),
             None => builder.with_no_client_auth(),
         };
-        config.alpn_protocols = vec![PROTOCOL_NAME.to_vec()];
         config.resumption = rustls::client::Resumption::disabled();
         config.enable_secret_extraction = true;
         Arc::new(config)

@@ -9,7 +9,7 @@ use shardfold_core::error::Result;
 use shardfold_core::ids::NodeName;
 use shardfold_core::protocol::assignment::CopyOrder;
 use shardfold_core::protocol::data::{CopyRequest, DataRequest};
-use shardfold_transport::{ExpectedPeer, FrameReader, FrameWriter, TlsContext};
+use shardfold_transport::{ExpectedPeer, FrameReader, FrameWriter, TlsContext, get_retry_delay};
 use tokio::time::timeout;
 
 use super::window::{ContentReceiver, STALL_TIMEOUT};
@@ -96,9 +96,11 @@ impl Peers {
             (Some(halves), DataRequest::Copy(_)) => halves,
             _ => {
                 self.unanswered_dials.lock().entry(source.clone()).or_insert_with(Instant::now);
-                let connection = self.tls.connect(address, ExpectedPeer::Aggregator(source.into())).await?;
-                self.unanswered_dials.lock().remove(source);
-                connection.split()
+                let connection = self.tls.connect(address, ExpectedPeer::Aggregator(source.into())).await;
+                if connection.as_ref().err().is_none_or(|error| get_retry_delay(error).is_some()) {
+                    self.unanswered_dials.lock().remove(source);
+                }
+                connection?.split()
             }
         };
         writer.send_message(request).await?;

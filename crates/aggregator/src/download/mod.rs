@@ -58,6 +58,11 @@ impl Downloads {
         }
     }
 
+    /// Returns whether the readers are at their connection limit.
+    pub fn is_full(&self) -> bool {
+        self.queue.is_full()
+    }
+
     pub fn get_sent_bytes(&self) -> u64 {
         self.queue.get_granted_bytes()
     }

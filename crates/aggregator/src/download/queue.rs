@@ -117,6 +117,10 @@ impl SendQueue {
         !self.state.lock().has_free_memory(self.memory_limit / 2)
     }
 
+    pub fn is_full(&self) -> bool {
+        self.state.lock().connections.len() >= self.connection_limit
+    }
+
     pub fn is_out_of_memory(&self) -> bool {
         !self.state.lock().has_free_memory(self.memory_limit)
     }

@@ -16,8 +16,8 @@ use shardfold_core::identity::Identity;
 use shardfold_core::ids::{RoundId, SiteId};
 use shardfold_core::protocol::data::{PING_INTERVAL_MS, PUBLISHER_SITE, UploadCommand, UploadCompression, UploadReply};
 use shardfold_core::protocol::hello::UPLOAD_COMPRESSION;
-use shardfold_transport::{FrameReader, FrameWriter};
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use shardfold_transport::{FrameReader, FrameWriter, Permit};
+use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, timeout};
 
 use super::dispatch::{get_round, update_state};
@@ -49,7 +49,7 @@ pub async fn serve_upload(
     round: RoundId,
     mut reader: FrameReader,
     mut writer: FrameWriter,
-    admission_permit: OwnedSemaphorePermit,
+    admission_permit: Permit,
 ) -> io::Result<()> {
     let (site, kind) = match identity {
         Identity::Site { site, .. } => (site, RoundKind::Average),

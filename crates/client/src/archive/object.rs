@@ -5,9 +5,8 @@ use std::time::{Duration, Instant};
 use rusty_s3::actions::{CompleteMultipartUploadResponse, CreateMultipartUpload};
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
 use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_transport::apply_jitter;
 use shardfold_transport::object_store::{Method, StoreClient, StoreResponse};
-
-use crate::client::sleep_with_jitter;
 
 pub const URL_PREFIX: &str = "s3://";
 /// The user metadata that identifies an archived result.
@@ -40,7 +39,7 @@ pub(super) async fn retry_request<T, F: Future<Output = Result<T>>>(mut attempt:
             result => return result,
         }
         attempt_count += 1;
-        sleep_with_jitter(MIN_BACKOFF * attempt_count as u32).await;
+        tokio::time::sleep(apply_jitter(MIN_BACKOFF * attempt_count as u32)).await;
     }
 }
 

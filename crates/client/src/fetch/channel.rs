@@ -33,7 +33,7 @@ impl Channel {
         request: DownloadRequest,
         stall_timeout: Duration,
     ) -> io::Result<Self> {
-        let (reader, mut writer) = client.connect_aggregator(endpoint).await?;
+        let (reader, mut writer) = client.connect_holder(endpoint).await?;
         writer.queue_message(&DataRequest::Download(request))?;
         let (round_trip, reader) = (writer.get_round_trip()?, DownloadReader::new(reader, stall_timeout));
         Ok(Self { writer, round_trip, reader, is_admitted: false, cipher: None, encrypted_block_count: 0 })

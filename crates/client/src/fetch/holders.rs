@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use shardfold_core::ids::SliceIndex;
 use shardfold_core::protocol::view::{Download, Endpoint};
+use shardfold_transport::apply_jitter;
 use tokio::time::Instant;
 
 use super::slices::HolderIndex;
@@ -76,10 +77,10 @@ impl Holder {
     }
 
     /// Waiting behind other readers is no failure, however long it takes.
-    pub fn record_overload(&mut self) {
+    pub fn record_overload(&mut self, retry_delay: Duration) {
         self.record_answer();
         self.overload_count += 1;
-        self.delay_retry((OVERLOAD_BACKOFF_STEP * self.overload_count).min(MAX_OVERLOAD_BACKOFF));
+        self.delay_retry((OVERLOAD_BACKOFF_STEP * self.overload_count).min(MAX_OVERLOAD_BACKOFF).max(retry_delay));
     }
 
     /// The delay lets a new stream to another holder take the cancelled requests first.
@@ -88,9 +89,8 @@ impl Holder {
         self.delay_retry(OVERLOAD_BACKOFF_STEP + 2 * round_trip);
     }
 
-    /// The jitter keeps sites that failed together from retrying together.
     fn delay_retry(&mut self, backoff: Duration) {
-        self.retry_at = Instant::now() + backoff.mul_f64(rand::random_range(0.5..1.0));
+        self.retry_at = Instant::now() + apply_jitter(backoff);
     }
 }
 

@@ -9,6 +9,7 @@ use shardfold_core::download::order::Priority;
 use shardfold_core::download::tree::{BLOCK_BYTES, CHUNK_BLOCK_COUNT};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::protocol::download::{BlockHeader, DownloadRequest, MAX_REQUEST_COUNT, ReadCommand, ReadReply};
+use shardfold_transport::get_retry_delay;
 
 use super::channel::Channel;
 use super::rate::RecentBytes;
@@ -86,7 +87,11 @@ impl Stream {
             Ok(()) => return Ok(()),
             Err(StreamError::Fatal(error)) => return Err(error),
             Err(StreamError::Closed(error)) if error.code == ErrorCode::Overloaded => {
-                holder.record_overload();
+                holder.record_overload(Duration::ZERO);
+                return Ok(());
+            }
+            Err(StreamError::Network(error)) if let Some(retry_delay) = get_retry_delay(&error) => {
+                holder.record_overload(retry_delay);
                 return Ok(());
             }
             Err(StreamError::Closed(error)) => (error.to_string(), io::ErrorKind::Other),

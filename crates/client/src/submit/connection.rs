@@ -15,14 +15,15 @@ use shardfold_core::protocol::data::{DataRequest, PING_INTERVAL_MS, UploadComman
 use shardfold_core::protocol::view::Endpoint;
 use shardfold_core::rebase::LaneMask;
 use shardfold_transport::{
-    CODEC_BYTES_PER_SECOND, FrameReader, FrameWriter, RateLimiter, ThrottleDetector, is_link_slower_than_codec,
+    Backoff, CODEC_BYTES_PER_SECOND, FrameReader, FrameWriter, RateLimiter, ThrottleDetector, apply_jitter,
+    get_retry_delay, is_link_slower_than_codec,
 };
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 
 use super::prepare::count_update_bytes;
 use super::session::Session;
-use crate::client::{MAX_DATA_MESSAGE_BYTES, choose_chunk_bytes, sleep_with_jitter};
+use crate::client::{MAX_DATA_MESSAGE_BYTES, choose_chunk_bytes};
 use crate::parallel::run_blocking;
 use crate::reference::UploadEncoder;
 use crate::stripes::StripedStream;
@@ -93,24 +94,29 @@ type ConnectionResult<T> = Result<T, Disconnect>;
 
 /// Keeps a connection to `endpoint` until the task is aborted. Returns only an error that ends the submit.
 pub(super) async fn serve_target(session: Arc<Session>, endpoint: Endpoint, liveness: Arc<Liveness>) -> Error {
-    let (mut backoff, mut detector) = (MIN_BACKOFF, ThrottleDetector::default());
+    let (mut backoff, mut detector) = (Backoff::new(MIN_BACKOFF, MAX_BACKOFF), ThrottleDetector::default());
     loop {
         let started_at = Instant::now();
         let Err(disconnect) = serve_connection(&session, &endpoint, &liveness, &mut detector).await;
-        backoff =
-            if started_at.elapsed() > 2 * MAX_BACKOFF { MIN_BACKOFF } else { backoff.mul_f64(1.5).min(MAX_BACKOFF) };
-        match disconnect {
+        if started_at.elapsed() > 2 * MAX_BACKOFF {
+            backoff.reset();
+        }
+        let (delay, has_answered) = match disconnect {
             Disconnect::Fatal(error) => return error,
-            Disconnect::Network(error) => tracing::debug!("upload to {}: {error}", endpoint.node),
+            Disconnect::Network(error) => {
+                tracing::debug!("upload to {}: {error}", endpoint.node);
+                (backoff.take_delay_after(&error), get_retry_delay(&error).is_some())
+            }
             Disconnect::Refused(error) => {
                 tracing::debug!("{} closed the upload: {error}", endpoint.node);
-                if error.code == ErrorCode::Conflict {
-                    backoff = CONFLICT_BACKOFF;
-                }
-                liveness.record_answer(backoff);
+                let is_conflict = error.code == ErrorCode::Conflict;
+                (if is_conflict { apply_jitter(CONFLICT_BACKOFF) } else { backoff.take_delay() }, true)
             }
+        };
+        if has_answered {
+            liveness.record_answer(delay);
         }
-        sleep_with_jitter(backoff).await;
+        tokio::time::sleep(delay).await;
     }
 }
 

@@ -22,6 +22,7 @@ use crate::service::Service;
 pub struct Metrics {
     pub connection_count: Gauge,
     pub evicted_connections: Counter,
+    pub busy_replies: Counter,
     pub requests: Counter,
     pub leaderships: Counter,
     pub log_commit_seconds: Histogram,
@@ -36,6 +37,7 @@ impl Default for Metrics {
         Self {
             connection_count: Gauge::default(),
             evicted_connections: Counter::default(),
+            busy_replies: Counter::default(),
             requests: Counter::default(),
             leaderships: Counter::default(),
             log_commit_seconds: build_histogram(),
@@ -58,6 +60,7 @@ pub fn build_registry(collector: StateCollector) -> Registry {
     let own = registry.sub_registry_with_prefix("coordinator");
     own.register("connections", "Open connections", metrics.connection_count);
     own.register("evicted_connections", "Connections closed by a connection limit", metrics.evicted_connections);
+    own.register("busy_replies", "Connections that were told to retry later", metrics.busy_replies);
     own.register("requests", "Requests of sites, operators and aggregators", metrics.requests);
     own.register("leaderships", "Times that this process became the leader", metrics.leaderships);
     own.register("log_commit_seconds", "Duration of one durable write of the Raft log", metrics.log_commit_seconds);

@@ -9,7 +9,8 @@ use shardfold_core::ids::NodeName;
 use shardfold_core::protocol::hello::Hello;
 use tokio_util::sync::CancellationToken;
 
-/// Handshakes and enrollments, which anyone who can reach the port may start.
+const MAX_HANDSHAKE_COUNT: usize = 1024;
+/// Enrollments, which anyone who can reach the port may start.
 const MAX_UNAUTHENTICATED_COUNT: usize = 4096;
 const MAX_COUNT_PER_SITE: usize = 256;
 const MAX_COUNT_PER_OTHER_IDENTITY: usize = 1024;
@@ -39,7 +40,7 @@ pub struct ConnectionTable {
 }
 
 /// Counts a connection in one pool until it is dropped.
-pub struct Admission {
+pub struct PoolEntry {
     table: ConnectionTable,
     pool: Pool,
     serial: u64,
@@ -51,10 +52,15 @@ pub fn compute_site_connection_limit(descriptor_limit: usize) -> usize {
 }
 
 impl ConnectionTable {
-    /// Sites and unauthenticated peers together get at most 7/8 of `descriptor_limit`. The rest is for the cluster's
+    /// Sites and unauthenticated peers together get at most 15/16 of `descriptor_limit`. The rest is for the cluster's
     /// own nodes, operators and files.
     pub fn new(descriptor_limit: usize) -> Self {
         Self { pools: Arc::default(), descriptor_limit, hellos: Arc::default() }
+    }
+
+    /// The listener has four sockets for each handshake.
+    pub fn compute_handshake_limit(&self) -> usize {
+        (self.descriptor_limit / 32).clamp(1, MAX_HANDSHAKE_COUNT)
     }
 
     pub fn record_hello(&self, node: &Identity, hello: &Hello) {
@@ -79,9 +85,9 @@ impl ConnectionTable {
     }
 
     /// Adds a connection to `pool`. `closed` is cancelled when newer connections displace it.
-    pub fn admit_connection(&self, pool: Pool, closed: &CancellationToken) -> Admission {
+    pub fn admit_connection(&self, pool: Pool, closed: &CancellationToken) -> PoolEntry {
         let limit = match &pool {
-            Pool::Unauthenticated => MAX_UNAUTHENTICATED_COUNT.min(self.descriptor_limit / 8),
+            Pool::Unauthenticated => MAX_UNAUTHENTICATED_COUNT.min(self.descriptor_limit / 32),
             Pool::AllSites => compute_site_connection_limit(self.descriptor_limit),
             Pool::Identity(Identity::Site { .. }) => MAX_COUNT_PER_SITE,
             Pool::Identity(_) => MAX_COUNT_PER_OTHER_IDENTITY,
@@ -106,11 +112,11 @@ impl ConnectionTable {
             oldest.cancel();
         }
         members.insert(serial, closed.clone());
-        Admission { table: self.clone(), pool, serial }
+        PoolEntry { table: self.clone(), pool, serial }
     }
 }
 
-impl Drop for Admission {
+impl Drop for PoolEntry {
     fn drop(&mut self) {
         let mut pools = self.table.pools.lock();
         if let Some(members) = pools.members.get_mut(&self.pool) {
@@ -128,7 +134,7 @@ mod tests {
 
     #[test]
     fn closes_the_oldest_connection_of_the_full_pool_only() {
-        let table = ConnectionTable::new(16);
+        let table = ConnectionTable::new(64);
         let tokens: [_; 4] = std::array::from_fn(|_| CancellationToken::new());
         let pools = [Pool::AllSites, Pool::Unauthenticated, Pool::Unauthenticated, Pool::Unauthenticated];
         let admissions: Vec<_> =

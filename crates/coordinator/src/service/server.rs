@@ -1,5 +1,6 @@
 //! Accepts connections and passes their frames to the service, one request at a time.
 
+use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,8 +9,11 @@ use serde_bytes::ByteBuf;
 use shardfold_core::error::{Error, ErrorCode};
 use shardfold_core::identity::Identity;
 use shardfold_core::protocol::control::{LONG_POLL_MS, Request, Response};
-use shardfold_transport::{Connection, FrameReader, MAX_CONTROL_MESSAGE_BYTES, TlsContext};
+use shardfold_transport::{
+    Admission, Connection, FrameReader, Listener, MAX_CONTROL_MESSAGE_BYTES, TlsContext, TrafficClass,
+};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -26,54 +30,65 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 const ENROLLMENT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The time within which the peer must take a response, which can be a model's whole layout.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(120);
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// The threads of the sites' handshakes and requests. Raft and the aggregators' reports never wait in their run queue.
+struct SiteRuntime(Option<Runtime>);
+
+impl Drop for SiteRuntime {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
 
 /// Serves until the future is dropped, which closes every connection.
-pub async fn serve_connections(listener: TcpListener, tls: TlsContext, service: Arc<Service>) {
+pub async fn serve_connections(
+    listener: TcpListener,
+    tls: TlsContext,
+    service: Arc<Service>,
+) -> io::Result<Infallible> {
+    let runtime = Builder::new_multi_thread().thread_name("sites").enable_all().build()?;
+    let (cluster_handle, site_handle) = (Handle::current(), runtime.handle().clone());
+    let _runtime = SiteRuntime(Some(runtime));
+    let handshake_count = service.connections.compute_handshake_limit();
+    let mut listener = Listener::start(listener, handshake_count, service.metrics.busy_replies.clone())?;
     let mut tasks = JoinSet::new();
     loop {
-        let accepted = tokio::select! {
-            accepted = listener.accept() => accepted,
+        let admission = tokio::select! {
+            admission = listener.accept_connection() => admission,
             Some(_) = tasks.join_next() => {
                 service.metrics.connection_count.set(tasks.len() as i64);
                 continue;
             }
         };
-        let (socket, address) = match accepted {
-            Ok(accepted) => accepted,
-            Err(error) => {
-                tracing::warn!("cannot accept a connection: {error}");
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-                continue;
-            }
-        };
+        let handle = if admission.class == TrafficClass::Cluster { &cluster_handle } else { &site_handle };
         let (tls, service) = (tls.clone(), service.clone());
         service.metrics.connection_count.inc();
-        tasks.spawn(async move {
-            let closed = tls.get_retirement_token();
-            match closed.run_until_cancelled(serve_socket(socket, &tls, &service, &closed)).await {
+        let serve_connection = async move {
+            let (address, closed) = (admission.address, tls.get_retirement_token());
+            match closed.run_until_cancelled(serve_socket(admission, &tls, &service, &closed)).await {
                 None => _ = service.metrics.evicted_connections.inc(),
                 Some(result) => tracing::trace!(%address, ?result, "connection closed"),
             }
-        });
-        // In a burst of reconnects, this lets Raft's heartbeats run between the handshakes.
-        tokio::task::yield_now().await;
+        };
+        tasks.spawn_on(serve_connection, handle);
     }
 }
 
 async fn serve_socket(
-    socket: TcpStream,
+    admission: Admission,
     tls: &TlsContext,
     service: &Service,
     closed: &CancellationToken,
 ) -> io::Result<()> {
+    let Admission { socket, socket_permit, mut handshake_permit, .. } = admission;
+    let handshake = Box::pin(tls.accept_allowing_anonymous(TcpStream::from_std(socket)?));
+    let connection = handshake_permit.run_handshake(handshake).await?;
+    drop((socket_permit, handshake_permit));
     let table = &service.connections;
-    let unauthenticated = table.admit_connection(Pool::Unauthenticated, closed);
-    let connection = tls.accept_allowing_anonymous(socket).await?;
     let Some(identity) = connection.get_peer_identity().cloned() else {
+        let _enrollment_pool = table.admit_connection(Pool::Unauthenticated, closed);
         return serve_requests(connection, service, MAX_ENROLLMENT_BYTES, ENROLLMENT_TIMEOUT).await;
     };
-    drop(unauthenticated);
     let _own_pool = table.admit_connection(Pool::Identity(identity.clone()), closed);
     let (_site_pool, max_bytes) = match identity {
         Identity::Coordinator(name) => return serve_peer(connection, service, PeerSession::new(name)).await,

@@ -135,3 +135,48 @@ async fn wait_longer_in_the_call_after_a_timeout() {
     assert_eq!(call().await.unwrap_err().code, ErrorCode::Unavailable);
     assert_eq!(call().await, Ok(Response::Done));
 }
+
+/// Starts a coordinator that accepts one connection and answers its request after `delay`, and returns its address.
+fn start_slow_leader(authority: &CertificateAuthority, delay: Duration) -> String {
+    let tls = build_context(authority, Identity::Coordinator("c".into()));
+    let (listener, address) = bind_loopback();
+    tokio::spawn(async move {
+        let (mut reader, mut writer) = tls.accept(listener.accept().await?.0).await?.split();
+        reader.read_message::<Request>(1000).await?;
+        tokio::time::sleep(delay).await;
+        writer.send_message(&Response::Pending).await
+    });
+    address
+}
+
+#[tokio::test]
+async fn wait_for_a_late_response_only_while_no_other_coordinator_leads() {
+    let authority = CertificateAuthority::generate().unwrap();
+    let call = async |addresses| {
+        let client = ControlClient::new(build_context(&authority, SITE), addresses);
+        client.call(&Request::GetDirectory, Duration::from_secs(10)).await
+    };
+    let [busy, deposed] = [5, 12].map(|seconds| start_slow_leader(&authority, Duration::from_secs(seconds)));
+    let [follower, successor] =
+        [build_redirect(&busy, &busy), Response::Done].map(|response| start_coordinator(&authority, response));
+    let responses = tokio::join!(call(vec![busy, follower]), call(vec![deposed, successor]));
+    assert_eq!(responses, (Ok(Response::Pending), Ok(Response::Done)));
+}
+
+#[tokio::test]
+async fn retry_on_one_connection_during_an_election() {
+    let authority = CertificateAuthority::generate().unwrap();
+    let tls = build_context(&authority, Identity::Coordinator("c".into()));
+    let (listener, address) = bind_loopback();
+    tokio::spawn(async move {
+        let (mut reader, mut writer) = tls.accept(listener.accept().await?.0).await?.split();
+        let overload = Response::Error(Error::new(ErrorCode::Overloaded, "resuming"));
+        for response in [Response::NotLeader(None), Response::NotLeader(None), overload, Response::Done] {
+            reader.read_message::<Request>(1000).await?;
+            writer.send_message(&response).await?;
+        }
+        io::Result::Ok(())
+    });
+    let client = ControlClient::new(build_context(&authority, SITE), vec![address]);
+    assert_eq!(client.call(&Request::GetDirectory, Duration::from_secs(10)).await, Ok(Response::Done));
+}

@@ -1,3 +1,4 @@
+mod admission;
 mod control;
 mod frames;
 mod rate_limiter;

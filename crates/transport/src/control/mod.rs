@@ -1,5 +1,7 @@
 //! Calls to the coordinators: finds the leader, reuses connections and retries.
 
+mod silence;
+
 use std::borrow::Cow;
 use std::collections::HashMap;
 use std::io;
@@ -18,7 +20,7 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::tls::{Dialer, run_with_timeout};
-use crate::{ExpectedPeer, FrameReader, FrameWriter, TlsContext};
+use crate::{Backoff, ExpectedPeer, FrameReader, FrameWriter, TlsContext, get_retry_delay};
 
 /// The largest response. The layout of a model with a million tensors fits.
 pub const MAX_CONTROL_MESSAGE_BYTES: usize = 256 << 20;
@@ -26,13 +28,16 @@ pub const MAX_CONTROL_MESSAGE_BYTES: usize = 256 << 20;
 const INITIAL_SILENCE_TIMEOUT: Duration = Duration::from_millis(LONG_POLL_MS + 1000);
 const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
 /// An attempt may also take twice as long as the slowest recent response or timeout at its address, up to this.
-/// Otherwise the clients of a busy leader would time out and reconnect, and their handshakes would keep it busy.
+/// Otherwise the clients of a busy leader would query the followers during every call.
 const MAX_ADAPTIVE_TIMEOUT: Duration = Duration::from_secs(8);
 const RESPONSE_TIME_DECAY: f64 = 0.8;
 /// After a timeout at an address, the other coordinators get this long to elect a leader before it is dialed again.
 const TIMEOUT_QUARANTINE: Duration = Duration::from_secs(1);
 const MIN_BACKOFF: Duration = Duration::from_millis(20);
+/// Sites add the time by which the coordinators lengthen their polls, which grows with the number of sites.
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
+/// After this many busy replies, a call tries the next coordinator, because the busy one may not be the leader.
+const BUSY_REPLIES_PER_ENDPOINT: u32 = 8;
 const RELAY_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_IDLE_CONNECTION_COUNT: usize = 4;
 
@@ -129,7 +134,8 @@ impl ControlClient {
     /// Sends `request` to the leader. Cancel safe, though the request may have taken effect.
     ///
     /// Connection failures, redirects and the errors `Unavailable` and `Overloaded` are retried. After `retry_for`
-    /// the next failure ends the call with `Unavailable`. Any other `Response::Error` is returned as `Err`.
+    /// the next failure ends the call with `Unavailable`. Any other `Response::Error` is returned as `Err`. The wait after
+    /// a busy reply does not count toward `retry_for`.
     /// A status without a leader is returned only after every coordinator was asked, and merges their answers.
     pub async fn call(&self, request: &Request, retry_for: Duration) -> Result<Response> {
         Ok(self.call_pipelined(|| Cow::Borrowed(request), None, retry_for).await?.0)
@@ -149,7 +155,7 @@ impl ControlClient {
             return Err(Error::new(ErrorCode::InvalidArgument, "the list of coordinators is empty"));
         }
         let (mut remaining_time, mut counted_until) = (retry_for, Instant::now());
-        let mut backoff = MIN_BACKOFF;
+        let (mut backoff, mut delay) = (Backoff::new(MIN_BACKOFF, MAX_BACKOFF), Duration::ZERO);
         let mut failures = HashMap::<usize, Failure>::new();
         let mut leaderless_statuses = Vec::new();
         loop {
@@ -170,34 +176,49 @@ impl ControlClient {
                 Some(leader) => Cow::Owned(Request::Relay { leader, request: Box::new(build_request().into_owned()) }),
                 None => build_request(),
             };
+            let channel = failure.channel.take().or(channel);
             let result = self.attempt_call(&address, channel, &build_attempt, next_request, timeout).await;
-            self.state.lock().endpoints[index].is_unreachable = result.is_err();
+            let is_busy = result.as_ref().is_err_and(|error| get_retry_delay(error).is_some());
+            self.state.lock().endpoints[index].is_unreachable = result.is_err() && !is_busy;
+            failure.busy_count += u32::from(is_busy);
+            let (response_time, mut next_response) = (attempted_at.elapsed(), None);
+            let result = match result {
+                Ok((response, mut channel)) => {
+                    if next_request.is_some() {
+                        next_response = self.read_response(&address, &mut channel.0, timeout).await.ok();
+                    }
+                    failure.channel = Some(channel).filter(|_| next_request.is_some() == next_response.is_some());
+                    Ok(response)
+                }
+                Err(error) => Err(error),
+            };
             match result {
-                Ok((Response::NotLeader(Some(leader)), _)) if relayed_leader.is_none() && self.start_relay(&leader) => {
+                Ok(Response::NotLeader(Some(leader))) if relayed_leader.is_none() && self.start_relay(&leader) => {
                     continue;
                 }
-                Ok((Response::NotLeader(leader), _)) => {
+                Ok(Response::NotLeader(leader)) => {
                     self.state.lock().relayed_leader = None;
                     failure.description = format!("{address} is not the leader");
                     leader_index = leader.map(|node| self.state.lock().find_or_add_endpoint(self.get_address(&node)));
                 }
-                Ok((Response::Error(error), _))
-                    if matches!(error.code, ErrorCode::Unavailable | ErrorCode::Overloaded) =>
-                {
+                Ok(Response::Error(error)) if matches!(error.code, ErrorCode::Unavailable | ErrorCode::Overloaded) => {
                     failure.description = format!("{address}: {error}");
                     leader_index = (error.code == ErrorCode::Overloaded).then_some(index);
                 }
-                Ok((Response::Status(status), _)) if status.leader.is_none() => {
+                Ok(Response::Status(status)) if status.leader.is_none() => {
                     failure.description = format!("{address} knows no leader");
                     leaderless_statuses.push(*status);
                 }
-                Ok((response, mut channel)) => {
-                    let (elapsed, mut next_response) = (attempted_at.elapsed(), None);
-                    if next_request.is_some() {
-                        next_response = self.read_response(&mut channel.0, timeout).await.ok();
-                    }
-                    let channel = Some(channel).filter(|_| next_request.is_some() == next_response.is_some());
-                    return Ok((self.finish_call(index, channel, response, elapsed)?, next_response));
+                Ok(response) => {
+                    return Ok((
+                        self.finish_call(index, failure.channel.take(), response, response_time)?,
+                        next_response,
+                    ));
+                }
+                Err(error) if is_busy && !failure.busy_count.is_multiple_of(BUSY_REPLIES_PER_ENDPOINT) => {
+                    tokio::time::sleep(backoff.take_delay_after(&error)).await;
+                    counted_until += attempted_at.elapsed();
+                    continue;
                 }
                 Err(error) => {
                     if error.kind() == io::ErrorKind::TimedOut {
@@ -224,7 +245,7 @@ impl ControlClient {
             let is_untried = !failures.contains_key(&next_index);
             // Time beyond the backoff and the attempt's timeout is a pause of this process, not an outage.
             let elapsed = std::mem::replace(&mut counted_until, Instant::now()).elapsed();
-            remaining_time = remaining_time.saturating_sub(elapsed.min(MAX_BACKOFF + timeout));
+            remaining_time = remaining_time.saturating_sub(elapsed.min(delay + timeout));
             let is_out_of_time = remaining_time.is_zero() && !(is_untried && leader_index == Some(next_index));
             // A redirect to a coordinator that has answered means that it is elected and does not serve.
             if (is_out_of_time || failures.len() == endpoint_count || leader_index.is_some() && !is_untried)
@@ -240,8 +261,9 @@ impl ControlClient {
                 ));
             }
             if !is_untried {
-                tokio::time::sleep(backoff.mul_f64(rand::random_range(0.5..1.0)).min(remaining_time)).await;
-                backoff = backoff.mul_f64(1.5).min(MAX_BACKOFF);
+                backoff.set_max_delay(MAX_BACKOFF + self.state.lock().added_poll_time);
+                delay = backoff.take_delay().min(remaining_time);
+                tokio::time::sleep(delay).await;
             }
         }
     }
@@ -253,9 +275,9 @@ impl ControlClient {
 
     /// Like `call_address`, and sends nothing unless the peer proves that it is `node`.
     pub async fn call_coordinator(&self, node: &NodeSpec, request: &Request) -> io::Result<Response> {
-        let connection =
-            self.dialer.connect(self.get_address(node), ExpectedPeer::Coordinator(node.name.clone())).await?;
-        Ok(self.exchange_messages(connection.split(), request, None, MAX_ADAPTIVE_TIMEOUT).await?.0)
+        let address = self.get_address(node);
+        let connection = self.dialer.connect(address, ExpectedPeer::Coordinator(node.name.clone())).await?;
+        Ok(self.exchange_messages(address, connection.split(), request, None, MAX_ADAPTIVE_TIMEOUT).await?.0)
     }
 
     /// Returns whether this is a node whose last call to `leader` failed. It then uses a relay until it can connect.
@@ -279,7 +301,7 @@ impl ControlClient {
         timeout: Duration,
     ) -> io::Result<(Response, Channel)> {
         if let Some(channel) = idle_channel {
-            match self.exchange_messages(channel, &build_request(), next_request, timeout).await {
+            match self.exchange_messages(address, channel, &build_request(), next_request, timeout).await {
                 // The coordinator may have closed the idle connection, which says nothing about its health.
                 Err(error) if error.kind() != io::ErrorKind::TimedOut => {}
                 result => return result,
@@ -287,12 +309,13 @@ impl ControlClient {
         }
         let connecting = Box::pin(self.dialer.connect(address, ExpectedPeer::AnyCoordinator));
         let connection = run_with_timeout(timeout, "the handshake", connecting).await?;
-        self.exchange_messages(connection.split(), &build_request(), next_request, timeout).await
+        self.exchange_messages(address, connection.split(), &build_request(), next_request, timeout).await
     }
 
     /// Leaves the response to `next_request` unread.
     async fn exchange_messages(
         &self,
+        address: &str,
         mut channel: Channel,
         request: &Request,
         next_request: Option<&Request>,
@@ -300,7 +323,7 @@ impl ControlClient {
     ) -> io::Result<(Response, Channel)> {
         std::iter::once(request).chain(next_request).try_for_each(|request| channel.1.queue_message(request))?;
         run_with_timeout(timeout, "the request", channel.1.flush()).await?;
-        Ok((self.read_response(&mut channel.0, timeout).await?, channel))
+        Ok((self.read_response(address, &mut channel.0, timeout).await?, channel))
     }
 
     /// `timeout` applies to each fragment of the response, so that a large one can cross a slow link.
@@ -309,14 +332,14 @@ impl ControlClient {
     #[inline(never)]
     fn read_response<'a>(
         &'a self,
+        address: &'a str,
         reader: &'a mut FrameReader,
         timeout: Duration,
     ) -> BoxFuture<'a, io::Result<Response>> {
         let timeout = timeout + self.state.lock().added_poll_time;
         Box::pin(async move {
             loop {
-                let reading = reader.read_fragment(MAX_CONTROL_MESSAGE_BYTES);
-                match run_with_timeout(timeout, "the response", reading).await? {
+                match self.read_fragment(address, reader, timeout).await? {
                     None => {}
                     Some(Response::PollTime(poll_ms)) => {
                         self.state.lock().added_poll_time = Duration::from_millis(poll_ms.saturating_sub(LONG_POLL_MS));
@@ -378,7 +401,10 @@ async fn probe_leader(state: Weak<Mutex<State>>, dialer: Dialer, leader: NodeSpe
 #[derive(Default)]
 struct Failure {
     description: String,
+    /// The connection that answered last. With it, the retries during an election cost no handshakes.
+    channel: Option<Channel>,
     timeout_count: u32,
+    busy_count: u32,
     refusal: Option<(ErrorCode, &'static str)>,
 }
 
