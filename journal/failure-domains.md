@@ -62,5 +62,20 @@ The ninth needs 58 MB on disks of 45 MB, and now aborts at its deadline. An earl
 **What failed.** The first abort counted every failing disk, and 3 of 1,500 simulator seeds aborted over a disk that only hung. Reports now say
 whether the failure was for lack of space.
 
-**Limits.** A disk with less than twice the reservation keeps no summaries and takes no repairs during a round. Repairs between rounds can fill a disk
-completely, which shows as `disk_failing` for a while.
+**Limits.** A disk with less than twice the reservation keeps no summaries and takes no repairs during a round.
+
+## Repairs between rounds
+
+One of 3 aggregators was killed between rounds and restarted 9 s later, with eight combinations of disk limit and kept rounds.
+
+- In three, a repair hit `disk_limit` although the leader had counted the space as free. Both survivors became `disk_failing`, and every slice
+  counted as under-replicated. Such a repair now backs off, and is no disk failure.
+- In all five with `keep_rounds`, no round could open even after the restart. Surplus copies stay until their round expires, and only a commit expires one.
+
+| Option | Verdict |
+|---|---|
+| Delete third copies | Needs a delete message, which could race with the loss of another copy |
+| Let no repair take the next round's space | Leaves the latest model with one copy just when no round can replace it |
+| **Only repairs of expiring rounds leave that space** | Chosen |
+
+**Limit.** Disks that cannot hold the latest round's repair beside the next round still end in `disk_full`, until a round is deleted or a node added.

@@ -175,13 +175,18 @@ impl Node {
 
     /// A full disk does not count while the spool can still give space back.
     pub fn record_disk_failure(&self, error: &io::Error) {
+        // The leader has planned for `disk_limit`, so caches hold the missing space and are about to release it.
+        let is_at_limit = error.get_ref().is_some_and(|cause| cause.is::<DiskLimitError>());
+        // A repair waits for that. As a failure it would make the leader distrust every copy on this disk.
+        if is_at_limit && self.state.lock().round.is_none() {
+            return;
+        }
         tracing::error!(%error, "cannot store a sum");
         let mut state = self.state.lock();
         let has_spool = state.round.as_ref().is_some_and(|round| !round.spool_files.is_empty());
         if let Some(round) = state.round.as_mut().filter(|_| error.kind() == io::ErrorKind::StorageFull) {
             let is_recent = round.disk_filled_at.get_or_insert_with(Instant::now).elapsed() < DISK_FAILURE_DURATION;
-            // The leader has planned for `disk_limit`, so caches hold the missing space and are about to release it.
-            if is_recent && error.get_ref().is_some_and(|cause| cause.is::<DiskLimitError>()) {
+            if is_recent && is_at_limit {
                 return;
             }
         }

@@ -25,6 +25,12 @@ impl Backoff {
         Self { min_delay, max_delay, next_delay: min_delay }
     }
 
+    /// Continues a series after `failure_count` earlier failures.
+    pub fn skip_delays(self, failure_count: usize) -> Self {
+        let seconds = self.next_delay.as_secs_f64() * GROWTH_FACTOR.powf(failure_count as f64);
+        Self { next_delay: Duration::from_secs_f64(seconds.min(self.max_delay.as_secs_f64())), ..self }
+    }
+
     pub fn reset(&mut self) {
         self.next_delay = self.min_delay;
     }
@@ -58,5 +64,6 @@ mod tests {
         }
         backoff.reset();
         assert!(backoff.take_delay() <= Duration::from_millis(100));
+        assert!((100..=200).contains(&backoff.skip_delays(usize::MAX).take_delay().as_millis()));
     }
 }

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use shardfold_core::protocol::assignment::{CopyOrder, HeldSum};
+use shardfold_transport::Backoff;
 use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio_util::sync::CancellationToken;
@@ -18,7 +19,7 @@ use super::window::STALL_TIMEOUT;
 use crate::store::SumWriter;
 use crate::sum_sink::SumSink;
 
-const RETRY_DELAY: Duration = Duration::from_millis(100);
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(1));
 
 /// The received part of a sum.
 type Prefix = Option<Arc<SumWriter>>;
@@ -74,7 +75,10 @@ impl<S: SumSink> OrderExecutor<S> {
                         failures.get_mut(&order.sum).map_or((0, None), |entry| (entry.count, entry.prefix.take()));
                     let source_index = failure_count % order.sources.len();
                     order.sources.swap(0, source_index);
-                    running.insert(order.sum, (tasks.spawn(self.clone().attempt_copy(order.clone(), prefix)), order));
+                    running.insert(
+                        order.sum,
+                        (tasks.spawn(self.clone().attempt_copy(order.clone(), prefix, failure_count)), order),
+                    );
                 }
             }
             if running.is_empty() {
@@ -93,11 +97,16 @@ impl<S: SumSink> OrderExecutor<S> {
     }
 
     /// Copies from the order's first source. The error has the bytes that the next attempt can continue.
-    async fn attempt_copy(self, order: CopyOrder, mut prefix: Prefix) -> (HeldSum, Result<(), Prefix>) {
+    async fn attempt_copy(
+        self,
+        order: CopyOrder,
+        mut prefix: Prefix,
+        failure_count: usize,
+    ) -> (HeldSum, Result<(), Prefix>) {
         let result = self.copy_sum(&order, &mut prefix).await;
         if let Err(error) = &result {
             tracing::info!(key = ?order.sum.key, source = order.sources[0].0, %error, "cannot copy a sum");
-            tokio::time::sleep(RETRY_DELAY).await;
+            tokio::time::sleep(RETRY_BACKOFF.skip_delays(failure_count).take_delay_after(error)).await;
         }
         (order.sum, result.map_err(|_| prefix))
     }

@@ -171,6 +171,14 @@ impl ClusterState {
         .collect()
     }
 
+    /// Returns whether the kept round `id` is not the latest, and each commit brings it closer to its expiry.
+    pub(crate) fn is_round_expiring(&self, id: RoundId) -> bool {
+        self.get_kept_round_limit().is_some_and(|keep_count| self.count_kept_rounds() >= keep_count.into())
+            && Some(id) != self.get_latest_kept_round()
+            && !self.is_pinned(id)
+            && !self.has_needed_frozen_tensors(id)
+    }
+
     pub(super) fn expire_rounds(&mut self, rounds: &[RoundId]) {
         let listed: RoundSet = rounds.iter().map(|id| id.0).collect();
         for id in self.list_expirable_rounds(rounds.len(), |id| listed.contains(id.0)) {

@@ -1,5 +1,6 @@
 //! Copy orders: replicas of checkpoints, the inputs for a slice's new owner, and repair of kept rounds.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::aggregators::{Aggregator, AggregatorIndex, Aggregators, SumCopy, get_key_range};
@@ -78,8 +79,8 @@ impl Aggregators {
 enum Purpose {
     /// `preferred` has disk space reserved for the copy.
     LiveRound { preferred: Option<AggregatorIndex> },
-    /// A destination gets at most `order_limit` orders in all.
-    Repair { order_limit: usize },
+    /// A destination gets at most `order_limit` orders in all, and keeps `reserved_bytes` of its disk free.
+    Repair { order_limit: usize, reserved_bytes: u64 },
 }
 
 /// Builds all orders anew, keeping the destinations of the previous ones where they are still suitable.
@@ -119,7 +120,7 @@ impl Planner<'_> {
         let aggregators = self.aggregators;
         let (preferred, order_limit) = match purpose {
             Purpose::LiveRound { preferred } => (preferred, usize::MAX),
-            Purpose::Repair { order_limit } => (None, order_limit),
+            Purpose::Repair { order_limit, .. } => (None, order_limit),
         };
         let copies = aggregators.iterate_valid_copies(key, digest);
         let Some(source) = copies.clone().min_by_key(|copy| !aggregators[copy.holder].can_store()) else { return };
@@ -152,7 +153,13 @@ impl Planner<'_> {
                 let aggregator = &aggregators[index];
                 let free_bytes = match purpose {
                     Purpose::LiveRound { .. } => aggregators.count_unreserved_bytes(aggregator),
-                    Purpose::Repair { .. } => aggregators.count_spare_bytes(aggregator),
+                    // A drain must finish even if no further round commits.
+                    Purpose::Repair { .. } if copies.clone().any(|copy| aggregators[copy.holder].is_draining) => {
+                        aggregators.count_spare_bytes(aggregator)
+                    }
+                    Purpose::Repair { reserved_bytes, .. } => {
+                        aggregators.count_spare_bytes(aggregator).saturating_sub(reserved_bytes)
+                    }
                 };
                 let has_space = free_bytes >= ordered_bytes
                     && aggregator.slices.len() + aggregator.replica_count < aggregator.get_slice_limit();
@@ -320,18 +327,29 @@ impl Leader {
         // An aggregator whose sums are unknown probably still has them.
         let may_start_repairs = !aggregators.is_any_unknown();
         let order_limit = if self.live.is_some() { BUSY_REPAIR_LIMIT } else { IDLE_REPAIR_LIMIT };
+        // A surplus copy stays until its round expires, and only a commit expires one. Repairs that took the space of the
+        // next round would therefore block all rounds, even after the lost aggregator has returned.
+        let share_count = state.shards.len().div_ceil(planner.ring.len().max(1)) as u64;
+        let next_round_bytes = LazyCell::new(|| {
+            let costs = SliceCosts::new(state, &state.predict_round_shape());
+            share_count * (costs.owner_bytes + costs.replica_bytes)
+        });
+        let describe_repair = |key: SumKey| {
+            let leaves_space = state.get_live_round().is_none() && state.is_round_expiring(key.name.round);
+            Purpose::Repair { order_limit, reserved_bytes: if leaves_space { *next_round_bytes } else { 0 } }
+        };
         let running = replication.transfers.keys().rev().filter(|key| replication.repair_keys.contains(key));
         let waiting = replication.repair_keys.iter().rev().filter(|key| !replication.transfers.contains_key(key));
         let has_source = |key: &&SumKey| may_start_repairs && aggregators.iterate_copies(**key).next().is_some();
         for &key in running.chain(waiting.filter(has_source).take(order_limit * planner.ring.len())) {
             let digest = find_kept_digest(state, key).expect("repair_keys has only kept slices");
-            planner.replicate_sum(key, digest, Purpose::Repair { order_limit });
+            planner.replicate_sum(key, digest, describe_repair(key));
         }
         let is_running = |key: &SumKey| replication.transfers.contains_key(key);
         let running = cold.repairs.iter().filter(|(key, _)| is_running(key));
         let waiting = cold.repairs.iter().filter(|(key, _)| may_start_repairs && !is_running(key));
         for &(key, digest) in running.chain(waiting.take(order_limit * planner.ring.len())) {
-            planner.replicate_sum(key, digest, Purpose::Repair { order_limit });
+            planner.replicate_sum(key, digest, describe_repair(key));
         }
 
         let Planner { transfers, mut orders, .. } = planner;

@@ -1,0 +1,60 @@
+"""Repairs on disks that cannot hold every lost copy."""
+
+import pytest
+
+from tests.support.command import wait_until
+from tests.support.workload import Workload
+
+SLICE_COUNT = 12
+ELEMENT_COUNT = 3_000_000
+RESULT_BYTES = 4 * ELEMENT_COUNT + SLICE_COUNT * 8192
+
+
+@pytest.fixture
+def workload(tmp_path):
+    return Workload(tmp_path / "updates", [1, 2], ELEMENT_COUNT)
+
+
+def start_full_cluster(start_cluster, workload, disk_results, **options):
+    """Commits 4 rounds on 3 aggregators, each of which has space for `disk_results` results."""
+    options |= {"slices": SLICE_COUNT, "disk_limit": int(disk_results * RESULT_BYTES)}
+    cluster = start_cluster(workload.model_path, workload.sites, coordinators=1, aggregators=3, **options)
+    for _ in range(4):
+        workload.run_round(cluster)
+    return cluster
+
+
+def wait_for_single_copies(cluster, expected_count):
+    wait_until(
+        lambda: cluster.get_status()["under_replicated_slice_count"],
+        f"{expected_count} slices with one copy",
+        lambda count: count == expected_count,
+    )
+
+
+def test_repairs_that_fill_a_disk_do_not_mark_it_as_failing(start_cluster, workload):
+    cluster = start_full_cluster(start_cluster, workload, disk_results=3.4)
+    cluster.kill_nodes("aggregator-0")
+
+    def count_single_copies():
+        status = cluster.get_status()
+        assert "disk_failing" not in [node["state"] for node in status["nodes"]]
+        return status["under_replicated_slice_count"]
+
+    # 32 copies are lost, and each survivor has space for 8.
+    wait_until(count_single_copies, "full disks", lambda count: count == 16)
+    for round_number in range(1, 5):
+        workload.check_output(cluster.fetch_round(round_number))
+
+
+def test_repairs_of_expiring_rounds_leave_space_for_the_next_round(start_cluster, workload):
+    cluster = start_full_cluster(start_cluster, workload, disk_results=4.2, keep_rounds=4)
+    cluster.kill_nodes("aggregator-0")
+    # 32 copies are lost. Each survivor has space for 18, of which the next round needs 12.
+    wait_for_single_copies(cluster, 20)
+    cluster.run_command("round", "pin", 1).expect_success()
+    wait_for_single_copies(cluster, 12)
+    cluster.run_command("round", "unpin", 1).expect_success()
+    cluster.start_nodes("aggregator-0")
+    cluster.wait_until_healthy()
+    workload.run_round(cluster)
