@@ -12,6 +12,7 @@ from tests.support.command import BINARY, EXIT_UNAVAILABLE, Process, run_shardfo
 from tests.support.connections import create_tls_context, get_node_address, open_connection
 from tests.support.memory import MemoryMonitor
 from tests.support.resources import list_descriptors
+from tests.support.storm import run_storm
 from tests.support.workload import Workload
 
 MEMORY_LIMIT_BYTES = 256_000_000
@@ -96,6 +97,17 @@ def test_round_commits_through_simultaneous_reconnects():
     report = run_shardfold("bench", *shape, *faults, timeout_seconds=800).expect_success()
     assert (report["verified"], report["accepted_count"]) == (True, 1800)
     assert report["aggregator_peak_memory_bytes"] <= MEMORY_LIMIT_BYTES
+
+
+def test_ten_times_the_readers_that_fit_cost_no_fetch_and_no_aggregator(start_cluster, tmp_path):
+    """An aggregator with this memory limit has connections for about 500 readers."""
+    model = Workload(tmp_path, [1], element_count=16_000).model_path
+    cluster = start_cluster(model, "1-5000", isolated=True, aggregators=2, memory_limit="64MB")
+    result = run_storm(cluster, reader_count=5000, upload_count=160, egress_mbit=100, timeout_seconds=600)
+    assert (result.report.get("verified"), result.report.get("accepted_count")) == (True, 160), result
+    assert result.report["download_bytes"] == 5000 * 64_000
+    assert (result.exclusions, result.election_count) == ([], 0)
+    assert 0 < result.peak_memory_bytes <= 64_000_000
 
 
 def test_readers_that_never_read_block_neither_uploads_nor_other_readers(cluster, workload):

@@ -1,6 +1,7 @@
 """P5 and the clients' memory bound, on updates larger than either."""
 
 import contextlib
+import os
 import shutil
 import time
 
@@ -8,9 +9,12 @@ import numpy as np
 import pytest
 
 from tests.support.command import run_shardfold
-from tests.support.memory import MemoryMonitor
+from tests.support.memory import SAMPLE_INTERVAL_SECONDS, MemoryMonitor
+from tests.support.monitor import fetch_metrics
 from tests.support.reference import assert_same_bits, compute_mean, generate_vector
 from tests.support.resources import get_resident_bytes
+from tests.support.storm import measure_memory_bytes
+from tests.support.workload import Workload
 
 MEMORY_LIMIT_BYTES = 256_000_000
 CHUNK_ELEMENT_COUNT = 4_000_000
@@ -73,7 +77,7 @@ def test_one_large_slice_streams_in_bounded_memory(start_cluster, tmp_path, chun
     ("site_count", "update_size", "slice_count"),
     [
         (300, "1MB", 128),
-        pytest.param(1800, "16MB", 128, marks=pytest.mark.large),
+        (1800, "16MB", 128),
         pytest.param(64, "2GB", 32, marks=pytest.mark.large),
     ],
 )
@@ -83,3 +87,35 @@ def test_many_sites_stay_under_the_cap_without_a_spool(site_count, update_size, 
     report = run_shardfold("bench", *shape, *limits, timeout_seconds=800).expect_success()
     assert (report["verified"], report["accepted_count"]) == (True, site_count)
     assert report["aggregator_peak_memory_bytes"] <= MEMORY_LIMIT_BYTES
+
+
+@pytest.mark.skipif(not os.access("/sys/fs/cgroup/memory", os.W_OK), reason="needs root and cgroup v1")
+@pytest.mark.parametrize(
+    ("site_count", "memory_limit", "upload_seconds"),
+    [(2000, MEMORY_LIMIT_BYTES, 20), pytest.param(10_000, 8_000_000_000, 90, marks=pytest.mark.large)],
+)
+def test_all_sites_send_at_once_under_the_kernels_cap(
+    start_cluster, tmp_path, site_count, memory_limit, upload_seconds
+):
+    workload = Workload(tmp_path, [1], element_count=250_000)
+    options = {"aggregators": 2, "memory_limit": memory_limit, "enforce_memory": True}
+    cluster = start_cluster(workload.model_path, f"1-{site_count}", **options)
+    nodes = cluster.list_nodes("aggregator")
+    peak_counts, peak_bytes = dict.fromkeys(nodes, 0), 0
+    try:
+        sites = {"site_profiles": cluster.directory / "sites", "sites": site_count}
+        bench = cluster.start_command("bench", uplink=workload.get_rate(upload_seconds), **sites)
+        while bench.is_running():
+            for node in nodes:
+                peak_bytes = max(peak_bytes, measure_memory_bytes(cluster, node))
+                connection_count = fetch_metrics(cluster, node)["shardfold_aggregator_upload_connections"]
+                peak_counts[node] = max(peak_counts[node], connection_count)
+            time.sleep(SAMPLE_INTERVAL_SECONDS)
+    finally:
+        # This removes the cgroups.
+        cluster.spawn("local", "stop", cluster.directory).wait_for_exit().expect_success()
+    report = bench.wait_for_exit().expect_success()
+    print(f"peak_bytes={peak_bytes} round_seconds={report['round_seconds']}")
+    assert (report["verified"], report["accepted_count"]) == (True, site_count)
+    assert peak_counts == dict.fromkeys(nodes, site_count)
+    assert peak_bytes <= memory_limit

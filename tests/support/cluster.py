@@ -24,7 +24,7 @@ def format_options(options: Mapping[str, object]) -> list[str]:
         if isinstance(value, Iterable) and not isinstance(value, str):
             value = ",".join(map(str, value))
         if value is not None:
-            arguments += [f"--{name.replace('_', '-')}", str(value)]
+            arguments += [f"--{name.replace('_', '-')}", *([] if value is True else [str(value)])]
     return arguments
 
 

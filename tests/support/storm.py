@@ -15,14 +15,17 @@ from tests.support.resources import get_resident_bytes
 KERNEL_SOCKET_BYTES = 3900
 
 
-def measure_kernel_socket_bytes(cluster: Cluster, node: str) -> int:
-    """Returns the kernel memory of the connections to the port of `node`, its listen backlog included."""
+def measure_memory_bytes(cluster: Cluster, node: str) -> int:
+    """Returns the resident memory of `node` and the kernel memory of its accepted and waiting sockets."""
+    pid = cluster.get_pid(node)
+    assert pid, f"{node} has exited"
     prefix = cluster.network.get_command_prefix("operator") if cluster.network else []
     states = ["state", "established", "state", "close-wait"]
     command = [*prefix, "ss", "-tnmH", *states, f"sport = :{get_node_address(cluster, node)[1]}"]
     output = subprocess.run(command, capture_output=True, text=True, check=True).stdout
     queues = re.findall(r"skmem:\(r(\d+),.*?,w(\d+),", output)
-    return sum(KERNEL_SOCKET_BYTES + int(received) + int(unsent) for received, unsent in queues)
+    socket_bytes = sum(KERNEL_SOCKET_BYTES + int(received) + int(unsent) for received, unsent in queues)
+    return socket_bytes + get_resident_bytes(pid)
 
 
 @dataclass(frozen=True)
@@ -64,9 +67,7 @@ def run_storm(
     deadline = time.monotonic() + timeout_seconds
     while bench.is_running() and time.monotonic() < deadline:
         for node in cluster.list_nodes("aggregator"):
-            pid = cluster.get_pid(node)
-            assert pid, f"{node} has exited"
-            peak_bytes = max(peak_bytes, measure_kernel_socket_bytes(cluster, node) + get_resident_bytes(pid))
+            peak_bytes = max(peak_bytes, measure_memory_bytes(cluster, node))
         if open_rounds:
             shown = cluster.run_command("round", "show", open_rounds[0]).last_line
             if len(shown.get("offered", [])) == upload_count:
@@ -76,6 +77,8 @@ def run_storm(
     return StormResult(
         report={"error": "timeout"} if bench.is_running() else bench.wait_for_exit().last_line,
         peak_memory_bytes=peak_bytes,
-        exclusions=[line for line in lines if re.search(r"aggregator-\d+ is (down|unreachable)", line)],
+        exclusions=[
+            line for line in lines if re.search(r"aggregator-\d+ is (down|excluded|unreachable)", line)
+        ],
         election_count=sum(": leading term=" in line for line in lines),
     )
