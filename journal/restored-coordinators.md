@@ -78,3 +78,34 @@ remember its boot ID as replaced, and it exits. They forget that when they resta
   it back to the leader.
 - An aggregator retried a read of the metadata until it succeeded, and polled only afterwards. A leader that restarted between
   the head and the read refused the read until it had the poll, so both waited forever. A read now fails after 100 ms.
+
+## Merging two logs
+
+Version 0.2.0 took a round's model from the last change below its number, and kept the higher generation of each operator. Both rules assume
+one log. After `--skip-silent` there are two, so a recovered model change applied to a round that never had it, and a `renew` undid a revocation.
+
+| Option | Outcome |
+|---|---|
+| Each round stores its model's origin | Rejected: both logs can use that number, even with equal tensors and different frozen values |
+| Each round stores the origin, a digest of the definition and the digest of the frozen tensors' round | Chosen. An index of runs in memory keeps cold rounds from being loaded for it |
+| Revoke every operator that both logs changed | Rejected: it misses an operator that a revoked one added |
+| Record each admission with its issuer, and revoke what descends from a revoked certificate | Chosen. Generations follow the time, so a restored log also revokes certificates that it never saw |
+| Aggregators keep every record forever | Rejected: an estimated 0.5 MB for each production round, on each aggregator |
+| They keep the last 1,024 rounds and pages of actions, and gaps are reported | Chosen. That covers two weeks of 20-minute rounds |
+
+The main simulator restores only while all aggregators run, so its logs never diverge. A second one without a network merges about two
+diverged logs for each seed. The first fix passed every scripted test, and failed 130 of its first 1,000 seeds:
+
+| Seeds | Cause |
+|---|---|
+| 99 | After one merge, two logs can share a timeline and have different rounds under one number. Recovery now compares all rounds then |
+| 30 | A site that one log had admitted again stayed marked as revoked, so the next `site revoke` did not raise its generation |
+| 1 | A merged deletion removed frozen tensors that a round of the restored log needed |
+
+Further seeds showed that restoring a newer backup after an older one was not seen as a fork, so the merge deleted that backup's rounds.
+
+## Copies after a restart
+
+A restarted aggregator reported older rounds before it had read them, so `status` was healthy with one good copy. Hiding them from reports
+until they are verified would make the leader copy the whole disk after each restart. They are reported with a count of unverified
+rounds instead, which delays `healthy`, drains and removals, and no repair.

@@ -2,17 +2,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::sync::Arc;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use shardfold_core::chain::SumKey;
 use shardfold_core::collect::Retention;
 use shardfold_core::fold::Carryover;
+use shardfold_core::geometry::{Geometry, VectorSpec};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{DiskId, Holder, SiteId};
 use shardfold_core::protocol::assignment::{Assignment, AssignmentCursor, CopyOrder, HeldSum};
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::report::{AggregatorReport, ColdInventory, REPORT_INTERVAL_MS, Resources, SumChanges};
+use shardfold_core::step::StepOrder;
 
 use crate::Simulation;
 use crate::config::{get_aggregator_name, parse_aggregator_index};
@@ -51,7 +54,15 @@ pub(crate) struct Memory {
     pub load: Load,
     pub disk_failing_until: u64,
     started_at: u64,
-    holder: Option<Holder>,
+    pub holder: Option<Holder>,
+    /// The live round's.
+    pub geometry: Option<(Arc<VectorSpec>, Arc<Geometry>)>,
+    pub step_order: Option<StepOrder>,
+    /// The step's outputs that are being written.
+    pub pending_outputs: BTreeSet<SumKey>,
+    /// From the start to the first scrub.
+    has_unverified_sums: bool,
+    pub has_unverified_damage: bool,
     lost_sum_count: u64,
     pub cursor: AssignmentCursor,
     retention: Retention,
@@ -83,9 +94,11 @@ impl Simulation {
         self.aggregators[index].is_running = true;
         self.aggregators[index].memory.started_at = self.events.now;
         // Like the real process, it verifies only the newest round's sums before it reports.
-        let sums = &mut self.aggregators[index].disk.sums;
+        let Aggregator { disk: Disk { sums, .. }, memory, .. } = &mut self.aggregators[index];
         let newest_round = sums.last_key_value().map(|(key, _)| key.name.round);
         sums.retain(|key, sum| !sum.is_corrupt || Some(key.name.round) != newest_round);
+        memory.has_unverified_sums = sums.keys().any(|key| Some(key.name.round) != newest_round);
+        memory.has_unverified_damage = sums.values().any(|sum| sum.is_corrupt);
         self.register_aggregator(index);
         self.run_report_timer(index);
         self.run_fold_timer(index);
@@ -140,6 +153,9 @@ impl Simulation {
     }
 
     fn apply_assignment(&mut self, index: usize, assignment: Assignment) {
+        let memory = &mut self.aggregators[index].memory;
+        (memory.geometry, memory.step_order) =
+            (assignment.geometry.clone().or(memory.geometry.take()), assignment.step.clone());
         self.assign_fold(index, assignment.round.as_ref());
         let Aggregator { disk, memory, .. } = &mut self.aggregators[index];
         let live_names = memory.fold.as_ref().map(|fold| fold.engine.get_live_names()).unwrap_or_default();
@@ -156,6 +172,7 @@ impl Simulation {
     }
 
     fn run_report_timer(&mut self, index: usize) {
+        self.run_steps(index);
         self.send_report(index);
         let delay = REPORT_INTERVAL_MS * MILLISECOND;
         self.events.schedule(Process::Aggregator(index), delay, move |simulation| simulation.run_report_timer(index));
@@ -176,7 +193,7 @@ impl Simulation {
             cold: ColdInventory {
                 indexed_rounds: memory.retention.get_listed_rounds().clone(),
                 lost_sum_count: memory.lost_sum_count,
-                unverified_round_count: 0,
+                unverified_round_count: memory.has_unverified_sums.into(),
             },
             added: sums.values().filter(is_new).copied().collect(),
             removed: reported.iter().flat_map(BTreeMap::keys).filter(|key| !sums.contains_key(key)).copied().collect(),
@@ -292,7 +309,8 @@ impl Simulation {
     }
 
     pub(crate) fn scrub_sums(&mut self, index: usize) {
-        let sums = &mut self.aggregators[index].disk.sums;
+        let Aggregator { disk: Disk { sums, .. }, memory, .. } = &mut self.aggregators[index];
+        (memory.has_unverified_sums, memory.has_unverified_damage) = (false, false);
         for (key, _) in sums.extract_if(.., |_, sum| sum.is_durable && sum.is_corrupt).collect::<Vec<_>>() {
             self.aggregators[index].memory.lost_sum_count += 1;
             self.update_engine(index, key.name.round, |engine| engine.handle_sum_removed(key));

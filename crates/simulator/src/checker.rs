@@ -7,7 +7,7 @@ use shardfold_core::chain::{SumKey, SumKind};
 use shardfold_core::cluster::{Acceptance, Command, Outcome, Round};
 use shardfold_core::digest::Digest;
 use shardfold_core::error::{ErrorCode, Result};
-use shardfold_core::geometry::Geometry;
+use shardfold_core::geometry::{Geometry, VectorSpec};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{Incarnation, RoundId, SiteId, SliceIndex, Version};
 use shardfold_core::protocol::control::Request;
@@ -16,7 +16,7 @@ use shardfold_core::protocol::view::{Download, RoundState, SiteOutcome};
 use crate::Simulation;
 use crate::config::{get_site_id, get_site_index, parse_aggregator_index};
 use crate::events::{MILLISECOND, Process, SECOND};
-use crate::reference::{Update, compute_result};
+use crate::reference::{RoundValues, Update, apply_optimizer, compute_mean, encode_lanes};
 
 /// No `site_timeout` of a seed is shorter.
 const MIN_DROP_PAUSE: u64 = 2 * SECOND;
@@ -35,11 +35,14 @@ struct RoundHistory {
     ready_times_ms: BTreeMap<SiteId, u64>,
     /// The digest of each slice of the reference result, once the round is committed.
     result_digests: Vec<Digest>,
+    values: RoundValues,
 }
 
 #[derive(Default)]
 pub(crate) struct History {
     rounds: BTreeMap<RoundId, RoundHistory>,
+    /// Of the current model's frozen slices.
+    frozen_digests: Vec<Digest>,
     sealed_digests: BTreeMap<SumKey, Digest>,
     /// By site index.
     message_loss_times: BTreeMap<usize, Vec<u64>>,
@@ -79,9 +82,45 @@ impl History {
         }
     }
 
+    /// Returns the digest of each slice of the reference result.
+    fn record_commit(&mut self, round: &Round, geometry: &Geometry, accepted: &[SiteId]) -> Vec<Digest> {
+        let id = round.shape.round;
+        let updates: Vec<&Update> = accepted.iter().map(|site| self.rounds[&id].updates[site].as_ref()).collect();
+        let compute_whole_mean = || compute_mean(geometry, 0..geometry.lane_count, &updates);
+        let values =
+            match round.step.as_ref().zip(round.base).map(|(step, base)| (&step.optimizer, &self.rounds[&base].values))
+            {
+                None => RoundValues::from([(SumKind::Final, compute_whole_mean())]),
+                Some((None, base)) => base.clone(),
+                Some((Some(optimizer), base)) => apply_optimizer(geometry, optimizer, base, &compute_whole_mean()),
+            };
+        let compute_digest = |slice| {
+            let lanes = geometry.get_slice_lanes(slice);
+            Digest::hash_parts(&[&encode_lanes(
+                geometry,
+                lanes.clone(),
+                &values[&SumKind::Final][lanes.start as usize..],
+            )])
+        };
+        let digests: Vec<_> = geometry.iterate_slices().map(compute_digest).collect();
+        let slice_count = round.new_model.as_ref().map_or(digests.len(), |model| model.vector.slice_count as usize);
+        if round.new_model.is_some() {
+            self.frozen_digests = digests[slice_count..].to_vec();
+        }
+        let history = self.rounds.entry(id).or_default();
+        (history.values, history.result_digests) = (values, [&digests[..slice_count], &self.frozen_digests].concat());
+        digests
+    }
+
     pub fn has_lost_copy(&self, key: SumKey) -> bool {
         self.losses.contains_key(&key)
     }
+}
+
+/// `vector` is the current model's.
+pub(crate) fn build_round_geometry(vector: &VectorSpec, round: &Round) -> Geometry {
+    let kind = round.shape.kind;
+    round.new_model.as_ref().map_or_else(|| Geometry::new(vector, kind), |model| model.build_full_geometry(kind))
 }
 
 fn list_accepted_sites(round: &Round) -> Vec<SiteId> {
@@ -125,7 +164,11 @@ impl Simulation {
         let result = state.apply(version, now_ms, command.clone());
         self.print_trace(|| format!("{version}: {command:?} -> {result:?}"));
         match (&command, &result) {
-            (Command::Accept(acceptance), Ok(_)) => self.check_copies(acceptance),
+            (Command::Accept(acceptance), Ok(_)) => acceptance.iterate_sums().for_each(|sum| self.check_copies(sum)),
+            (&Command::RevokeSite { site }, _) => {
+                self.history.permit_site_drop(site);
+                self.statistics.revocation_count += 1;
+            }
             (Command::Accept(_), Err(_)) => self.statistics.rejected_acceptance_count += 1,
             (Command::Offer { .. }, Err(error)) if error.code == ErrorCode::Late => {
                 self.statistics.late_offer_count += 1
@@ -216,12 +259,15 @@ impl Simulation {
         assert!(accepted.starts_with(&list_accepted_sites(previous)), "P3: the accepted sites changed");
         if let Some(manifest) = round.get_manifest() {
             assert!(accepted.len() >= round.min_sites as usize, "round {id} committed below min_sites");
-            let geometry = Geometry::new(&self.vector, round.shape.kind);
-            let updates: Vec<&Update> = accepted.iter().map(|site| history.updates[site].as_ref()).collect();
-            let compute_digest = |slice| Digest::hash_parts(&[&compute_result(&geometry, slice, &updates)]);
-            history.result_digests = geometry.iterate_slices().map(compute_digest).collect();
+            let geometry = build_round_geometry(&self.vector, round);
             let digests: Vec<Digest> = manifest.slices.iter().map(|slice| slice.digest).collect();
-            assert_eq!(digests, history.result_digests, "P2: round {id} differs from the reference");
+            let expected = self.history.record_commit(round, &geometry, &accepted);
+            assert_eq!(digests, expected, "P2: round {id} differs from the reference");
+            if let Some(model) = &round.new_model {
+                self.vector = model.vector.clone();
+                self.statistics.model_change_count += 1;
+            }
+            self.statistics.step_count += u64::from(round.step.is_some());
             self.statistics.commit_count += 1;
         }
     }
@@ -251,11 +297,23 @@ impl Simulation {
 
     pub(crate) fn check_deletion(&self, index: usize, key: SumKey) {
         let round = self.get_state().load_round(key.name.round).ok();
-        if let Some(sum) = round.as_ref().and_then(|round| round.acceptance.as_ref()).filter(|sum| sum.name == key.name)
+        if let Some(sum) =
+            round.as_ref().and_then(|round| round.acceptance.as_ref()?.iterate_sums().find(|sum| sum.name == key.name))
         {
             let holders = sum.slices[key.slice.0 as usize].holders.map(|holder| &sum.holders[holder as usize].node);
             let is_holder = holders.iter().any(|node| parse_aggregator_index(node) == index);
             assert!(!is_holder, "P1: aggregator {index} collected {key:?}, which the log counts on");
+        }
+    }
+
+    /// The leader has called the cluster healthy. A clone's report can hide the state of its original.
+    pub(crate) fn check_health(&self) {
+        for memory in self.aggregators.iter().map(|aggregator| &aggregator.memory) {
+            let is_counted = memory.holder.is_some() && self.statistics.clone_count == 0;
+            assert!(
+                !is_counted || !memory.has_unverified_damage,
+                "P1: a copy that was damaged before a restart counts"
+            );
         }
     }
 
@@ -299,8 +357,8 @@ impl Simulation {
     pub fn is_converged(&self) -> bool {
         let ids = (1..=self.history.get_last_round().0).map(RoundId);
         let manifests: Vec<_> = ids.filter_map(|id| self.get_state().load_manifest(id)).collect();
-        let kept_results: BTreeSet<_> = manifests.iter().map(|manifest| manifest.name).collect();
-        let mut keys = manifests.iter().flat_map(iterate_keys);
+        let kept_results: BTreeSet<_> = manifests.iter().flat_map(Acceptance::iterate_names).collect();
+        let mut keys = manifests.iter().flat_map(Acceptance::iterate_sums).flat_map(iterate_keys);
         let is_replicated = |key| {
             let holders =
                 (0..self.aggregators.len()).filter(|&index| self.aggregators[index].disk.has_intact_copy(key));

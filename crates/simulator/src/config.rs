@@ -11,6 +11,7 @@ use shardfold_core::ids::{NodeName, SiteId};
 use shardfold_core::layout::{LaneType, Layout, TensorSpec};
 use shardfold_core::protocol::control::RoundOptions;
 use shardfold_core::settings::{ClusterSettings, Genesis, NodeRole, NodeSpec, SpoolPolicy};
+use shardfold_core::step::UpdateKind;
 
 use crate::events::{MILLISECOND, SECOND};
 
@@ -45,6 +46,8 @@ pub struct Config {
     pub has_update_rules: bool,
     /// Adds slow links, hung disks, overloads, clock steps, and replaced, cloned and restored nodes.
     pub has_extended_faults: bool,
+    /// Adds optimizer rounds, rollbacks, model changes and revocations.
+    pub has_training: bool,
     /// How many rounds run before the faults start.
     pub history_round_count: u32,
     pub is_traced: bool,
@@ -75,8 +78,9 @@ impl Default for Config {
                 deadline_ms: 3_600_000,
                 min_sites: 1,
                 base: None,
-                updates: Some(shardfold_core::step::UpdateKind::Weights),
                 pass_size: None,
+                updates: Some(UpdateKind::Weights),
+                is_optimizer_disabled: true,
                 ..Default::default()
             },
             max_latency: MILLISECOND,
@@ -89,6 +93,7 @@ impl Default for Config {
             may_lose_all_copies: false,
             has_update_rules: false,
             has_extended_faults: false,
+            has_training: false,
             history_round_count: 0,
             is_traced: false,
         }
@@ -163,6 +168,7 @@ impl Config {
             disk_error_probability: choose_value(random, &[0.0, 0.0, 0.002]),
             may_lose_all_copies: random.random_bool(0.15),
             has_update_rules: seed / 10_000 % 2 == 1,
+            has_training: seed / 2000 % 2 == 1,
             ..defaults
         };
         if seed % 1000 < 500 { config } else { config.extend_workload(random, rate) }

@@ -279,6 +279,9 @@ impl Simulation {
             leader.handle_request(state, now_ms, Some(&call.identity), &call.request, may_wait)
         });
         assert!(may_wait || !matches!(step, Step::Wait(_)), "{:?} waits beyond its long poll", call.request);
+        if matches!(&step, Step::Respond(Response::Status(status)) if status.healthy) {
+            self.check_health();
+        }
         self.follow_step(term, call, step);
         self.schedule_tick_if_needed(term);
     }

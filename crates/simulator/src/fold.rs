@@ -3,7 +3,6 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, HashMap};
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
@@ -12,7 +11,7 @@ use shardfold_core::fold::{
     Action, BlockBuffer, Limits, RoundFold, RowAddress, SUMMARY_TAG_BYTES, SpoolAddress, SpoolFile, TICK_INTERVAL,
     TaskId, UpstreamSource,
 };
-use shardfold_core::geometry::{Geometry, get_length};
+use shardfold_core::geometry::get_length;
 use shardfold_core::ids::{RoundId, SiteId};
 use shardfold_core::protocol::assignment::RoundAssignment;
 
@@ -69,7 +68,7 @@ impl Simulation {
         aggregator.memory.carryover = carryover.clone();
         let Some(assignment) = assignment else { return };
         let fold = fold.get_or_insert_with(|| {
-            let geometry = Arc::new(Geometry::new(&self.vector, assignment.shape.kind));
+            let (_, geometry) = aggregator.memory.geometry.clone().expect("a live round has a geometry");
             let limits = Limits { max_ingress, ..self.config.limits };
             let sealed = aggregator.disk.sums.iter().map(|(&key, sum)| (key, sum.digest));
             let engine = RoundFold::new(geometry, assignment.shape.clone(), limits, sealed, carryover, now);

@@ -17,14 +17,18 @@ mod ingress;
 mod membership;
 mod operator;
 pub mod predict;
+mod recovery;
 pub mod reference;
+pub mod restores;
 mod site;
+mod step;
+mod training;
 mod update_rules;
 mod upload;
 pub mod values;
 pub mod workload;
 
-use std::panic::catch_unwind;
+use std::panic::{UnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 pub use config::Config;
@@ -65,6 +69,11 @@ pub struct Statistics {
     pub speed_move_count: u64,
     pub grace_offer_count: u64,
     pub cold_round_count: u64,
+    pub step_count: u64,
+    pub model_change_count: u64,
+    pub revocation_count: u64,
+    /// Recoveries in which both logs had gone on.
+    pub merged_log_count: u64,
     pub sent_bytes: u64,
     pub written_bytes: u64,
 }
@@ -97,6 +106,10 @@ impl std::iter::Sum for Statistics {
             speed_move_count: total.speed_move_count + run.speed_move_count,
             grace_offer_count: total.grace_offer_count + run.grace_offer_count,
             cold_round_count: total.cold_round_count + run.cold_round_count,
+            step_count: total.step_count + run.step_count,
+            model_change_count: total.model_change_count + run.model_change_count,
+            revocation_count: total.revocation_count + run.revocation_count,
+            merged_log_count: total.merged_log_count + run.merged_log_count,
             sent_bytes: total.sent_bytes + run.sent_bytes,
             written_bytes: total.written_bytes + run.written_bytes,
         })
@@ -180,12 +193,15 @@ impl Simulation {
 
 /// Runs one seed. The error names the seed and the violation.
 pub fn run_seed(seed: u64) -> Result<Statistics, String> {
-    let result = catch_unwind(|| {
+    catch_violation(seed, || {
         let mut simulation = Simulation::new(Config::from_seed(seed));
         simulation.run_with_faults();
         simulation.statistics
-    });
-    result.map_err(|panic| {
+    })
+}
+
+fn catch_violation(seed: u64, run: impl FnOnce() -> Statistics + UnwindSafe) -> Result<Statistics, String> {
+    catch_unwind(run).map_err(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         format!("seed {seed}: {}", message.unwrap_or("panic"))
     })

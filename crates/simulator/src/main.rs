@@ -15,10 +15,14 @@ struct Arguments {
     /// Runs only this seed, and prints its configuration, faults and log entries.
     #[arg(long)]
     trace: Option<u64>,
+    /// Runs the seeds of diverging logs instead.
+    #[arg(long, conflicts_with = "trace")]
+    restores: bool,
 }
 
 fn main() -> ExitCode {
-    let Arguments { first_seed, seed_count, trace } = Arguments::parse();
+    let Arguments { first_seed, seed_count, trace, restores } = Arguments::parse();
+    let run_seed = if restores { shardfold_simulator::restores::run_seed } else { run_seed };
     if let Some(seed) = trace {
         let config = Config { is_traced: true, ..Config::from_seed(seed) };
         println!("{config:?}");

@@ -4,19 +4,20 @@ use std::rc::Rc;
 
 use rand::Rng;
 use shardfold_core::chain::SumKey;
-use shardfold_core::cluster::{ClusterState, Command, Recovery, TimelineCommand, Witnesses};
+use shardfold_core::cluster::ClusterState;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{Holder, RoundId, TimelineId, Version};
 use shardfold_core::protocol::control::{Request, Response};
-use shardfold_core::protocol::metadata::{Position, Witness};
+use shardfold_core::protocol::metadata::Position;
 use shardfold_core::protocol::report::{AggregatorReport, Resources, SumChanges};
 
 use crate::Simulation;
 use crate::aggregator::Aggregator;
-use crate::config::{get_aggregator_name, parse_aggregator_index};
+use crate::config::get_aggregator_name;
 use crate::disk::Disk;
 use crate::events::{Process, SECOND};
 use crate::faults::MAX_STALE_DURATION;
+use crate::recovery::{Mirror, recover_state};
 
 impl Simulation {
     /// Adds an aggregator, drains aggregator `index`, and removes it once the leader allows that.
@@ -110,19 +111,15 @@ impl Simulation {
         self.replace_leader(0, duration);
         self.control.state = backup;
 
-        let mut witnesses = Witnesses::default();
-        for &index in &indexes {
-            let (node, Aggregator { disk, memory, .. }) = (get_aggregator_name(index), &self.aggregators[index]);
-            let witness = Witness {
-                stored: disk.metadata.as_ref().map(|state| state.build_metadata_head(node.clone())),
-                assigned: Position { timeline: lost.get_head_position().timeline, version: memory.cursor.version },
-            };
-            witnesses.record_witness(&node, &witness);
-            if self.get_state().is_behind(&witness) {
-                self.apply_timeline_command(TimelineCommand::Suspend { node, witness: Box::new(witness) });
-            }
-        }
-        self.recover_state(&witnesses);
+        let build_mirror = |&index: &usize| {
+            let Aggregator { disk, memory, .. } = &self.aggregators[index];
+            let assigned = Position { timeline: lost.get_head_position().timeline, version: memory.cursor.version };
+            Mirror { node: get_aggregator_name(index), stored: disk.metadata.clone(), assigned }
+        };
+        let mirrors: Vec<_> = indexes.iter().map(build_mirror).collect();
+        let now_ms = self.events.get_now_ms().saturating_add_signed(self.get_state().get_clock_offset_ms());
+        let outcome = recover_state(&mut self.control.state, &mirrors, TimelineId(self.random.random()), now_ms);
+        self.statistics.recovery_count += u64::from(outcome.is_some());
         self.check_recovery(&lost);
         self.mirror_metadata();
         for index in indexes {
@@ -137,47 +134,19 @@ impl Simulation {
         }
     }
 
-    fn recover_state(&mut self, witnesses: &Witnesses) {
-        let timeline = TimelineId(self.random.random());
-        if self.get_state().get_suspension().is_none() {
-            return self.apply_timeline_command(TimelineCommand::Begin(timeline));
-        }
-        self.statistics.recovery_count += 1;
-        let source = witnesses.list_later_heads(self.get_state()).into_iter().next().map(|(node, head)| {
-            let stored = self.aggregators[parse_aggregator_index(&node)].disk.metadata.clone().expect("it has a head");
-            let configuration = stored.build_configuration();
-            for id in self.get_state().list_lost_rounds(&head, &configuration) {
-                let round = stored.load_round(RoundId(id)).expect("the round is stored");
-                let command = self.get_state().build_import(&head, &configuration, (*round).clone());
-                self.apply_timeline_command(command.expect("the model is stored"));
-            }
-            (head, configuration)
-        });
-        let recovery = Recovery {
-            timeline,
-            source,
-            has_silent_aggregator: false,
-            feature_version: shardfold_core::cluster::FeatureVersion::BASELINE,
-            has_action_gap: false,
-            discarded_rounds: Vec::new(),
-        };
-        self.apply_timeline_command(TimelineCommand::Recover(Box::new(recovery)));
-    }
-
-    fn apply_timeline_command(&mut self, command: TimelineCommand) {
-        let state = &mut self.control.state;
-        let now_ms = self.events.get_now_ms().saturating_add_signed(state.get_clock_offset_ms());
-        state
-            .apply(Version(state.get_version().0 + 1), now_ms, Command::Timeline(command))
-            .expect("the recovery applies");
-    }
-
     fn check_recovery(&self, lost: &ClusterState) {
         let [expected, actual] = [lost, self.get_state()].map(|state| state.build_metadata_head(String::new()));
         assert_eq!(actual.last_round, expected.last_round, "a restore frees a round number");
         assert_eq!(actual.rounds.kept, expected.rounds.kept, "P1: a restore changes the kept rounds");
         for id in expected.rounds.kept.iter().map(RoundId) {
             assert_eq!(self.get_state().load_manifest(id), lost.load_manifest(id), "P1: a restore changes round {id}");
+            assert_eq!(
+                self.get_state().find_model(id),
+                lost.find_model(id),
+                "P1: a restore changes the model of round {id}"
+            );
         }
+        assert_eq!(self.get_state().get_model(), lost.get_model(), "a restore changes the current model");
+        assert_eq!(self.get_state().get_revocations(), lost.get_revocations(), "a restore changes the revocations");
     }
 }

@@ -6,11 +6,11 @@ use rand::Rng;
 use shardfold_core::chain::Offer;
 use shardfold_core::cluster::Round;
 use shardfold_core::error::ErrorCode;
-use shardfold_core::geometry::Geometry;
 use shardfold_core::identity::Identity;
 use shardfold_core::protocol::control::{Request, Response, RoundChange, RoundOptions, RoundSelector};
 
 use crate::Simulation;
+use crate::checker::build_round_geometry;
 use crate::config::{get_aggregator_name, get_site_index};
 use crate::events::{MILLISECOND, Process, SECOND};
 use crate::faults::MAX_FAULT_DURATION;
@@ -37,6 +37,7 @@ impl Simulation {
         }
         let (request_id, live_round) = (self.random.random(), self.get_state().get_live_round().map(|r| r.shape.round));
         match (self.random.random_range(0..200), live_round) {
+            (_, None) | (130.., _) if self.config.has_training => self.request_training_change(),
             (0..10, None) => self.call_as_operator(Request::OpenPublish { request_id, is_f32: false }),
             (10..100, None) => {
                 let options = self.add_staleness(RoundOptions { sites: None, ..self.config.round_options.clone() });
@@ -88,7 +89,8 @@ impl Simulation {
 
     /// Gives each invited site a new update, and decides how it behaves.
     pub(crate) fn start_submissions(&mut self, round: &Round) {
-        let (id, geometry) = (round.shape.round, Geometry::new(&self.vector, round.shape.kind));
+        let (id, geometry) = (round.shape.round, build_round_geometry(&self.vector, round));
+        let layout_id = round.new_model.as_ref().map_or(&self.vector, |model| &model.vector).layout_id;
         if self.workload.is_some() {
             return self.start_planned_submissions(id, &geometry);
         }
@@ -107,7 +109,8 @@ impl Simulation {
             }
             let identity = Identity::Site { site, generation: 0 };
             let conflicting_offer = Offer { weight: update.offer.weight ^ 2, ..update.offer };
-            let submission = Submission { round: id, base, geometry: geometry.clone(), update, corruption_probability };
+            let submission =
+                Submission { round: id, layout_id, base, geometry: geometry.clone(), update, corruption_probability };
             self.crash_site(index);
             self.sites[index].submission = Some(Rc::new(submission));
             let is_one_of_several = round.invited.len() > 1;
@@ -124,13 +127,15 @@ impl Simulation {
             if is_one_of_several && self.draw_fault(0.05) {
                 self.events.schedule(Process::Operator, delay + SECOND, move |simulation| {
                     if simulation.get_state().get_round(id).is_ok_and(|round| round.members.contains_key(&site)) {
-                        let layout_id = simulation.vector.layout_id;
                         let request =
                             Request::Offer { round: id, offer: conflicting_offer, layout_id, base: None, waited_ms: 0 };
-                        simulation.call_leader(Process::Operator, identity, request, |_, response| match response {
-                            Some(Response::Error(error))
-                                if matches!(error.code, ErrorCode::Conflict | ErrorCode::Aborted) => {}
-                            response => assert_eq!(response, None, "P3: a conflicting offer was not refused"),
+                        simulation.call_leader(Process::Operator, identity, request, move |simulation, response| {
+                            match response {
+                                Some(Response::Error(_)) if simulation.is_site_revoked(index) => {}
+                                Some(Response::Error(error))
+                                    if matches!(error.code, ErrorCode::Conflict | ErrorCode::Aborted) => {}
+                                response => assert_eq!(response, None, "P3: a conflicting offer was not refused"),
+                            }
                         });
                     }
                 });

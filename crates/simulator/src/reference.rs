@@ -1,16 +1,18 @@
 //! Random updates, and the specified arithmetic in a form that shares no code with the fold.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use half::{bf16, f16};
 use rand::Rng;
-use shardfold_core::chain::Offer;
+use shardfold_core::chain::{Offer, SumKind};
 use shardfold_core::digest::{DigestTree, InputDigests};
 use shardfold_core::geometry::{Geometry, RoundKind, get_length};
 use shardfold_core::ids::SliceIndex;
 use shardfold_core::layout::LaneType;
 use shardfold_core::statistics::PartialStatistics;
+use shardfold_core::step::{Algorithm, Constant, Optimizer, UpdateKind};
 
 use crate::values::ValueGenerator;
 
@@ -62,10 +64,7 @@ impl Values {
 
     fn encode_block(&self, geometry: &Geometry, slice: SliceIndex, block: u32) -> Vec<u8> {
         let lanes = geometry.get_block_lanes(slice, block);
-        let (values, mut bytes) = (self.get_values(lanes.clone()), Vec::with_capacity(4 * get_length(&lanes)));
-        let lane_types = iterate_lane_types(geometry, lanes).enumerate();
-        lane_types.for_each(|(index, lane_type)| append_lane(&mut bytes, lane_type, values[index]));
-        bytes
+        encode_lanes(geometry, lanes.clone(), &self.get_values(lanes))
     }
 }
 
@@ -113,9 +112,23 @@ impl Update {
     }
 }
 
+/// The lanes of a committed round's result and optimizer state. The result's are not rounded yet.
+pub(crate) type RoundValues = BTreeMap<SumKind, Vec<f32>>;
+
 /// Returns one slice of the result over `updates`, which are in ID order.
 pub fn compute_result(geometry: &Geometry, slice: SliceIndex, updates: &[&Update]) -> Vec<u8> {
     let lanes = geometry.get_slice_lanes(slice);
+    encode_lanes(geometry, lanes.clone(), &compute_mean(geometry, lanes, updates))
+}
+
+pub(crate) fn encode_lanes(geometry: &Geometry, lanes: Range<u64>, values: &[f32]) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(4 * get_length(&lanes));
+    let lane_types = iterate_lane_types(geometry, lanes).enumerate();
+    lane_types.for_each(|(index, lane_type)| append_lane(&mut bytes, lane_type, values[index]));
+    bytes
+}
+
+pub(crate) fn compute_mean(geometry: &Geometry, lanes: Range<u64>, updates: &[&Update]) -> Vec<f32> {
     let lane_types: Vec<_> = iterate_lane_types(geometry, lanes.clone()).collect();
     let mut totals = vec![0.0f32; lane_types.len()];
     for update in updates {
@@ -124,11 +137,46 @@ pub fn compute_result(geometry: &Geometry, slice: SliceIndex, updates: &[&Update
         }
     }
     let total_weight: u64 = updates.iter().map(|update| update.offer.weight).sum();
-    let (first_values, mut bytes) = (updates[0].values.get_values(lanes), Vec::new());
+    let first_values = updates[0].values.get_values(lanes);
     for (index, &lane_type) in lane_types.iter().enumerate() {
         let is_copied = lane_type == LaneType::Byte || geometry.kind == RoundKind::Publish;
-        let value = if is_copied { first_values[index] } else { totals[index] / total_weight as f32 };
-        append_lane(&mut bytes, lane_type, value);
+        totals[index] = if is_copied { first_values[index] } else { totals[index] / total_weight as f32 };
     }
-    bytes
+    totals
+}
+
+pub(crate) fn apply_optimizer(
+    geometry: &Geometry,
+    optimizer: &Optimizer,
+    base: &RoundValues,
+    mean: &[f32],
+) -> RoundValues {
+    let mut next = RoundValues::new();
+    for (lane, lane_type) in iterate_lane_types(geometry, 0..geometry.lane_count).enumerate() {
+        let served_base = round_value(lane_type, base[&SumKind::Final][lane]);
+        let gradient = if optimizer.updates == UpdateKind::Weights { served_base - mean[lane] } else { -mean[lane] };
+        let mut update_moment = |kind, decay: Constant, term: f32| {
+            let value = decay.0 * base.get(&kind).map_or(0.0, |values| values[lane]) + term;
+            next.entry(kind).or_default().push(value);
+            value
+        };
+        let step = match optimizer.algorithm {
+            Algorithm::Sgd { momentum } => update_moment(SumKind::Velocity, momentum, gradient),
+            Algorithm::Nesterov { momentum } => {
+                gradient + momentum.0 * update_moment(SumKind::Velocity, momentum, gradient)
+            }
+            Algorithm::Adam { beta1, beta2, epsilon } => {
+                let first_moment = update_moment(SumKind::FirstMoment, beta1, (1.0 - beta1.0) * gradient);
+                let second_moment =
+                    update_moment(SumKind::SecondMoment, beta2, (1.0 - beta2.0) * (gradient * gradient));
+                first_moment / (second_moment.sqrt() + epsilon.0)
+            }
+        };
+        let weight = base.get(&SumKind::MasterWeights).map_or(served_base, |values| values[lane]);
+        let result = if lane_type == LaneType::Byte { mean[lane] } else { weight - optimizer.learning_rate.0 * step };
+        [SumKind::Final, SumKind::MasterWeights]
+            .into_iter()
+            .for_each(|kind| next.entry(kind).or_default().push(result));
+    }
+    next
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use rand::Rng;
-use shardfold_core::digest::SliceChecksum;
+use shardfold_core::digest::{Digest, SliceChecksum};
 use shardfold_core::fold::RowAddress;
 use shardfold_core::geometry::{Geometry, RoundKind};
 use shardfold_core::identity::Identity;
@@ -27,6 +27,7 @@ const TARGET_TIMEOUT: u64 = 3 * SECOND;
 /// What a site submits in one round. It survives the site's restart.
 pub(crate) struct Submission {
     pub round: RoundId,
+    pub layout_id: Digest,
     pub base: Option<RoundId>,
     pub geometry: Geometry,
     pub update: Rc<Update>,
@@ -75,11 +76,14 @@ impl Simulation {
         let Some(submission) = self.sites[index].submission.clone() else { return };
         let (round, offer) = (submission.round, submission.update.offer);
         let request =
-            Request::Offer { round, offer, layout_id: self.vector.layout_id, base: submission.base, waited_ms: 0 };
+            Request::Offer { round, offer, layout_id: submission.layout_id, base: submission.base, waited_ms: 0 };
         self.events.schedule(Process::Site(index), delay, move |simulation| {
             let identity = get_identity(index, &submission);
             simulation.history.record_readiness(round, get_site_id(index), simulation.events.get_now_ms());
             simulation.call_until_answered(Process::Site(index), identity, request, move |simulation, response| {
+                if simulation.is_site_revoked(index) {
+                    return;
+                }
                 if let Response::Error(error) = response {
                     return simulation.check_told_outcome(round, get_site_id(index), SiteOutcome::Failed(error));
                 }
@@ -103,6 +107,9 @@ impl Simulation {
             move |simulation, response| match response {
                 None => simulation.poll_site(index, submission, known_serial),
                 Some(Response::Site(view)) => simulation.apply_site_view(index, submission, view),
+                Some(Response::Error(_)) if simulation.is_site_revoked(index) => {
+                    simulation.close_site_connections(index)
+                }
                 Some(response) => panic!("PollSite got {response:?}"),
             },
         );

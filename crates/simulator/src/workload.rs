@@ -94,8 +94,14 @@ impl Simulation {
             // A prediction reports the drop of a healthy site.
             self.history.permit_site_drop(get_site_id(index));
             if plan.fault != Some(SiteFault::Absent) {
-                let submission =
-                    Submission { base: None, round, geometry: geometry.clone(), update, corruption_probability: 0.0 };
+                let submission = Submission {
+                    layout_id: self.vector.layout_id,
+                    base: None,
+                    round,
+                    geometry: geometry.clone(),
+                    update,
+                    corruption_probability: 0.0,
+                };
                 self.sites[index].submission = Some(Rc::new(submission));
                 self.start_site(index, plan.ready_after.as_micros() as u64);
             }

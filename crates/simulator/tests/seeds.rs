@@ -3,11 +3,13 @@
 use std::ops::Range;
 
 use rayon::prelude::*;
-use shardfold_simulator::{Statistics, run_seed};
+use shardfold_simulator::{Statistics, restores, run_seed};
 
 const SEED_COUNT: u64 = 2000;
 /// These first seeds have no extended faults.
 const BASIC_SEED_COUNT: u64 = 500;
+const TRAINING_SEEDS: Range<u64> = 2400..2800;
+const RESTORE_SEED_COUNT: u64 = 500;
 
 #[test]
 fn keep_promises_and_recover_under_random_faults() {
@@ -48,6 +50,19 @@ fn admit_only_valid_offers_under_random_faults() {
         statistics.stale_offer_count >= 20 && statistics.recovery_count > 0,
         "the seeds miss a path: {statistics:?}"
     );
+}
+
+#[test]
+fn keep_promises_with_optimizers_model_changes_and_revocations() {
+    let total: Statistics = TRAINING_SEEDS.into_par_iter().map(|seed| run_seed(seed).unwrap()).sum();
+    let path_counts = [total.step_count, total.model_change_count, total.revocation_count, total.recovery_count];
+    assert!(path_counts.iter().all(|&count| count >= 20), "the seeds miss a path: {total:?}");
+}
+
+#[test]
+fn keep_models_records_and_revocations_when_logs_diverge() {
+    let total: Statistics = (0..RESTORE_SEED_COUNT).into_par_iter().map(|seed| restores::run_seed(seed).unwrap()).sum();
+    assert!(total.merged_log_count >= RESTORE_SEED_COUNT, "the seeds miss a path: {total:?}");
 }
 
 #[test]

@@ -103,10 +103,11 @@ async fn import_rounds(
         let import = async {
             let round = sources.read_part(MetadataPart::Round(id), |_| true).await?;
             let command = replica.storage.machine.read_state().build_import(latest, configuration, round)?;
-            propose_command(replica, command).await
+            let Some(command) = command else { return Ok(()) };
+            propose_command(replica, command).await.inspect(|()| tracing::info!(round = %id, "recovered a round"))
         };
         match import.await {
-            Ok(()) => tracing::info!(round = %id, "recovered a round"),
+            Ok(()) => {}
             Err(error) if error.code != ErrorCode::Conflict => return Err(error),
             Err(error) if latest.rounds.kept.contains(id.0) && !options.discard_unrecoverable => {
                 let message =

@@ -13,6 +13,7 @@ use crate::protocol::access::{AccessChange, AccessView, CertificateRecord, Opera
 use crate::settings::NodeSpec;
 
 const MAX_OPERATOR_COUNT: usize = 10_000;
+const MAX_TIMED_GENERATION: u64 = 4_000_000_000;
 const MAX_NAME_BYTES: usize = 40;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -84,6 +85,11 @@ impl ClusterState {
         Ok(Outcome::Done)
     }
 
+    /// Generations follow the time in seconds, so that a restored log neither reuses nor fails to revoke a lost one.
+    fn compute_min_generation(&self) -> u32 {
+        if self.is_upgraded() { (self.applied_at_ms / 1000).min(MAX_TIMED_GENERATION) as u32 } else { 0 }
+    }
+
     fn add_operator(&mut self, caller: &Identity, name: String) -> Result<Outcome> {
         let is_valid = name.len() <= MAX_NAME_BYTES
             && name.starts_with(|c: char| c.is_ascii_alphanumeric())
@@ -94,14 +100,15 @@ impl ClusterState {
                  start with a letter or digit"
             )
         })?;
+        let min_generation = self.compute_min_generation();
         let operators = &mut self.access.operators;
         check_argument(operators.len() < MAX_OPERATOR_COUNT || operators.contains_key(&name), || {
             format!("the cluster is at its limit of {MAX_OPERATOR_COUNT} operator names")
         })?;
         let operator = operators.entry(name.clone()).or_default();
-        *operator = Operator { last_generation: operator.last_generation + 1, is_revoked: false };
+        *operator = Operator { last_generation: operator.last_generation.max(min_generation) + 1, is_revoked: false };
         let (generation, first_ca_index) = (operator.last_generation, self.access.trusted_cas.first_index);
-        self.record_access_event(Change::AdmitOperator { name, issuer: caller.clone(), first_ca_index });
+        self.record_access_event(Change::AdmitOperator { name, generation, issuer: caller.clone(), first_ca_index });
         Ok(Outcome::Generation(generation))
     }
 
@@ -112,10 +119,11 @@ impl ClusterState {
     }
 
     fn revoke_generations(&mut self, name: &str, kept_generation: Option<u32>) -> Result<()> {
+        let min_generation = self.compute_min_generation();
         let operator = (self.access.operators.get_mut(name))
             .ok_or_else(|| Error::new(ErrorCode::NotFound, format!("operator {name} does not exist")))?;
         // A certificate can be from log entries that a restore has lost.
-        let last_generation = operator.last_generation.max(kept_generation.unwrap_or(0));
+        let last_generation = operator.last_generation.max(kept_generation.unwrap_or(0)).max(min_generation);
         *operator = Operator { last_generation, is_revoked: kept_generation.is_none() };
         self.revocations.operators.insert(name.into(), OperatorRevocation { last_generation, kept_generation });
         self.revocations_changed_at = self.version;

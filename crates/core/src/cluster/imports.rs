@@ -8,6 +8,12 @@ use crate::ids::{RoundId, RoundSet};
 use crate::model::{Model, ModelName};
 use crate::protocol::metadata::{MIRRORED_RECORD_COUNT, MetadataHead};
 
+fn has_same_outcome(known: &Round, recovered: &Round) -> bool {
+    let describe_outcome =
+        |round: &Round| (round.state, round.compute_result_digest(), round.get_logged_opening_time());
+    describe_outcome(known) == describe_outcome(recovered)
+}
+
 /// Fails unless `known` is `recovered` as it was before its end.
 fn check_same_round(known: &Round, recovered: &Round) -> Result<()> {
     if known.is_live() && known.get_logged_opening_time() == recovered.get_logged_opening_time() {
@@ -26,18 +32,24 @@ impl ClusterState {
             .map(|(timeline, end)| end.last_ended_round.min(other.ends.get(timeline).unwrap_or(end).last_ended_round))
             .max();
         let mut shared_rounds = self.collect_recorded_rounds();
+        // After a merge of diverged logs, two logs with a common timeline can have different rounds under one number.
+        let last_shared_round = last_shared_round.filter(|_| self.timelines.fork_count + head.fork_count == 0);
         shared_rounds.remove_range(last_shared_round.unwrap_or_default().0 + 1..);
         head.collect_mirrored_rounds(MIRRORED_RECORD_COUNT) - shared_rounds
     }
 
-    /// Returns the entry that imports `round`, which an aggregator has stored at any time since its end.
+    /// Returns the entry that imports `round`, which an aggregator has stored at any time since its end, or
+    /// `None` if this state has that round.
     pub fn build_import(
         &self,
         head: &MetadataHead,
         configuration: &Configuration,
         mut round: Round,
-    ) -> Result<TimelineCommand> {
+    ) -> Result<Option<TimelineCommand>> {
         let (id, models) = (round.shape.round, &configuration.models);
+        if self.load_round(id).is_ok_and(|known| has_same_outcome(&known, &round)) {
+            return Ok(None);
+        }
         if round.get_manifest().is_some() && !head.rounds.kept.contains(id.0) {
             round.delete_result();
             round.is_pinned = false;
@@ -52,19 +64,13 @@ impl ClusterState {
                 format!("the model that round {} published is lost", name.origin),
             ));
         }
-        Ok(TimelineCommand::ImportRecord { round: Arc::new(round), definition })
+        Ok(Some(TimelineCommand::ImportRecord { round: Arc::new(round), definition }))
     }
 
     pub(super) fn import_round(&mut self, round: Arc<Round>, definition: Option<Model>) -> Result<()> {
         let id = round.shape.round;
         match self.load_round(id) {
-            Ok(known)
-                if !known.is_live()
-                    && known.compute_result_digest() == round.compute_result_digest()
-                    && known.get_logged_opening_time() == round.get_logged_opening_time() =>
-            {
-                return Ok(());
-            }
+            Ok(known) if has_same_outcome(&known, &round) => return Ok(()),
             Ok(known) => check_same_round(&known, &round)?,
             Err(_) => {}
         }

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{Access, ClusterState, Configuration};
-use crate::identity::{Identity, Revocations};
+use crate::identity::Identity;
 use crate::ids::SiteId;
 use crate::protocol::metadata::Position;
 
@@ -23,6 +23,7 @@ pub(super) enum Change {
     /// `issuer` obtained a certificate for `name` while the CAs from `first_ca_index` on were trusted.
     AdmitOperator {
         name: String,
+        generation: u32,
         issuer: Identity,
         first_ca_index: u32,
     },
@@ -37,26 +38,31 @@ pub(super) struct LostRevocations {
     sites: BTreeSet<SiteId>,
 }
 
-/// Returns the operators that `changes` leave revoked, or admit against the `revocations` and CAs of the other log.
-fn find_revoked_operators(changes: &[&Change], revocations: &Revocations, access: &Access) -> BTreeSet<String> {
+/// Returns the operators that `changes` leave revoked.
+fn find_revoked_operators(changes: &[&Change]) -> BTreeSet<String> {
     let mut names = BTreeSet::new();
-    let mut revoked_names = BTreeSet::new();
     for change in changes {
         match change {
-            Change::AdmitOperator { name, issuer, first_ca_index } => {
-                revoked_names.remove(name);
-                if revocations.is_revoked(issuer)
-                    || *first_ca_index < access.trusted_cas.first_index
-                    || matches!(issuer, Identity::Operator { name, .. } if names.contains(&**name))
-                {
-                    names.insert(name.clone());
-                }
-            }
-            Change::RevokeOperator(name) => _ = revoked_names.insert(name.clone()),
+            Change::AdmitOperator { name, .. } => _ = names.remove(name),
+            Change::RevokeOperator(name) => _ = names.insert(name.clone()),
             Change::RevokeSite(_) => {}
         }
     }
-    &names | &revoked_names
+    names
+}
+
+/// Returns the name and the generation of each certificate whose issuer and first trusted CA are selected.
+fn select_admissions<'a>(
+    changes: &[&'a Change],
+    is_selected: impl Fn(&Identity, u32) -> bool,
+) -> Vec<(&'a String, u32)> {
+    let select_admission = |change: &&'a Change| match change {
+        Change::AdmitOperator { name, generation, issuer, first_ca_index } => {
+            is_selected(issuer, *first_ca_index).then_some((name, *generation))
+        }
+        _ => None,
+    };
+    changes.iter().filter_map(select_admission).collect()
 }
 
 fn list_changes(access: &Access, is_shared: impl Fn(Position) -> bool) -> Vec<&Change> {
@@ -66,7 +72,6 @@ fn list_changes(access: &Access, is_shared: impl Fn(Position) -> bool) -> Vec<&C
 impl ClusterState {
     pub(super) fn record_access_event(&mut self, change: Change) {
         if self.is_upgraded() {
-            self.access.events.retain(|event| event.change != change);
             self.access.events.push(AccessEvent { entry: self.get_position(), change });
         }
     }
@@ -76,9 +81,13 @@ impl ClusterState {
         let own = self.build_configuration();
         let own_changes = list_changes(&own.access, |entry| other.has_reached(entry));
         let other_changes = list_changes(&other.access, |entry| self.has_reached(entry));
-        let mut lost = LostRevocations::default();
+        let all_changes = [list_changes(&own.access, |_| false), other_changes.clone()].concat();
+        let (mut lost, mut unauthorized) = (LostRevocations::default(), Vec::new());
         for (changes, first, second) in [(own_changes, &own, other), (other_changes, other, &own)] {
-            lost.operators.append(&mut find_revoked_operators(&changes, &second.revocations, &second.access));
+            lost.operators.append(&mut find_revoked_operators(&changes));
+            unauthorized.extend(select_admissions(&changes, |issuer, first_ca_index| {
+                second.revocations.is_revoked(issuer) || first_ca_index < second.access.trusted_cas.first_index
+            }));
             // The second log has admitted the site again, with a generation that the first one's revocation misses.
             let is_missed = |site: &SiteId| {
                 let [revoked_below, admitted] = [first, second].map(|log| log.revocations.site_generations.get(site));
@@ -88,6 +97,15 @@ impl ClusterState {
                 Change::RevokeSite(site) => Some(*site).filter(is_missed),
                 _ => None,
             }));
+        }
+        // A certificate of one log also works in the other, so its descendants can be in either.
+        let mut visited = BTreeSet::new();
+        while let Some((name, generation)) = unauthorized.pop() {
+            if visited.insert((name, generation)) {
+                lost.operators.insert(name.clone());
+                let identity = Identity::build_operator(name, generation);
+                unauthorized.extend(select_admissions(&all_changes, |issuer, _| *issuer == identity));
+            }
         }
         lost
     }

@@ -1,7 +1,7 @@
 //! Merges what the aggregators have stored into a state that was restored from an old copy.
 //!
-//! The restored state has *forked* if it began a timeline of its own before any aggregator showed that it was old. It
-//! then keeps its own settings and rounds wherever the two differ.
+//! The restored state has *forked* if it has changes that the aggregators' copy lacks, as when it went on before any of
+//! them showed that it was old. It then keeps its own settings and rounds wherever the two differ.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -98,12 +98,13 @@ impl ClusterState {
         self.end_live_rounds(&possibly_committed);
         let mut revocations = LostRevocations::default();
         if let Some((head, configuration)) = source {
-            let has_forked = !configuration.timelines.is_known(self.timelines.current);
+            let has_forked = self.timelines.has_forked_from(&configuration.timelines);
             self.timelines.fork_count = self.timelines.fork_count.max(head.fork_count) + u64::from(has_forked);
             self.add_aborted_rounds(&head, &possibly_committed);
-            self.merge_round_sets(&head.rounds, has_forked);
             if self.is_upgraded() {
-                revocations = self.find_lost_revocations(&configuration);
+                if has_forked {
+                    revocations = self.find_lost_revocations(&configuration);
+                }
                 self.merge_models(&configuration.models, &head.rounds.committed);
                 // An export may have reached any version of the lost log.
                 let last_version = &mut self.actions.pages.last_version;
@@ -111,6 +112,7 @@ impl ClusterState {
             } else {
                 self.merge_unnamed_models(&configuration.models);
             }
+            self.merge_round_sets(&head.rounds, has_forked);
             self.merge_timelines(&head, &configuration.timelines);
             self.merge_configuration(configuration, has_forked);
         }
@@ -157,7 +159,12 @@ impl ClusterState {
             }
         }
         if !has_forked {
-            (own.kept - &other.kept).into_iter().for_each(|id| self.delete_round(RoundId(id)));
+            for id in (own.kept - &other.kept).into_iter().rev().map(RoundId) {
+                // A round that the other log has discarded may need them.
+                if !self.is_upgraded() || !self.has_needed_frozen_tensors(id) {
+                    self.delete_round(id);
+                }
+            }
         }
     }
 
@@ -192,7 +199,10 @@ impl ClusterState {
         for (id, mut site) in sites {
             site.shift_invitation(self.clock_offset_ms - clock_offset_ms);
             let order = site_generations.get(&id).cmp(&self.revocations.site_generations.get(&id));
-            if order.is_gt() || order.is_eq() && !has_forked || !self.sites.contains_key(&id) {
+            // Within one generation, a site's admission follows its revocation.
+            let is_readmitted =
+                self.is_upgraded() && self.sites.get(&id).is_some_and(|own| own.is_revoked && !site.is_revoked);
+            if order.is_gt() || order.is_eq() && (!has_forked || is_readmitted) || !self.sites.contains_key(&id) {
                 self.sites.insert(id, site);
                 self.revocations.site_generations.extend(site_generations.get_key_value(&id));
             }

@@ -99,14 +99,15 @@ impl ClusterState {
 
     /// Also removes the site from the live round, unless it is accepted.
     pub(super) fn revoke_site(&mut self, id: SiteId) -> Result<()> {
-        if self.get_site(id)?.is_revoked {
+        let is_revoked = self.get_site(id)?.is_revoked;
+        self.record_access_event(Change::RevokeSite(id));
+        if is_revoked {
             return Ok(());
         }
         let site = self.sites.entry(id).or_default();
         (site.is_revoked, site.invitation) = (true, None);
         *self.revocations.site_generations.entry(id).or_default() += 1;
         self.revocations_changed_at = self.version;
-        self.record_access_event(Change::RevokeSite(id));
         if self.get_live_round().is_none_or(|round| round.shape.kind.is_publish()) {
             return Ok(());
         }

@@ -46,6 +46,9 @@ pub(crate) struct Timelines {
     pub suspension: Option<Error>,
     head_changed_at: Version,
     pub(super) configuration_changed_at: Version,
+    /// The head when the last suspension began.
+    #[serde(default)]
+    suspended_head: Option<Position>,
     /// The time of each recovery that may have missed actions.
     #[serde(default)]
     pub action_gaps_at_ms: BTreeSet<UnixMillis>,
@@ -70,6 +73,11 @@ impl Timelines {
             Some(end) => position.version <= end.version,
             None => position.timeline == self.current && position.version <= version,
         }
+    }
+
+    /// Returns whether this suspended log has changes that the log of `other` lacks.
+    pub fn has_forked_from(&self, other: &Self) -> bool {
+        !other.is_known(self.current) || self.suspended_head.is_some_and(|head| !other.has_reached(head, head.version))
     }
 
     /// Refuses `command` during a suspension, and otherwise notes what the aggregators must store because of it.
@@ -158,6 +166,7 @@ impl ClusterState {
                 self.end_timeline(previous_version);
                 if self.is_behind(&witness) {
                     self.timelines.suspension = Some(self.build_suspension_error(&node, &witness));
+                    self.timelines.suspended_head = self.is_upgraded().then(|| self.get_head_position());
                     self.timelines.mark_head_changed(self.version);
                 } else {
                     self.timelines.ends.remove(&self.timelines.current);

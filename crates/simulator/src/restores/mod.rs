@@ -1,0 +1,174 @@
+//! Restores that let logs diverge, on the production `ClusterState` and `Leader` without a network or tensor data.
+//!
+//! Half of the aggregators may be down at a restore. The cluster goes on without them, can reuse round numbers, and
+//! merges the lost log when they return. Any backup may be restored at any time, so several lost logs can coexist.
+
+mod access;
+mod rounds;
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use shardfold_core::cluster::{ClusterState, Command, History, MemoryHistory, Outcome};
+use shardfold_core::error::Result;
+use shardfold_core::identity::Identity;
+use shardfold_core::ids::{DiskId, Holder, TimelineId, Version};
+use shardfold_core::leader::{Leader, Step};
+use shardfold_core::protocol::control::Request;
+
+use crate::config::get_aggregator_name;
+use crate::recovery::{Mirror, recover_state};
+use crate::{Config, Statistics, catch_violation};
+
+const EVENT_COUNT: usize = 150;
+const ENTRY_INTERVAL_MS: u64 = 1500;
+
+struct Cluster {
+    config: Config,
+    random: Pcg64Mcg,
+    now_ms: u64,
+    state: ClusterState,
+    history: Arc<MemoryHistory>,
+    backups: Vec<(ClusterState, Arc<MemoryHistory>)>,
+    running: Vec<Mirror>,
+    stopped: Vec<Mirror>,
+    holders: Vec<Holder>,
+    results: rounds::Results,
+    certificates: Vec<access::Certificate>,
+    /// The time of every action of any log. No two entries have the same one.
+    action_times_ms: Vec<u64>,
+}
+
+fn copy_history(history: &MemoryHistory) -> Arc<MemoryHistory> {
+    let copy = MemoryHistory::default();
+    *copy.lock_records() = history.lock_records().clone();
+    Arc::new(copy)
+}
+
+/// The error names the seed and the violation.
+pub fn run_seed(seed: u64) -> std::result::Result<Statistics, String> {
+    catch_violation(seed, || run_events(seed))
+}
+
+fn run_events(seed: u64) -> Statistics {
+    let (mut config, mut random) = (Config { seed, ..Config::default() }, Pcg64Mcg::seed_from_u64(seed));
+    (config.round_options.cutoff_ms, config.settings.keep_rounds) = (config.round_options.deadline_ms, None);
+    // With many slices, rounds become cold early.
+    (config.tensors[0].1, config.slice_count) = (400, if random.random_bool(0.3) { 400 } else { 4 });
+    let (genesis, history) = (config.build_genesis(), Arc::new(MemoryHistory::default()));
+    let build_mirror = |index| Mirror { node: get_aggregator_name(index), stored: None, assigned: Default::default() };
+    let mut cluster = Cluster {
+        running: (0..genesis.nodes.len()).map(build_mirror).collect(),
+        config,
+        random,
+        now_ms: 0,
+        state: ClusterState::default(),
+        history: history.clone(),
+        backups: Vec::new(),
+        stopped: Vec::new(),
+        holders: Vec::new(),
+        results: rounds::Results::new(),
+        certificates: Vec::new(),
+        action_times_ms: Vec::new(),
+    };
+    cluster.state.history = History(history);
+    cluster.state.apply(Version(1), 0, Command::Genesis(genesis)).expect("the genesis entry applies");
+    cluster.restart_coordinators();
+    (0..EVENT_COUNT).for_each(|_| cluster.run_random_event());
+    cluster.start_aggregators();
+    Statistics {
+        merged_log_count: cluster.state.build_metadata_head(String::new()).fork_count,
+        commit_count: cluster.results.len() as u64,
+        ..Statistics::default()
+    }
+}
+
+impl Cluster {
+    fn run_random_event(&mut self) {
+        match self.random.random_range(0..20) {
+            0 => self.backups.push((self.state.clone(), copy_history(&self.history))),
+            1 => self.restore_backup(),
+            2 | 3 if self.stopped.is_empty() => self.stopped = self.running.split_off(2),
+            2 => self.start_aggregators(),
+            3..10 => self.change_access(),
+            _ => self.advance_rounds(),
+        }
+    }
+
+    fn restore_backup(&mut self) {
+        let Some((state, history)) = self.backups.choose(&mut self.random) else { return };
+        (self.state, self.history) = (state.clone(), copy_history(history));
+        self.state.history = History(self.history.clone());
+        if !self.stopped.is_empty() && self.random.random_bool(0.8) {
+            std::mem::swap(&mut self.running, &mut self.stopped);
+        }
+        self.restart_coordinators();
+    }
+
+    /// Every log is merged afterwards.
+    fn start_aggregators(&mut self) {
+        self.running.append(&mut self.stopped);
+        self.restart_coordinators();
+        self.check_revocations();
+        let actions = self.state.list_actions(Version::default(), usize::MAX);
+        assert!(actions.is_sorted_by(|first, second| first.version < second.version));
+        let mut times_ms: Vec<_> = actions.iter().map(|action| action.time_ms).collect();
+        times_ms.sort_unstable();
+        assert_eq!(times_ms, self.action_times_ms, "an action is lost or repeated");
+    }
+
+    fn restart_coordinators(&mut self) {
+        for attempt in 0.. {
+            assert!(attempt < self.running.len(), "the suspension does not end");
+            let timeline = TimelineId(self.random.random());
+            if let Some(outcome) = recover_state(&mut self.state, &self.running, timeline, self.now_ms) {
+                self.check_recovered_rounds(outcome);
+            }
+            if !self.running.iter().any(|mirror| self.state.is_behind(&mirror.build_witness())) {
+                break;
+            }
+        }
+        self.holders.clear();
+        for node in self.running.iter().map(|mirror| mirror.node.clone()).collect::<Vec<_>>() {
+            let (disk, boot_id) = (DiskId(0), self.random.random());
+            let outcome = self.apply_command(None, Command::Register { node: node.clone(), disk, boot_id });
+            let Ok(Outcome::Registered(incarnation)) = outcome else { panic!("Register got {outcome:?}") };
+            self.holders.push(Holder { node, disk, incarnation });
+        }
+        self.check_results();
+    }
+
+    fn apply_command(&mut self, caller: Option<&Identity>, command: Command) -> Result<Outcome> {
+        self.now_ms += ENTRY_INTERVAL_MS;
+        let (version, head) = (Version(self.state.get_version().0 + 1), self.state.get_head_position());
+        let action = caller.and_then(|caller| command.build_action(version, self.now_ms, caller.clone()));
+        let result = self.state.apply(version, self.now_ms, command);
+        if let Some(action) = action {
+            self.action_times_ms.push(action.time_ms);
+            self.state.record_action(action);
+        }
+        if self.state.get_head_position() != head || self.holders.is_empty() {
+            let state = Rc::new(self.state.clone());
+            self.running.iter_mut().for_each(|mirror| mirror.stored = Some(state.clone()));
+        }
+        result
+    }
+
+    fn elect_leader(&self) -> Leader {
+        Leader::new("coordinator".into(), &self.state, self.now_ms, 0)
+    }
+
+    fn call_leader(&mut self, caller: &Identity, request: &Request) -> Step {
+        let mut leader = self.elect_leader();
+        match leader.handle_request(&self.state, self.now_ms, Some(caller), request, false) {
+            Step::Propose(command) => {
+                let result = self.apply_command(Some(caller), command);
+                leader.complete_request(&self.state, Some(caller), request, result)
+            }
+            step => step,
+        }
+    }
+}
