@@ -77,6 +77,7 @@ def run_clusters(arguments: argparse.Namespace) -> int:
                 slice_counts=tuple(arguments.slices),
                 memory_limit_bytes=arguments.memory_limit_bytes,
                 ingress_rates=tuple(arguments.ingress_rates),
+                has_training=arguments.training,
                 failpoints=arguments.failpoints,
             )
             directory = arguments.output_directory.resolve() / f"seed-{options.seed}"
@@ -124,6 +125,7 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--memory-limit-bytes", type=int, default=Options.memory_limit_bytes)
     run.add_argument("--ingress-rates", nargs="+", default=[], help="of the first aggregators, such as 4MB/s")
     run.add_argument("--failpoints", help="to enable in every process, such as bug-double-count=return")
+    run.add_argument("--training", action="store_true", help="add optimizers, model changes and revocations")
     run.set_defaults(run_command=run_clusters)
 
     record = commands.add_parser("record", help="record this machine's clients against an existing cluster")

@@ -21,6 +21,7 @@ from tests.faults.history import (
     Open,
     Record,
     Repair,
+    RevokedAccess,
     Settings,
     SiteFault,
     StoredCopies,
@@ -29,14 +30,15 @@ from tests.faults.history import (
     compute_digest,
 )
 from tests.support.command import EXIT_ABORTED, EXIT_REFUSED, EXIT_USAGE
-from tests.support.reference import compute_mean, generate_vector
+from tests.support.optimizer import ReferenceRound
+from tests.support.reference import compute_model_mean, generate_vector
 
 RecordType = TypeVar("RecordType")
 
 
 @dataclass(frozen=True)
 class Violation:
-    """`promise` is "P1" to "P5", or "availability"."""
+    """`promise` is "P1" to "P5", "access" or "availability"."""
 
     promise: str
     description: str
@@ -66,6 +68,8 @@ class _Checker:
             if record.state in ("committed", "aborted")
         }
         self.committed = {number for number, shown in self.outcomes.items() if shown.state == "committed"}
+        # The reference that readers got, for each round that is already checked.
+        self.references: dict[int, ReferenceRound] = {}
         self.machine_faults = self.select_records(MachineFault)
         self.machines = {
             node: machine.name for machine in self.select_records(Machine) for node in machine.nodes
@@ -94,7 +98,7 @@ class _Checker:
     def find_violations(self) -> Iterator[Violation]:
         if len(self.opens) != len(self.select_records(Open)):
             yield Violation("P1", "a round number was used twice")
-        for opened in self.opens.values():
+        for _, opened in sorted(self.opens.items()):
             if outcome := self.outcomes.get(opened.round):
                 yield from self.check_observations(outcome)
                 yield from self.check_site_lists(outcome)
@@ -106,6 +110,9 @@ class _Checker:
                 yield Violation("availability", f"round {opened.round} neither committed nor aborted")
         for fetch in self.select_records(Fetch):
             yield from self.check_fetch(fetch)
+        for access in self.select_records(RevokedAccess):
+            if access.exit_code != EXIT_REFUSED:
+                yield Violation("access", f"{access} was not refused")
         for peak in self.select_records(MemoryPeak):
             if peak.peak_bytes > self.settings.memory_limit_bytes:
                 yield Violation("P5", f"{peak} exceeds memory_limit_bytes={self.settings.memory_limit_bytes}")
@@ -196,8 +203,9 @@ class _Checker:
         if digests and references and not digests & set(references):
             yield Violation("P2", f"round {outcome.round} differs from the reference over {outcome.accepted}")
         for digest in digests & set(references):
+            self.references[outcome.round] = references[digest]
             for stored in self.select_records(StoredCopies, round=outcome.round):
-                yield from self.check_copies(opened, stored, references[digest])
+                yield from self.check_copies(opened, stored, references[digest].result["vector"])
 
     def check_copies(self, opened: Open, stored: StoredCopies, reference: np.ndarray) -> Iterator[Violation]:
         """Each slice has the reference's bytes on two machines. A failing disk counts as a holder."""
@@ -221,16 +229,27 @@ class _Checker:
             if not copies or not (remaining_bytes := remaining_bytes[copies[0]["byte_count"] :]).size:
                 return
 
-    def compute_references(self, outcome: Observation) -> Iterator[tuple[str, np.ndarray]]:
+    def compute_references(self, outcome: Observation) -> Iterator[tuple[str, ReferenceRound]]:
         """Yields each output that the sites' answers allow, with its digest."""
+        opened = self.opens[outcome.round]
+        base, element_count = (
+            self.references.get(opened.base),
+            opened.element_count or self.settings.element_count,
+        )
+        if base is None and (opened.step or not opened.sites):
+            # The base has a violation of its own.
+            return
         possible_updates = [self.list_possible_updates(outcome.round, site) for site in outcome.accepted]
         for choice in itertools.product(*possible_updates):
             updates, weights = {}, {}
             for site, (update_seed, weight) in zip(outcome.accepted, choice, strict=True):
-                updates[site] = generate_vector([update_seed, site], self.settings.element_count)
+                updates[site] = {"vector": generate_vector([update_seed, site], element_count)}
                 weights[site] = weight
-            mean = compute_mean(updates, weights)
-            yield compute_digest(mean), mean
+            if opened.step:
+                reference = base.apply_step(updates, weights, **opened.step)
+            else:
+                reference = ReferenceRound(compute_model_mean(updates, weights)) if updates else base
+            yield compute_digest(reference.result["vector"]), reference
 
     def check_fetch(self, fetch: Fetch) -> Iterator[Violation]:
         """A download is a committed round that is not stale, or an error without output."""
@@ -241,7 +260,11 @@ class _Checker:
                 yield Violation("P1", f"{fetch} succeeded without output")
             if fetch.round not in self.opens or fetch.round in set(self.outcomes) - self.committed:
                 yield Violation("P1", f"{fetch} returned a round that did not commit")
-            if fetch.requested_round is None and fetch.round < latest_round:
+            if (
+                fetch.requested_round is None
+                and fetch.round < latest_round
+                and not self.is_commit_lost(latest_round, fetch)
+            ):
                 yield Violation("P1", f"{fetch} is stale: round {latest_round} had already committed")
             if fetch.requested_round not in (None, fetch.round):
                 yield Violation("P1", f"{fetch} returned another round")
@@ -251,6 +274,14 @@ class _Checker:
             round_number = fetch.requested_round or latest_round
             if round_number in known_rounds and self.must_be_readable(round_number, fetch):
                 yield Violation("P1", f"{fetch} failed with at most one machine failing")
+
+    def is_commit_lost(self, round_number: int, fetch: Fetch) -> bool:
+        """Says whether `fetch` overlaps a restore whose operator skipped every witness of the publish."""
+        opened = self.opens[round_number]
+        return opened.sites == [0] and any(
+            fault.start < opened.start and fetch.start < fault.end
+            for fault in self.select_records(MachineFault, kind="partial-restore")
+        )
 
     def must_be_readable(self, round_number: int, fetch: Fetch) -> bool:
         """Two copies mean that a retained round survives the failure of any one machine."""

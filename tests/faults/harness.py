@@ -21,10 +21,11 @@ from tests.faults.history import (
     Settings,
     StoredCopies,
 )
-from tests.faults.machine_faults import BASIC_KINDS, FAILURE_KINDS, FaultInjector, FaultPlan
+from tests.faults.machine_faults import BASIC_KINDS, FAILURE_KINDS, PARTIAL_RESTORE, FaultInjector, FaultPlan
 from tests.faults.recorder import Recorder
 from tests.faults.sites import PUNCTUAL_WEIGHTS, RoundEvents, SitePlan, choose_site_plans, run_site
 from tests.faults.stored_sums import list_copies, list_leftover_files
+from tests.faults.training import Trainer
 from tests.support.cluster import Cluster
 from tests.support.command import FAILPOINTS_BINARY, wait_until
 from tests.support.memory import MemoryMonitor
@@ -39,6 +40,7 @@ MEMORY_LIMIT_BYTES = 256_000_000
 OPERATOR_ABORT_PROBABILITY = 0.03
 LEADER_PAUSE_PROBABILITY = 0.3
 TIMED_CUTOFF_PROBABILITY = 0.2
+NEAR_DEADLINE_MS = 8000
 
 
 @dataclass(frozen=True)
@@ -48,7 +50,9 @@ class Options:
     The seed chooses one of `slice_counts`, where None is the default count. The first aggregators get
     `ingress_rates` as their `max_ingress`. `failpoints` are enabled in every process. With `is_basic`, every
     round waits for its offers, and has no leader pause and no failpoint other than at a durable step.
-    With `host_count`, each host has two aggregators, which fail together.
+    With `host_count`, each host has two aggregators, which fail together. `has_training` adds optimizers,
+    rollbacks, model changes and revocations, which a partial restore needs. With `overtime_seconds`,
+    the cutoff and the deadline are `NEAR_DEADLINE_MS` after the opening.
     """
 
     seed: int
@@ -63,9 +67,12 @@ class Options:
     failpoints: str | None = None
     is_basic: bool = False
     host_count: int | None = None
+    has_training: bool = False
+    overtime_seconds: int | None = None
 
     def list_kinds(self) -> list[str]:
-        return list(self.kinds or (BASIC_KINDS if self.is_basic else FAILURE_KINDS))
+        kinds = self.kinds or (BASIC_KINDS if self.is_basic else FAILURE_KINDS)
+        return [kind for kind in kinds if self.has_training or kind != PARTIAL_RESTORE]
 
 
 def record_history(directory: Path, options: Options) -> Path:
@@ -73,8 +80,9 @@ def record_history(directory: Path, options: Options) -> Path:
     directory.mkdir(parents=True)
     cluster = Cluster(directory / "cluster", FAILPOINTS_BINARY, isolated=can_isolate_network())
     history = HistoryWriter(directory / "history.jsonl")
+    timeout_seconds = min(filter(None, [options.site_timeout_seconds, options.overtime_seconds]))
     history.add_record(
-        Settings(options.element_count, options.memory_limit_bytes, options.site_timeout_seconds, KEEP_ROUNDS)
+        Settings(options.element_count, options.memory_limit_bytes, timeout_seconds, KEEP_ROUNDS)
     )
     try:
         _Harness(cluster, history, options).run_rounds()
@@ -91,6 +99,7 @@ class _Harness:
         self.recorder = Recorder(cluster, history, options.element_count)
         self.injector = FaultInjector(cluster, history, options.list_kinds(), SITES)
         self.committed_rounds: list[int] = []
+        self.trainer = Trainer(self.recorder, self.committed_rounds)
         self.stopping = threading.Event()
         self.has_incident = False
 
@@ -136,7 +145,9 @@ class _Harness:
         self.cluster.create(
             model_path,
             SITES,
-            aggregators=AGGREGATORS_PER_HOST * host_count if host_count else generator.choice([3, 4, 5]),
+            aggregators=AGGREGATORS_PER_HOST * host_count
+            if host_count
+            else generator.choice([4, 5] if self.options.has_training else [3, 4, 5]),
             aggregators_per_domain=AGGREGATORS_PER_HOST if host_count else None,
             coordinators=generator.choice([3, 3, 5]),
             slices=generator.choice(self.options.slice_counts),
@@ -188,6 +199,10 @@ class _Harness:
         cutoff_ms = (
             int(1000 * generator.uniform(1, 2) * self.options.upload_seconds) if is_cutoff_timed else 600_000
         )
+        limits = {"deadline": "20m"}
+        if self.options.overtime_seconds:
+            is_cutoff_timed, cutoff_ms = True, NEAR_DEADLINE_MS
+            limits = {"deadline": f"{cutoff_ms}ms", "max_overtime": f"{self.options.overtime_seconds}s"}
         with self.history.path.with_name("plans.log").open("a") as file:
             behaviours = {plan.site: plan.behaviour for plan in site_plans}
             print(
@@ -199,10 +214,10 @@ class _Harness:
                 file=file,
             )
 
-        self.injector.prepare_fault(fault)
+        round_options = self.prepare_round(generator, fault)
         open_start = time.time()
         number = self.recorder.open_round(
-            SITES, MIN_SITES, cutoff=f"{cutoff_ms}ms", deadline="20m", pass_size=pass_size
+            SITES, MIN_SITES, cutoff=f"{cutoff_ms}ms", pass_size=pass_size, **limits, **round_options
         )
         timed_cutoff = Cutoff(number, open_start + cutoff_ms / 1000, time.time() + cutoff_ms / 1000)
         events = RoundEvents()
@@ -242,7 +257,21 @@ class _Harness:
         for round_number in range(max(1, number - 1), number + 1):
             self.recorder.show_round(round_number)
             self.recorder.fetch_round(SITES[2], round_number)
+        self.trainer.record_revoked_access()
         self.wait_for_cleanup()
+
+    def prepare_round(self, generator: random.Random, fault: FaultPlan) -> dict[str, object]:
+        """Returns further options. A restore loses the operator's changes, and other faults follow them."""
+        is_restore, options = fault.kind in ("rollback", PARTIAL_RESTORE), {}
+        if is_restore:
+            self.injector.prepare_fault(fault)
+        if fault.kind == PARTIAL_RESTORE:
+            options = self.trainer.lose_changes(generator)
+        elif self.options.has_training:
+            options = self.trainer.prepare_round(generator)
+        if not is_restore:
+            self.injector.prepare_fault(fault)
+        return options
 
     def record_copies(self, round_number: int) -> None:
         start = time.time()
@@ -294,6 +323,9 @@ class _Harness:
         if fault.kind == "failpoint":
             while self.cluster.get_pid(fault.node) and not events.downloaded.wait(0.05):
                 pass
+        elif fault.kind == PARTIAL_RESTORE:
+            events.downloaded.wait()
+            self.trainer.recover_changes()
         elif fault.kind != "kill-after-commit":
             events.ended.wait(fault.delay_seconds)
             self.injector.inject_fault(fault)

@@ -35,11 +35,19 @@ class Machine:
 
 @dataclass(frozen=True)
 class Open:
+    """A publish is a round of site 0, and a rollback one without sites. `step` has an optimizer's options.
+
+    `element_count` is None if it is that of `Settings`.
+    """
+
     round: int
     sites: list[int]
     min_sites: int
     start: float
     end: float
+    element_count: int | None = None
+    base: int | None = None
+    step: dict | None = None
 
 
 @dataclass(frozen=True)
@@ -158,6 +166,15 @@ class SiteFault:
 
 
 @dataclass(frozen=True)
+class RevokedAccess:
+    """A revoked profile listed the rounds, while every aggregator ran."""
+
+    profile: str
+    exit_code: int
+    end: float
+
+
+@dataclass(frozen=True)
 class MemoryPeak:
     node: str
     peak_bytes: int
@@ -185,6 +202,7 @@ Record = (
     | MachineFault
     | Repair
     | SiteFault
+    | RevokedAccess
     | MemoryPeak
     | Incident
 )

@@ -11,11 +11,12 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from tests.faults.history import HistoryWriter, Incident, MachineFault, Repair
+from tests.support.clocks import find_faketime
 from tests.support.cluster import Cluster, format_options
 from tests.support.command import Process, wait_until
 from tests.support.disks import FlippedBit, flip_bits, restore_disk, save_disk
 from tests.support.duplicates import start_duplicate
-from tests.support.network import DIRECTIONS
+from tests.support.network import DIRECTIONS, can_isolate_network
 from tests.support.recovery import restore_coordinators, save_coordinators
 
 # Relative frequencies. Every kind but "cluster-restart" affects one machine.
@@ -53,7 +54,11 @@ BASIC_KINDS = (
 DEGRADATION_KINDS = ("slow-link", "hung-disk", "clock-step")
 # A second process with a node's identity, a change of the voters, and old disks for all coordinators.
 MEMBERSHIP_KINDS = ("duplicate", "replace-coordinator", "rollback")
-ALL_KIND_WEIGHTS = _FAILURE_WEIGHTS | dict.fromkeys(DEGRADATION_KINDS + MEMBERSHIP_KINDS, 2)
+# All coordinators get old disks, and the aggregators that know better return only after the round.
+PARTIAL_RESTORE = "partial-restore"
+ALL_KIND_WEIGHTS = _FAILURE_WEIGHTS | dict.fromkeys(
+    [*DEGRADATION_KINDS, *MEMBERSHIP_KINDS, PARTIAL_RESTORE], 2
+)
 _DISK_EFFECTS = {
     **dict.fromkeys(["wipe", "restore", "replace", "replace-coordinator"], "lost"),
     **dict.fromkeys(["flip", "flip-and-restart"], "corrupt"),
@@ -118,13 +123,18 @@ class FaultPlan:
     seed: int
 
 
+def is_kind_supported(kind: str) -> bool:
+    """Says whether this machine has the programs and rights that the fault needs."""
+    return can_isolate_network() if kind in _NETWORK_KINDS else kind != "clock-step" or bool(find_faketime())
+
+
 class FaultInjector:
     """For each round, call the `_fault` methods in order: choose, prepare, inject, sustain, heal, finish."""
 
     def __init__(self, cluster: Cluster, history: HistoryWriter, kinds: list[str], sites: list[int]):
         self.cluster = cluster
         self.history = history
-        self.kinds = [kind for kind in kinds if cluster.network or kind not in _NETWORK_KINDS]
+        self.kinds = list(filter(is_kind_supported, kinds))
         self.sites = sites
         # The aggregators of each host that has several.
         self.hosts: list[list[str]] = []
@@ -161,7 +171,7 @@ class FaultInjector:
         duration_seconds = generator.choice([generator.uniform(0, 0.5), generator.uniform(0.5, 8), None])
         if kind == "cluster-restart":
             duration_seconds = generator.uniform(0, 3)
-        elif kind in ("kill-after-commit", "rollback"):
+        elif kind in ("kill-after-commit", "rollback", PARTIAL_RESTORE):
             duration_seconds = None
         elif len(self.hosts) == 2 and duration_seconds is None:
             # No round commits while one of two hosts is down.
@@ -176,6 +186,8 @@ class FaultInjector:
             self._snapshots[plan.node] = save_disk(self.cluster, plan.node)
         elif plan.kind == "rollback" and (not self._coordinator_snapshots or plan.seed % 2):
             self._coordinator_snapshots = save_coordinators(self.cluster)
+        elif plan.kind == PARTIAL_RESTORE:
+            self._start = time.time()
         elif plan.kind in _FAILPOINT_KINDS:
             self._start = time.time()
             self.cluster.kill_nodes(plan.node)
@@ -371,4 +383,4 @@ class FaultInjector:
             return next((nodes for nodes in self.hosts if plan.node in nodes), [plan.node])
         if plan.kind == "rollback":
             return self.cluster.list_nodes("coordinator")
-        return self.cluster.list_nodes() if plan.kind == "cluster-restart" else [plan.node]
+        return self.cluster.list_nodes() if plan.kind in ("cluster-restart", PARTIAL_RESTORE) else [plan.node]

@@ -6,7 +6,7 @@ It needs only profiles and the binary, so it works on any machine that can reach
 import contextlib
 import shutil
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import numpy as np
@@ -39,10 +39,19 @@ class Recorder:
         self.history = history
         self.element_count = element_count
         self.last_round = 0
+        self._declaration: dict[str, object] = {}
 
-    def open_round(self, sites: list[int], min_sites: int, **options: object) -> int:
+    def open_round(
+        self,
+        sites: list[int],
+        min_sites: int,
+        base: int | None = None,
+        step: dict | None = None,
+        **options: object,
+    ) -> int:
         """Opens the next round. An attempt whose outcome is unknown is looked up before it is repeated."""
-        start = time.time()
+        start, options = time.time(), {"base": base, **(step or {}), **options}
+        self._declaration = {"base": base, "updates": step and step["updates"]}
 
         def try_open() -> int | None:
             result = self.cluster.run_command("round", "open", sites=sites, min_sites=min_sites, **options)
@@ -51,7 +60,33 @@ class Recorder:
             return self.cluster.run_command("round", "show", self.last_round + 1).last_line.get("round")
 
         self.last_round = wait_until(try_open, "open round")
-        self.history.add_record(Open(self.last_round, sites, min_sites, start, time.time()))
+        self.history.add_record(
+            Open(self.last_round, sites, min_sites, start, time.time(), self.element_count, base, step)
+        )
+        return self.last_round
+
+    def publish_model(
+        self, update_seed: int, interrupt: Callable[[Process], None] | None, **options: object
+    ) -> int:
+        """Changes the model to a vector of `element_count`. `interrupt` gets the running command."""
+        path, start = self.get_update_path(0, update_seed), time.time()
+        generate_vector([update_seed, 0], self.element_count).tofile(path)
+        process = self.cluster.start_command(
+            "model", "publish", path, "--new-layout", progress_interval="50ms", **options
+        )
+        if interrupt:
+            interrupt(process)
+        number = process.wait_for_exit().expect_success()["round"]
+        self.history.add_record(Open(number, [0], 1, start, time.time(), self.element_count))
+        self.history.add_record(Submit(number, 0, update_seed, 1, "committed", 0, "", start, time.time()))
+        path.unlink()
+        self.last_round = number
+        return number
+
+    def roll_back_model(self, base: int) -> int:
+        start = time.time()
+        self.last_round = self.cluster.run_command("model", "rollback", base).expect_success()["round"]
+        self.history.add_record(Open(self.last_round, [], 0, start, time.time(), base=base))
         return self.last_round
 
     def cut_off_round(self, round_number: int) -> None:
@@ -89,6 +124,7 @@ class Recorder:
         path = self.get_update_path(site, update_seed)
         generate_vector([update_seed, site], self.element_count).tofile(path)
         start = time.time()
+        options = self._declaration | options
         process = self.cluster.start_submit(site, path, round_number, weight=weight, until=until, **options)
         try:
             yield process
@@ -99,7 +135,7 @@ class Recorder:
             self.history.add_record(Submit(round_number, site, update_seed, weight, until, *answer))
             path.unlink()
 
-    def fetch_round(self, site: int, round_number: int | None, **options: object) -> None:
+    def fetch_round(self, site: int | None, round_number: int | None, **options: object) -> None:
         output_path = self.cluster.get_output_path(".f32")
         start = time.time()
         result = self.cluster.run_command("fetch", output_path, site=site, round=round_number, **options)

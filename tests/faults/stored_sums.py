@@ -18,7 +18,8 @@ _PAYLOAD_OFFSET = 4096
 _ENCODED_PATH = re.compile(r"work/round-(?P<round>\d+)-slice-\d+-encoded-[0-9a-f]{16}")
 _METADATA_PATH = re.compile(r"disk|metadata/(head|configuration|round-\d+|actions-\d+)")
 _RESULT_PATH = re.compile(
-    r"(?:sums/round-|cold/\d+/)(?P<round>\d+)(?:-slice-|/)(?P<slice>\d+)-[fF]inal-[\w-]+"
+    r"(?:sums/round-|cold/\d+/)(?P<round>\d+)(?:-slice-|/)(?P<slice>\d+)"
+    r"-(?P<kind>(?i:final|velocity|firstmoment|secondmoment|masterweights))-[\w-]+"
 )
 
 
@@ -63,5 +64,9 @@ def list_leftover_files(
             elif not _METADATA_PATH.fullmatch(str(path.relative_to(directory))):
                 leftover_files.append(str(path))
         descriptors = list_descriptors(cluster.get_pid(node))
-        leftover_files += [target for target in descriptors if target.endswith("(deleted)")]
+        leftover_files += [
+            target
+            for target in descriptors
+            if target.startswith(str(directory)) and target.endswith("(deleted)")
+        ]
     return leftover_files

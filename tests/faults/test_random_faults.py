@@ -5,7 +5,13 @@ import pytest
 from tests.faults.checker import check_history
 from tests.faults.harness import Options, record_history
 from tests.faults.history import MachineFault, read_history
-from tests.faults.machine_faults import DEGRADATION_KINDS, HOST_KINDS, MEMBERSHIP_KINDS
+from tests.faults.machine_faults import (
+    DEGRADATION_KINDS,
+    HOST_KINDS,
+    MEMBERSHIP_KINDS,
+    PARTIAL_RESTORE,
+    is_kind_supported,
+)
 
 # Each slice has over 4 MiB, so it is forwarded to its replica during the fold.
 FORWARDED = {"round_count": 4, "element_count": 3_200_003, "slice_counts": (2, 3)}
@@ -20,11 +26,20 @@ CASES = {
     "three hosts": Options(11, round_count=4, host_count=3, kinds=HOST_KINDS),
     "membership": Options(12, round_count=6, kinds=MEMBERSHIP_KINDS),
     "rollbacks": Options(13, round_count=5, kinds=("rollback", "replace")),
+    # In each round a site stops in mid-upload, and the site timeout outlasts the harness's own.
+    "overtime": Options(
+        2087, round_count=2, kinds=("kill", "pause"), site_timeout_seconds=600, overtime_seconds=30
+    ),
+    "training": Options(14, round_count=6, has_training=True),
+    "training and rollbacks": Options(15, round_count=4, kinds=("rollback",), has_training=True),
+    "partial restores": Options(16, round_count=4, kinds=(PARTIAL_RESTORE, "rollback"), has_training=True),
 }
 
 
 @pytest.mark.parametrize("options", CASES.values(), ids=CASES)
 def test_random_faults_break_no_promise(tmp_path, options):
+    if not any(map(is_kind_supported, options.list_kinds())):
+        pytest.skip("needs nftables and network namespaces, or libfaketime")
     records = read_history([record_history(tmp_path / "run", options)])
     assert check_history(records) == []
     kinds = [record.kind for record in records if isinstance(record, MachineFault)]

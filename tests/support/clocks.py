@@ -2,6 +2,12 @@
 
 from pathlib import Path
 
+import pytest
+
+
+def find_faketime() -> Path | None:
+    return next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+
 
 class WallClocks:
     """Keeps a file for each process name, which the process reads whenever it asks for the time."""
@@ -13,10 +19,9 @@ class WallClocks:
         """Returns no variables for a process whose offset was never set."""
         if not (self._directory / name).exists():
             return {}
-        libraries = list(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
-        assert libraries, "clock tests need the Debian package libfaketime"
+        library = find_faketime() or pytest.skip("needs the Debian package libfaketime")
         return {
-            "LD_PRELOAD": str(libraries[0]),
+            "LD_PRELOAD": str(library),
             "FAKETIME_TIMESTAMP_FILE": str(self._directory / name),
             "FAKETIME_NO_CACHE": "1",
             "FAKETIME_DONT_FAKE_MONOTONIC": "1",
