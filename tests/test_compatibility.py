@@ -14,12 +14,12 @@ from safetensors.numpy import load_file
 
 from tests.fixtures import STORED_OPTIMIZER
 from tests.support.cluster import Cluster
-from tests.support.command import EXIT_ABORTED, EXIT_REFUSED, wait_until
+from tests.support.command import EXIT_ABORTED, EXIT_REFUSED, EXIT_USAGE, wait_until
 from tests.support.network import can_isolate_network
 from tests.support.optimizer import ReferenceRound
 from tests.support.recovery import recover_after_all_reports
 from tests.support.reference import assert_same_tensors, compute_model_mean
-from tests.test_backup import restore_backup
+from tests.test_backup import create_backup, restore_backup
 
 FIXTURE_DIRECTORY = Path(__file__).with_name("fixtures")
 # The archives that also have model changes and `outputs/`.
@@ -195,3 +195,25 @@ def test_stored_backup_is_restored_and_recovered(stored_cluster, tmp_path):
     recover_after_all_reports(cluster)
     cluster.wait_until_healthy()
     check_stored_outputs(cluster, manifest)
+
+
+@pytest.mark.parametrize("stored_cluster", ["0.2.0-crashed"], indirect=True)
+def test_state_that_crashed_every_leader_runs_again(stored_cluster, tmp_path):
+    """A recovery by 0.2.0 gave round 3 the slice count of round 2, and the live round 4 steps from it."""
+    cluster = prepare_stored_cluster(stored_cluster)
+    cluster.run_command("round", "wait", 4).expect_error(EXIT_ABORTED, "upgraded")
+    cluster.run_command("round", "open", base=3, optimizer="nesterov").expect_error(EXIT_USAGE, "4 slices")
+    cluster.run_command("model", "rollback", 3).expect_error(EXIT_USAGE, "4 slices")
+    paths = {site: tmp_path / f"updates/site-{site}.safetensors" for site in (1, 2, 3)}
+    round_number = cluster.run_round(paths, base=3, optimizer="none")
+    updates = (f"--update={site}={path}" for site, path in paths.items())
+    cluster.run_command("verify", round_number, *updates).expect_success()
+
+
+@pytest.mark.parametrize("stored_cluster", ["0.2.0"], indirect=True)
+def test_upgraded_directories_have_formats_that_earlier_releases_refuse(stored_cluster):
+    """Releases 0.1.0 and 0.2.0 accept only the format version 1 of each record."""
+    cluster = prepare_stored_cluster(stored_cluster)
+    assert (cluster.get_data_directory("aggregator-0") / "disk").read_bytes()[8] > 1
+    # A backup has the coordinators' record format, after a magic number and a length.
+    assert create_backup(cluster).read_bytes()[24] > 1
