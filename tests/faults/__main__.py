@@ -70,6 +70,7 @@ def run_clusters(arguments: argparse.Namespace) -> int:
         for index, first_round in enumerate(range(0, arguments.rounds, arguments.rounds_per_cluster)):
             options = Options(
                 seed=arguments.seed + index,
+                has_cache=arguments.cache,
                 round_count=min(arguments.rounds_per_cluster, arguments.rounds - first_round),
                 element_count=arguments.element_count,
                 upload_seconds=arguments.upload_seconds,
@@ -126,6 +127,7 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--ingress-rates", nargs="+", default=[], help="of the first aggregators, such as 4MB/s")
     run.add_argument("--failpoints", help="to enable in every process, such as bug-double-count=return")
     run.add_argument("--training", action="store_true", help="add optimizers, model changes and revocations")
+    run.add_argument("--cache", action="store_true", help="offer readers a faulty nginx cache")
     run.set_defaults(run_command=run_clusters)
 
     record = commands.add_parser("record", help="record this machine's clients against an existing cluster")

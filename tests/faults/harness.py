@@ -11,6 +11,7 @@ from pathlib import Path
 
 import numpy as np
 
+from tests.faults.cache_faults import run_faulty_cache
 from tests.faults.history import (
     Cutoff,
     HistoryWriter,
@@ -53,6 +54,7 @@ class Options:
     With `host_count`, each host has two aggregators, which fail together. `has_training` adds optimizers,
     rollbacks, model changes and revocations, which a partial restore needs. With `overtime_seconds`,
     the cutoff and the deadline are `NEAR_DEADLINE_MS` after the opening.
+    With `has_cache`, readers are offered an HTTP cache that has faults of its own.
     """
 
     seed: int
@@ -69,6 +71,7 @@ class Options:
     host_count: int | None = None
     has_training: bool = False
     overtime_seconds: int | None = None
+    has_cache: bool = False
 
     def list_kinds(self) -> list[str]:
         kinds = self.kinds or (BASIC_KINDS if self.is_basic else FAILURE_KINDS)
@@ -120,6 +123,10 @@ class _Harness:
     def run_rounds(self) -> None:
         self.create_cluster()
         readers = [self.start_thread(self.read_rounds, reader_index) for reader_index in range(2)]
+        if self.options.has_cache:
+            readers.append(
+                self.start_thread(run_faulty_cache, self.cluster, self.options.seed, self.stopping)
+            )
         with MemoryMonitor(self.cluster) as monitor:
             for round_index in range(self.options.round_count):
                 if not self.stopping.is_set():

@@ -24,6 +24,7 @@ CASES = {
     "unequal aggregators": Options(9, round_count=2, ingress_rates=("500kB/s", "4MB/s", "8MB/s")),
     "two hosts": Options(10, round_count=4, host_count=2, kinds=HOST_KINDS),
     "three hosts": Options(11, round_count=4, host_count=3, kinds=HOST_KINDS),
+    "cache": Options(14, round_count=4, has_cache=True),
     "membership": Options(12, round_count=6, kinds=MEMBERSHIP_KINDS),
     "rollbacks": Options(13, round_count=5, kinds=("rollback", "replace")),
     # In each round a site stops in mid-upload, and the site timeout outlasts the harness's own.

@@ -2,11 +2,13 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Context;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
@@ -32,13 +34,24 @@ impl Collector for NodeCollector {
         let resources = describe_resources(&self.0, &state);
         let upload_count = state.round.as_ref().map_or(0, |round| round.uploads.len());
         drop(state);
+        let wire_counts = [
+            ("received", "site", self.0.uploads.wire_bytes.load(Ordering::Relaxed)),
+            ("received", "aggregator", self.0.received_copy_bytes.load(Ordering::Relaxed)),
+            ("sent", "site", self.0.downloads.reader_bytes.load(Ordering::Relaxed)),
+            ("sent", "cache", self.0.downloads.cache_bytes.load(Ordering::Relaxed)),
+            ("sent", "aggregator", self.0.copies.get_sent_bytes()),
+        ];
+        let mut wire_encoder =
+            encoder.encode_descriptor("wire_bytes", "Bytes after compression", None, MetricType::Counter)?;
+        for (direction, peer, value) in wire_counts {
+            ConstCounter::new(value)
+                .encode(wire_encoder.encode_family(&[("direction", direction), ("peer", peer)])?)?;
+        }
+        let sent_bytes: u64 =
+            wire_counts.iter().filter(|(direction, ..)| *direction == "sent").map(|(.., value)| value).sum();
         let counters = [
             ("received_bytes", "Payload bytes received from sites", resources.received_bytes as f64),
-            (
-                "sent_bytes",
-                "Bytes of sums sent to readers and aggregators",
-                (self.0.downloads.get_sent_bytes() + self.0.copies.get_sent_bytes()) as f64,
-            ),
+            ("sent_bytes", "Bytes of sums sent to readers and aggregators", sent_bytes as f64),
             (
                 "staged_bytes",
                 "Bytes of copies that arrived while their source was still folding",

@@ -3,6 +3,7 @@
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -46,6 +47,8 @@ pub struct Node {
     pub downloads: Downloads,
     pub copies: Copies,
     pub busy_replies: Counter,
+    /// The bytes of sums received from aggregators and from an object store.
+    pub received_copy_bytes: AtomicU64,
     /// Wakes the reporter before its interval ends.
     pub report_signal: Notify,
     /// Changes with each applied assignment.
@@ -122,6 +125,7 @@ impl Node {
             uploads: Uploads::new(&config, &budget, block_bytes, threads),
             downloads: Downloads::start(&budget, egress.clone(), directory.clone()),
             copies: Copies::new(&budget, &tls, egress, disk_chunk_pool.clone()),
+            received_copy_bytes: AtomicU64::new(0),
             disk_chunk_pool,
             disk_permits: Arc::new(Semaphore::new(budget.disk_operation_count)),
             busy_replies: Counter::default(),

@@ -14,6 +14,7 @@ use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
+use crate::download::origin;
 use crate::metadata;
 use crate::node::Node;
 use crate::reply::{MAX_MESSAGE_BYTES, build_overload_error, send_reply};
@@ -61,6 +62,10 @@ impl Server {
     async fn serve_socket(&self, admission: Admission) -> io::Result<()> {
         let Admission { socket, class, socket_permit: waiting_permit, mut handshake_permit, .. } = admission;
         let socket = TcpStream::from_std(socket)?;
+        if origin::is_http_request(&socket).await? {
+            drop(handshake_permit);
+            return Box::pin(origin::serve_cache(&self.node, socket, waiting_permit)).await;
+        }
         // The handshake's state is large, and boxed so that it does not stay in every connection's task.
         let connection = handshake_permit.run_handshake(Box::pin(self.node.tls.accept(socket))).await?;
         if class == TrafficClass::Reader && self.node.downloads.is_full() {

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use shardfold_core::chain::{SumKey, SumKind, SumName};
 use shardfold_core::error::{Error, ErrorCode, Result};
@@ -83,6 +84,7 @@ impl SumSink for Arc<Node> {
     }
 
     async fn record_ingress(&self, byte_count: usize) {
+        self.received_copy_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
         self.uploads.record_ingress(byte_count).await
     }
 

@@ -38,6 +38,7 @@ pub struct Progress(Arc<Counters>);
 struct Counters {
     transferred_bytes: AtomicU64,
     wire_bytes: AtomicU64,
+    cache_bytes: AtomicU64,
     total_bytes: AtomicU64,
     phase: Mutex<Phase>,
 }
@@ -51,6 +52,11 @@ impl Progress {
     /// Returns the payload bytes as they travelled, after compression.
     pub fn get_wire_bytes(&self) -> u64 {
         self.0.wire_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Returns the part of the wire bytes that came from HTTP caches.
+    pub fn get_cache_bytes(&self) -> u64 {
+        self.0.cache_bytes.load(Ordering::Relaxed)
     }
 
     /// Returns the size of the update or result, or 0 before it is known.
@@ -68,6 +74,11 @@ impl Progress {
 
     pub(crate) fn add_wire_bytes(&self, byte_count: u64) {
         self.0.wire_bytes.fetch_add(byte_count, Ordering::Relaxed);
+    }
+
+    pub(crate) fn add_cache_bytes(&self, byte_count: u64) {
+        self.0.cache_bytes.fetch_add(byte_count, Ordering::Relaxed);
+        self.add_wire_bytes(byte_count);
     }
 
     pub(crate) fn set_total_bytes(&self, byte_count: u64) {

@@ -47,6 +47,13 @@ impl Retention {
         name.kind != SumKind::Partial && !self.listed_rounds.contains(round) && self.kept_rounds.contains(round)
     }
 
+    pub fn find_listed_result(&self, round: RoundId) -> Option<SumName> {
+        self.hot_results
+            .union(&self.cold_results)
+            .copied()
+            .find(|name| (name.round, name.kind) == (round, SumKind::Final))
+    }
+
     pub fn is_kept_result(&self, name: &SumName) -> bool {
         self.hot_results.contains(name) || self.cold_results.contains(name) || self.is_unlisted_result(name)
     }

@@ -3,6 +3,7 @@
 mod admission;
 mod backoff;
 pub mod ca_chain;
+pub mod cache_client;
 mod compression;
 mod control;
 mod dial;

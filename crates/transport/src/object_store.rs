@@ -32,10 +32,14 @@ pub struct StoreClient(Client<HttpsConnector<HttpConnector>, Body>);
 
 pub struct StoreResponse(hyper::Response<Incoming>);
 
+pub(crate) fn format_causes(error: &(dyn std::error::Error + 'static)) -> String {
+    let causes: Vec<_> = std::iter::successors(Some(error), |error| error.source()).map(ToString::to_string).collect();
+    causes.join(": ")
+}
+
 /// The message has no URL, because a presigned one is a secret.
 fn build_connection_error(error: &(dyn std::error::Error + 'static)) -> Error {
-    let causes: Vec<_> = std::iter::successors(Some(error), |error| error.source()).map(ToString::to_string).collect();
-    Error::new(ErrorCode::Unavailable, format!("the connection to the object store failed: {}", causes.join(": ")))
+    Error::new(ErrorCode::Unavailable, format!("the connection to the object store failed: {}", format_causes(error)))
 }
 
 /// Fails with `Unavailable` unless `future` ends within `STALL_TIMEOUT`.
@@ -43,16 +47,22 @@ pub async fn limit_stall<T>(future: impl Future<Output = T>) -> Result<T> {
     timeout(STALL_TIMEOUT, future).await.map_err(|error| build_connection_error(&error))
 }
 
+pub(crate) fn build_web_tls_config(needs_roots: bool) -> rustls::ClientConfig {
+    let mut roots = rustls::RootCertStore::empty();
+    if needs_roots {
+        roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+    }
+    rustls::ClientConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
+        .with_safe_default_protocol_versions()
+        .expect("the provider has the default versions")
+        .with_root_certificates(roots)
+        .with_no_client_auth()
+}
+
 impl StoreClient {
     /// Trusts the system's root certificates, or those in `SSL_CERT_FILE`. It blocks while it reads them.
     pub fn new(send_buffer_bytes: Option<usize>) -> Self {
-        let mut roots = rustls::RootCertStore::empty();
-        roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-        let tls = rustls::ClientConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
-            .with_safe_default_protocol_versions()
-            .expect("the provider has the default versions")
-            .with_root_certificates(roots)
-            .with_no_client_auth();
+        let tls = build_web_tls_config(true);
         let mut connector = HttpConnector::new();
         connector.enforce_http(false);
         connector.set_nodelay(true);

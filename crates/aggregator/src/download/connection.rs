@@ -6,6 +6,7 @@ use std::io;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -289,7 +290,9 @@ impl<'a, S: SumSource> ReaderConnection<'a, S> {
     async fn wait_for_turn(&self, writer: &mut FrameWriter, block_count: u32, byte_count: u64) -> io::Result<()> {
         self.sender.wait_for_space(writer.get_socket(), block_count).await?;
         self.link.lock().record_sent_bytes(byte_count);
-        run_with_heartbeat(writer, self.sender.slot.wait_for_grant(byte_count)).await
+        run_with_heartbeat(writer, self.sender.slot.wait_for_grant(byte_count)).await?;
+        self.downloads.reader_bytes.fetch_add(byte_count, Ordering::Relaxed);
+        Ok(())
     }
 
     async fn finish_block(&self, writer: &mut FrameWriter) -> io::Result<()> {

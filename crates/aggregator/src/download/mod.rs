@@ -1,13 +1,15 @@
-//! Serves committed results to sites and operators.
+//! Serves committed results to sites, operators and HTTP caches.
 
 mod connection;
 mod object;
 mod object_index;
+pub mod origin;
 mod queue;
 mod sender;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use shardfold_core::chain::SumKey;
 use shardfold_core::download::object::Secret;
@@ -41,6 +43,11 @@ pub struct Downloads {
     read_permits: Arc<Semaphore>,
     /// Scrubs run serially: they leave the disk to the fold, and many requests for one copy cost one read.
     scrub_permits: Semaphore,
+    /// Caches precede all other readers, and may have half of the connections.
+    cache_permits: Semaphore,
+    /// The wire bytes sent to caches, and to sites and operators.
+    pub cache_bytes: AtomicU64,
+    pub reader_bytes: AtomicU64,
 }
 
 impl Downloads {
@@ -49,8 +56,12 @@ impl Downloads {
         let index_bytes = budget.download_bytes / 32;
         let buffer_bytes = (job_count * JOB_BYTES + DISK_READ_COUNT * BLOCK_BYTES) as u64;
         let socket_bytes = budget.download_bytes - index_bytes - buffer_bytes;
+        let queue = SendQueue::start(socket_bytes, egress);
         Self {
-            queue: SendQueue::start(socket_bytes, egress),
+            cache_permits: Semaphore::new(queue.connection_limit / 2),
+            cache_bytes: AtomicU64::new(0),
+            reader_bytes: AtomicU64::new(0),
+            queue,
             objects: ObjectIndex::new(ObjectBuilder::new(directory, job_count), index_bytes),
             block_pool: BufferPool::new(BLOCK_BYTES, 0),
             read_permits: Arc::new(Semaphore::new(DISK_READ_COUNT)),
@@ -61,10 +72,6 @@ impl Downloads {
     /// Returns whether the readers are at their connection limit.
     pub fn is_full(&self) -> bool {
         self.queue.is_full()
-    }
-
-    pub fn get_sent_bytes(&self) -> u64 {
-        self.queue.get_granted_bytes()
     }
 
     /// Returns the memory of the readers' sockets.

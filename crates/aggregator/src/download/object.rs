@@ -3,12 +3,12 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use shardfold_codec::{Codec, Format, encode_block};
 use shardfold_core::download::object::Secret;
 use shardfold_core::download::tree::{BLOCK_BYTES, CHUNK_BLOCK_COUNT};
@@ -23,8 +23,8 @@ use crate::store::{DataDirectory, StoredSum, SumReader, WorkFile};
 
 const CHUNK_BYTES: usize = CHUNK_BLOCK_COUNT as usize * BLOCK_BYTES;
 const MAX_OUTPUT_BYTES: usize = CHUNK_BLOCK_COUNT as usize * MAX_ENCRYPTED_BLOCK_BYTES;
-/// A chunk of the sum, of its reference and of the output, and one encoded block.
-pub(super) const JOB_BYTES: usize = 2 * CHUNK_BYTES + MAX_OUTPUT_BYTES + 2 * BLOCK_BYTES;
+/// A chunk of the sum, of its reference and of the output, the output's dirty pages, and one encoded block.
+pub(super) const JOB_BYTES: usize = 2 * CHUNK_BYTES + 2 * MAX_OUTPUT_BYTES + 2 * BLOCK_BYTES;
 /// A chunk that is not built by then is sent raw, because the disk or the CPU is the limit.
 const BUILD_TIMEOUT: Duration = Duration::from_millis(100);
 
@@ -63,8 +63,7 @@ pub(super) struct Object {
     /// The chunks in the order of their completion, each padded to whole pages. Dropping it deletes the file.
     work_file: WorkFile,
     file: OnceLock<Arc<File>>,
-    /// Locked during a write: readahead must not find a hole that a direct write is still filling.
-    file_bytes: Mutex<u64>,
+    file_bytes: AtomicU64,
     chunks: Box<[Chunk]>,
 }
 
@@ -114,7 +113,7 @@ impl Object {
         Self {
             work_file: WorkFile::new(&builder.directory, &label),
             file: OnceLock::new(),
-            file_bytes: Mutex::new(0),
+            file_bytes: AtomicU64::new(0),
             chunks: (0..sum.byte_count.div_ceil(CHUNK_BYTES as u64)).map(|_| Chunk::default()).collect(),
             spec,
             builder,
@@ -152,19 +151,29 @@ impl Object {
         self.get_extent(run)
     }
 
+    /// Builds the chunks of all `runs`, and waits for them.
+    pub async fn build_extents(self: &Arc<Self>, runs: &[Range<u32>]) -> Option<Vec<Extent>> {
+        runs.iter().for_each(|run| self.start_chunk(get_chunk_index(run)));
+        for run in runs {
+            self.chunks[get_chunk_index(run)].location.wait().await;
+        }
+        runs.iter().map(|run| self.get_extent(run)).collect()
+    }
+
     fn start_chunk(self: &Arc<Self>, index: usize) {
         if self.chunks.get(index).is_none_or(|chunk| chunk.is_started.swap(true, Ordering::Relaxed)) {
             return;
         }
         let object = self.clone();
         tokio::spawn(async move {
-            let result = object.build_chunk(index).await;
-            let result = result.inspect_err(|error| tracing::debug!(%error, "cannot build a chunk of an object"));
-            let _ = object.chunks[index].location.set(result.ok());
+            if let Err(error) = object.build_chunk(index).await {
+                tracing::debug!(%error, "cannot build a chunk of an object");
+                let _ = object.chunks[index].location.set(None);
+            }
         });
     }
 
-    async fn build_chunk(self: &Arc<Self>, index: usize) -> io::Result<(u64, BlockOffsets)> {
+    async fn build_chunk(self: &Arc<Self>, index: usize) -> io::Result<()> {
         let _permit = self.builder.job_permits.acquire().await;
         let (reading, writing) = (self.clone(), self.clone());
         let read_inputs = move || -> io::Result<_> {
@@ -191,7 +200,7 @@ impl Object {
             *end = length as u32;
         }
         output.set_length(length);
-        Ok((spawn_blocking(move || writing.append_chunk(&output)).await??, offsets))
+        spawn_blocking(move || writing.append_chunk(index, &output, offsets)).await?
     }
 
     fn read_chunk(&self, stored: &StoredSum, index: usize) -> io::Result<Buffer> {
@@ -202,16 +211,22 @@ impl Object {
         SumReader::open(stored.get_path(), true)?.read_at(&mut chunk, offset).map(|()| chunk)
     }
 
-    /// Returns the chunk's offset.
-    fn append_chunk(&self, chunk: &Buffer) -> io::Result<u64> {
-        let (mut file_bytes, pages) = (self.file_bytes.lock(), chunk.get_pages());
-        let offset = *file_bytes;
-        self.work_file.reserve_bytes(pages.len() as u64)?;
-        self.work_file.open()?.write_all_at(pages, offset)?;
-        *file_bytes += pages.len() as u64;
-        if self.file.get().is_none() {
-            let _ = self.file.set(Arc::new(File::open(self.work_file.get_path())?));
+    /// A buffered write leaves the chunk in large folios of the page cache, which `sendfile` passes on fastest. Readers
+    /// do not wait for the writeback, but the job does, which bounds the dirty pages.
+    fn append_chunk(&self, index: usize, chunk: &Buffer, block_offsets: BlockOffsets) -> io::Result<()> {
+        let length = chunk.get_pages().len() as u64;
+        self.work_file.reserve_bytes(length)?;
+        let file =
+            File::options().read(true).write(true).create(true).truncate(false).open(self.work_file.get_path())?;
+        let (file, offset) =
+            (self.file.get_or_init(|| file.into()), self.file_bytes.fetch_add(length, Ordering::Relaxed));
+        file.write_all_at(chunk.get_pages(), offset)?;
+        let _ = self.chunks[index].location.set(Some((offset, block_offsets)));
+        let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        // SAFETY: the call takes no pointer.
+        match unsafe { libc::sync_file_range(file.as_raw_fd(), offset as i64, length as i64, flags) } {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
         }
-        Ok(offset)
     }
 }

@@ -25,7 +25,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 const MIN_POOL_RUN_COUNT: u64 = 128;
 
 pub(super) struct SendQueue {
-    connection_limit: usize,
+    pub connection_limit: usize,
     memory_limit: u64,
     /// The configured limit, which copies share.
     egress: RateLimiter,
@@ -103,10 +103,6 @@ impl SendQueue {
 
     pub fn get_used_bytes(&self) -> u64 {
         self.state.lock().used_bytes
-    }
-
-    pub fn get_granted_bytes(&self) -> u64 {
-        self.state.lock().granted_bytes
     }
 
     pub fn estimate_capacity(&self) -> f64 {

@@ -242,6 +242,7 @@ impl Upload<'_> {
             self.node.uploads.record_ingress(byte_count).await;
             filled_count += byte_count;
         }
+        self.node.uploads.wire_bytes.fetch_add(payload.len() as u64, Ordering::Relaxed);
         self.node.uploads.received_bytes.fetch_add(payload.len() as u64, Ordering::Relaxed);
         Ok(())
     }

@@ -37,6 +37,8 @@ pub struct Uploads {
     pub reference: UploadReference,
     /// The sites' payload since the process started.
     pub received_bytes: AtomicU64,
+    /// The same after compression.
+    pub wire_bytes: AtomicU64,
     /// All payload received since the last tick.
     pub ingress_bytes: AtomicU64,
     ingress: RateLimiter,
@@ -82,6 +84,7 @@ impl Uploads {
             spool_staging_pool: BufferPool::new(MAX_ENTRY_BLOCK_COUNT * block_bytes, 0),
             spool_permits: Arc::new(Semaphore::new(budget.disk_operation_count)),
             reference: UploadReference::new(budget.disk_operation_count),
+            wire_bytes: AtomicU64::new(0),
             received_bytes: AtomicU64::new(0),
             ingress_bytes: AtomicU64::new(0),
             ingress: RateLimiter::new(config.max_ingress),

@@ -43,12 +43,16 @@ impl Decoding {
         Self { reference, governor: CpuGovernor::default(), state: State { is_disabled, ..State::default() }.into() }
     }
 
+    /// Returns `None` while this process has no CPU time for decoding.
     pub fn choose_compression(&self, slice: SliceIndex, get_format: impl FnOnce() -> Format) -> Option<Compression> {
+        self.get_best_compression(slice, get_format).filter(|_| self.governor.permits_compression())
+    }
+
+    pub fn get_best_compression(&self, slice: SliceIndex, get_format: impl FnOnce() -> Format) -> Option<Compression> {
         let state = self.state.lock();
         let is_trusted = state.match_balance >= 0 && !state.changed_slices.contains(&slice);
         let reference = self.reference.as_ref().filter(|_| is_trusted).map(|&(_, name)| name);
-        (!state.is_disabled && self.governor.permits_compression())
-            .then(|| Compression { format: get_format(), reference })
+        (!state.is_disabled).then(|| Compression { format: get_format(), reference })
     }
 
     pub fn is_object_allowed(&self, slice: SliceIndex) -> bool {

@@ -4,6 +4,8 @@ use std::collections::HashMap;
 use std::io::ErrorKind;
 use std::time::Duration;
 
+use shardfold_core::chain::SumName;
+use shardfold_core::download::object::ResultSecrets;
 use shardfold_core::ids::SliceIndex;
 use shardfold_core::protocol::view::{Download, Endpoint};
 use shardfold_transport::apply_jitter;
@@ -25,6 +27,7 @@ const BUSY_TIMEOUT_FACTOR: u32 = 30;
 
 pub(super) struct Holder {
     pub endpoint: Endpoint,
+    pub secrets: Option<ResultSecrets>,
     pub stream_count: usize,
     pub current_slice: Option<SliceIndex>,
     pub retry_at: Instant,
@@ -98,6 +101,8 @@ impl Holder {
 pub(super) struct Holders {
     /// Every holder that the leader has listed during this download.
     pub entries: Vec<Holder>,
+    /// The result that the holders' secrets call previous.
+    pub previous: Option<SumName>,
     /// The current holders of each slice.
     listed: Vec<Vec<HolderIndex>>,
     /// The holders that refused a slice or sent it wrong.
@@ -109,8 +114,10 @@ impl Holders {
         let indexes: Vec<_> = download.endpoints.iter().map(|endpoint| self.register_endpoint(endpoint)).collect();
         for (&index, secrets) in indexes.iter().zip(&download.secrets) {
             let holder = &mut self.entries[index];
+            holder.secrets = *secrets;
             holder.down_since = secrets.is_none().then(|| holder.down_since.unwrap_or_else(Instant::now));
         }
+        self.previous = download.previous;
         let convert =
             |holders: &[u32]| holders.iter().filter_map(|&index| indexes.get(index as usize)).copied().collect();
         self.listed = download.slices.iter().map(|location| convert(&location.holders)).collect();
@@ -120,6 +127,7 @@ impl Holders {
         self.entries.iter().position(|holder| holder.endpoint == *endpoint).unwrap_or_else(|| {
             self.entries.push(Holder {
                 endpoint: endpoint.clone(),
+                secrets: None,
                 stream_count: 0,
                 current_slice: None,
                 retry_at: Instant::now(),

@@ -1,5 +1,7 @@
 //! Fetching a committed round: the manifest, then every slice from any holder, each verified with BLAKE3.
 
+mod cache_reader;
+mod caches;
 pub(crate) mod channel;
 mod decoding;
 mod holders;
@@ -47,6 +49,8 @@ pub struct FetchOptions {
     /// unnecessary, and other values do no harm. The default of `fetch_to_path` is the output that it replaces.
     pub reference: Option<Update>,
     pub is_uncompressed: bool,
+    /// The URL of an HTTP cache to try before the operator's, or `none` for no cache. The default is `SHARDFOLD_CACHE`.
+    pub cache: Option<String>,
 }
 
 /// What a fetch has to write.
@@ -269,10 +273,10 @@ impl Client {
                 // The planted bug: odd slices come from the previous round, and are checked against its manifest.
                 let odd_slices: Vec<_> = slices.extract_if(.., |slice| slice.0 % 2 == 1).collect();
                 let earlier = self.get_download(RoundSelector::Exactly(previous.round), result.reader).await?;
-                create_transfer(&earlier, &odd_slices).download_slices(result.reader).await?;
+                create_transfer(&earlier, &odd_slices).download_slices(result.reader, options.cache.as_deref()).await?;
             }
             let transfer = create_transfer(download, &slices);
-            let outcome = transfer.download_slices(result.reader).await;
+            let outcome = transfer.download_slices(result.reader, options.cache.as_deref()).await;
             report = Some(transfer.build_report());
             outcome
         };

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use shardfold_codec::{Codec, decode_block};
-use shardfold_core::download::tree::{BLOCK_BYTES, BlockHash, hash_block};
+use shardfold_core::download::tree::{BLOCK_BYTES, BlockHash, CHUNK_BLOCK_COUNT, hash_block};
 use shardfold_core::error::Result;
 use shardfold_core::geometry::get_length;
 use shardfold_core::protocol::download::{BlockHeader, compute_reference_checksum};
@@ -14,6 +14,11 @@ use super::slices::{HolderIndex, Piece};
 use super::transfer::Transfer;
 use crate::page_buffer::PageBuffer;
 use crate::parallel::unwrap_join;
+
+/// A piece is at most this many blocks, which stay in a core's cache until they are written.
+const MAX_PIECE_BLOCK_COUNT: u32 = CHUNK_BLOCK_COUNT;
+/// A write to a device is larger, because it costs a thread switch.
+const MAX_BLOCKING_PIECE_BLOCK_COUNT: u32 = 32;
 
 /// The first blocks of a piece. It owns their hashes, so no other piece can claim them.
 pub(super) struct ReceivedPiece {
@@ -66,6 +71,10 @@ impl Receiver {
         Self { transfer, spare_buffer, encoded, reference, reference_block: None, pending_write: None }
     }
 
+    pub fn get_max_piece_length(&self) -> u32 {
+        if self.transfer.sink.is_blocking() { MAX_BLOCKING_PIECE_BLOCK_COUNT } else { MAX_PIECE_BLOCK_COUNT }
+    }
+
     pub fn start_piece(&mut self, piece: Piece) -> ReceivedPiece {
         let length = get_length(&self.transfer.locate_blocks(piece.slice, piece.blocks.clone()));
         self.reference_block = None;
@@ -96,7 +105,6 @@ impl Receiver {
         let (transfer, Piece { slice, blocks, .. }) = (&*self.transfer, received.piece.clone());
         let block = blocks.start + received.hashes.len() as u32;
         let (bytes, mut is_decoded) = (received.get_next_bytes_mut(), true);
-        transfer.progress.add_wire_bytes(header.length.into());
         if header.codec != Codec::Raw {
             let has_reference = matches!(header.codec, Codec::Difference(_));
             if has_reference && self.reference_block.is_none() {

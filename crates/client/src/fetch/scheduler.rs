@@ -60,6 +60,8 @@ pub(super) struct Scheduler {
     pub initial_stream_count: u64,
     /// Something failed that newer locations may explain.
     pub needs_locations: bool,
+    /// How many more blocks the streams may request, while they only sample the holders' rate.
+    pub block_budget: Option<u32>,
     streams: HashMap<StreamId, StreamState>,
     next_stream: StreamId,
     unlisted_since: Option<Instant>,
@@ -81,7 +83,9 @@ impl Scheduler {
             count_needed_flows(rate, self.round_trip).max(spread_count).clamp(min_count, MAX_STREAM_COUNT);
         // Streams to failing holders do not count toward the target.
         let is_working = |stream: &&StreamState| !self.holders.entries[stream.holder].is_failing();
-        if self.streams.values().filter(is_working).count() as u64 >= target_count {
+        if self.streams.values().filter(is_working).count() as u64 >= target_count
+            || self.block_budget.is_some_and(|count| u64::from(count) <= stream_count)
+        {
             return None;
         }
         let flow_bytes = if stream_count < TARGET_FLOW_COUNT { MIN_FLOW_BYTES } else { MIN_EXTRA_FLOW_BYTES };
@@ -123,10 +127,13 @@ impl Scheduler {
     }
 
     pub fn take_piece(&mut self, id: StreamId, max_block_count: u32) -> Option<Piece> {
+        let max_block_count =
+            Some(max_block_count.min(self.block_budget.unwrap_or(u32::MAX))).filter(|&count| count > 0)?;
         let index = self.get_stream(id).holder;
         let holder = &mut self.holders.entries[index];
         let piece = self.slices.take_piece(index, holder.current_slice, max_block_count)?;
         holder.current_slice = Some(piece.slice);
+        self.block_budget = self.block_budget.map(|count| count - piece.blocks.len() as u32);
         self.get_stream(id).requested.push_back(piece.clone());
         Some(piece)
     }
@@ -172,6 +179,11 @@ impl Scheduler {
         cancelled_holders
             .into_iter()
             .for_each(|index| self.holders.entries[index].record_overdue_stream(self.round_trip));
+    }
+
+    pub fn cancel_all_streams(&mut self) {
+        self.block_budget = Some(0);
+        self.streams.values().for_each(|stream| stream.cancellation.cancel());
     }
 
     pub fn record_refusal(&mut self, slice: SliceIndex, holder: HolderIndex, cause: String) {

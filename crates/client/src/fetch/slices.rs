@@ -117,6 +117,15 @@ impl Slices {
         };
         let slice = (current.filter(|slice| available.contains(slice)))
             .or_else(|| available.iter().copied().take(MAX_CANDIDATE_COUNT).max_by_key(rank_slice))?;
+        self.take_blocks(slice, holder, max_count)
+    }
+
+    pub fn has_pending_first_attempt(&self, slice: SliceIndex) -> bool {
+        self.states.get(&slice).is_some_and(|state| state.attempt == 0 && !state.pending.is_empty())
+    }
+
+    /// `slice` has pending blocks.
+    pub fn take_blocks(&mut self, slice: SliceIndex, holder: HolderIndex, max_count: u32) -> Option<Piece> {
         let piece = self.update_slice(slice, |state| {
             let Range { start, end } = state.pending.pop().expect("an available slice has pending blocks");
             // An aligned piece is one extent of its holder's object.

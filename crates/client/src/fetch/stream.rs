@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardfold_core::download::order::Priority;
-use shardfold_core::download::tree::{BLOCK_BYTES, CHUNK_BLOCK_COUNT};
+use shardfold_core::download::tree::BLOCK_BYTES;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::protocol::download::{BlockHeader, DownloadRequest, MAX_REQUEST_COUNT, ReadCommand, ReadReply};
 use shardfold_transport::get_retry_delay;
@@ -22,10 +22,6 @@ use super::transfer::Transfer;
 const MIN_WINDOW_BLOCK_COUNT: u32 = 4;
 /// Covers the delays at both ends that are not in the round trip. It also makes a request a whole chunk from 10 MB/s.
 const PROCESSING_DELAY: Duration = Duration::from_millis(50);
-/// A request is at most this many blocks, which stay in a core's cache until they are written.
-const MAX_PIECE_BLOCK_COUNT: u32 = CHUNK_BLOCK_COUNT;
-/// A write to a device is larger, because it costs a thread switch.
-const MAX_BLOCKING_PIECE_BLOCK_COUNT: u32 = 32;
 /// Bounds the buffers of a download with many streams.
 const MAX_TOTAL_PIECE_BLOCK_COUNT: u32 = 1024;
 
@@ -112,12 +108,13 @@ impl Stream {
             (holder.endpoint.clone(), holder.get_stall_timeout())
         };
         let request = DownloadRequest { priority: self.priority };
-        let mut channel = Channel::open(&transfer.client, &endpoint, request, stall_timeout).await?;
+        let cancellation = transfer.scheduler.lock().get_cancellation(self.id);
+        let opening = Channel::open(&transfer.client, &endpoint, request, stall_timeout);
+        let Some(mut channel) = cancellation.run_until_cancelled(opening).await.transpose()? else { return Ok(()) };
         {
             let round_trip = &mut transfer.scheduler.lock().round_trip;
             *round_trip = channel.round_trip.max(*round_trip);
         }
-        let cancellation = transfer.scheduler.lock().get_cancellation(self.id);
         self.send_requests(&mut channel, 0).await?;
         while let Some(piece) = self.requested.front().cloned() {
             let (slice, mut received) = (piece.slice, self.receiver.start_piece(piece));
@@ -147,9 +144,10 @@ impl Stream {
         let request_count = self.requested.len();
         {
             let mut scheduler = transfer.scheduler.lock();
-            let max_count =
-                if transfer.sink.is_blocking() { MAX_BLOCKING_PIECE_BLOCK_COUNT } else { MAX_PIECE_BLOCK_COUNT };
-            let max_count = max_count.min(MAX_TOTAL_PIECE_BLOCK_COUNT / scheduler.count_streams() as u32);
+            let max_count = self
+                .receiver
+                .get_max_piece_length()
+                .min(MAX_TOTAL_PIECE_BLOCK_COUNT / scheduler.count_streams() as u32);
             let piece_count = 1 << (window_count / 4).min(max_count).max(1).ilog2();
             // After packet loss, a flow that was fast would need many seconds for its requests, and finish alone.
             if scheduler.slices.get_pending_block_count() == 0 && self.in_flight_count > 2 * window_count {
@@ -233,6 +231,7 @@ impl Stream {
         let payload = (self.receiver.start_block(received, header))
             .inspect_err(|error| transfer.scheduler.lock().record_refusal(slice, self.holder, error.to_string()))?;
         channel.read_payload(block, payload).await?;
+        transfer.progress.add_wire_bytes(header.length.into());
         self.receiver.finish_block(received, header).await;
         Ok(())
     }

@@ -22,6 +22,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::FetchOptions;
+use super::caches::{list_caches, read_caches};
 use super::decoding::{Decoding, choose_format};
 use super::holders::STALL_TIMEOUT;
 use super::rate::{PeakRate, RecentBytes};
@@ -52,6 +53,13 @@ pub(super) struct Destination {
     pub reference: Option<Arc<dyn RangeSource>>,
 }
 
+/// Ends a read from the holders before the download is complete.
+#[derive(Clone, Copy)]
+pub(super) struct DirectLimit {
+    pub block_count: u32,
+    pub duration: Duration,
+}
+
 pub(super) struct Transfer {
     pub client: Client,
     pub scheduler: Mutex<Scheduler>,
@@ -59,15 +67,15 @@ pub(super) struct Transfer {
     pub decoding: Decoding,
     pub limiter: RateLimiter,
     pub progress: Progress,
-    download: Download,
-    geometry: Arc<Geometry>,
+    pub download: Download,
+    pub geometry: Arc<Geometry>,
     staged: Option<Arc<StagedOutput>>,
     ticket: Mutex<Ticket>,
-    needed_bytes: u64,
+    pub needed_bytes: u64,
     written_bytes: AtomicU64,
     peak_rate: Mutex<PeakRate>,
-    /// The sources of wrong slices, which have not been asked to check their copies yet.
-    suspects: Mutex<Vec<(Endpoint, SumKey)>>,
+    /// The requests to the sources of wrong slices to check their copies.
+    scrubs: Mutex<JoinSet<()>>,
 }
 
 pub(crate) fn get_key(download: &Download, slice: SliceIndex) -> SumKey {
@@ -108,34 +116,49 @@ impl Transfer {
             needed_bytes,
             written_bytes: AtomicU64::new(0),
             peak_rate: PeakRate::new().into(),
-            suspects: Mutex::default(),
+            scrubs: Mutex::default(),
         })
     }
 
-    pub async fn download_slices(self: &Arc<Self>, reader: ReaderId) -> Result<()> {
-        let (mut streams, mut scrubs) = (JoinSet::new(), JoinSet::new());
+    /// `own_cache` is `FetchOptions::cache`.
+    pub async fn download_slices(self: &Arc<Self>, reader: ReaderId, own_cache: Option<&str>) -> Result<()> {
+        let reading = async {
+            for urls in list_caches(own_cache, &self.download.caches)?.into_iter().filter(|urls| !urls.is_empty()) {
+                read_caches(self, urls).await?;
+            }
+            self.read_holders(None).await
+        };
         let outcome = tokio::select! {
-            outcome = self.run_streams(&mut streams, &mut scrubs) => outcome,
+            outcome = reading => outcome,
             error = self.refresh_locations(reader) => Err(error),
             never = self.refresh_ticket() => match never {},
         };
-        streams.shutdown().await;
-        self.start_scrubs(&mut scrubs);
+        let scrubs = std::mem::take(&mut *self.scrubs.lock());
         scrubs.join_all().await;
         outcome
     }
 
-    async fn run_streams(self: &Arc<Self>, streams: &mut JoinSet<Result<()>>, scrubs: &mut JoinSet<()>) -> Result<()> {
+    pub async fn read_holders(self: &Arc<Self>, limit: Option<DirectLimit>) -> Result<()> {
+        self.scheduler.lock().block_budget = limit.map(|limit| limit.block_count);
+        let mut streams = JoinSet::new();
+        let outcome = self.run_streams(&mut streams, limit.map_or(Duration::MAX, |limit| limit.duration)).await;
+        streams.shutdown().await;
+        outcome
+    }
+
+    async fn run_streams(self: &Arc<Self>, streams: &mut JoinSet<Result<()>>, max_duration: Duration) -> Result<()> {
         let (mut recent_bytes, mut wire_bytes) = (RecentBytes::new(), self.progress.get_wire_bytes());
-        let mut review_at = Instant::now();
+        let (started_at, mut review_at) = (Instant::now(), Instant::now());
         loop {
             let added_bytes = self.progress.get_wire_bytes() - wire_bytes;
             wire_bytes += added_bytes;
             self.peak_rate.lock().add_bytes(added_bytes);
-            self.start_scrubs(scrubs);
             {
                 let mut scheduler = self.scheduler.lock();
-                if scheduler.slices.is_finished() {
+                if started_at.elapsed() >= max_duration {
+                    scheduler.cancel_all_streams();
+                }
+                if scheduler.slices.is_finished() || scheduler.block_budget == Some(0) && streams.is_empty() {
                     return Ok(());
                 }
                 if Instant::now() >= review_at {
@@ -211,20 +234,18 @@ impl Transfer {
         }
     }
 
-    fn start_scrubs(&self, scrubs: &mut JoinSet<()>) {
-        for (endpoint, key) in self.suspects.lock().drain(..) {
-            let client = self.client.clone();
-            scrubs.spawn(async move {
-                let scrubbing = async {
-                    let (mut reader, mut writer) = client.connect_aggregator(&endpoint).await?;
-                    writer.send_message(&DataRequest::Scrub { key }).await?;
-                    reader.read_message::<Result<u64>>(MAX_DATA_MESSAGE_BYTES).await
-                };
-                if !matches!(timeout(STALL_TIMEOUT, scrubbing).await, Ok(Ok(Ok(_)))) {
-                    tracing::debug!("{} did not confirm the scrub of slice {}", endpoint.node, key.slice);
-                }
-            });
-        }
+    fn start_scrub(&self, slice: SliceIndex, endpoint: Endpoint) {
+        let (client, key) = (self.client.clone(), get_key(&self.download, slice));
+        self.scrubs.lock().spawn(async move {
+            let scrubbing = async {
+                let (mut reader, mut writer) = client.connect_aggregator(&endpoint).await?;
+                writer.send_message(&DataRequest::Scrub { key }).await?;
+                reader.read_message::<Result<u64>>(MAX_DATA_MESSAGE_BYTES).await
+            };
+            if !matches!(timeout(STALL_TIMEOUT, scrubbing).await, Ok(Ok(Ok(_)))) {
+                tracing::debug!("{} did not confirm the scrub of slice {}", endpoint.node, key.slice);
+            }
+        });
     }
 
     pub fn get_received_fraction(&self) -> f64 {
@@ -290,7 +311,7 @@ impl Transfer {
     /// The slice is read raw from now on, and the scrub makes the holder build the object again for other readers.
     pub fn record_damaged_object(&self, slice: SliceIndex, endpoint: Endpoint) {
         self.decoding.record_damaged_object(slice);
-        self.suspects.lock().push((endpoint, get_key(&self.download, slice)));
+        self.start_scrub(slice, endpoint);
     }
 
     fn record_wrong_copy(&self, scheduler: &mut Scheduler, slice: SliceIndex, holder: HolderIndex) {
@@ -300,7 +321,7 @@ impl Transfer {
             self.download.name.round,
             endpoint.node
         );
-        self.suspects.lock().push((endpoint, get_key(&self.download, slice)));
+        self.start_scrub(slice, endpoint);
         scheduler.record_refusal(slice, holder, "its copy does not match the manifest's digest".into());
     }
 

@@ -98,6 +98,7 @@ impl MockCluster {
             layout_id: vector.layout_id,
             accepted: Vec::new(),
             previous: None,
+            caches: Vec::new(),
             secrets: vec![Some(Default::default()); aggregator_count],
             ticket: Default::default(),
             endpoints: (0..).zip(names).map(|(index, node)| Endpoint { node, address: get_address(index) }).collect(),

@@ -1,6 +1,6 @@
 //! The operators, the trusted CAs, the certificates in use and the gateway. No key is in the replicated state.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +14,7 @@ use crate::settings::NodeSpec;
 
 const MAX_OPERATOR_COUNT: usize = 10_000;
 const MAX_TIMED_GENERATION: u64 = 4_000_000_000;
+const MAX_CACHE_COUNT: usize = 32;
 const MAX_NAME_BYTES: usize = 40;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,6 +24,9 @@ pub(crate) struct Access {
     gateway: Option<String>,
     #[serde(default)]
     pub(super) events: Vec<AccessEvent>,
+    /// The URLs of the HTTP caches that readers are offered.
+    #[serde(default)]
+    caches: BTreeSet<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -34,7 +38,13 @@ struct Operator {
 impl Default for Access {
     fn default() -> Self {
         let operators = [(FIRST_OPERATOR_NAME.into(), Operator::default())].into();
-        Self { operators, trusted_cas: TrustedCas::default(), gateway: None, events: Vec::new() }
+        Self {
+            operators,
+            trusted_cas: TrustedCas::default(),
+            gateway: None,
+            events: Vec::new(),
+            caches: BTreeSet::new(),
+        }
     }
 }
 
@@ -49,6 +59,10 @@ impl ClusterState {
     pub fn apply_gateway(&self, node: &NodeSpec) -> NodeSpec {
         let routed = self.access.gateway.as_ref().map(|gateway| build_routed_address(&node.name, gateway));
         NodeSpec { public_address: routed.unwrap_or_else(|| node.public_address.clone()), ..node.clone() }
+    }
+
+    pub fn list_caches(&self) -> Vec<String> {
+        self.access.caches.iter().cloned().collect()
     }
 
     pub(super) fn change_access(&mut self, caller: &Identity, change: AccessChange) -> Result<Outcome> {
@@ -78,6 +92,14 @@ impl ClusterState {
                 *last_index = ca_count.saturating_sub(1).max(*last_index);
             }
             (AccessChange::RetireCa { retired_count, force }, _) => self.retire_cas(retired_count, force)?,
+            (AccessChange::AddCache { url }, _) => {
+                let caches = &mut self.access.caches;
+                check_argument(caches.len() < MAX_CACHE_COUNT || caches.contains(&url), || {
+                    format!("the cluster is at its limit of {MAX_CACHE_COUNT} caches")
+                })?;
+                caches.insert(url);
+            }
+            (AccessChange::RemoveCache { url }, _) => _ = self.access.caches.remove(&url),
             (AccessChange::SetGateway { address }, _) => {
                 (self.access.gateway, self.nodes_changed_at) = (address, self.version);
             }
@@ -187,6 +209,7 @@ impl ClusterState {
             trusted_cas: self.access.trusted_cas,
             outdated: self.list_outdated_owners(),
             gateway: self.access.gateway.clone(),
+            caches: self.list_caches(),
         }
     }
 
@@ -216,7 +239,7 @@ impl ClusterState {
         own.first_index = own.first_index.max(other.trusted_cas.first_index);
         own.last_index = own.last_index.max(other.trusted_cas.last_index);
         if !has_forked {
-            self.access.gateway = other.gateway;
+            (self.access.gateway, self.access.caches) = (other.gateway, other.caches);
         }
     }
 }

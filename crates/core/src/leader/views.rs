@@ -199,6 +199,7 @@ impl Leader {
             previous: previous.map(|name| root.derive_result_secret(name)),
         };
         Ok(Download {
+            caches: state.list_caches(),
             secrets: root_secrets.into_iter().map(|root| root.map(derive_secrets)).collect(),
             frozen,
             previous,

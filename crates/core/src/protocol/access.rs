@@ -1,4 +1,4 @@
-//! The messages about operators, certificates, CAs and the gateway.
+//! The messages about operators, certificates, CAs, the gateway and caches.
 
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +36,12 @@ pub enum AccessChange {
     /// `address` is `host:port`.
     SetGateway {
         address: Option<String>,
+    },
+    AddCache {
+        url: String,
+    },
+    RemoveCache {
+        url: String,
     },
 }
 
@@ -77,4 +83,5 @@ pub struct AccessView {
     /// Those who have not reported a certificate of the last CA.
     pub outdated: Vec<String>,
     pub gateway: Option<String>,
+    pub caches: Vec<String>,
 }

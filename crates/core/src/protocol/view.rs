@@ -143,6 +143,8 @@ pub struct Download {
     /// The last earlier result that the caller may read, which holders can compress against.
     pub previous: Option<SumName>,
     pub ticket: Ticket,
+    /// The URLs of the operator's HTTP caches.
+    pub caches: Vec<String>,
     /// `None` unless the caller is an operator.
     pub step: Option<Arc<Step>>,
     /// The optimizer state. Empty unless the caller is an operator.

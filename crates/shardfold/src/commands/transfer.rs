@@ -115,6 +115,9 @@ pub struct FetchArguments {
     /// A copy of the previous round, which makes the download smaller [default: OUTPUT, if it exists]
     #[arg(long, value_name = "PATH")]
     reference: Option<PathBuf>,
+    /// An HTTP cache to try before the operator's, or `none` for no cache [default: SHARDFOLD_CACHE]
+    #[arg(long, value_name = "URL")]
+    cache: Option<String>,
     /// Download the bytes as they are
     #[arg(long)]
     no_compression: bool,
@@ -218,7 +221,7 @@ fn print_receipt(receipt: &Receipt, wire_bytes: u64, subject: &str, context: &Co
 }
 
 pub async fn fetch_round(arguments: FetchArguments, context: &Context) -> CommandResult {
-    let FetchArguments { output, round, after, skip_frozen, reference, no_compression, transfer } = arguments;
+    let FetchArguments { output, round, after, skip_frozen, reference, cache, no_compression, transfer } = arguments;
     let selector = round.map(RoundSelector::Exactly).or(after.map(RoundSelector::After));
     let client = context.create_client()?;
     let reference = reference.map(Update::Path);
@@ -228,8 +231,13 @@ pub async fn fetch_round(arguments: FetchArguments, context: &Context) -> Comman
     }
     let result = client.find_result(selector.unwrap_or(RoundSelector::Latest)).await?;
     let result = if skip_frozen { result.skip_frozen_tensors() } else { result };
-    let options =
-        FetchOptions { max_rate: transfer.max_rate, reference, is_uncompressed: no_compression, ..Default::default() };
+    let options = FetchOptions {
+        max_rate: transfer.max_rate,
+        reference,
+        is_uncompressed: no_compression,
+        cache,
+        ..Default::default()
+    };
     let started_at = Instant::now();
     let download = client.fetch_to_path(&result, &output, &options);
     transfer.show_progress(context, "bytes_received", &options.progress, download).await?;
@@ -237,7 +245,7 @@ pub async fn fetch_round(arguments: FetchArguments, context: &Context) -> Comman
     let value = json!({
         "round": result.round, "output": path, "result_bytes": result.byte_count,
         "bytes_received": options.progress.get_transferred_bytes(), "seconds": elapsed.as_secs_f64(),
-        "wire_bytes": options.progress.get_wire_bytes(),
+        "wire_bytes": options.progress.get_wire_bytes(), "cache_bytes": options.progress.get_cache_bytes(),
     });
     let (size, duration) = (format_size(result.byte_count), format_millis(elapsed.as_millis() as u64));
     let text = format!("Fetched round {} to {}: {size} in {duration}.", result.round, sanitize_text(&path));

@@ -1,6 +1,7 @@
 //! The commands that create clusters and manage their nodes and sites.
 
 mod ca;
+pub mod cache;
 mod directory;
 mod doctor;
 mod enroll;
@@ -53,6 +54,9 @@ pub enum DeployCommand {
     /// Let sites reach all nodes at one host name and port (operator)
     #[command(subcommand)]
     Gateway(gateway::GatewayCommand),
+    /// Let HTTP caches serve the downloads
+    #[command(subcommand)]
+    Cache(cache::CacheCommand),
     /// Join a cluster with an invitation token, and write the site's profile
     Enroll(enroll::EnrollArguments),
     /// Replace the key and certificate of a profile or a node
@@ -70,6 +74,7 @@ pub async fn run_deploy_command(command: DeployCommand, context: &Context) -> Co
         DeployCommand::Operator(command) => operator::run_operator_command(command, context).await,
         DeployCommand::Ca(command) => ca::run_ca_command(command, context).await,
         DeployCommand::Gateway(command) => gateway::run_gateway_command(command, context).await,
+        DeployCommand::Cache(command) => cache::run_cache_command(command, context).await,
         DeployCommand::Enroll(arguments) => enroll::run_enroll(arguments, context).await,
         DeployCommand::Renew(arguments) => renew::run_renew(arguments, context).await,
         DeployCommand::Doctor(arguments) => return doctor::run_doctor(arguments, context).await,
