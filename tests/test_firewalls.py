@@ -1,7 +1,9 @@
 """Sites behind tinyproxy, and clusters behind HAProxy or nginx."""
 
 import shutil
+import signal
 import subprocess
+import sys
 import tomllib
 
 import pytest
@@ -17,6 +19,28 @@ HOST, SECOND_HOST = "192.0.2.1", "192.0.2.2"
 NODE_PORTS = {"c1": 7401, "c2": 7402, "c3": 7403, "a1": 7404, "Rack_2.a": 7405}
 PROXY_ADDRESS = "127.0.0.1:3128"
 PROXY_URL = f"http://partner:pass%2Dword@{PROXY_ADDRESS}"
+# The soft limit is systemd's. Its hard limit, 524,288, is above that of many test machines.
+OPEN_FILE_LIMITS = "1024:8192"
+# Listens at the address of aggregator a1, and holds `count` connections to it through the gateway.
+HOLD_CONNECTIONS = """
+import resource, socket, ssl, sys
+resource.setrlimit(resource.RLIMIT_NOFILE, (8192, 8192))
+host, port, count = sys.argv[1], int(sys.argv[2]), int(sys.argv[3])
+outgoing = ssl.MemoryBIO()
+try:
+    ssl.create_default_context().wrap_bio(ssl.MemoryBIO(), outgoing, False, "a1.example").do_handshake()
+except ssl.SSLWantReadError:
+    hello = outgoing.read()
+socket.setdefaulttimeout(30)
+listener, pairs = socket.create_server((host, port)), []
+for _ in range(count):
+    client = socket.create_connection((host, 443))
+    client.sendall(hello)
+    pairs.append((client, listener.accept()[0]))
+for client, server in pairs:
+    server.sendall(b"x")
+    assert client.recv(1) == b"x"
+"""
 
 pytestmark = pytest.mark.skipif(not can_isolate_network(), reason="needs a network namespace")
 
@@ -35,12 +59,11 @@ def start_server(tmp_path):
         path = tmp_path / f"{program}.conf"
         options = {"tinyproxy": ["-d", "-c"], "haproxy": ["-db", "-f"], "nginx": ["-e", "stderr", "-c"]}
         if program == "nginx":
-            module = "load_module /usr/lib/nginx/modules/ngx_stream_module.so;"
-            configuration = (
-                f"{module} daemon off; master_process off; pid {path}.pid; events {{}}\n{configuration}"
-            )
+            configuration = f"daemon off; error_log stderr; pid {path}.pid;\n{configuration}"
+            configuration = configuration.replace("worker_processes auto", "worker_processes 1")
         path.write_text(configuration)
-        process = Process([*cluster.network.get_command_prefix(program), program, *options[program], path])
+        prefix = [*cluster.network.get_command_prefix(program), "prlimit", f"--nofile={OPEN_FILE_LIMITS}"]
+        process = Process([*prefix, program, *options[program], path])
         processes.append(process)
 
         def is_listening():
@@ -52,7 +75,9 @@ def start_server(tmp_path):
 
     yield start_program
     for process in processes:
-        process.kill()
+        # Killing nginx's master would leave its worker running.
+        process.send_signal(signal.SIGTERM)
+        process.wait_for_exit()
 
 
 def start_proxy(cluster, start_server, ports):
@@ -62,8 +87,9 @@ def start_proxy(cluster, start_server, ports):
 
 
 def start_gateway(cluster, start_server, program):
-    configuration = cluster.run_command("gateway", "config", program).expect_success()["configuration"]
-    return start_server(cluster, program, configuration)
+    options = {"connections_per_worker": 2000} if program == "nginx" else {}
+    result = cluster.run_command("gateway", "config", program, **options).expect_success()
+    return start_server(cluster, program, result["configuration"])
 
 
 @pytest.fixture
@@ -165,6 +191,16 @@ def test_sites_need_only_port_443_of_the_gateway(remote_cluster, start_server, w
     cluster.run_command("renew", site=4).expect_success()
     gateway.kill()
     workload.check_output(cluster.fetch_round(1, site=4))
+
+
+@pytest.mark.parametrize("program", ["haproxy", "nginx"])
+def test_gateway_holds_more_connections_than_its_soft_limit(remote_cluster, start_server, program):
+    def start_with_unused_port(cluster, program, configuration):
+        return start_server(cluster, program, configuration.replace(f":{NODE_PORTS['a1']}", ":7499"))
+
+    start_gateway(remote_cluster, start_with_unused_port, program)
+    prefix = remote_cluster.network.get_command_prefix("site-1")
+    subprocess.run([*prefix, sys.executable, "-c", HOLD_CONNECTIONS, HOST, "7499", "1800"], check=True)
 
 
 def test_stored_certificates_work_behind_a_gateway(stored_cluster, start_server):  # noqa: F811

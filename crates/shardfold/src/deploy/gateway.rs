@@ -15,6 +15,10 @@ use super::inventory::parse_address;
 use crate::Context;
 
 const DEFAULT_PORT: u16 = 443;
+/// nginx allocates about 0.9 kB for each in every worker when it starts.
+const DEFAULT_WORKER_CONNECTION_COUNT: u32 = 65_000;
+/// The descriptors of an nginx worker for its listeners, logs and channels to the other workers.
+const RESERVED_DESCRIPTOR_COUNT: u32 = 1024;
 
 #[derive(Clone, Copy, ValueEnum)]
 pub enum GatewayProgram {
@@ -24,12 +28,15 @@ pub enum GatewayProgram {
 
 #[derive(Subcommand)]
 pub enum GatewayCommand {
-    /// Print the gateway's configuration for the current nodes
+    /// Print the gateway's whole configuration file for the current nodes
     Config {
         program: GatewayProgram,
         /// Where the gateway listens
         #[arg(long, value_name = "IP:PORT", default_value = "0.0.0.0:443")]
         listen: std::net::SocketAddr,
+        /// The connections from sites that one nginx worker can hold; each takes two open files [default: 65000]
+        #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..=500_000))]
+        connections_per_worker: Option<u32>,
     },
     /// Send sites and operators to the gateway, after checking that it reaches every running node
     Set {
@@ -50,10 +57,16 @@ pub async fn run_gateway_command(command: GatewayCommand, context: &Context) -> 
     let states = client.list_nodes().await?;
     let (mut nodes, _) = client.get_directory().await?;
     let address = match command {
-        GatewayCommand::Config { program, listen } => {
-            let text = match program {
-                GatewayProgram::Haproxy => format_haproxy_config(&nodes, listen),
-                GatewayProgram::Nginx => format_nginx_config(&nodes, listen),
+        GatewayCommand::Config { program, listen, connections_per_worker } => {
+            let text = match (program, connections_per_worker) {
+                (GatewayProgram::Haproxy, None) => format_haproxy_config(&nodes, listen),
+                (GatewayProgram::Haproxy, Some(_)) => {
+                    let message = "--connections-per-worker is for nginx; HAProxy follows its limit on open files";
+                    return Err(Error::new(ErrorCode::InvalidArgument, message));
+                }
+                (GatewayProgram::Nginx, count) => {
+                    format_nginx_config(&nodes, listen, count.unwrap_or(DEFAULT_WORKER_CONNECTION_COUNT))
+                }
             };
             context.output.print_result(&json!({"configuration": text}), text.clone());
             return Ok(());
@@ -94,15 +107,21 @@ fn format_routes(nodes: &[NodeSpec], format_route: impl Fn(&str, &str) -> String
 }
 
 /// The timeouts are long, because an upload connection is idle until its site's pass begins.
+///
+/// Without `maxconn`, HAProxy takes as many connections as its hard limit on open files allows. With splicing, it
+/// would set a fifth of that limit aside for pipes, and 1,800 x 128 connections would not fit under systemd.
 fn format_haproxy_config(nodes: &[NodeSpec], listen: std::net::SocketAddr) -> String {
     let backends = format_routes(nodes, |label, address| {
         format!("\nbackend shardfold-node-{label}\n    server node {address} init-addr libc,none\n")
     });
     format!(
-        "defaults shardfold
+        "global
+    user haproxy
+    group haproxy
+
+defaults shardfold
     mode tcp
     option tcpka
-    option splice-auto
     timeout connect 10s
     timeout client 30s
     timeout server 30s
@@ -119,17 +138,28 @@ frontend shardfold
     )
 }
 
-fn format_nginx_config(nodes: &[NodeSpec], listen: std::net::SocketAddr) -> String {
+/// systemd starts nginx with a soft limit of 1,024 open files. `reuseport` spreads the connections over the workers.
+fn format_nginx_config(nodes: &[NodeSpec], listen: std::net::SocketAddr, connections_per_worker: u32) -> String {
+    let descriptor_count = 2 * connections_per_worker + RESERVED_DESCRIPTOR_COUNT;
     let upstreams =
         format_routes(nodes, |label, address| format!("    upstream shardfold-node-{label} {{ server {address}; }}\n"));
     format!(
-        "stream {{
+        "include /etc/nginx/modules-enabled/*.conf;
+include /usr/share/nginx/modules/*.conf;
+worker_processes auto;
+worker_rlimit_nofile {descriptor_count};
+
+events {{
+    worker_connections {descriptor_count};
+}}
+
+stream {{
 {upstreams}
     map $ssl_preread_server_name $shardfold_label {{
         ~^([a-z0-9-]+)[.] $1;
     }}
     server {{
-        listen {listen} so_keepalive=on backlog=16384;
+        listen {listen} reuseport so_keepalive=on backlog=16384;
         ssl_preread on;
         proxy_pass shardfold-node-$shardfold_label;
         proxy_connect_timeout 10s;
