@@ -82,6 +82,13 @@ groups:
         annotations:
           summary: One more failure may stop the cluster or lose a round.
           description: Each warning of `shardfold status` names its remedy.
+      - alert: ShardfoldArchiveBehind
+        expr: max without (instance) (shardfold_cluster_archive_lag_seconds) > 3600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A round that committed {{ $value | humanizeDuration }} ago is not archived, and retention waits for it.
+          description: Check the output of `shardfold archive URL --follow`, or end it with `shardfold archive URL --stop`.
       - alert: ShardfoldCertificateExpiring
         expr: min without (instance) (shardfold_cluster_certificate_expiry_timestamp_seconds) - time() < 90 * 86400
         for: 10m

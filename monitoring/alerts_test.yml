@@ -106,6 +106,15 @@ tests:
       - {expr: *leaderless, eval_time: 7m, exp_samples: [{labels: "{}", value: 1}]}
       - {expr: *leaderless, eval_time: 12m, exp_samples: [{labels: "{}", value: 1}]}
 
+  - name: an archive falls behind, and catches up
+    interval: 1m
+    input_series:
+      - {series: shardfold_cluster_archive_lag_seconds, values: 0+60x70 0x10}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 60m}
+      - {expr: *firing, eval_time: 68m, exp_samples: [{labels: '{alertname="ShardfoldArchiveBehind"}', value: 1}]}
+      - {expr: *firing, eval_time: 75m}
+
   - name: a coordinator's disk is slow
     interval: 1m
     input_series:

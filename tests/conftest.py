@@ -1,5 +1,6 @@
 """Fixtures for the black-box tests. SHARDFOLD_BINARY names the binary under test."""
 
+import os
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
@@ -11,6 +12,15 @@ from tests.support.cluster import Cluster  # noqa: E402
 from tests.support.command import BINARY  # noqa: E402
 from tests.support.network import can_isolate_network  # noqa: E402
 from tests.support.workload import Workload  # noqa: E402
+
+
+def pytest_configure() -> None:
+    """Keeps the machine's own AWS settings and credentials from every command."""
+    for name in [name for name in os.environ if name.startswith("AWS_")]:
+        del os.environ[name]
+    os.environ.update(
+        AWS_CONFIG_FILE=os.devnull, AWS_SHARED_CREDENTIALS_FILE=os.devnull, AWS_EC2_METADATA_DISABLED="true"
+    )
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:

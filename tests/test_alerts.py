@@ -3,11 +3,13 @@
 import json
 import re
 import shutil
+import socket
 
 import pytest
 
 from tests.support.command import REPOSITORY_DIRECTORY, Process, wait_until
 from tests.support.monitor import fetch_metrics
+from tests.test_archive_outages import start_follower
 
 MONITORING_DIRECTORY = REPOSITORY_DIRECTORY / "monitoring"
 
@@ -38,6 +40,14 @@ def test_nodes_export_every_metric_of_the_rules_and_the_dashboard(cluster, workl
     expected = set(re.findall(r"shardfold_\w*[a-z]\b", " ".join(texts)))
     workload.run_round(cluster)
     cluster.run_command("schedule", "set", every="20m").expect_success()
+    with socket.socket() as refusing_store:
+        refusing_store.bind(("127.0.0.1", 0))
+        cluster.environment.update(
+            AWS_ACCESS_KEY_ID="key",
+            AWS_SECRET_ACCESS_KEY="secret",
+            AWS_ENDPOINT_URL_S3=f"http://127.0.0.1:{refusing_store.getsockname()[1]}",
+        )
+        start_follower(cluster, "s3://models/run").kill()
 
     def list_missing_metrics():
         samples = [sample for node in cluster.list_nodes() for sample in fetch_metrics(cluster, node)]

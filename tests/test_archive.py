@@ -11,6 +11,7 @@ from tests.support.disks import flip_bit
 from tests.support.models import generate_model, save_models
 from tests.support.object_store import BUCKET, ObjectStore
 from tests.support.reference import assert_same_bits, assert_same_tensors, compute_mean, compute_model_mean
+from tests.support.store_proxy import StoreProxy
 from tests.support.workload import Workload
 
 
@@ -29,15 +30,24 @@ def store(tmp_path_factory):
 @pytest.fixture
 def create_cluster(store, tmp_path):
     """The nodes trust the store's certificate, and only later commands get its credentials."""
-    cluster = Cluster(tmp_path / "cluster")
+    clusters = []
 
     def create_with_options(model, sites, **options):
+        cluster = Cluster(tmp_path / f"cluster{len(clusters)}")
+        clusters.append(cluster)
         cluster.environment = {"SSL_CERT_FILE": store.environment["SSL_CERT_FILE"]}
         cluster.create(model, sites, **options).environment |= store.environment
         return cluster
 
     yield create_with_options
-    cluster.close()
+    for cluster in clusters:
+        cluster.close()
+
+
+@pytest.fixture
+def proxy(store):
+    with StoreProxy(store.http_endpoint) as proxy:
+        yield proxy
 
 
 @pytest.fixture

@@ -15,6 +15,7 @@ class Receipt(TypedDict):
     digest: str
     update_bytes: int
     bytes_sent: int
+    has_optimizer_state: bool
     wire_bytes: int
 
 
@@ -165,6 +166,7 @@ class ClusterStatus(TypedDict):
     rounds_until_disk_full: int | None
     under_replicated_slice_count: int | None
     outliers: RoundOutliers | None
+    archives: list[dict[str, Any]]
     warnings: list[str]
 
 

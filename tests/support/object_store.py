@@ -11,7 +11,7 @@ from pathlib import Path
 from tests.support.command import Process, wait_until
 
 BUCKET = "models"
-_ACCESS_KEY, _SECRET_KEY = "test-access-key", "test-secret-key"
+ACCESS_KEYS, SECRET_KEY = ("test-access-key", "next-access-key"), "test-secret-key"
 _SERVICES = ("master", "volume", "filer", "s3")
 _PORT_OPTIONS = [f"{name}.port{suffix}" for name in _SERVICES for suffix in ("", ".grpc")] + ["s3.port.https"]
 
@@ -36,7 +36,7 @@ class ObjectStore:
         subprocess.run(
             [*command, "-keyout", key_path, "-out", certificate_path], check=True, capture_output=True
         )
-        credentials = [{"accessKey": _ACCESS_KEY, "secretKey": _SECRET_KEY}]
+        credentials = [{"accessKey": key, "secretKey": SECRET_KEY} for key in ACCESS_KEYS]
         identities = [
             {"name": "operator", "credentials": credentials, "actions": ["Read", "Write", "List"]},
             {"name": "anonymous", "actions": ["Read", "List"]},
@@ -69,8 +69,8 @@ class ObjectStore:
         self.http_endpoint = f"http://127.0.0.1:{self._ports['s3.port']}"
         self.environment = {
             "AWS_ENDPOINT_URL_S3": f"https://127.0.0.1:{self._ports['s3.port.https']}",
-            "AWS_ACCESS_KEY_ID": _ACCESS_KEY,
-            "AWS_SECRET_ACCESS_KEY": _SECRET_KEY,
+            "AWS_ACCESS_KEY_ID": ACCESS_KEYS[0],
+            "AWS_SECRET_ACCESS_KEY": SECRET_KEY,
             "AWS_REGION": "us-east-1",
             "SSL_CERT_FILE": str(certificate_path),
         }

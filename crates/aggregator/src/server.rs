@@ -112,6 +112,9 @@ impl Server {
             DataRequest::Download(request) => {
                 Box::pin(node.downloads.serve_reader(node, &identity, request, reader, writer)).await
             }
+            DataRequest::ImportState { round } => {
+                Box::pin(crate::copy::import::serve_import(node, &identity, round, reader, writer)).await
+            }
             DataRequest::Archive => Box::pin(node.copies.archives.serve_part(node, &identity, reader, writer)).await,
             DataRequest::Join { stream } => {
                 let (reader, writer) = reader.move_to_runtime(writer, threads.get_runtime())?;

@@ -63,6 +63,7 @@ async fn step_slice_if_ready(node: &Arc<Node>, order: &Arc<StepOrder>, buffers: 
             state.index.get_sum(key).filter(|stored| stored.sum.digest == *digest).cloned()
         };
         let outputs = order.outputs.iter().map(|&name| SumKey { name, slice });
+        let outputs = outputs.filter(|&key| order.step.find_imported_digest(key).is_none());
         (inputs.iter().map(find_input).collect(), outputs.filter(|key| state.index.get_sum(key).is_none()).collect())
     };
     let Some(inputs) = stored_inputs.filter(|_| !missing_outputs.is_empty()) else { return };

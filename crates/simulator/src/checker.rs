@@ -184,6 +184,9 @@ impl Simulation {
             }
             _ => {}
         }
+        if result.is_ok() {
+            self.check_archive(&command);
+        }
         if let Some(previous) = previous {
             self.check_admitted_offer(&previous, &command);
             self.check_transition(&previous, now_ms);

@@ -5,6 +5,7 @@
 //! `run_seed` draws a cluster and its faults, and `predict` runs a given workload on given hardware.
 
 mod aggregator;
+mod archive;
 mod checker;
 mod config;
 mod coordinator;
@@ -74,6 +75,7 @@ pub struct Statistics {
     pub revocation_count: u64,
     /// Recoveries in which both logs had gone on.
     pub merged_log_count: u64,
+    pub archived_round_count: u64,
     pub sent_bytes: u64,
     pub written_bytes: u64,
 }
@@ -110,6 +112,7 @@ impl std::iter::Sum for Statistics {
             model_change_count: total.model_change_count + run.model_change_count,
             revocation_count: total.revocation_count + run.revocation_count,
             merged_log_count: total.merged_log_count + run.merged_log_count,
+            archived_round_count: total.archived_round_count + run.archived_round_count,
             sent_bytes: total.sent_bytes + run.sent_bytes,
             written_bytes: total.written_bytes + run.written_bytes,
         })
@@ -129,6 +132,7 @@ pub struct Simulation {
     control: coordinator::ControlPlane,
     aggregators: Vec<aggregator::Aggregator>,
     sites: Vec<site::Site>,
+    archive: archive::Archive,
     history: checker::History,
 }
 
@@ -144,6 +148,7 @@ impl Simulation {
             control: coordinator::ControlPlane::new(genesis),
             aggregators: (0..config.ingress_rates.len()).map(aggregator::Aggregator::new).collect(),
             sites: (0..config.uplink_rates.len()).map(|_| site::Site::default()).collect(),
+            archive: archive::Archive::default(),
             history: checker::History::default(),
             workload: None,
             config,
@@ -173,6 +178,9 @@ impl Simulation {
         (0..self.config.history_round_count).for_each(|_| _ = self.run_round(300 * SECOND));
         self.is_faulty = true;
         self.start_operator();
+        if self.config.has_extended_faults && self.config.seed.is_multiple_of(3) {
+            self.run_archiver();
+        }
         self.schedule_random_fault();
         self.toggle_update_limit();
         self.run_for(self.config.fault_duration);

@@ -38,6 +38,7 @@ fn keep_promises_and_recover_under_random_faults() {
         other.speed_move_count,
         other.grace_offer_count,
         other.cold_round_count,
+        other.archived_round_count,
     ];
     assert!(path_counts.iter().all(|&count| count >= 20), "the seeds miss a path: {basic:?}, {other:?}");
 }

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use futures::{Stream, TryStreamExt};
 use http_body_util::combinators::UnsyncBoxBody;
-use http_body_util::{BodyExt, Full, Limited, StreamBody};
-pub use hyper::Method;
+use http_body_util::{BodyExt, Full, StreamBody};
 pub use hyper::body::Bytes;
 use hyper::body::{Frame, Incoming};
+pub use hyper::{Method, Request, Response};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
@@ -23,6 +23,11 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_TEXT_BYTES: usize = 64 << 10;
 const MAX_BUFFER_BYTES: usize = 128 << 10;
 const QUOTED_CHARACTER_COUNT: usize = 400;
+/// A bucket with Object Lock refuses a part without it.
+pub const CHECKSUM_HEADER: &str = "content-md5";
+/// The errors that a new request can avoid, although their status is 400.
+const TRANSIENT_ERROR_CODES: [&str; 5] =
+    ["RequestTimeout", "IncompleteBody", "BadDigest", "ExpiredToken", "TokenRefreshRequired"];
 
 type Body = UnsyncBoxBody<Bytes, io::Error>;
 
@@ -37,14 +42,38 @@ pub(crate) fn format_causes(error: &(dyn std::error::Error + 'static)) -> String
     causes.join(": ")
 }
 
+#[derive(serde::Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct ErrorDocument {
+    code: String,
+}
+
+fn build_status_error(status: hyper::StatusCode, text: &str) -> Error {
+    let is_transient = quick_xml::de::from_str(text)
+        .is_ok_and(|document: ErrorDocument| TRANSIENT_ERROR_CODES.contains(&document.code.as_str()));
+    let code = match status.as_u16() {
+        _ if is_transient => ErrorCode::Unavailable,
+        401 | 403 => ErrorCode::Unauthorized,
+        404 => ErrorCode::NotFound,
+        408 | 429 | 500.. => ErrorCode::Unavailable,
+        _ => ErrorCode::InvalidArgument,
+    };
+    Error::new(code, format!("the object store answered {status} {text:.QUOTED_CHARACTER_COUNT$}").trim_end())
+}
+
 /// The message has no URL, because a presigned one is a secret.
 fn build_connection_error(error: &(dyn std::error::Error + 'static)) -> Error {
     Error::new(ErrorCode::Unavailable, format!("the connection to the object store failed: {}", format_causes(error)))
 }
 
+fn get_stall_timeout() -> Duration {
+    fail::fail_point!("short-store-timeout", |_| STALL_TIMEOUT / 20);
+    STALL_TIMEOUT
+}
+
 /// Fails with `Unavailable` unless `future` ends within `STALL_TIMEOUT`.
 pub async fn limit_stall<T>(future: impl Future<Output = T>) -> Result<T> {
-    timeout(STALL_TIMEOUT, future).await.map_err(|error| build_connection_error(&error))
+    timeout(get_stall_timeout(), future).await.map_err(|error| build_connection_error(&error))
 }
 
 pub(crate) fn build_web_tls_config(needs_roots: bool) -> rustls::ClientConfig {
@@ -92,10 +121,17 @@ impl StoreClient {
         &self,
         url: &str,
         byte_count: u64,
+        checksum: &str,
         chunks: impl Stream<Item = io::Result<Bytes>> + Send + 'static,
     ) -> Result<StoreResponse> {
         let body = StreamBody::new(chunks.map_ok(Frame::data)).boxed_unsync();
-        self.send_request(Method::PUT, url, &[("content-length", &byte_count.to_string())], body).await
+        self.send_request(
+            Method::PUT,
+            url,
+            &[("content-length", &byte_count.to_string()), (CHECKSUM_HEADER, checksum)],
+            body,
+        )
+        .await
     }
 
     async fn send_request(
@@ -110,16 +146,19 @@ impl StoreClient {
         let request = request.map_err(|error| Error::new(ErrorCode::InvalidArgument, error.to_string()))?;
         let response = StoreResponse(self.0.request(request).await.map_err(|error| build_connection_error(&error))?);
         let status = response.0.status();
-        let code = match status.as_u16() {
-            200..300 => return Ok(response),
-            401 | 403 => ErrorCode::Unauthorized,
-            404 => ErrorCode::NotFound,
-            408 | 429 | 500.. => ErrorCode::Unavailable,
-            _ => ErrorCode::InvalidArgument,
-        };
-        let text: String =
-            response.read_text().await.unwrap_or_default().chars().take(QUOTED_CHARACTER_COUNT).collect();
-        Err(Error::new(code, format!("the object store answered {status} {text}").trim_end()))
+        if status.is_success() {
+            return Ok(response);
+        }
+        Err(build_status_error(status, &response.read_text().await.unwrap_or_default()))
+    }
+
+    /// Sends a request to a provider of credentials, and returns the response whatever its status.
+    pub async fn send_unchecked(&self, request: hyper::Request<Bytes>) -> Result<hyper::Response<Bytes>> {
+        let request = request.map(|body| Full::new(body).map_err(|never| match never {}).boxed_unsync());
+        let response = limit_stall(self.0.request(request)).await?.map_err(|error| build_connection_error(&error))?;
+        let (parts, body) = response.into_parts();
+        let text = StoreResponse(hyper::Response::new(body)).read_text().await?;
+        Ok(hyper::Response::from_parts(parts, text.into()))
     }
 }
 
@@ -135,8 +174,16 @@ impl StoreResponse {
         Ok(frame.and_then(|frame| frame.into_data().ok()))
     }
 
-    pub async fn read_text(self) -> Result<String> {
-        let body = limit_stall(Limited::new(self.0.into_body(), MAX_TEXT_BYTES).collect()).await?;
-        Ok(String::from_utf8_lossy(&body.map_err(|error| build_connection_error(&*error))?.to_bytes()).into())
+    /// Skips leading whitespace, which S3 sends for minutes to keep the connection open while it completes an upload.
+    pub async fn read_text(mut self) -> Result<String> {
+        let mut bytes = Vec::new();
+        while let Some(chunk) = self.read_chunk().await? {
+            bytes.extend(if bytes.is_empty() { chunk.trim_ascii_start() } else { &chunk });
+            if bytes.len() > MAX_TEXT_BYTES {
+                let message = format!("the object store's response exceeds {MAX_TEXT_BYTES} bytes");
+                return Err(Error::new(ErrorCode::Unavailable, message));
+            }
+        }
+        Ok(String::from_utf8_lossy(&bytes).into())
     }
 }

@@ -5,8 +5,10 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::SinkExt;
 use futures::channel::mpsc;
+use md5::{Digest, Md5};
 use shardfold_core::chain::SumKind;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::fold::ContentHasher;
@@ -14,7 +16,7 @@ use shardfold_core::identity::Identity;
 use shardfold_core::protocol::archive::{ArchivePart, ArchiveReply, MAX_PART_MESSAGE_BYTES, SliceExcerpt};
 use shardfold_core::protocol::assignment::HeldSum;
 use shardfold_core::protocol::data::PING_INTERVAL_MS;
-use shardfold_transport::object_store::{Bytes, StoreClient, limit_stall};
+use shardfold_transport::object_store::{Bytes, StoreClient, StoreResponse, limit_stall};
 use shardfold_transport::{FrameReader, FrameWriter};
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::timeout;
@@ -29,14 +31,15 @@ use crate::sum_sink::SumSink;
 use crate::sum_source::SumSource;
 
 pub struct Archives {
-    permits: Semaphore,
+    /// For the parts of archives and the imports of optimizer state.
+    pub permits: Semaphore,
     client: OnceCell<StoreClient>,
     peers: Arc<Peers>,
     egress: Egress,
 }
 
 /// Awaits `future`, and shows the operator meanwhile that this aggregator is alive.
-async fn ping_during<T>(writer: &mut FrameWriter, future: impl Future<Output = T>) -> io::Result<T> {
+pub async fn ping_during<T>(writer: &mut FrameWriter, future: impl Future<Output = T>) -> io::Result<T> {
     let mut future = pin!(future);
     loop {
         match timeout(Duration::from_millis(PING_INTERVAL_MS), &mut future).await {
@@ -46,7 +49,7 @@ async fn ping_during<T>(writer: &mut FrameWriter, future: impl Future<Output = T
     }
 }
 
-async fn send_reply(writer: &mut FrameWriter, reply: ArchiveReply) -> io::Result<()> {
+pub async fn send_reply(writer: &mut FrameWriter, reply: ArchiveReply) -> io::Result<()> {
     timeout(WRITE_TIMEOUT, writer.send_message(&reply)).await?
 }
 
@@ -72,37 +75,43 @@ impl Archives {
         let part = timeout(WRITE_TIMEOUT, reader.read_message(MAX_PART_MESSAGE_BYTES)).await??;
         let create_client = || tokio::task::spawn_blocking(|| StoreClient::new(Some(ARCHIVE_SEND_BYTES)));
         let client = self.client.get_or_try_init(create_client).await?;
-        let reply = match ping_during(&mut writer, self.upload_part(store, identity, client, &part, reader)).await? {
+        let mut hasher = Md5::new();
+        let hashing = PartWriter { archives: self, store, identity, output: PartOutput::Checksum(&mut hasher) };
+        if let Err(error) = ping_during(&mut writer, hashing.write_part(&part, &mut reader)).await? {
+            return send_reply(&mut writer, ArchiveReply::Failed(error)).await;
+        }
+        let checksum = BASE64_STANDARD.encode(hasher.finalize());
+        send_reply(&mut writer, ArchiveReply::Checksum(checksum.clone())).await?;
+        let url: String = timeout(WRITE_TIMEOUT, reader.read_message(MAX_PART_MESSAGE_BYTES)).await??;
+        let (sender, chunks) = mpsc::channel(0);
+        let sending = PartWriter { archives: self, store, identity, output: PartOutput::Request(sender) };
+        let request = client.put_stream(&url, part.count_bytes(), &checksum, chunks);
+        let reply = match ping_during(&mut writer, upload_part(sending.write_part(&part, &mut reader), request)).await?
+        {
             Ok(entity_tag) => ArchiveReply::Stored { entity_tag },
             Err(error) => ArchiveReply::Failed(error),
         };
         send_reply(&mut writer, reply).await
     }
+}
 
-    /// Returns the part's entity tag only if every slice matched its digest. Without it the part cannot join the object.
-    async fn upload_part(
-        &self,
-        store: &(impl SumSource + SumSink),
-        identity: &Identity,
-        client: &StoreClient,
-        part: &ArchivePart,
-        reader: FrameReader,
-    ) -> Result<String> {
-        let (sender, chunks) = mpsc::channel(0);
-        let mut request = pin!(client.put_stream(&part.url, part.count_bytes(), chunks));
-        let mut writing = pin!(PartWriter { archives: self, store, identity, sender }.write_part(part, reader));
-        let response = tokio::select! {
-            written = &mut writing => {
-                written?;
-                limit_stall(request).await??
-            }
-            response = &mut request => {
-                let response = response?;
-                writing.await.map(|()| response)?
-            }
-        };
-        Ok(response.get_header("etag")?.into())
-    }
+/// Returns the part's entity tag only if every slice matched its digest. Without it the part cannot join the object.
+async fn upload_part(
+    writing: impl Future<Output = Result<()>>,
+    request: impl Future<Output = Result<StoreResponse>>,
+) -> Result<String> {
+    let (mut writing, mut request) = (pin!(writing), pin!(request));
+    let response = tokio::select! {
+        written = &mut writing => {
+            written?;
+            limit_stall(request).await??
+        }
+        response = &mut request => {
+            let response = response?;
+            writing.await.map(|()| response)?
+        }
+    };
+    Ok(response.get_header("etag")?.into())
 }
 
 enum SliceReader {
@@ -144,11 +153,16 @@ struct PartWriter<'a, S> {
     archives: &'a Archives,
     store: &'a S,
     identity: &'a Identity,
-    sender: mpsc::Sender<io::Result<Bytes>>,
+    output: PartOutput<'a>,
+}
+
+enum PartOutput<'a> {
+    Checksum(&'a mut Md5),
+    Request(mpsc::Sender<io::Result<Bytes>>),
 }
 
 impl<S: SumSource + SumSink> PartWriter<'_, S> {
-    async fn write_part(mut self, part: &ArchivePart, mut reader: FrameReader) -> Result<()> {
+    async fn write_part(mut self, part: &ArchivePart, reader: &mut FrameReader) -> Result<()> {
         let writing = async {
             for offset in (0..part.header_bytes).step_by(ARCHIVE_CHUNK_BYTES) {
                 let mut bytes = vec![0; ARCHIVE_CHUNK_BYTES.min((part.header_bytes - offset) as usize)];
@@ -201,7 +215,13 @@ impl<S: SumSource + SumSink> PartWriter<'_, S> {
 
     async fn write_bytes(&mut self, bytes: Bytes) -> anyhow::Result<()> {
         self.store.check_revocation(self.identity)?;
-        self.archives.egress.acquire_bytes(bytes.len()).await;
-        Ok(limit_stall(self.sender.send(Ok(bytes))).await??)
+        match &mut self.output {
+            PartOutput::Checksum(hasher) => hasher.update(&bytes),
+            PartOutput::Request(sender) => {
+                self.archives.egress.acquire_bytes(bytes.len()).await;
+                limit_stall(sender.send(Ok(bytes))).await??;
+            }
+        }
+        Ok(())
     }
 }

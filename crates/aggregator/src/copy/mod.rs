@@ -7,6 +7,7 @@
 mod archive;
 mod egress;
 mod forward;
+pub mod import;
 mod orders;
 mod peers;
 mod receive;

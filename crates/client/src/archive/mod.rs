@@ -1,8 +1,12 @@
-//! Has the aggregators write a committed round to an object store, as one safetensors file.
+//! Has the aggregators write a committed round to an object store, as one safetensors file for the result and one
+//! for any optimizer state.
 
+mod credentials;
+mod import;
 mod object;
 mod parts;
 mod source;
+mod state_file;
 
 use std::collections::HashMap;
 use std::io;
@@ -12,34 +16,74 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use shardfold_core::digest::Digest;
+use shardfold_core::chain::SumKey;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::{NodeName, RoundId, SliceIndex};
-use shardfold_core::protocol::archive::{ArchivePart, ArchiveReply, SliceExcerpt};
+use shardfold_core::layout::Layout;
+use shardfold_core::protocol::archive::{ArchiveChange, ArchiveDestination, ArchivePart, ArchiveReply, SliceExcerpt};
 use shardfold_core::protocol::assignment::{CopyOrder, HeldSum};
-use shardfold_core::protocol::control::{READER_PIN_MS, RoundSelector};
+use shardfold_core::protocol::control::{READER_PIN_MS, Request, Response, RoundSelector};
 use shardfold_core::protocol::data::DataRequest;
-use shardfold_core::protocol::view::{Download, Endpoint};
+use shardfold_core::protocol::view::{Download, Endpoint, SliceLocation};
 use shardfold_core::settings::NodeSpec;
 use tokio::time::{sleep, timeout};
 
-use self::object::{DIGEST_HEADER, retry_request};
+pub(crate) use self::import::{open_state, prepare_import};
+use self::object::retry_request;
 pub use self::object::{StoredObject, URL_PREFIX};
 use self::parts::{PartPlan, plan_parts};
 pub(crate) use self::source::open_tensors;
-use crate::client::{Client, MAX_DATA_MESSAGE_BYTES};
+use self::state_file::{build_state_layout, combine_digests};
+use crate::client::{Client, MAX_DATA_MESSAGE_BYTES, expect_response};
 use crate::fetch::{RoundResult, get_key};
 
 const PARTS_PER_AGGREGATOR: usize = 8;
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 const REFRESH_INTERVAL: Duration = Duration::from_millis(READER_PIN_MS / 10);
 
+/// What an object holds.
+#[derive(Clone, Copy)]
+enum Content {
+    Result,
+    /// The slices of each variable in turn.
+    OptimizerState,
+}
+
+impl Content {
+    fn locate_slice(self, download: &Download, index: usize) -> (SumKey, &SliceLocation) {
+        match self {
+            Self::Result => (get_key(download, SliceIndex(index as u32)), &download.slices[index]),
+            Self::OptimizerState => {
+                let slice_count = download.state[0].1.len();
+                let ((name, slices), index) = (&download.state[index / slice_count], index % slice_count);
+                (SumKey { name: *name, slice: SliceIndex(index as u32) }, &slices[index])
+            }
+        }
+    }
+
+    fn iterate_slices(self, download: &Download) -> impl Iterator<Item = (SumKey, &SliceLocation)> {
+        let slice_count = match self {
+            Self::Result => download.slices.len(),
+            Self::OptimizerState => download.state.iter().map(|(_, slices)| slices.len()).sum(),
+        };
+        (0..slice_count).map(move |index| self.locate_slice(download, index))
+    }
+
+    /// Returns `None` if the round has no such content. The state's digest covers the result, which its header names.
+    fn compute_digest(self, download: &Download) -> Option<String> {
+        self.iterate_slices(download).next()?;
+        let state = self.iterate_slices(download).filter(|_| matches!(self, Self::OptimizerState));
+        Some(combine_digests(Self::Result.iterate_slices(download).chain(state).map(|(_, slice)| slice.digest)))
+    }
+}
+
 struct Upload<'a> {
     client: &'a Client,
     object: &'a StoredObject,
     id: String,
     nodes: Vec<NodeSpec>,
-    /// The byte range of each slice in the result.
+    content: Content,
+    /// The byte range of each slice in the content.
     slices: Vec<Range<u64>>,
     download: Mutex<Download>,
     /// For each aggregator, its failed attempts and then all of its attempts.
@@ -47,14 +91,19 @@ struct Upload<'a> {
 }
 
 impl Client {
-    /// Waits until a round above `after` is committed.
-    pub async fn wait_for_commit(&self, after: RoundId) -> Result<()> {
-        let result = self.find_result(RoundSelector::After(after)).await?;
-        self.release_download(result.round, result.reader, None).await;
-        Ok(())
+    pub async fn change_archive(&self, destination: &ArchiveDestination, change: ArchiveChange) -> Result<()> {
+        self.call(Request::ChangeArchive { destination: destination.clone(), change }).await.map(drop)
     }
 
-    /// Writes `result` to `object`, which appears only when whole and verified. Returns false if it was there already.
+    /// Waits for a kept round that the archive lacks, and returns the oldest. Fails with `NotFound` once it is stopped.
+    pub async fn wait_unarchived_round(&self, destination: &ArchiveDestination) -> Result<RoundId> {
+        let request = Request::WaitUnarchivedRound(destination.clone());
+        let response = self.poll_until(request, |response| *response != Response::Pending).await?;
+        expect_response!(response, Response::Round(view) => view.round)
+    }
+
+    /// Writes `result` to `object`, which appears only when whole and verified, and after the object for its optimizer
+    /// state. Returns false if both were there already.
     ///
     /// An object with other content is replaced only with `should_overwrite`.
     pub async fn archive_result(
@@ -63,46 +112,69 @@ impl Client {
         object: &StoredObject,
         should_overwrite: bool,
     ) -> Result<bool> {
-        let outcome = self.write_object(result, object, should_overwrite).await;
+        let outcome = self.write_objects(result, object, should_overwrite).await;
         self.release_download(result.round, result.reader, None).await;
         outcome
     }
 
-    async fn write_object(&self, result: &RoundResult, object: &StoredObject, should_overwrite: bool) -> Result<bool> {
-        let slice_digests: Vec<&[u8]> = result.download.slices.iter().map(|slice| &slice.digest.0[..]).collect();
-        let digest = blake3::Hash::from(Digest::hash_parts(&slice_digests).0).to_string();
-        match object.read_headers().await {
-            Ok(response) if response.get_header(DIGEST_HEADER) == Ok(&digest) && !should_overwrite => return Ok(false),
-            Ok(_) if !should_overwrite => {
+    async fn write_objects(&self, result: &RoundResult, object: &StoredObject, should_overwrite: bool) -> Result<bool> {
+        let state = object.locate_state().map(|state| (state, Content::OptimizerState));
+        let mut changes = Vec::new();
+        for (object, content) in [(object.clone(), Content::Result)].into_iter().chain(state) {
+            let (stored, expected) = (object.read_digest().await?, content.compute_digest(&result.download));
+            if stored.is_some() && stored != expected && !should_overwrite {
                 let message =
                     format!("{object} exists and is not round {}; pass --overwrite to replace it", result.round);
                 return Err(Error::new(ErrorCode::Conflict, message));
             }
-            Err(error) if error.code != ErrorCode::NotFound && !should_overwrite => return Err(error),
-            _ => {}
+            if stored != expected || should_overwrite && expected.is_some() {
+                changes.push((object, content, expected));
+            }
         }
-        let geometry = &result.geometry;
-        let slices: Vec<_> =
-            geometry.iterate_slices().map(|slice| geometry.get_output_range(geometry.get_slice_lanes(slice))).collect();
-        let parts =
-            plan_parts(&result.layout, &slices).map_err(|cause| Error::new(ErrorCode::InvalidArgument, cause))?;
+        for (object, content, digest) in changes.iter().rev() {
+            match digest {
+                Some(digest) => self.write_object(result, object, *content, digest).await?,
+                None => object.delete_object().await?,
+            }
+        }
+        Ok(!changes.is_empty())
+    }
+
+    async fn write_object(
+        &self,
+        result: &RoundResult,
+        object: &StoredObject,
+        content: Content,
+        digest: &str,
+    ) -> Result<()> {
+        let mut slices: Vec<Range<u64>> = Vec::new();
+        for (key, _) in content.iterate_slices(&result.download) {
+            let start = slices.last().map_or(0, |previous| previous.end);
+            slices.push(start..start + result.geometry.count_sum_bytes(key));
+        }
+        let layout: &Layout = match content {
+            Content::Result => &result.layout,
+            Content::OptimizerState => &build_state_layout(&result.clone().skip_frozen_tensors()),
+        };
+        let parts = plan_parts(layout, &slices).map_err(|cause| Error::new(ErrorCode::InvalidArgument, cause))?;
         let upload = Upload {
             client: self,
             object,
             nodes: self.get_directory().await?.0,
-            id: object.create_upload(&digest).await?,
+            id: object.create_upload(digest).await?,
+            content,
             slices,
             download: Mutex::new(result.download.clone()),
             attempt_counts: Mutex::default(),
         };
         let outcome = tokio::select! {
-            outcome = upload.write_parts(&parts) => outcome,
+            outcome = upload.write_parts(&parts, digest) => outcome,
             error = upload.refresh_locations(result) => Err(error),
         };
         if outcome.is_err() {
             object.abort_upload(&upload.id).await;
         }
-        outcome.map(|()| true)
+        outcome
     }
 }
 
@@ -119,7 +191,7 @@ impl Upload<'_> {
         }
     }
 
-    async fn write_parts(&self, parts: &[PartPlan]) -> Result<()> {
+    async fn write_parts(&self, parts: &[PartPlan], digest: &str) -> Result<()> {
         // Neighboring slices have the same holders.
         let mut indexes: Vec<_> = (0..parts.len()).collect();
         indexes.shuffle(&mut rand::rng());
@@ -132,7 +204,9 @@ impl Upload<'_> {
         let mut entity_tags: Vec<_> =
             stream::iter(indexes).map(write_part).buffer_unordered(concurrency).try_collect().await?;
         entity_tags.sort();
-        self.object.complete_upload(&self.id, &entity_tags.into_iter().map(|(_, tag)| tag).collect::<Vec<_>>()).await
+        self.object
+            .complete_upload(&self.id, &entity_tags.into_iter().map(|(_, tag)| tag).collect::<Vec<_>>(), digest)
+            .await
     }
 
     /// Returns the part's entity tag.
@@ -147,7 +221,7 @@ impl Upload<'_> {
 
     fn list_holders(&self, slice_index: usize) -> Vec<Endpoint> {
         let download = self.download.lock();
-        let holders = download.slices[slice_index].holders.iter();
+        let holders = self.content.locate_slice(&download, slice_index).1.holders.iter();
         holders.filter_map(|&index| download.endpoints.get(index as usize).cloned()).collect()
     }
 
@@ -166,8 +240,8 @@ impl Upload<'_> {
         let holder = self.list_holders(slice_index).into_iter().cycle().nth(attempt_count);
         let source = holder.and_then(|holder| self.nodes.iter().find(|node| node.name == holder.node));
         let (download, Range { start, end }) = (self.download.lock(), self.slices[slice_index].clone());
-        let key = get_key(&download, SliceIndex(slice_index as u32));
-        let sum = HeldSum { key, digest: download.slices[slice_index].digest, byte_count: end - start };
+        let (key, location) = self.content.locate_slice(&download, slice_index);
+        let sum = HeldSum { key, digest: location.digest, byte_count: end - start };
         let sources = source.map(|node| (node.name.clone(), node.private_address.clone())).into_iter().collect();
         SliceExcerpt { order: CopyOrder { sum, sources }, ranges: ranges.into() }
     }
@@ -183,19 +257,23 @@ impl Upload<'_> {
         writer.send_message(&DataRequest::Archive).await?;
         loop {
             match timeout(SILENCE_TIMEOUT, reader.read_message(MAX_DATA_MESSAGE_BYTES)).await?? {
-                ArchiveReply::Ping => {}
+                ArchiveReply::Ping => continue,
                 ArchiveReply::Ready => {
                     let excerpts =
                         plan.excerpts.iter().map(|(slice, ranges)| self.build_excerpt(*slice, ranges, attempt_count));
-                    let (url, header_bytes) = (self.object.sign_part(&self.id, index), plan.header.len() as u64);
-                    let part = ArchivePart { url, header_bytes, excerpts: excerpts.collect() };
+                    let part = ArchivePart { header_bytes: plan.header.len() as u64, excerpts: excerpts.collect() };
                     timeout(SILENCE_TIMEOUT, writer.send_message(&part)).await??;
-                    for chunk in plan.header.chunks(MAX_DATA_MESSAGE_BYTES) {
-                        timeout(SILENCE_TIMEOUT, writer.write_payload(chunk)).await??;
-                    }
+                }
+                ArchiveReply::Checksum(checksum) => {
+                    let url = self.object.sign_part(&self.id, index, &checksum).await.map_err(io::Error::other)?;
+                    timeout(SILENCE_TIMEOUT, writer.send_message(&url)).await??;
                 }
                 ArchiveReply::Stored { entity_tag } => return Ok(Ok(entity_tag)),
                 ArchiveReply::Failed(error) => return Ok(Err(error)),
+                reply => return Err(io::Error::other(format!("unexpected reply {reply:?}"))),
+            }
+            for chunk in plan.header.chunks(MAX_DATA_MESSAGE_BYTES) {
+                timeout(SILENCE_TIMEOUT, writer.write_payload(chunk)).await??;
             }
         }
     }

@@ -1,12 +1,17 @@
 //! One object of an S3-compatible store.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rusty_s3::actions::{CompleteMultipartUploadResponse, CreateMultipartUpload};
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
 use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::protocol::archive::ArchiveDestination;
 use shardfold_transport::apply_jitter;
-use shardfold_transport::object_store::{Method, StoreClient, StoreResponse};
+use shardfold_transport::object_store::{CHECKSUM_HEADER, Method, StoreClient, StoreResponse};
+
+use super::credentials::CredentialSource;
+use super::state_file::build_state_name;
 
 pub const URL_PREFIX: &str = "s3://";
 /// The user metadata that identifies an archived result.
@@ -21,7 +26,9 @@ const MIN_BACKOFF: Duration = Duration::from_millis(100);
 pub struct StoredObject {
     client: StoreClient,
     bucket: Bucket,
-    credentials: Credentials,
+    credentials: Arc<CredentialSource>,
+    /// `None` for Amazon's S3.
+    custom_endpoint: Option<String>,
     key: String,
 }
 
@@ -43,6 +50,11 @@ pub(super) async fn retry_request<T, F: Future<Output = Result<T>>>(mut attempt:
     }
 }
 
+fn sign_action<'a>(mut action: impl S3Action<'a>, headers: &[(&str, &str)]) -> String {
+    headers.iter().for_each(|&(name, value)| action.headers_mut().insert(name.to_owned(), value.to_owned()));
+    action.sign(SIGNATURE_LIFETIME).into()
+}
+
 fn build_argument_error(message: impl Into<String>) -> Error {
     Error::new(ErrorCode::InvalidArgument, message)
 }
@@ -58,24 +70,37 @@ impl std::fmt::Display for StoredObject {
 }
 
 impl StoredObject {
-    /// `url` is `s3://BUCKET/KEY`. The endpoint, region and credentials come from the `AWS_*` variables alone.
+    /// `url` is `s3://BUCKET/KEY`. The endpoint and the region come from the `AWS_*` variables.
     pub fn from_url(url: &str) -> Result<Self> {
         let path = url.strip_prefix(URL_PREFIX).filter(|path| !path.is_empty() && !path.starts_with('/'));
         let path = path.ok_or_else(|| build_argument_error(format!("{url:?} is not of the form s3://BUCKET/KEY")))?;
         let (name, key) = path.split_once('/').unwrap_or((path, ""));
-        let credentials = Credentials::from_env().filter(|credentials| !credentials.key().is_empty());
-        let credentials =
-            credentials.ok_or_else(|| build_argument_error("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"))?;
         let region = read_variable(["AWS_REGION", "AWS_DEFAULT_REGION"]).unwrap_or_else(|| "us-east-1".into());
         let endpoint = read_variable(["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"]);
         // Amazon's certificate does not cover the host name of a bucket with a dot.
         let style = if endpoint.is_some() || name.contains('.') { UrlStyle::Path } else { UrlStyle::VirtualHost };
+        let custom_endpoint = endpoint.as_ref().map(|endpoint| endpoint.trim_end_matches('/').to_owned());
         let endpoint = endpoint.unwrap_or_else(|| format!("https://s3.{region}.amazonaws.com"));
         let bucket = endpoint.parse().ok().and_then(|parsed| Bucket::new(parsed, style, name.to_owned(), region).ok());
         let bucket = bucket.ok_or_else(|| {
             build_argument_error(format!("the endpoint {endpoint:?} and the bucket {name:?} make no http or https URL"))
         })?;
-        Ok(Self { client: StoreClient::new(None), bucket, credentials, key: key.into() })
+        let client = StoreClient::new(None);
+        let credentials = Arc::new(CredentialSource::new(client.clone()));
+        Ok(Self { client, bucket, credentials, custom_endpoint, key: key.into() })
+    }
+
+    /// Returns the name of this prefix in the cluster's state.
+    pub fn get_destination(&self) -> ArchiveDestination {
+        ArchiveDestination {
+            url: self.to_string().trim_end_matches('/').into(),
+            endpoint: self.custom_endpoint.clone(),
+        }
+    }
+
+    /// Returns the object for the optimizer state of this safetensors object.
+    pub fn locate_state(&self) -> Option<Self> {
+        Some(Self { key: build_state_name(&self.key)?, ..self.clone() })
     }
 
     pub fn is_file(&self) -> bool {
@@ -88,33 +113,71 @@ impl StoredObject {
         Self { key: format!("{}{separator}{name}", self.key), ..self.clone() }
     }
 
-    async fn send_action<'a>(
+    /// Makes one attempt, and another if the store rejects credentials that have been replaced since.
+    async fn send_request(
         &self,
-        mut action: impl S3Action<'a>,
         method: Method,
-        headers: &[(&'a str, &'a str)],
-        body: String,
+        headers: &[(&str, &str)],
+        body: &str,
+        sign_url: impl Fn(&Credentials) -> String,
     ) -> Result<StoreResponse> {
-        headers.iter().for_each(|&(name, value)| action.headers_mut().insert(name, value));
-        let url = action.sign(SIGNATURE_LIFETIME);
-        let response =
-            retry_request(|_| self.client.send_text(method.clone(), url.as_str(), headers, body.clone())).await;
-        response.map_err(|error| Error::new(error.code, format!("{self}: {error}")))
+        let mut may_reload = true;
+        loop {
+            let credentials = self.credentials.get_credentials().await?;
+            let error = match self.client.send_text(method.clone(), &sign_url(&credentials), headers, body.into()).await
+            {
+                Ok(response) => return Ok(response),
+                Err(error) => error,
+            };
+            // The response to HEAD has no body, so an expired token is only a status of 400 or 403.
+            let is_rejected = matches!(error.code, ErrorCode::Unauthorized | ErrorCode::InvalidArgument);
+            if !(is_rejected
+                && std::mem::take(&mut may_reload)
+                && self.credentials.reload_credentials(&credentials).await?)
+            {
+                return Err(Error::new(error.code, format!("{self}: {error}")));
+            }
+        }
+    }
+
+    /// Makes one attempt.
+    pub async fn check_bucket(&self) -> Result<()> {
+        let sign_url = |credentials: &Credentials| {
+            let mut action = self.bucket.list_objects_v2(Some(credentials));
+            action.with_prefix(self.join_name("").key);
+            action.with_max_keys(1);
+            sign_action(action, &[])
+        };
+        self.send_request(Method::GET, &[], "", sign_url).await.map(drop)
     }
 
     pub(super) async fn read_headers(&self) -> Result<StoreResponse> {
-        self.send_action(self.bucket.head_object(Some(&self.credentials), &self.key), Method::HEAD, &[], String::new())
-            .await
+        let sign_url =
+            |credentials: &Credentials| sign_action(self.bucket.head_object(Some(credentials), &self.key), &[]);
+        retry_request(|_| self.send_request(Method::HEAD, &[], "", sign_url)).await
     }
 
-    /// Fails if the object no longer has `entity_tag`.
+    /// Returns `None` if the object does not exist, and an empty digest if `archive` did not write it.
+    pub(super) async fn read_digest(&self) -> Result<Option<String>> {
+        match self.read_headers().await {
+            Err(error) if error.code == ErrorCode::NotFound => Ok(None),
+            response => Ok(Some(response?.get_header(DIGEST_HEADER).unwrap_or_default().into())),
+        }
+    }
+
+    pub(super) async fn delete_object(&self) -> Result<()> {
+        let sign_url =
+            |credentials: &Credentials| sign_action(self.bucket.delete_object(Some(credentials), &self.key), &[]);
+        retry_request(|_| self.send_request(Method::DELETE, &[], "", sign_url)).await.map(drop)
+    }
+
+    /// Makes one attempt. Fails if the object no longer has `entity_tag`.
     pub(super) async fn read_range(&self, range: std::ops::Range<u64>, entity_tag: &str) -> Result<StoreResponse> {
-        let (action, text) = (
-            self.bucket.get_object(Some(&self.credentials), &self.key),
-            format!("bytes={}-{}", range.start, range.end - 1),
-        );
-        let response =
-            self.send_action(action, Method::GET, &[("range", &text), ("if-match", entity_tag)], String::new()).await?;
+        let text = format!("bytes={}-{}", range.start, range.end - 1);
+        let headers = [("range", text.as_str()), ("if-match", entity_tag)];
+        let sign_url =
+            |credentials: &Credentials| sign_action(self.bucket.get_object(Some(credentials), &self.key), &headers);
+        let response = self.send_request(Method::GET, &headers, "", sign_url).await?;
         // A server that ignores the range sends the object from its start.
         if range.start > 0 {
             response.get_header("content-range")?;
@@ -124,39 +187,55 @@ impl StoredObject {
 
     /// Returns the upload's ID.
     pub(super) async fn create_upload(&self, digest: &str) -> Result<String> {
-        let action = self.bucket.create_multipart_upload(Some(&self.credentials), &self.key);
-        let text = self
-            .send_action(action, Method::POST, &[(DIGEST_HEADER, digest)], String::new())
-            .await?
-            .read_text()
-            .await?;
-        Ok(CreateMultipartUpload::parse_response(&text)
-            .map_err(|_| self.build_response_error(&text))?
-            .upload_id()
-            .into())
+        let headers = [(DIGEST_HEADER, digest)];
+        let sign_url = |credentials: &Credentials| {
+            sign_action(self.bucket.create_multipart_upload(Some(credentials), &self.key), &headers)
+        };
+        retry_request(|_| async {
+            let text = self.send_request(Method::POST, &headers, "", sign_url).await?.read_text().await?;
+            let response =
+                CreateMultipartUpload::parse_response(&text).map_err(|_| self.build_response_error(&text))?;
+            Ok(response.upload_id().into())
+        })
+        .await
     }
 
-    pub(super) fn sign_part(&self, upload_id: &str, part_index: usize) -> String {
-        let action = self.bucket.upload_part(Some(&self.credentials), &self.key, part_index as u16 + 1, upload_id);
-        action.sign(SIGNATURE_LIFETIME).into()
+    pub(super) async fn sign_part(&self, upload_id: &str, part_index: usize, checksum: &str) -> Result<String> {
+        let credentials = self.credentials.get_credentials().await?;
+        let action = self.bucket.upload_part(Some(&credentials), &self.key, part_index as u16 + 1, upload_id);
+        Ok(sign_action(action, &[(CHECKSUM_HEADER, checksum)]))
     }
 
-    pub(super) async fn complete_upload(&self, upload_id: &str, entity_tags: &[String]) -> Result<()> {
+    pub(super) async fn complete_upload(&self, upload_id: &str, entity_tags: &[String], digest: &str) -> Result<()> {
         let tags: Vec<&str> = entity_tags.iter().map(String::as_str).collect();
-        let action =
-            self.bucket.complete_multipart_upload(Some(&self.credentials), &self.key, upload_id, tags.into_iter());
-        let body = action.clone().body().expect("the list of parts has an XML encoding");
-        // S3 sends the status 200 before it knows the outcome.
-        let text = self.send_action(action, Method::POST, &[], body).await?.read_text().await?;
-        CompleteMultipartUploadResponse::parse(&text).map(drop).map_err(|_| self.build_response_error(&text))
+        let body = self.bucket.complete_multipart_upload(None, &self.key, upload_id, tags.into_iter()).body();
+        let body = body.expect("the list of parts has an XML encoding");
+        // The signature does not cover the body.
+        let sign_url = |credentials: &Credentials| {
+            let tags = std::iter::empty::<&str>();
+            sign_action(self.bucket.complete_multipart_upload(Some(credentials), &self.key, upload_id, tags), &[])
+        };
+        let outcome = retry_request(|_| async {
+            // S3 sends the status 200 before it knows the outcome.
+            let text = self.send_request(Method::POST, &[], &body, sign_url).await?.read_text().await?;
+            CompleteMultipartUploadResponse::parse(&text).map(drop).map_err(|_| self.build_response_error(&text))
+        });
+        match outcome.await {
+            // An attempt whose response was lost has ended the upload.
+            Err(error) if error.code == ErrorCode::NotFound && self.read_digest().await?.as_deref() == Some(digest) => {
+                Ok(())
+            }
+            outcome => outcome,
+        }
     }
 
     /// Makes one attempt to free the stored parts.
     pub(super) async fn abort_upload(&self, upload_id: &str) {
-        let url =
-            self.bucket.abort_multipart_upload(Some(&self.credentials), &self.key, upload_id).sign(SIGNATURE_LIFETIME);
-        if let Err(error) = self.client.send_text(Method::DELETE, url.as_str(), &[], String::new()).await {
-            tracing::warn!("cannot abort the upload to {self}: {error}");
+        let sign_url = |credentials: &Credentials| {
+            sign_action(self.bucket.abort_multipart_upload(Some(credentials), &self.key, upload_id), &[])
+        };
+        if let Err(error) = self.send_request(Method::DELETE, &[], "", sign_url).await {
+            tracing::warn!("cannot abort the upload to {error}");
         }
     }
 

@@ -78,6 +78,8 @@ pub struct Receipt {
     pub update_bytes: u64,
     /// This call's payload bytes, resends included.
     pub bytes_sent: u64,
+    /// A publish has also committed the optimizer state of an archive.
+    pub has_optimizer_state: bool,
 }
 
 impl Client {

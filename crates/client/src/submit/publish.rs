@@ -11,6 +11,7 @@ use shardfold_core::protocol::control::{Request, RoundChange};
 use shardfold_core::settings::NodeRole;
 
 use super::{Receipt, SubmitOptions};
+use crate::archive::{open_state, prepare_import};
 use crate::client::Client;
 use crate::fetch::LocalCopy;
 use crate::files::TensorSet;
@@ -29,6 +30,9 @@ pub struct ModelChange {
     pub slice_count: Option<u32>,
     /// The number of ranks that saved a `torch.distributed.checkpoint` directory.
     pub rank_count: Option<u32>,
+    /// Ignores the optimizer state beside an archived file, which otherwise commits as a second round.
+    #[serde(default)]
+    pub should_skip_optimizer_state: bool,
 }
 
 struct Publication {
@@ -46,6 +50,7 @@ impl Client {
 
     /// Like `publish`. The changed model applies from this round on, if it commits.
     pub async fn publish_model(&self, update: Update, change: ModelChange, options: &SubmitOptions) -> Result<Receipt> {
+        let state = if change.should_skip_optimizer_state { None } else { open_state(&update).await? };
         let Publication { source, kind, new_model } = match update {
             Update::Source(source) => Publication { source, kind: RoundKind::Publish, new_model: None },
             update => self.bind_publication(open_tensors(update).await?, change).await?,
@@ -54,6 +59,11 @@ impl Client {
             Some(model) => (model.build_full_geometry(kind), model.vector.layout_id),
             None => self.get_vector().await.map(|vector| (Geometry::new(&vector, kind), vector.layout_id))?,
         };
+        let mut import = None;
+        if let Some(state) = state {
+            let model = new_model.clone().unwrap_or(self.get_model().await?);
+            import = Some(prepare_import(self, state, &model, &geometry, source.clone()).await?);
+        }
         let new_layout = new_model.as_ref().map(|model| model.layout.clone());
         let prepared = self.prepare_geometry(source, geometry, layout_id, new_layout, 1, &options.progress).await?;
         let request_id = self.generate_request_id().await?;
@@ -70,7 +80,8 @@ impl Client {
         {
             tracing::warn!("cannot abort round {round} after its publish failed: {error}");
         }
-        result
+        let (receipt, Some(import)) = (result.clone()?, import) else { return result };
+        Ok(Receipt { round: import.commit_round(self, receipt.round).await?, has_optimizer_state: true, ..receipt })
     }
 
     /// A file with other values in the frozen tensors introduces the same model again, so that they are published too.

@@ -88,6 +88,7 @@ pub(super) async fn run_session(
     };
     options.progress.set_phase(Phase::Finished);
     Ok(Receipt {
+        has_optimizer_state: false,
         round,
         is_committed,
         weight: update.offer.weight,

@@ -161,6 +161,16 @@ fn list_cluster_samples(status: &ClusterStatus) -> Vec<Sample> {
             "When the first certificate of a node, a site or an operator expires.",
             status.first_certificate_expiry_ms.map(convert_to_seconds),
         ),
+        (
+            "cluster_archive_lag_seconds",
+            "The age of the oldest kept round that an archive lacks.",
+            status.archives.iter().map(|archive| archive.lag_ms).max().map(convert_to_seconds),
+        ),
+        (
+            "cluster_unarchived_rounds",
+            "Kept rounds that the slowest archive lacks.",
+            status.archives.iter().map(|archive| archive.unarchived_round_count).max().map(|count| count as f64),
+        ),
         ("round_number", "The live round.", live.map(|round| round.summary.round.0 as f64)),
         (
             "round_opened_timestamp_seconds",

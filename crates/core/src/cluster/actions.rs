@@ -11,11 +11,12 @@ use serde_json::Value;
 use super::{ClusterState, Command};
 use crate::identity::Identity;
 use crate::ids::{RoundId, TimelineId, UnixMillis, Version};
+use crate::protocol::archive::ArchiveChange;
 use crate::protocol::metadata::{ActionPages, MIRRORED_RECORD_COUNT, PAGE_VERSION_COUNT};
 use crate::protocol::records::{ActionRecord, RecordGaps};
 
 /// Parameters that are secret, internal, or as large as a model's list of tensors or a recovered state.
-const OMITTED_KEYS: [&str; 5] = ["secret_hash", "checked_at", "layout", "segments", "source"];
+const OMITTED_KEYS: [&str; 6] = ["slice_digests", "secret_hash", "checked_at", "layout", "segments", "source"];
 
 fn remove_omitted_keys(value: &mut Value) {
     match value {
@@ -33,6 +34,7 @@ impl Command {
     pub fn build_action(&self, version: Version, time_ms: UnixMillis, caller: Identity) -> Option<ActionRecord> {
         let is_recorded = match self {
             Self::Enroll { .. } | Self::ExpireRounds(_) | Self::RaiseFeatureVersion(_) => true,
+            Self::ChangeArchive { change: ArchiveChange::Record(_), .. } => false,
             Self::Offer { .. } | Self::RecordCertificate(_) => false,
             _ => !caller.is_node() && !matches!(caller, Identity::Site { .. }),
         };

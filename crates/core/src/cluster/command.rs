@@ -11,10 +11,11 @@ use crate::identity::Identity;
 use crate::ids::{DiskId, Holder, Incarnation, NodeName, RoundId, SiteId, SliceIndex, Version};
 use crate::model::Model;
 use crate::protocol::access::{AccessChange, CertificateRecord};
+use crate::protocol::archive::{ArchiveChange, ArchiveDestination};
 use crate::protocol::control::{NewSite, RoundChange, RoundOptions, Schedule};
 use crate::settings::{Genesis, NodeSpec};
 use crate::statistics::Statistic;
-use crate::step::{Constant, GradientBase};
+use crate::step::{Constant, GradientBase, ImportedSum};
 
 /// Applying a command a second time changes nothing. Variants and fields are stored by name, so none may be renamed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,6 +34,10 @@ pub enum Command {
         limit: Option<Constant>,
     },
     SetSchedule(Option<Schedule>),
+    ChangeArchive {
+        destination: ArchiveDestination,
+        change: ArchiveChange,
+    },
     AddSites(Vec<NewSite>),
     SetMaxWeight {
         site: SiteId,
@@ -74,6 +79,11 @@ pub enum Command {
     OpenRollback {
         request_id: u64,
         base: RoundId,
+    },
+    OpenStateImport {
+        request_id: u64,
+        base: RoundId,
+        imported_state: Vec<ImportedSum>,
     },
     /// Opens a publish round that introduces `model`.
     ChangeModel {

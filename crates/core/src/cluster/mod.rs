@@ -7,6 +7,7 @@
 
 mod access;
 mod actions;
+mod archives;
 mod command;
 mod feature_version;
 mod groups;
@@ -20,6 +21,7 @@ mod recovery;
 mod retention;
 mod round;
 mod sites;
+mod state_import;
 mod steps;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -108,6 +110,8 @@ pub struct ClusterState {
     pub(crate) rounds: BTreeMap<RoundId, Arc<Round>>,
     #[serde(default)]
     pub(crate) cold: ColdRounds,
+    #[serde(default)]
+    pub(crate) archives: Vec<archives::Archive>,
     /// A coordinator sets this whenever it decodes a state.
     #[serde(skip)]
     pub history: History,
@@ -144,6 +148,7 @@ impl Default for ClusterState {
             last_round: RoundId::default(),
             rounds: BTreeMap::new(),
             cold: ColdRounds::default(),
+            archives: Vec::new(),
             history: History::default(),
             kept_changed_at: Version::default(),
             timelines: Timelines::default(),
@@ -185,12 +190,17 @@ impl ClusterState {
             Command::ChangeModel { request_id, model, is_f32 } => {
                 return self.open_model_change(request_id, model, is_f32).map(Outcome::Opened);
             }
+            Command::OpenStateImport { request_id, base, imported_state } => {
+                let build_round = |state: &Self| state.build_import_round(base, imported_state);
+                return self.open_round(request_id, build_round).map(Outcome::Opened);
+            }
             Command::IssueCertificate { .. } => {}
             Command::ChangeAccess { caller, change } => return self.change_access(&caller, change),
             Command::RecordCertificate(record) => _ = self.certificates.insert(record.identity.to_string(), record),
             Command::Genesis(genesis) => self.apply_genesis(genesis),
             Command::SetSettings { site_timeout_ms, keep_rounds } => self.set_settings(site_timeout_ms, keep_rounds)?,
             Command::SetUpdateLimit { statistic, limit } => self.set_update_limit(statistic, limit)?,
+            Command::ChangeArchive { destination, change } => self.change_archive(destination, change)?,
             Command::SetSchedule(schedule) => self.set_schedule(schedule)?,
             Command::AddSites(sites) => self.add_sites(sites)?,
             Command::SetMaxWeight { site, max_weight } => self.set_max_weight(site, max_weight)?,

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::archives::Archive;
 use super::lost_revocations::LostRevocations;
 use super::models::Models;
 use super::timeline::{TimelineEnd, Timelines};
@@ -36,6 +37,8 @@ pub struct Configuration {
     pub(crate) revocations: Revocations,
     #[serde(default)]
     pub(super) access: Access,
+    #[serde(default)]
+    archives: Vec<Archive>,
 }
 
 impl Configuration {
@@ -80,6 +83,7 @@ impl ClusterState {
             nodes: self.nodes.clone(),
             revocations: self.revocations.clone(),
             access: self.access.clone(),
+            archives: self.list_started_archives(),
         }
     }
 
@@ -189,7 +193,9 @@ impl ClusterState {
             nodes,
             revocations,
             access,
+            archives,
         } = other;
+        self.merge_archives(archives, has_forked);
         let Revocations { site_generations, mut removed_nodes, operators } = revocations;
         self.merge_access(access, operators, has_forked);
         self.models.max_slice_count = self.models.max_slice_count.max(models.max_slice_count);

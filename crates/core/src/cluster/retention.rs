@@ -154,7 +154,7 @@ impl ClusterState {
         self.rounds.get(&id).map_or(self.cold.committed.contains(id.0), |round| round.state == RoundState::Committed)
     }
 
-    fn is_pinned(&self, id: RoundId) -> bool {
+    pub(crate) fn is_pinned(&self, id: RoundId) -> bool {
         self.rounds.get(&id).map_or(self.cold.pinned.contains(id.0), |round| round.is_pinned)
     }
 
@@ -164,11 +164,12 @@ impl ClusterState {
         let hot = self.iterate_hot_results().map(|(round, _)| round.shape.round);
         let kept = self.cold.kept.iter().map(RoundId).chain(hot);
         let old = kept.take(self.count_kept_rounds().saturating_sub(keep_count) as usize);
-        old.filter(|&id| {
-            !self.is_pinned(id) && !self.is_step_base(id) && is_candidate(id) && !self.has_needed_frozen_tensors(id)
-        })
-        .take(limit)
-        .collect()
+        old.filter(|&id| !self.is_unarchived(id))
+            .filter(|&id| {
+                !self.is_pinned(id) && !self.is_step_base(id) && is_candidate(id) && !self.has_needed_frozen_tensors(id)
+            })
+            .take(limit)
+            .collect()
     }
 
     /// Returns whether the kept round `id` is not the latest, and each commit brings it closer to its expiry.

@@ -13,6 +13,7 @@ use super::{ClusterState, Command, Recovery, Round};
 use crate::error::{Error, ErrorCode, Result};
 use crate::ids::{Incarnation, NodeName, RoundId, TimelineId, UnixMillis, Version};
 use crate::model::Model;
+use crate::protocol::archive::ArchiveChange;
 use crate::protocol::metadata::{MetadataHead, Position, Witness};
 use crate::protocol::records::ActionRecord;
 
@@ -92,6 +93,7 @@ impl Timelines {
             | Command::Resume(_)
             | Command::ExtendDeadline { .. }
             | Command::IssueCertificate { .. }
+            | Command::ChangeArchive { change: ArchiveChange::Record(_), .. }
             | Command::RecordCertificate(_)
             | Command::EvictRounds { .. } => {}
             Command::OpenRound { .. }

@@ -105,10 +105,11 @@ impl Leader {
             true => ("one copy only", "a new failure domain"),
             false => ("neither copy", "two failure domains"),
         };
+        let retained = super::archives::describe_retained_rounds(state);
         let message = format!(
             "a round needs {owner_bytes} bytes of disk for its slices and {replica_bytes} for their copies in other \
-             failure domains, and the working aggregators have space for {shortage}; delete rounds with `round delete`, \
-             lower keep_rounds, or add aggregators in {domains} with `node add`"
+             failure domains, and the working aggregators have space for {shortage}; {retained}delete rounds with \
+             `round delete`, lower keep_rounds, or add aggregators in {domains} with `node add`"
         );
         Err(Error::new(ErrorCode::DiskFull, message))
     }

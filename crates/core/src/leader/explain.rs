@@ -149,7 +149,9 @@ impl Leader {
                 "The round is waiting for disk space or memory: no aggregator can take a slice or its copy.".into(),
             );
         }
-        if !round.list_due_step_outputs().is_empty() {
+        if round.step.as_ref().is_some_and(|step| !step.imported_state.is_empty()) {
+            findings.push("`model publish` is uploading optimizer state. If it has exited, abort the round.".into());
+        } else if !round.list_due_step_outputs().is_empty() {
             findings.push("The aggregators are computing and copying the result and the optimizer state.".into());
         }
         let mut inputs = self.live.iter().flat_map(|live| live.iterate_inputs(round)).flat_map(iterate_digests);

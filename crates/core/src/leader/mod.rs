@@ -5,6 +5,7 @@
 
 mod access;
 mod aggregators;
+mod archives;
 mod assignment;
 mod authorization;
 mod capacity;

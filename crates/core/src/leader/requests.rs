@@ -271,6 +271,18 @@ impl Leader {
                 let command = Command::OpenRollback { request_id, base };
                 self.handle_opening(state, request_id, || state.build_rollback_round(base), command, may_wait)?
             }
+            &Request::OpenStateImport { request_id, base, ref imported_state } => {
+                let command = Command::OpenStateImport { request_id, base, imported_state: imported_state.clone() };
+                let build_round = || state.build_import_round(base, imported_state.clone());
+                self.handle_opening(state, request_id, build_round, command, may_wait)?
+            }
+            &Request::ChangeArchive { ref destination, change } => {
+                propose(Command::ChangeArchive { destination: destination.clone(), change })
+            }
+            Request::WaitUnarchivedRound(destination) => match state.collect_unarchived_rounds(destination)?.min() {
+                Some(id) => respond(Response::Round(build_round_view(&*state.load_round(RoundId(id))?, identity))),
+                None => wait_or_respond(may_wait, Topic::Rounds, || Response::Pending),
+            },
             &Request::FailStep { result, lane } => {
                 build_step_abort(state, result, lane).map_or(respond(Response::Done), propose)
             }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::Leader;
 use super::aggregators::{Aggregator, AggregatorIndex, Liveness};
+use super::archives::list_archives;
 use super::copies::iterate_digests;
 use super::explain::{LISTED_COUNT, list_logged_findings};
 use super::live::LiveState;
@@ -151,6 +152,7 @@ impl Leader {
             leader: Some(self.name.clone()),
             now_ms: Some(self.clock.get_wall_time()),
             nodes: self.list_nodes(state),
+            archives: list_archives(state, self.clock.get_wall_time()),
             live_round: live_round.map(|(live, round)| self.describe_live_round(state, live, round)),
             under_replicated_slice_count: (is_known && self.cold.count_unchecked_rounds(&self.aggregators) == 0).then(
                 || self.replication.repair_keys.len() as u64 + self.cold.findings.count_under_replicated_slices(),
@@ -162,7 +164,7 @@ impl Leader {
         if is_known {
             let shape = state.predict_round_shape();
             status.opening_error = self.check_opening(state, &shape).err();
-            status.rounds_until_disk_full = self.count_rounds_until_disk_full(state, &shape, &status.opening_error);
+            status.rounds_until_disk_full = self.count_rounds_until_disk_full(state, &shape, &status);
         }
         status.health = self.assess_health(state, &status);
         status.healthy = status.health == Health::Healthy;
@@ -179,16 +181,16 @@ impl Leader {
         &self,
         state: &ClusterState,
         shape: &RoundShape,
-        error: &Option<Error>,
+        status: &ClusterStatus,
     ) -> Option<u64> {
-        if error.as_ref().is_some_and(|error| error.code == ErrorCode::DiskFull) {
+        if status.opening_error.as_ref().is_some_and(|error| error.code == ErrorCode::DiskFull) {
             return Some(0);
         }
         let count = self.aggregators.can_replicate().then(|| self.count_storable_rounds(state, shape))?;
         // A round is deleted only after its successor has committed.
         let total_count = state.count_kept_rounds() + count;
         let is_limited = count > 0 && state.get_kept_round_limit().is_some_and(|limit| total_count > limit.into());
-        (!is_limited).then_some(count)
+        (!is_limited || status.archives.iter().any(|archive| archive.retained_round_count > 0)).then_some(count)
     }
 
     /// Counts the slices of the live round's accepted sum that lack a copy.

@@ -2,6 +2,7 @@
 
 use super::Leader;
 use super::access::describe_expiring_certificates;
+use super::archives::describe_archive_lag;
 use super::copies::find_kept_digest;
 use super::explain::format_list;
 use crate::cluster::ClusterState;
@@ -54,6 +55,7 @@ impl Leader {
             );
         }
         warnings.extend(status.outliers.as_ref().and_then(super::outliers::describe_outliers));
+        warnings.extend(status.archives.iter().filter_map(describe_archive_lag));
         warnings.extend(describe_expiring_certificates(state, self.clock.get_wall_time()));
         warnings.extend(self.describe_unreadable_rounds(state).or_else(|| self.describe_repairs(state, status)));
         warnings.extend(self.aggregators.describe_unverified_copies(None));

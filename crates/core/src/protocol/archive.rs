@@ -1,18 +1,25 @@
-//! The messages that follow `DataRequest::Archive`. The operator signs each URL, so no aggregator has S3 credentials.
+//! The archives that retention waits for, and the messages that follow `DataRequest::Archive` and `ImportState`.
+//!
+//! The operator signs each URL, so no aggregator has S3 credentials.
 
+use std::fmt;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 use super::assignment::CopyOrder;
+use crate::chain::{SumKey, SumName};
 use crate::error::Error;
+use crate::ids::RoundId;
 
 pub const MAX_PART_MESSAGE_BYTES: usize = 512 << 10;
 
-/// One part of a multipart upload: the `header_bytes` payload bytes that follow this message, and then the excerpts.
+/// One part of a multipart upload: `header_bytes` that the operator sends, and then the excerpts.
+///
+/// The signature covers the part's checksum, so the aggregator assembles the part twice. The header's bytes follow this
+/// message, and again the signed URL.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ArchivePart {
-    pub url: String,
     pub header_bytes: u64,
     pub excerpts: Vec<SliceExcerpt>,
 }
@@ -39,8 +46,53 @@ pub enum ArchiveReply {
     Ping,
     /// The aggregator has the memory for one more part. The operator sends the `ArchivePart`.
     Ready,
+    /// The value of the part's `Content-MD5` header. The operator sends the signed URL.
+    Checksum(String),
+    /// During an import. The operator sends the bytes of this slice of the optimizer state.
+    Missing(SumKey),
+    /// The aggregator lacks no imported state at present.
+    Imported,
     Stored {
         entity_tag: String,
     },
     Failed(Error),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ArchiveDestination {
+    /// `s3://BUCKET/PREFIX`, without a final slash.
+    pub url: String,
+    /// `None` for Amazon's S3. Two stores can have buckets of one name.
+    pub endpoint: Option<String>,
+}
+
+impl fmt::Display for ArchiveDestination {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.url)?;
+        self.endpoint.iter().try_for_each(|endpoint| write!(formatter, " at {endpoint}"))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ArchiveChange {
+    /// Without `first_round`, a known archive continues, and a new one starts at the latest kept round.
+    Start {
+        first_round: Option<RoundId>,
+    },
+    /// The store has this result. It is named in full, because a restored cluster can use a round's number again.
+    Record(SumName),
+    Stop,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveStatus {
+    pub destination: ArchiveDestination,
+    /// The oldest kept round that the archive lacks.
+    pub next_round: Option<RoundId>,
+    /// The time since that round committed, or 0.
+    pub lag_ms: u64,
+    pub unarchived_round_count: u64,
+    /// Those of the unarchived rounds that `keep_rounds` no longer covers.
+    pub retained_round_count: u64,
 }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::access::{AccessChange, AccessView, CertificateRecord, TrustedCas};
+use super::archive::{ArchiveChange, ArchiveDestination};
 use super::assignment::{Assignment, AssignmentCursor};
 use super::download::DownloadReport;
 use super::metadata::{
@@ -93,6 +94,12 @@ pub enum Request {
     OpenRollback { request_id: u64, base: RoundId },
     /// Replies `Round`.
     ChangeRound { round: RoundId, change: RoundChange },
+    /// Opens a round that commits the result of `base` again, with state that the caller uploads. Replies `Round`.
+    OpenStateImport { request_id: u64, base: RoundId, imported_state: Vec<crate::step::ImportedSum> },
+    /// Replies `Done`.
+    ChangeArchive { destination: ArchiveDestination, change: ArchiveChange },
+    /// Replies `Round` for the oldest kept round that the archive lacks, or `Pending`.
+    WaitUnarchivedRound(ArchiveDestination),
     /// Replies `Explanation`.
     ExplainRound { round: RoundId },
     /// Replies `Done`.

@@ -37,6 +37,8 @@ pub enum DataRequest {
     GetBootId,
     /// For operators. The connection carries the messages of `archive`, for one part.
     Archive,
+    /// For operators. The aggregator requests the imported state that it lacks with `ArchiveReply::Missing`.
+    ImportState { round: RoundId },
     /// For coordinators. After `Ok(n)` come the part's `n` bytes, and the connection ends.
     ReadMetadata(MetadataPart),
     /// An aggregator forwards a sum that it is still folding. After `Ok(window_bytes)` it sends the content, or a

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::archive::ArchiveStatus;
 use super::control::Schedule;
 use super::report::{PassProgress, Resources, TimeBreakdown};
 use crate::chain::{Offer, SumKey, SumName};
@@ -266,6 +267,8 @@ pub struct ClusterStatus {
     pub under_replicated_slice_count: Option<u64>,
     /// The earliest expiry of a certificate that a node, a site or an operator has reported.
     pub first_certificate_expiry_ms: Option<UnixMillis>,
+    /// The archives that retention waits for. Empty without a leader.
+    pub archives: Vec<ArchiveStatus>,
     /// Conditions that need an operator, each with its remedy.
     pub warnings: Vec<String>,
 }

@@ -34,8 +34,18 @@ pub struct Step {
     pub inputs: Vec<SumName>,
     /// The result first.
     pub output_kinds: Vec<SumKind>,
+    /// The outputs that an operator uploads to each slice's owner.
+    #[serde(default)]
+    pub imported_state: Vec<ImportedSum>,
     /// Covers the fields above.
     input_hash: Digest,
+}
+
+/// One variable of optimizer state from outside the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImportedSum {
+    pub kind: SumKind,
+    pub slice_digests: Vec<Digest>,
 }
 
 impl Step {
@@ -54,7 +64,23 @@ impl Step {
         let input_hash = inputs.iter().fold(hash, |hash, name| {
             Digest::hash_parts(&[&hash.0, &name.round.0.to_le_bytes(), &[name.kind as u8], &name.prefix.0])
         });
-        Self { optimizer, unstepped_lanes, base_kind, inputs, output_kinds, input_hash }
+        Self { optimizer, unstepped_lanes, base_kind, inputs, output_kinds, imported_state: Vec::new(), input_hash }
+    }
+
+    pub(crate) fn add_imported_state(&mut self, imported_state: Vec<ImportedSum>) {
+        for sum in &imported_state {
+            self.output_kinds.push(sum.kind);
+            for digest in &sum.slice_digests {
+                self.input_hash = Digest::hash_parts(&[&self.input_hash.0, &[sum.kind as u8], &digest.0]);
+            }
+        }
+        self.imported_state = imported_state;
+    }
+
+    /// Returns `None` for an output that the step computes.
+    pub fn find_imported_digest(&self, key: SumKey) -> Option<Digest> {
+        let sum = self.imported_state.iter().find(|sum| sum.kind == key.name.kind)?;
+        Some(sum.slice_digests[key.slice.0 as usize])
     }
 
     /// `totals` is `None` in a rollback.

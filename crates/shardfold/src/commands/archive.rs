@@ -1,17 +1,24 @@
 //! `archive`: writes committed rounds to an S3-compatible store.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use clap::Args;
 use serde_json::json;
 use shardfold_client::{Client, StoredObject};
 use shardfold_config::format_size;
+use shardfold_core::chain::SumName;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::RoundId;
+use shardfold_core::protocol::archive::{ArchiveChange, ArchiveDestination};
 use shardfold_core::protocol::control::RoundSelector;
+use shardfold_core::protocol::view::RoundState;
+use shardfold_transport::Backoff;
 
 use crate::context::Context;
-use crate::output::{CommandResult, format_millis};
+use crate::output::{CommandResult, format_millis, sanitize_text};
+
+const MIN_BACKOFF: Duration = Duration::from_secs(1);
+const MAX_BACKOFF: Duration = Duration::from_secs(60);
 
 #[derive(Args)]
 #[command(
@@ -24,12 +31,15 @@ pub struct ArchiveArguments {
     /// The round to archive [default: the latest committed round]
     #[arg(long, value_name = "N")]
     round: Option<RoundId>,
-    /// Also archive every later round as it commits, until interrupted
+    /// Also archive every later round as it commits. Retention then waits for this archive until --stop
     #[arg(long)]
     follow: bool,
     /// Replace an object that exists
     #[arg(long)]
     overwrite: bool,
+    /// End --follow for this URL, so that retention can delete rounds that are not archived
+    #[arg(long, conflicts_with_all = ["round", "follow", "overwrite"])]
+    stop: bool,
 }
 
 struct Archiver<'a> {
@@ -40,7 +50,7 @@ struct Archiver<'a> {
 }
 
 pub async fn archive_rounds(arguments: ArchiveArguments, context: &Context) -> CommandResult {
-    let ArchiveArguments { url, round, follow, overwrite } = arguments;
+    let ArchiveArguments { url, round, follow, overwrite, stop } = arguments;
     let (client, destination) = (context.create_client()?, StoredObject::from_url(&url)?);
     if follow && destination.is_file() {
         let message = format!("--follow needs a prefix, and {url} names one file");
@@ -48,26 +58,99 @@ pub async fn archive_rounds(arguments: ArchiveArguments, context: &Context) -> C
     }
     // Only an operator gets the status, so another profile fails before it begins an upload.
     client.get_directory().await?;
-    let latest_round = client.get_status().await?.latest_committed_round;
+    let status = client.get_status().await?;
     let archiver = Archiver { context, client, destination, should_overwrite: overwrite };
-    if !follow {
-        return Ok(archiver.archive_round(round.map_or(RoundSelector::Latest, RoundSelector::Exactly)).await?);
-    }
-    for id in (round.or(latest_round).map_or(1, |id| id.0.max(1))..).map(RoundId) {
-        archiver.client.wait_for_commit(RoundId(id.0 - 1)).await?;
-        match archiver.archive_round(RoundSelector::Exactly(id)).await {
-            Err(error) if matches!(error.code, ErrorCode::Aborted | ErrorCode::Expired) => {
-                let event = json!({"event": "skipped", "round": id, "reason": error.code});
-                context.output.print_event(&event, format!("Skipped: {error}"));
-            }
-            result => result?,
-        }
+    if stop {
+        archiver.stop_archive(status.archives.into_iter().map(|archive| archive.destination).collect()).await?;
+    } else if follow {
+        archiver.follow_rounds(round).await?;
+    } else {
+        archiver.archive_round(round.map_or(RoundSelector::Latest, RoundSelector::Exactly)).await?;
     }
     Ok(())
 }
 
 impl Archiver<'_> {
-    async fn archive_round(&self, selector: RoundSelector) -> Result<()> {
+    /// The endpoint matters only if several of the `started` archives have the URL.
+    async fn stop_archive(&self, started: Vec<ArchiveDestination>) -> Result<()> {
+        let given = self.destination.get_destination();
+        let destination = match started.iter().filter(|other| other.url == given.url).collect::<Vec<_>>()[..] {
+            [only] => only,
+            _ if started.contains(&given) => &given,
+            _ => {
+                let names: Vec<_> = started.iter().map(ToString::to_string).collect();
+                let message = format!("{given} is not among the archives that retention waits for: {names:?}");
+                return Err(Error::new(ErrorCode::InvalidArgument, message));
+            }
+        };
+        self.client.change_archive(destination, ArchiveChange::Stop).await?;
+        self.print_stop(destination);
+        Ok(())
+    }
+
+    fn print_stop(&self, destination: &ArchiveDestination) {
+        let text = format!("Archiving to {destination} is stopped, and retention no longer waits for it.");
+        self.context.output.print_result(&json!({"url": destination.url, "stopped": true}), sanitize_text(&text));
+    }
+
+    /// Returns once the archive is stopped, or with an error that only other arguments can avoid.
+    async fn follow_rounds(&self, first_round: Option<RoundId>) -> Result<()> {
+        // Retention must not wait for a mistyped bucket. It must wait for a store that is down.
+        self.destination
+            .check_bucket()
+            .await
+            .or_else(|error| if error.code.is_retryable() { Ok(()) } else { Err(error) })?;
+        let destination = self.destination.get_destination();
+        self.client.change_archive(&destination, ArchiveChange::Start { first_round }).await?;
+        let (mut next_id, mut backoff) =
+            (first_round.map(|round| round.0.max(1)), Backoff::new(MIN_BACKOFF, MAX_BACKOFF));
+        loop {
+            let outcome = match self.client.wait_unarchived_round(&destination).await {
+                Ok(round) => {
+                    self.print_skipped_rounds(next_id.unwrap_or(round.0)..round.0).await;
+                    next_id = next_id.max(Some(round.0 + 1));
+                    match self.archive_round(RoundSelector::Exactly(round)).await {
+                        Ok(name) => self.client.change_archive(&destination, ArchiveChange::Record(name)).await,
+                        Err(error) => Err(error),
+                    }
+                }
+                Err(error) if error.code == ErrorCode::NotFound => {
+                    self.print_stop(&destination);
+                    return Ok(());
+                }
+                Err(error) if error.code.is_retryable() => Err(error),
+                Err(error) => return Err(error),
+            };
+            match outcome {
+                Ok(()) => backoff.reset(),
+                Err(error) if error.code == ErrorCode::Conflict => return Err(error),
+                // A store's refusal can end too, as when its quota is raised.
+                Err(error) => {
+                    let event = json!({"event": "retrying", "reason": error.code, "message": error.message});
+                    let delay = backoff.take_delay();
+                    let text = format!("Retrying in {:.0} s: {}", delay.as_secs_f64(), sanitize_text(&error.message));
+                    self.context.output.print_event(&event, text);
+                    tokio::time::sleep(delay).await;
+                }
+            }
+        }
+    }
+
+    async fn print_skipped_rounds(&self, ids: std::ops::Range<u64>) {
+        for round in ids.map(RoundId) {
+            let (reason, cause) = match self.client.get_round(round).await {
+                Ok(view) if view.state == RoundState::Aborted => (ErrorCode::Aborted, "was aborted"),
+                Ok(view) if view.is_deleted => (ErrorCode::Expired, "is deleted"),
+                Err(error) if error.code == ErrorCode::Expired => (ErrorCode::Expired, "has no record"),
+                _ => continue,
+            };
+            let event = json!({"event": "skipped", "round": round, "reason": reason});
+            self.context.output.print_event(&event, format!("Skipped: round {round} {cause}"));
+        }
+    }
+
+    /// Returns the name of the archived result.
+    async fn archive_round(&self, selector: RoundSelector) -> Result<SumName> {
         let (started_at, result) = (Instant::now(), self.client.find_result(selector).await?);
         let round = result.round;
         let object = match self.destination.is_file() {
@@ -76,13 +159,18 @@ impl Archiver<'_> {
         };
         let is_written = self.client.archive_result(&result, &object, self.should_overwrite).await?;
         let (size, time) = (format_size(result.byte_count), format_millis(started_at.elapsed().as_millis() as u64));
+        let state_url =
+            object.locate_state().filter(|_| !result.download.state.is_empty()).map(|state| state.to_string());
+        let state = if state_url.is_some() { " and the optimizer state" } else { "" };
         let text = match is_written {
-            true => format!("Archived round {round} to {object}: {size} in {time}."),
+            true => format!("Archived round {round} to {object}: {size}{state} in {time}."),
             false => format!("Round {round} is already in {object}."),
         };
-        let value =
-            json!({"round": round, "url": object.to_string(), "bytes": result.byte_count, "written": is_written});
+        let value = json!({
+            "round": round, "url": object.to_string(), "optimizer_state_url": state_url,
+            "bytes": result.byte_count, "written": is_written,
+        });
         self.context.output.print_result(&value, text);
-        Ok(())
+        Ok(result.download.name)
     }
 }

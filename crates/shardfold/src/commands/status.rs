@@ -29,6 +29,12 @@ fn format_status(status: &ClusterStatus) -> String {
         lines.extend([format_settings(settings), format_schedule(status.schedule.as_ref())]);
     }
     lines.extend(status.latest_committed_round.map(|round| format!("Latest committed round: {round}")));
+    for archive in &status.archives {
+        let progress = archive.next_round.map_or("up to date".into(), |round| {
+            format!("lacks round {round}, which committed {} ago", crate::output::format_millis(archive.lag_ms))
+        });
+        lines.push(format!("Archive: {}, {progress}", sanitize_text(&archive.destination.to_string())));
+    }
     if let Some(live) = &status.live_round {
         lines.push(format!(
             "Live round: {}, {}, {}, {} offered, {} accepted, {} refused",

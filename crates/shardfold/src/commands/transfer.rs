@@ -94,6 +94,9 @@ pub enum ModelCommand {
         /// Change the slice count [default: unchanged, or for a new layout as in `init`]
         #[arg(long, value_name = "M")]
         slices: Option<u32>,
+        /// Ignore NAME.optimizer.safetensors, which `archive` writes beside NAME.safetensors
+        #[arg(long)]
+        no_optimizer_state: bool,
         #[command(flatten)]
         transfer: TransferArguments,
     },
@@ -187,13 +190,14 @@ pub async fn submit_update(arguments: SubmitArguments, context: &Context) -> Com
 pub async fn run_model_command(command: ModelCommand, context: &Context) -> CommandResult {
     let client = context.create_client()?;
     let (file, change, transfer) = match command {
-        ModelCommand::Publish { file, new_layout, freeze, copy, rank_count, slices, transfer } => {
+        ModelCommand::Publish { file, new_layout, freeze, copy, rank_count, slices, no_optimizer_state, transfer } => {
             let change = ModelChange {
                 is_new_layout: new_layout,
                 copy_globs: copy,
                 freeze_globs: freeze,
                 slice_count: slices,
                 rank_count,
+                should_skip_optimizer_state: no_optimizer_state,
             };
             (file, change, transfer)
         }
@@ -205,7 +209,8 @@ pub async fn run_model_command(command: ModelCommand, context: &Context) -> Comm
     let options = SubmitOptions { max_rate: transfer.max_rate, ..Default::default() };
     let upload = client.publish_model(Update::Path(file), change, &options);
     let receipt = transfer.show_progress(context, "bytes_sent", &options.progress, upload).await?;
-    print_receipt(&receipt, options.progress.get_wire_bytes(), "Model", context)
+    let subject = if receipt.has_optimizer_state { "Model and optimizer state" } else { "Model" };
+    print_receipt(&receipt, options.progress.get_wire_bytes(), subject, context)
 }
 
 fn print_receipt(receipt: &Receipt, wire_bytes: u64, subject: &str, context: &Context) -> CommandResult {
@@ -214,6 +219,7 @@ fn print_receipt(receipt: &Receipt, wire_bytes: u64, subject: &str, context: &Co
     let value = json!({
         "round": round, "state": state, "weight": weight, "digest": digest,
         "update_bytes": update_bytes, "bytes_sent": bytes_sent, "wire_bytes": wire_bytes,
+        "has_optimizer_state": receipt.has_optimizer_state,
     });
     let (size, sent) = (format_size(*update_bytes), format_size(wire_bytes));
     let text = format!("{subject} {state} in round {round}: {size}, {sent} sent.");

@@ -1,0 +1,207 @@
+//! Publishes the optimizer state that lies beside an archived result, as a second round.
+
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::select_all;
+use shardfold_core::digest::Digest;
+use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::geometry::Geometry;
+use shardfold_core::ids::{RoundId, SliceIndex};
+use shardfold_core::layout::Layout;
+use shardfold_core::model::Model;
+use shardfold_core::protocol::archive::ArchiveReply;
+use shardfold_core::protocol::control::{Request, RoundChange};
+use shardfold_core::protocol::data::DataRequest;
+use shardfold_core::protocol::view::Endpoint;
+use shardfold_core::settings::NodeRole;
+use shardfold_core::step::ImportedSum;
+use tokio::time::{sleep, timeout};
+
+use super::state_file::{RESULT_KEY, ResultIdentity, VARIABLES, build_state_name, combine_digests, list_state_tensors};
+use super::{SILENCE_TIMEOUT, StoredObject, URL_PREFIX};
+use crate::client::{Client, MAX_DATA_MESSAGE_BYTES};
+use crate::files::TensorSet;
+use crate::model::open_tensors;
+use crate::parallel::{map_parallel, run_blocking};
+use crate::source::{RangeSource, Update};
+
+const CHUNK_BYTES: usize = 256 << 10;
+/// How often each aggregator is asked what it lacks. Slices can move at any time before the commit.
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const SKIP_ADVICE: &str = "to publish only the weights, pass --no-optimizer-state";
+
+/// State that is hashed, and that belongs to the published weights.
+pub(crate) struct StateImport {
+    source: Arc<dyn RangeSource>,
+    geometry: Geometry,
+    sums: Vec<ImportedSum>,
+}
+
+fn add_skip_advice(error: Error) -> Error {
+    Error::new(error.code, format!("{error}; {SKIP_ADVICE}"))
+}
+
+/// Opens the state beside `update`, if there is one.
+pub(crate) async fn open_state(update: &Update) -> Result<Option<TensorSet>> {
+    let Update::Path(path) = update else { return Ok(None) };
+    let Some(name) = path.to_str().and_then(build_state_name) else { return Ok(None) };
+    let exists = match name.starts_with(URL_PREFIX) {
+        true => StoredObject::from_url(&name)?.read_digest().await?.is_some(),
+        false => Path::new(&name).symlink_metadata().is_ok(),
+    };
+    if !exists {
+        return Ok(None);
+    }
+    open_tensors(Update::Path(name.into())).await.map(Some).map_err(add_skip_advice)
+}
+
+async fn hash_ranges(source: Arc<dyn RangeSource>, ranges: Vec<Range<u64>>) -> Result<Vec<Digest>> {
+    map_parallel(ranges, move |range, worker| {
+        let mut hasher = blake3::Hasher::new();
+        for offset in range.clone().step_by(CHUNK_BYTES) {
+            worker.check_cancellation()?;
+            worker.buffer.resize(CHUNK_BYTES.min((range.end - offset) as usize), 0);
+            source.read_range(offset, &mut worker.buffer)?;
+            hasher.update(&worker.buffer);
+        }
+        Ok(hasher.finalize().into())
+    })
+    .await
+}
+
+/// Returns the bytes of one variable's slice in the bound state.
+fn get_state_range(geometry: &Geometry, variable_index: usize, slice: SliceIndex) -> Range<u64> {
+    let (first_lane, lanes) = (variable_index as u64 * geometry.lane_count, geometry.get_slice_lanes(slice));
+    4 * (first_lane + lanes.start)..4 * (first_lane + lanes.end)
+}
+
+async fn check_result(state: &TensorSet, weights: Arc<dyn RangeSource>, byte_count: u64) -> Result<()> {
+    let identity = state.metadata.get(RESULT_KEY).and_then(|text| serde_json::from_str(text).ok());
+    if let Some(ResultIdentity { digest, slice_ends }) = identity
+        && slice_ends.is_sorted()
+        && slice_ends.last() == Some(&byte_count)
+    {
+        let starts = std::iter::once(&0).chain(&slice_ends);
+        let ranges = starts.zip(&slice_ends).map(|(&start, &end)| start..end).collect();
+        if combine_digests(hash_ranges(weights, ranges).await?) == digest {
+            return Ok(());
+        }
+    }
+    let message = format!("{} is not the optimizer state that was archived with these weights", state.origin);
+    Err(add_skip_advice(Error::new(ErrorCode::InvalidFile, message)))
+}
+
+/// Checks all that can be checked before `weights` are published as a round of `model` with `geometry`.
+pub(crate) async fn prepare_import(
+    client: &Client,
+    state: TensorSet,
+    model: &Model,
+    geometry: &Geometry,
+    weights: Arc<dyn RangeSource>,
+) -> Result<StateImport> {
+    if client.get_status().await?.schedule.is_some() {
+        let message =
+            "a scheduled round could open between the weights and their optimizer state; run `schedule clear` first";
+        return Err(add_skip_advice(Error::new(ErrorCode::Conflict, message)));
+    }
+    let state_geometry = Geometry::new(&model.vector, geometry.kind);
+    let is_paired = check_result(&state, weights, geometry.get_input_range(0..state_geometry.lane_count).end).await;
+    let geometry = state_geometry;
+    let stored = state.describe_tensors().tensors;
+    let variables = VARIABLES.iter().filter(|(_, prefix)| stored.iter().any(|tensor| tensor.name.starts_with(prefix)));
+    let kinds: Vec<_> = variables.map(|&(kind, _)| kind).collect();
+    let layout = Layout { tensors: list_state_tensors(&model.layout, &kinds), metadata: Default::default() };
+    // Other frozen or copied tensors fail both checks, and this one names them.
+    let source = run_blocking(move || state.bind(&layout)).await.map_err(add_skip_advice)?;
+    is_paired?;
+    let mut sums = Vec::new();
+    for (index, kind) in kinds.into_iter().enumerate() {
+        let ranges = geometry.iterate_slices().map(|slice| get_state_range(&geometry, index, slice)).collect();
+        sums.push(ImportedSum { kind, slice_digests: hash_ranges(source.clone(), ranges).await? });
+    }
+    Ok(StateImport { source, geometry, sums })
+}
+
+impl StateImport {
+    /// Commits the result of `base` again with this state, and returns that round.
+    pub async fn commit_round(&self, client: &Client, base: RoundId) -> Result<RoundId> {
+        let committing = async {
+            let request =
+                Request::OpenStateImport { request_id: rand::random(), base, imported_state: self.sums.clone() };
+            let round = client.call_for_round(request).await?.round;
+            let view = tokio::select! {
+                view = client.wait_round(round) => view?,
+                error = self.serve_aggregators(client, round) => {
+                    client.change_round(round, RoundChange::Abort).await?;
+                    return Err(error);
+                }
+            };
+            let build_error = |reason| Error::new(ErrorCode::Aborted, format!("round {round} was aborted: {reason}"));
+            view.abort_reason.map(build_error).map_or(Ok(round), Err)
+        };
+        committing.await.map_err(|error| {
+            Error::new(
+                error.code,
+                format!("round {base} has the weights without their optimizer state, so publish again: {error}"),
+            )
+        })
+    }
+
+    /// Returns only an error that no retry avoids.
+    async fn serve_aggregators(&self, client: &Client, round: RoundId) -> Error {
+        let (mut endpoints, mut servers) = (Vec::new(), Vec::new());
+        loop {
+            let nodes = client.get_directory().await.map(|(nodes, _)| nodes).unwrap_or_default();
+            for node in nodes {
+                let endpoint = Endpoint { node: node.name, address: node.public_address };
+                if node.role == NodeRole::Aggregator && !endpoints.contains(&endpoint) {
+                    endpoints.push(endpoint.clone());
+                    servers.push(Box::pin(self.serve_aggregator(client, round, endpoint)));
+                }
+            }
+            if servers.is_empty() {
+                sleep(POLL_INTERVAL).await;
+            } else if let Ok((error, ..)) = timeout(SILENCE_TIMEOUT, select_all(&mut servers)).await {
+                return error;
+            }
+        }
+    }
+
+    async fn serve_aggregator(&self, client: &Client, round: RoundId, endpoint: Endpoint) -> Error {
+        loop {
+            match self.send_missing_slices(client, round, &endpoint).await.map_err(io::Error::downcast) {
+                Ok(()) => {}
+                Err(Ok(error)) => return error,
+                Err(Err(error)) => tracing::debug!("cannot send optimizer state to {}: {error}", endpoint.node),
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// An error that wraps an `Error` is final. Any other is the connection's.
+    async fn send_missing_slices(&self, client: &Client, round: RoundId, endpoint: &Endpoint) -> io::Result<()> {
+        let connection = client.connect_aggregator(endpoint).await;
+        let (mut reader, mut writer) = connection.map_err(|error| io::Error::other(error.to_string()))?;
+        writer.send_message(&DataRequest::ImportState { round }).await?;
+        loop {
+            let key = match timeout(SILENCE_TIMEOUT, reader.read_message(MAX_DATA_MESSAGE_BYTES)).await?? {
+                ArchiveReply::Ping => continue,
+                ArchiveReply::Missing(key) if key.slice.0 < self.geometry.slice_count => key,
+                ArchiveReply::Imported => return Ok(()),
+                ArchiveReply::Failed(error) => return Err(io::Error::other(error)),
+                reply => return Err(io::Error::other(format!("unexpected reply {reply:?}"))),
+            };
+            let index = self.sums.iter().position(|sum| sum.kind == key.name.kind).ok_or(io::ErrorKind::InvalidData)?;
+            let Range { start, end } = get_state_range(&self.geometry, index, key.slice);
+            for offset in (start..end).step_by(CHUNK_BYTES) {
+                let (mut bytes, source) = (vec![0; CHUNK_BYTES.min((end - offset) as usize)], self.source.clone());
+                let read = run_blocking(move || source.read_range(offset, &mut bytes).map(|()| bytes));
+                timeout(SILENCE_TIMEOUT, writer.write_payload(&read.await.map_err(io::Error::other)?)).await??;
+            }
+        }
+    }
+}

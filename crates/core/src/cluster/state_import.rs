@@ -1,0 +1,30 @@
+//! Opening a round that adds optimizer state from an archive to a published result.
+
+use std::sync::Arc;
+
+use super::{ClusterState, Round, check_argument};
+use crate::chain::SumKind::{FirstMoment, MasterWeights, SecondMoment, Velocity};
+use crate::error::Result;
+use crate::ids::RoundId;
+use crate::step::ImportedSum;
+
+impl ClusterState {
+    /// Returns a rollback to `base` whose step also has `imported_state` among its outputs.
+    pub(crate) fn build_import_round(&self, base: RoundId, imported_state: Vec<ImportedSum>) -> Result<Round> {
+        let kinds: Vec<_> = imported_state.iter().map(|sum| sum.kind).collect();
+        let moments = kinds.strip_suffix(&[MasterWeights]).unwrap_or(&kinds);
+        check_argument(matches!(moments, [Velocity] | [FirstMoment, SecondMoment]), || {
+            format!("no optimizer has the state {kinds:?}")
+        })?;
+        let slice_count = self.get_model().vector.slice_count as usize;
+        check_argument(imported_state.iter().all(|sum| sum.slice_digests.len() == slice_count), || {
+            format!("the optimizer state must have {slice_count} slices")
+        })?;
+        let mut round = self.build_rollback_round(base)?;
+        let step = Arc::make_mut(round.step.as_mut().expect("a rollback has a step"));
+        check_argument(step.output_kinds.len() == 1, || format!("round {base} already has optimizer state"))?;
+        step.add_imported_state(imported_state);
+        round.shape.step_output_count = step.output_kinds.len() as u32;
+        Ok(round)
+    }
+}
