@@ -8,9 +8,20 @@ use shardfold_core::ids::SiteId;
 /// The most IDs that one list may contain.
 pub const MAX_SITE_COUNT: u64 = 100_000;
 
+/// Recognizes the items around the comma of `1-1,800` or `1-10,000`, which nobody writes for two IDs.
+fn is_thousands_separator(&(left, right): &(&str, &str)) -> bool {
+    let (first, last) = left.trim().rsplit_once('-').unwrap_or(("", left.trim()));
+    right.bytes().take_while(u8::is_ascii_digit).count() == 3
+        && (first == last || right.starts_with('0'))
+        && (1..3).contains(&last.len())
+}
+
 /// Parses IDs and inclusive ranges, separated by commas or line ends, into sorted, distinct IDs.
 pub fn parse_site_list(text: &str) -> Result<Vec<SiteId>> {
     let build_error = |cause: String| Error::new(ErrorCode::InvalidArgument, format!("invalid site list: {cause}"));
+    if let Some((left, right)) = text.split(',').zip(text.split(',').skip(1)).find(is_thousands_separator) {
+        return Err(build_error(format!("\"{left},{right}\" is ambiguous; write IDs without thousands separators")));
+    }
     let mut sites = BTreeSet::new();
     for item in text.split([',', '\n']).map(str::trim).filter(|item| !item.is_empty()) {
         let (first, last) = item.split_once('-').unwrap_or((item, item));

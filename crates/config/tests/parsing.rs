@@ -75,3 +75,13 @@ fn load_names_the_cause_without_quoting_the_file() {
     let message = load_error("format_version = 1\nprivate_key = \"SECRET");
     assert!(message.contains("line 2") && !message.contains("SECRET"), "{message}");
 }
+
+#[test]
+fn refuse_thousands_separators_in_a_site_list() {
+    for text in ["1-1,800", "1-10,000", "1,000-1,200"] {
+        assert!(parse_site_list(text).unwrap_err().message.contains("thousands"), "{text}");
+    }
+    for (text, site_count) in [("1-8,100", 9), ("1,800", 2), ("001-008,010", 9), ("1,,100", 2)] {
+        assert_eq!(parse_site_list(text).unwrap().len(), site_count, "{text}");
+    }
+}

@@ -68,6 +68,7 @@ fn parse_site_table(text: &str) -> std::result::Result<SiteTable, String> {
     }
 
     let (mut sites, mut line_numbers) = (Vec::new(), HashMap::new());
+    let has_unpaired_quote = text.matches('"').count() % 2 == 1;
     for record in records {
         let record = record.map_err(|error| error.to_string())?;
         if record.iter().all(str::is_empty) || record == header {
@@ -79,6 +80,16 @@ fn parse_site_table(text: &str) -> std::result::Result<SiteTable, String> {
             return Err(format!(
                 "line {line_number} has more cells than the header; quote cells that contain the delimiter"
             ));
+        }
+        // A quote that is not closed would make the later rows part of its cell.
+        let is_multiline = |cell: &str| cell.contains(['\n', '\r']);
+        if get_cell(name_column).is_some_and(is_multiline) || has_unpaired_quote && record.iter().any(is_multiline) {
+            return Err(format!(
+                "line {line_number} has a cell with a line break; close its quote, or remove the break"
+            ));
+        }
+        if has_unpaired_quote && weight_column.is_some_and(|column| column >= record.len()) {
+            return Err(format!("line {line_number} ends before its max_weight; close its quote, or add the cell"));
         }
         let site_cell = get_cell(site_column).unwrap_or_default();
         let site = site_cell.parse().map_err(|_| {
@@ -98,4 +109,19 @@ fn parse_site_table(text: &str) -> std::result::Result<SiteTable, String> {
         return Err(format!("it lists {} sites, expected 1 to {MAX_SITE_COUNT}", sites.len()));
     }
     Ok(SiteTable { sites, ignored_columns })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refuse_a_quote_that_hides_rows_or_a_weight_limit() {
+        for text in ["site,name\n1,\"A\n2,\"B\n", "site,notes\n1,\"A\n2,B\n", "site,name,max_weight\n1,\"A,5\n"] {
+            assert!(parse_site_table(text).is_err_and(|cause| cause.starts_with("line 2")), "{text}");
+        }
+        for text in ["site,notes\n1,\"A\nB\"\n2,C\n", "site,name,max_weight\n1,19\" rack,5\n2,B,\n"] {
+            assert_eq!(parse_site_table(text).map(|table| table.sites.len()), Ok(2));
+        }
+    }
 }
