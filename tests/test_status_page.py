@@ -6,6 +6,7 @@ import signal
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
+import numpy as np
 import pytest
 from playwright.sync_api import Page, expect, sync_playwright
 
@@ -16,6 +17,12 @@ from tests.support.workload import Workload
 
 MARKUP = '<img src=x onerror="window.isInjected=true">'
 LARGEST_SITE = 2**64 - 1
+COUNT_LINES_OF_SITES = """({ firstChild: text }) => [...text.data.matchAll(/[0-9]{3}/g)].map(({ index }) => {
+  const range = new Range();
+  range.setStart(text, index);
+  range.setEnd(text, index + 3);
+  return range.getClientRects().length;
+})"""
 
 expect.set_options(timeout=DEFAULT_TIMEOUT_SECONDS * 1000)
 
@@ -46,6 +53,7 @@ def test_follower_shows_progress_stragglers_and_history(
     page.goto(get_monitor_url(cluster, list_followers(cluster)[0]))
     expect(page.locator("#health")).to_have_text("Healthy")
     expect(page.locator("#round-title")).to_have_text("No round is running")
+    expect(page.locator("#round-summary")).to_contain_text("shardfold model publish")
     aggregator_row = page.locator("#nodes tr", has_text="aggregator-0")
     expect(aggregator_row).to_contain_text("MB of 256 MB")
 
@@ -179,6 +187,43 @@ def test_page_shows_what_it_does_not_know(cluster, page):
     cluster.kill_nodes(leader, other)
     cluster.signal_node(serving, signal.SIGCONT)
     expect(page.locator("#health")).to_have_text("No leader")
+    expect(page.locator("#warnings")).to_contain_text("majority of the coordinators")
     expect(page.locator("#round-title")).to_have_text(f"Round {round_number}")
     expect(page.locator("#round-summary")).to_contain_text("progress unknown")
     expect(page.locator("#nodes tr", has_text="aggregator-0")).to_contain_text("unknown")
+
+
+def test_page_explains_a_dead_site(start_cluster, tmp_path, page):
+    workload = Workload(tmp_path / "updates", [1, 2], element_count=1_000_000)
+    cluster = start_cluster(workload.model_path, workload.sites, site_timeout="10m", spool_limit="0B")
+    cluster.run_command("schedule", "set", every="1s", deadline="1h", min_sites=1).expect_success()
+    page.goto(get_monitor_url(cluster, cluster.get_leader()))
+    expect(page.locator("#round-times")).to_contain_text("after round 1 ends")
+    submits = workload.start_submits(cluster, 1, max_rate=workload.get_rate(20))
+    expect(page.locator("#round-progress")).to_have_text(re.compile(r"^[2-9]\d%"))
+    for submit in submits.values():
+        submit.kill()
+    expect(page.locator("#round-times")).to_contain_text("Estimated endunknown")
+    cluster.run_command("site", "revoke", 1).expect_success()
+    expect(page.locator("#refolding")).to_have_text(re.compile(r"fell from \d\d%.*dropped site 1"))
+
+
+def test_past_rounds_fit_a_phone_and_name_their_sites(start_cluster, tmp_path, page):
+    workload, absent_sites = Workload(tmp_path / "updates", range(1, 6), 1000), range(101, 161, 2)
+    np.save(workload.paths[3], np.full(1000, 1e20, np.float32))
+    cluster = start_cluster(workload.model_path, [*workload.sites, *absent_sites])
+    workload.start_submits(cluster, cluster.open_round(workload.sites), [1, 3, 4, 5])
+    cluster.wait_for_offers(1, [1, 3, 4, 5])
+    workload.start_submit(cluster, 2, 1)
+    cluster.wait_for_commit(1)
+    cluster.run_command("model", "rollback", 1).expect_success()
+    cluster.run_command("round", "abort", cluster.open_round(absent_sites)).expect_success()
+
+    page.set_viewport_size({"width": 360, "height": 740})
+    page.goto(get_monitor_url(cluster, cluster.get_leader()))
+    rows = page.locator("#history tr")
+    expect(rows.nth(3)).to_contain_text(re.compile(r"\d\d:\d\d:\d\d.*last offer: site 2outlier sites: 3"))
+    expect(rows.nth(2)).to_contain_text("rollback")
+    line_counts = rows.nth(1).locator("li").first.evaluate(COUNT_LINES_OF_SITES)
+    assert line_counts == [1] * len(absent_sites)
+    assert page.locator("section").evaluate_all("all => all.every(one => one.scrollWidth <= one.clientWidth)")

@@ -114,6 +114,7 @@ class Explanation(TypedDict):
     state: RoundState
     elapsed_ms: int
     findings: list[str]
+    last_offer_site: int | None
     stragglers: list[Straggler]
     aggregators: list[Any]
     received_bytes: int

@@ -59,9 +59,16 @@ export function setText(id, text) {
   setContent(id, [text]);
 }
 
-// The first cell of each row is its key.
+// The first cell of each row is its key. A narrow page shows each cell's label instead of the headings.
 export function fillTable(id, headings, rows) {
-  const createRow = (tag, cells) =>
-    createElement("tr", { key: `${tag} ${cells[0]}` }, ...cells.map((cell) => createElement(tag, {}, cell)));
+  const createRow = (tag, cells) => {
+    const row = createElement("tr", { key: `${tag} ${cells[0]}` });
+    cells.forEach((cell, index) => {
+      const element = row.appendChild(createElement(tag, {}, cell));
+      element.dataset.label = headings[index];
+      element.className = element.textContent ? "" : "blank";
+    });
+    return row;
+  };
   setContent(id, [createRow("th", rows.length ? headings : ["None"]), ...rows.map((cells) => createRow("td", cells))]);
 }

@@ -7,6 +7,8 @@ const REQUEST_TIMEOUT_MS = 10000;
 // The page says that it is out of date this long after its last reply, even while a request is pending.
 const STALE_AFTER_MS = 2500;
 const CHART_SECONDS = 120;
+// A smaller fall of the progress can come from the timing of reports.
+const MIN_PROGRESS_FALL = 0.02;
 const STATE_CLASSES = {
   up: "good",
   committed: "good",
@@ -19,9 +21,26 @@ const STATE_CLASSES = {
 const HEALTH_LABELS = { healthy: "Healthy", degraded: "Degraded", unknown: "Waiting for reports" };
 const PHASE_LABELS = { open: "taking offers", closed: "finishing uploads" };
 const PERIOD_PARTS = ["between rounds", "until the first offer", "until the cutoff", "until the end"];
+const NO_LEADER_REMEDY =
+  "no round can open or commit without a leader; start a majority of the coordinators, and check that they reach each other";
+const FIRST_STEPS =
+  "Next: invite sites with `shardfold site invite`, commit the initial weights with `shardfold model publish FILE`, " +
+  "and start rounds with `shardfold round open` or `shardfold schedule set --every 20m`.";
+const NEXT_STEP = "Start one with `shardfold round open`, or all later ones with `shardfold schedule set`.";
+const DATE_FORMAT = new Intl.DateTimeFormat(undefined, {
+  month: "short",
+  day: "numeric",
+  hour: "2-digit",
+  minute: "2-digit",
+  second: "2-digit",
+  hourCycle: "h23",
+  timeZoneName: "short",
+});
 
 let throughputSamples = [];
 let staleTimer;
+// The highest progress that this page has shown for the live round.
+let peakProgress = {};
 
 function createBar(fraction, label = formatPercent(fraction)) {
   return createElement("div", { className: "bar" }, createElement("progress", { value: fraction }), label);
@@ -85,7 +104,8 @@ function drawOverview(node, status) {
     `served by ${node}`,
   );
   setText("overview", facts);
-  setContent("warnings", createItems(status.warnings));
+  // A coordinator that knows a more specific cause gives its own remedy.
+  setContent("warnings", createItems(status.leader || status.warnings.length ? status.warnings : [NO_LEADER_REMEDY]));
 }
 
 function drawSlices(slices) {
@@ -99,33 +119,53 @@ function drawSlices(slices) {
 
 function estimateEnd(round) {
   const uploads = round.remaining_ms !== null && `about ${formatDuration(round.remaining_ms)}`;
-  if (!round.undecided_count) return uploads ? `in ${uploads}` : "unknown";
+  if (!round.undecided_count) return uploads ? `in ${uploads}` : "unknown while few bytes arrive";
   return `after the last offer or the cutoff${uploads ? `; the offered updates need ${uploads}` : ""}`;
 }
 
-function drawTimes({ live_round: round, schedule, next_round_at_ms, opening_error }, nowMs) {
+function describeNextRound({ leader, live_round: round, next_round_at_ms, opening_error }, nowMs) {
+  if (!leader) return "unknown";
+  if (opening_error) return "blocked";
+  const time = next_round_at_ms > nowMs && formatTime(next_round_at_ms, nowMs);
+  return round ? `after round ${round.summary.round} ends${time ? `, ${time} at the earliest` : ""}` : time || "due";
+}
+
+function describeRefolding(round) {
+  if (!round || round.done_fraction === null) return "";
+  if (peakProgress.round !== round.summary.round || peakProgress.fraction < round.done_fraction) {
+    peakProgress = { round: round.summary.round, fraction: round.done_fraction };
+  }
+  const causes = round.refold_causes.join("; ");
+  if (peakProgress.fraction - round.done_fraction < MIN_PROGRESS_FALL) return causes && `Some folding is repeated: ${causes}.`;
+  const cause = causes || "the sites or the owners of a pass changed";
+  return `Progress fell from ${formatPercent(peakProgress.fraction)}, because folding is repeated: ${cause}.`;
+}
+
+function drawTimes(status, nowMs) {
+  const { live_round: round, schedule } = status;
   const times = {
     Opened: round && formatTime(round.summary.opened_at_ms, nowMs),
     Cutoff: round && formatTime(round.cutoff_at_ms, nowMs),
     Deadline: round && formatTime(round.deadline_at_ms, nowMs),
     "Estimated end": round && estimateEnd(round),
     Schedule: schedule ? `every ${formatDuration(schedule.every_ms)}` : "none",
-    "Next round":
-      schedule && (opening_error ? "blocked" : next_round_at_ms > nowMs ? formatTime(next_round_at_ms, nowMs) : "due"),
+    "Next round": schedule && describeNextRound(status, nowMs),
   };
   const createEntry = ([key, text]) =>
     createElement("div", { key }, createElement("dt", {}, key), createElement("dd", {}, text));
   setContent("round-times", Object.entries(times).filter(([, text]) => text).map(createEntry));
 }
 
-function drawRound({ leader, live_round: round }) {
+function drawRound({ leader, live_round: round, schedule, latest_committed_round, suspension }) {
   const isMeasured = Boolean(round) && round.done_fraction !== null;
   getElement("round-details").hidden = !isMeasured;
   setContent("round-progress", isMeasured ? [createBar(round.done_fraction)] : []);
+  setText("refolding", describeRefolding(round));
   setContent("findings", createItems(round?.findings ?? []));
   if (!round) {
     setText("round-title", leader ? "No round is running" : "Whether a round is running is unknown");
-    return setText("round-summary", "");
+    const isIdle = leader && !schedule && !suspension;
+    return setText("round-summary", !isIdle ? "" : latest_committed_round ? NEXT_STEP : FIRST_STEPS);
   }
   const { state, offered_count, accepted_count, refused_count } = round.summary;
   setText("round-title", `Round ${round.summary.round}`);
@@ -190,9 +230,19 @@ function createPeriod(round, longestMs) {
   return createElement("details", {}, summary, createElement("ul", {}, ...items));
 }
 
-function createExclusions({ excluded, abort_reason }) {
-  const lines = excluded.map(({ reason, count, sites }) => `${count} ${reason.replaceAll("_", " ")}: site${count > 1 ? "s" : ""} ${sites}`);
-  return createElement("ul", { className: "plain" }, ...createItems([...lines, ...(abort_reason ? [abort_reason] : [])]));
+function createSiteNotes({ excluded, abort_reason, last_offer_site, outlier_sites }) {
+  const lines = [
+    ...excluded.map(({ reason, count, sites }) => `${count} ${reason.replaceAll("_", " ")}: site${count > 1 ? "s" : ""} ${sites}`),
+    last_offer_site && `last offer: site ${last_offer_site}`,
+    abort_reason,
+  ];
+  const outliers = outlier_sites ? [createElement("li", { className: "bad" }, `outlier sites: ${outlier_sites}`)] : [];
+  return createElement("ul", { className: "plain" }, ...createItems(lines.filter(Boolean)), ...outliers);
+}
+
+function describeContent({ is_rollback, kind, accepted_count, invited_count }) {
+  if (is_rollback) return "rollback";
+  return kind === "average" ? `${accepted_count} of ${invited_count}` : "published model";
 }
 
 function drawHistory(rounds) {
@@ -201,12 +251,13 @@ function drawHistory(rounds) {
   const rows = ended.map((round) => [
     `${round.round}${round.is_deleted ? " (deleted)" : round.is_pinned ? " (pinned)" : ""}`,
     createState(round.state),
-    round.kind === "publish" ? "published model" : `${round.accepted_count} of ${round.invited_count}`,
-    createExclusions(round),
+    DATE_FORMAT.format(round.ended_at_ms),
+    describeContent(round),
+    createSiteNotes(round),
     formatDuration(sumDurations(round)),
     createPeriod(round, longestMs),
   ]);
-  fillTable("history", ["Round", "State", "Accepted", "Left out", "Period", "Where the time went"], rows);
+  fillTable("history", ["Round", "State", "Ended", "Accepted", "Sites", "Period", "Where the time went"], rows);
 }
 
 async function refreshPage() {
@@ -223,7 +274,8 @@ async function refreshPage() {
   if (rounds) drawHistory(rounds);
 }
 
-setContent("legend", PERIOD_PARTS.flatMap((label, index) => [createElement("span", { className: `part-${index}` }), label]));
+const createLegendEntry = (label, index) => createElement("span", {}, createElement("span", { className: `part-${index}` }), label);
+setContent("legend", PERIOD_PARTS.map(createLegendEntry));
 for (;;) {
   await refreshPage().catch((error) => {
     console.error(error);

@@ -97,12 +97,11 @@ impl Page {
     async fn fetch_details(&self, summary: &RoundSummary, previous: Option<&RoundSummary>) -> Option<RoundDetails> {
         let round = summary.round;
         let Response::Round(view) = self.call_leader(&Request::GetRound { round }).await? else { return None };
-        let findings = match self.call_leader(&Request::ExplainRound { round }).await? {
-            Response::Explanation(explanation) => explanation.findings,
-            _ => Vec::new(),
+        let Response::Explanation(explanation) = self.call_leader(&Request::ExplainRound { round }).await? else {
+            return None;
         };
         let previous = previous.filter(|previous| previous.round.0 + 1 == round.0);
-        Some(RoundDetails::new(view, previous.and_then(|previous| previous.ended_at_ms), findings))
+        Some(RoundDetails::new(view, previous.and_then(|previous| previous.ended_at_ms), explanation))
     }
 
     async fn call_leader(&self, request: &Request) -> Option<Response> {

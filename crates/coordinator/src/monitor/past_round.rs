@@ -6,7 +6,7 @@ use serde::Serialize;
 use shardfold_config::format_site_list;
 use shardfold_core::geometry::RoundKind;
 use shardfold_core::ids::{SiteId, UnixMillis};
-use shardfold_core::protocol::view::{RoundSummary, RoundView};
+use shardfold_core::protocol::view::{Explanation, RoundSummary, RoundView};
 
 /// `round show` has the whole lists.
 const LISTED_SITE_COUNT: usize = 40;
@@ -27,6 +27,9 @@ pub(super) struct RoundDetails {
     /// The times between the previous round's end, the opening, the first offer, the cutoff and the end.
     period_ms: [u64; 4],
     findings: Vec<String>,
+    /// Sites are text, because JavaScript rounds large numbers.
+    last_offer_site: Option<String>,
+    outlier_sites: String,
 }
 
 #[derive(Serialize)]
@@ -36,6 +39,12 @@ pub(super) struct ListedRound {
     /// `None` while the round is live.
     #[serde(flatten)]
     pub details: Option<RoundDetails>,
+}
+
+fn format_first_sites(sites: &[SiteId]) -> String {
+    let (listed, others) = sites.split_at(sites.len().min(LISTED_SITE_COUNT));
+    let suffix = if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
+    format_site_list(listed).replace(',', ", ") + &suffix
 }
 
 fn list_exclusions(view: &RoundView) -> Vec<Exclusion> {
@@ -49,16 +58,16 @@ fn list_exclusions(view: &RoundView) -> Vec<Exclusion> {
     for site in view.invited.iter().filter(|site| view.kind == RoundKind::Average && !present.contains(site)) {
         groups.entry("absent".into()).or_default().push(*site);
     }
-    let describe_group = |(reason, sites): (String, Vec<SiteId>)| {
-        let (listed, others) = sites.split_at(sites.len().min(LISTED_SITE_COUNT));
-        let suffix = if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
-        Exclusion { reason, count: sites.len(), sites: format_site_list(listed) + &suffix }
+    let describe_group = |(reason, sites): (String, Vec<SiteId>)| Exclusion {
+        reason,
+        count: sites.len(),
+        sites: format_first_sites(&sites),
     };
     groups.into_iter().map(describe_group).collect()
 }
 
 impl RoundDetails {
-    pub fn new(view: RoundView, previous_end_ms: Option<UnixMillis>, findings: Vec<String>) -> Self {
+    pub fn new(view: RoundView, previous_end_ms: Option<UnixMillis>, explanation: Explanation) -> Self {
         let ended_at_ms = view.ended_at_ms.unwrap_or(view.cutoff_at_ms);
         let cutoff_at_ms = view.cutoff_at_ms.min(ended_at_ms);
         let times = [
@@ -68,12 +77,15 @@ impl RoundDetails {
             cutoff_at_ms,
             ended_at_ms,
         ];
+        let outlier_sites: BTreeSet<_> = view.outliers.iter().map(|outlier| outlier.site).collect();
         Self {
             invited_count: view.invited.len(),
             excluded: list_exclusions(&view),
             abort_reason: view.abort_reason,
             period_ms: std::array::from_fn(|index| times[index + 1].saturating_sub(times[index])),
-            findings,
+            findings: explanation.findings,
+            last_offer_site: explanation.last_offer_site.map(|site| site.to_string()),
+            outlier_sites: format_first_sites(&Vec::from_iter(outlier_sites)),
         }
     }
 }

@@ -25,7 +25,7 @@ pub(super) fn format_list<T: ToString>(items: impl IntoIterator<Item = T>) -> Op
     }
 }
 
-fn format_sites(sites: &[SiteId]) -> String {
+pub(super) fn format_sites(sites: &[SiteId]) -> String {
     format!("{} {}", if sites.len() == 1 { "site" } else { "sites" }, format_list(sites).unwrap_or_default())
 }
 
@@ -36,6 +36,15 @@ fn describe_times((name, times): &(NodeName, TimeBreakdown)) -> String {
         "{name} was busy longest: {network} on the network, {resend} on resends, {site} waiting for sites, {credit} \
          for credit and {disk} for its disk."
     )
+}
+
+/// Returns the site that offered last, in a round of several sites that did not wait until its cutoff.
+///
+/// A drop overwrites the version of a site's offer, so the site is unknown if a drop followed the last other offer.
+fn find_last_offer(round: &Round) -> Option<SiteId> {
+    let (&site, member) = round.members.iter().max_by_key(|(_, member)| member.changed_at)?;
+    let are_all_decided = round.members.len() + round.withdrawn_count as usize == round.invited.len();
+    (are_all_decided && round.invited.len() > 1 && !member.is_dropped).then_some(site)
 }
 
 /// Returns what the replicated state alone tells.
@@ -51,6 +60,9 @@ pub(super) fn list_logged_findings(round: &Round) -> Vec<String> {
         let is_absent = |site: &SiteId| !round.members.contains_key(site);
         let absent: Vec<SiteId> = round.invited.iter().copied().filter(is_absent).collect();
         findings.push(match absent.len() {
+            0 if let Some(site) = find_last_offer(round) => {
+                format!("The last offer came after {cutoff}, from site {site}.")
+            }
             0 => format!("The last offer came after {cutoff}."),
             _ => format!("The cutoff came after {cutoff}, without an offer from {}.", format_sites(&absent)),
         });
@@ -73,6 +85,7 @@ impl Leader {
             state: round.state,
             elapsed_ms: round.ended_at_ms.unwrap_or(self.clock.get_wall_time()).saturating_sub(round.opened_at_ms),
             findings: list_logged_findings(round),
+            last_offer_site: find_last_offer(round),
             stragglers: Vec::new(),
             aggregators: Vec::new(),
             received_bytes: 0,

@@ -19,6 +19,7 @@ mod live;
 mod outages;
 mod outliers;
 mod placement;
+mod progress;
 mod records;
 mod releases;
 mod replicas;

@@ -167,6 +167,8 @@ pub struct Explanation {
     pub elapsed_ms: u64,
     /// What the round is waiting for, or what it waited for longest. One sentence each.
     pub findings: Vec<String>,
+    /// The site that offered last, if that is known and every invited site was decided before the cutoff.
+    pub last_offer_site: Option<SiteId>,
     /// The sites that held up the round longest.
     pub stragglers: Vec<Straggler>,
     /// The aggregators that were busy longest.
@@ -283,10 +285,12 @@ pub struct LiveRound {
     pub undecided_count: u32,
     /// The folded fraction of the updates that are offered or can still be. `None` when unknown.
     pub done_fraction: Option<f32>,
-    /// The time that the offered updates still need at the current rate.
+    /// The time that the offered updates still need at the current rate. `None` while the uploads stall.
     pub remaining_ms: Option<u64>,
     /// What the round is waiting for, as in `Explanation::findings`.
     pub findings: Vec<String>,
+    /// The events that have lowered `done_fraction`, as clauses.
+    pub refold_causes: Vec<String>,
     /// Averaged over the aggregators.
     pub passes: Vec<PassProgress>,
     pub slices: Vec<SliceStatus>,

@@ -47,6 +47,9 @@ fn format_status(status: &ClusterStatus) -> String {
             live.summary.refused_count,
         ));
         lines.extend(live.findings.iter().map(|finding| format!("- {}", sanitize_text(finding))));
+        if !live.refold_causes.is_empty() {
+            lines.push(format!("- Some folding is repeated: {}.", live.refold_causes.join("; ")));
+        }
         lines.extend(format_stragglers(&live.stragglers));
     }
     if status.under_replicated_slice_count != Some(0) {
