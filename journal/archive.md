@@ -24,3 +24,5 @@ Only the chosen options were built. docs/backup.md has the figures.
 | HTTP client | hyper, whose connector can fix the send buffer | reqwest, which leaves it to the kernel, outside the memory limit |
 
 A part is about as large as a slice, so most parts touch two slices and each slice is read about four times, twice for checksums.
+That cost was below the noise of a busy machine: 4.3, 4.0 and 5.2 s for 500 MB, alternating with 17.7 (the store's first upload), 5.3 and
+4.8 s without checksums.
