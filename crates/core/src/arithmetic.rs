@@ -30,10 +30,11 @@ impl Weighting {
         Self { weight: weight as f32, max_product_bits: MAX_PRODUCT_BITS.min(max_product.abs().to_bits() as i32) }
     }
 
-    /// The result is negative if `product` is invalid.
+    /// The result is negative if `product` is invalid. An overflow check would keep the callers' loops from vectorizing.
     #[inline(always)]
+    #[deny(clippy::arithmetic_side_effects)]
     fn compute_margin(self, product: f32) -> i32 {
-        self.max_product_bits - product.abs().to_bits() as i32
+        self.max_product_bits.wrapping_sub(product.abs().to_bits() as i32)
     }
 }
 
@@ -179,6 +180,7 @@ pub(crate) fn add_run(lane_type: LaneType, totals: &mut [f32], input: &[u8], wei
 }
 
 #[inline(always)]
+#[deny(clippy::arithmetic_side_effects)]
 fn add_values(totals: &mut [f32], values: impl Iterator<Item = f32>, weighting: Weighting) -> bool {
     let mut margin_signs = 0;
     for (total, value) in totals.iter_mut().zip(values) {
