@@ -43,7 +43,6 @@ pub fn count_available_disk_bytes(state: &State) -> u64 {
 
 pub fn describe_resources(node: &Node, state: &State) -> Resources {
     let fold = state.round.as_ref().map(|round| &round.fold);
-    let (ingress_rate, ingress_capacity) = fold.map(|fold| fold.get_ingress_rates()).unwrap_or_default();
     Resources {
         upload_connection_limit: node.budget.upload_connection_limit as u32,
         disk_available_bytes: count_available_disk_bytes(state),
@@ -59,8 +58,6 @@ pub fn describe_resources(node: &Node, state: &State) -> Resources {
         cpu_seconds: state.usage.cpu_seconds,
         disk_written_bytes: state.usage.disk_written_bytes,
         received_bytes: node.uploads.received_bytes.load(Ordering::Relaxed),
-        ingress_rate,
-        ingress_capacity,
         egress_capacity: node.downloads.estimate_capacity(),
     }
 }

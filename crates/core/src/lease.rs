@@ -109,6 +109,10 @@ impl LeaseTable {
     }
 
     pub fn advance_time(&mut self, tick: LeaseTick, demands: Vec<Demand>) {
+        // An aggregator that was cut off from the leader has waited for sites that had been told to disconnect.
+        if tick.share_bytes == 0 {
+            self.leases.clear();
+        }
         self.now += tick.elapsed;
         self.received_at = if tick.ingress_bytes > 0 { Some(self.now) } else { self.received_at };
         self.total_rate.advance_time(tick.elapsed);

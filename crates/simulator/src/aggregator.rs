@@ -199,7 +199,6 @@ impl Simulation {
             removed: reported.iter().flat_map(BTreeMap::keys).filter(|key| !sums.contains_key(key)).copied().collect(),
         };
         let engine = memory.fold.as_ref().map(|fold| &fold.engine);
-        let (ingress_rate, ingress_capacity) = engine.map(|engine| engine.get_ingress_rates()).unwrap_or_default();
         let report = AggregatorReport {
             object_secret: Default::default(),
             holder,
@@ -211,8 +210,6 @@ impl Simulation {
                 disk_available_bytes: u64::MAX,
                 is_spooling: engine.is_some_and(|engine| engine.is_spooling()),
                 is_disk_failing: self.events.now < memory.disk_failing_until,
-                ingress_rate,
-                ingress_capacity,
                 ..Resources::default()
             },
             progress: engine.map(|engine| engine.build_progress()),

@@ -139,11 +139,6 @@ impl<B: Clone> RoundFold<B> {
         Carryover { rates, memory: self.context.memory.clone() }
     }
 
-    /// Returns the current ingress rate and the highest sustained one, in bytes per second.
-    pub fn get_ingress_rates(&self) -> (f64, f64) {
-        (self.scheduler.meter.rate, self.scheduler.meter.peak_rate)
-    }
-
     /// Returns the disk space that spooled inputs take.
     pub fn get_spool_bytes(&self) -> u64 {
         self.context.spool.get_input_bytes()

@@ -193,8 +193,8 @@ impl Planner<'_> {
     }
 
     fn get_timeout(&self, source: SumCopy, destination: AggregatorIndex) -> u64 {
-        let get_capacity = |index| self.aggregators[index].resources.as_ref().map_or(0.0, |r| r.ingress_capacity);
-        let rate = get_capacity(source.holder).max(get_capacity(destination)).max(MIN_COPY_RATE);
+        let get_rate = |index| self.aggregators[index].rate_meter.recent_rate;
+        let rate = get_rate(source.holder).max(get_rate(destination)).max(MIN_COPY_RATE);
         let share_bytes =
             source.byte_count as f64 * self.aggregators.owners.len().div_ceil(self.ring.len().max(1)) as f64;
         MIN_COPY_TIMEOUT_MS + (COPY_TIMEOUT_FACTOR * 1000.0 * share_bytes / rate) as u64

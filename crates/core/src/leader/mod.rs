@@ -176,6 +176,10 @@ impl Leader {
             next_publish_ms: 0,
         };
         leader.sync_state(state);
+        leader.aggregators.infer_speeds();
+        if leader.live.is_some() {
+            leader.aggregators.expect_late_reports(leader.clock.get_now());
+        }
         leader
     }
 
@@ -192,7 +196,7 @@ impl Leader {
         if is_review_due {
             self.next_review_ms = now + REVIEW_INTERVAL_MS;
         }
-        self.aggregators.update_liveness(now, state.sites.len());
+        self.aggregators.update_liveness(now);
         let is_inventory_changed = self.aggregators.take_inventory_change();
         (self.ticked_version, self.has_urgent_work) = (state.version, false);
 

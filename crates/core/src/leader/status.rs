@@ -260,7 +260,7 @@ impl Leader {
                 entry.done_fraction += pass.done_fraction / owner_count;
             }
             remaining_bytes += progress.remaining_bytes as f64;
-            rate += owner.fold_rate;
+            rate += owner.site_ingress_rate;
         }
         let mut stragglers = live.sites.list_stragglers(usize::MAX);
         stragglers.retain(|straggler| live.sites.awaited_sites.binary_search(&straggler.site).is_ok());

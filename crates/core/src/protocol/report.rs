@@ -81,10 +81,6 @@ pub struct Resources {
     pub disk_written_bytes: u64,
     /// Payload bytes received from sites since the process started.
     pub received_bytes: u64,
-    /// Bytes per second from sites, now.
-    pub ingress_rate: f64,
-    /// The highest sustained `ingress_rate` seen recently.
-    pub ingress_capacity: f64,
     /// The configured or measured bytes per second to readers, or 0.
     pub egress_capacity: f64,
 }

@@ -1,13 +1,13 @@
 //! What the leader knows about each aggregator, and which sums they hold.
 
+mod liveness;
 mod reports;
 mod speed;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut, RangeInclusive};
 
-use self::reports::MIN_REPORT_TIMEOUT_MS;
-pub(super) use self::speed::RateMeter;
+pub(super) use self::speed::{MIN_MEASUREMENT_MS, NOISE_FRACTION, RateMeter};
 use super::Topic;
 use super::placement::ReplicaPlan;
 use crate::chain::{SumKey, SumName};
@@ -19,9 +19,6 @@ use crate::ids::{Holder, NodeName, SiteId, SliceIndex, Version};
 use crate::protocol::assignment::CopyOrder;
 use crate::protocol::report::{ColdInventory, Resources, RoundProgress};
 use crate::settings::{NodeRole, NodeSpec};
-
-/// Below the 2 s after which a running aggregator closes a connection that has not answered.
-const MAX_EXIT_SILENCE_MS: u64 = 1500;
 
 /// Stays valid for the leader's lifetime, also after the node is removed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -46,8 +43,8 @@ pub(super) struct Aggregator {
     /// Since when this incarnation has reported without a timeout.
     pub responsive_since: u64,
     pub reported_at: u64,
-    /// The longest recent time between two reports.
-    peak_report_gap_ms: u64,
+    /// When it last sent a late report.
+    late_at: Option<u64>,
     sequence: Option<u64>,
     has_complete_inventory: bool,
     pub sums: BTreeSet<SumKey>,
@@ -55,10 +52,8 @@ pub(super) struct Aggregator {
     pub applied_version: Version,
     pub resources: Option<Resources>,
     pub object_secret: Option<Secret>,
-    /// Payload bytes per second from sites. Unlike `Resources::ingress_rate`, it excludes copies.
+    /// Payload bytes per second from sites.
     pub site_ingress_rate: f64,
-    /// The time and the `Resources::received_bytes` from which the next such rate is measured.
-    received_sample: Option<(u64, u64)>,
     /// Since when it has had no connection to this leader, after it had one.
     pub disconnected_at: Option<u64>,
     /// Its rate in the last round over the median aggregator's: exactly 1.0 unless it differs by more than noise.
@@ -74,8 +69,8 @@ pub(super) struct Aggregator {
     pub excluded_at: Option<u64>,
     pub exclusion_count: u32,
     pub rate_meter: RateMeter,
-    /// How many bytes per second its remaining work has recently shrunk by, spooled ones included.
-    pub fold_rate: f64,
+    /// How often it has reported again after it lost its slices.
+    return_count: u32,
     /// How many slices were taken from it.
     pub moved_slice_count: usize,
     /// For how many slices it is the planned replica.
@@ -97,7 +92,7 @@ impl Aggregator {
             liveness: Liveness::Unknown,
             responsive_since: now,
             reported_at: now,
-            peak_report_gap_ms: 0,
+            late_at: None,
             sequence: None,
             has_complete_inventory: false,
             sums: BTreeSet::new(),
@@ -106,7 +101,6 @@ impl Aggregator {
             resources: None,
             object_secret: None,
             site_ingress_rate: 0.0,
-            received_sample: None,
             disconnected_at: None,
             speed: 1.0,
             progress: None,
@@ -116,7 +110,7 @@ impl Aggregator {
             excluded_at: None,
             exclusion_count: 0,
             rate_meter: RateMeter::default(),
-            fold_rate: 0.0,
+            return_count: 0,
             moved_slice_count: 0,
             replica_count: 0,
             copies: Vec::new(),
@@ -127,11 +121,6 @@ impl Aggregator {
 
     pub fn is_up(&self) -> bool {
         self.liveness == Liveness::Up
-    }
-
-    /// Returns whether it closed its connections so soon after a report that no request of its own had timed out.
-    pub fn has_exited(&self) -> bool {
-        self.disconnected_at.is_some_and(|at| at < self.reported_at + MAX_EXIT_SILENCE_MS)
     }
 
     pub fn is_disk_failing(&self) -> bool {
@@ -194,7 +183,6 @@ pub(super) struct Aggregators {
     /// The sums whose usable copies have changed since the copies were last planned.
     pub changed_keys: BTreeSet<SumKey>,
     is_inventory_changed: bool,
-    pub report_timeout_ms: u64,
     /// The decisions about aggregators since the last tick, with their causes.
     pub log_messages: Vec<String>,
     seed: u64,
@@ -224,7 +212,6 @@ impl Aggregators {
             inventory: BTreeMap::new(),
             changed_keys: BTreeSet::new(),
             is_inventory_changed: true,
-            report_timeout_ms: MIN_REPORT_TIMEOUT_MS,
             log_messages: Vec::new(),
             seed,
         }
@@ -362,12 +349,13 @@ impl Aggregators {
     }
 
     pub fn clear_round(&mut self) {
-        self.carry_over_speeds();
+        self.update_speeds();
         self.replica_plan = ReplicaPlan::default();
         for entry in &mut self.entries {
             (entry.progress, entry.window) = (None, None);
             (entry.first_needed_site, entry.excluded_at, entry.exclusion_count) = (SiteId::default(), None, 0);
-            (entry.moved_slice_count, entry.replica_count) = (0, 0);
+            (entry.moved_slice_count, entry.replica_count, entry.return_count) = (0, 0, 0);
+            entry.is_unreachable_for_most_sites = false;
         }
     }
 }

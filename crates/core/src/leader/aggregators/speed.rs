@@ -1,14 +1,13 @@
-//! Measures how fast each aggregator receives while it has work.
+//! Measures how fast each aggregator receives while it is saturated: while it has work, and bytes arrive.
 
-use super::Aggregators;
+use super::{Aggregator, Aggregators};
+use crate::ids::SliceIndex;
 use crate::protocol::report::{RoundProgress, TimeBreakdown};
 
-/// The recent rate covers about a quarter of the busy time, which forgets the round's start, and at most this long.
-const MAX_TIME_CONSTANT_MS: u64 = 30_000;
 /// The rates of a shorter time show only which aggregators were first to connect.
-const MIN_BUSY_MS: u64 = 5000;
-/// Speeds that differ by less than this fraction count as equal.
-const SPEED_TOLERANCE: f64 = 0.08;
+pub(in crate::leader) const MIN_MEASUREMENT_MS: u64 = 5000;
+/// Speeds and durations that differ by less than this fraction count as equal.
+pub(in crate::leader) const NOISE_FRACTION: f64 = 0.08;
 
 impl TimeBreakdown {
     pub(in crate::leader) fn get_busy_ms(&self) -> u64 {
@@ -16,52 +15,62 @@ impl TimeBreakdown {
     }
 }
 
-/// An aggregator's bytes per second from sites in the live round, without the time for which it was idle.
+/// An aggregator's bytes per second from sites in the live round.
 #[derive(Clone, Copy, Default)]
 pub(in crate::leader) struct RateMeter {
+    pub saturated_ms: u64,
     received_bytes: u64,
-    pub busy_ms: u64,
-    recent_rate: f64,
-    /// The highest recent rate of this round.
-    pub peak_rate: Option<f64>,
-    idle_ms: u64,
+    /// Over about the last quarter of `saturated_ms`.
+    pub recent_rate: f64,
+    peak_rate: f64,
+    /// The mean of `recent_rate` over the received bytes, in which the time spent on a few slow sites has no weight.
+    typical_rate: f64,
     /// It had nothing to fold between its last two reports.
     pub is_idle: bool,
-    /// Its recent rate when it was found degraded.
-    degraded_rate: Option<f64>,
 }
 
 impl RateMeter {
-    pub(super) fn record_progress(&mut self, progress: &RoundProgress) {
-        let (received_bytes, busy_ms) = (progress.received_bytes, progress.times.get_busy_ms());
-        if busy_ms > self.busy_ms {
-            let elapsed_ms = (busy_ms - self.busy_ms) as f64;
-            let rate = 1000.0 * received_bytes.saturating_sub(self.received_bytes) as f64 / elapsed_ms;
-            let time_constant_ms = busy_ms.div_ceil(4).min(MAX_TIME_CONSTANT_MS) as f64;
-            self.recent_rate += (rate - self.recent_rate) * (elapsed_ms / time_constant_ms).min(1.0);
+    /// `previous` is the default before the first report of an incarnation.
+    pub(super) fn record_progress(&mut self, previous: &RoundProgress, progress: &RoundProgress) {
+        let busy_ms = progress.times.get_busy_ms().saturating_sub(previous.times.get_busy_ms());
+        let byte_count = progress.received_bytes.saturating_sub(previous.received_bytes);
+        if progress.times != previous.times {
+            self.is_idle = busy_ms == 0;
         }
-        if (busy_ms, progress.times.idle_ms) != (self.busy_ms, self.idle_ms) {
-            (self.is_idle, self.idle_ms) = (busy_ms == self.busy_ms, progress.times.idle_ms);
+        if byte_count == 0 && !progress.leases.is_receiving {
+            return;
         }
-        // A lower time is that of a restarted aggregator.
-        if busy_ms != self.busy_ms {
-            (self.received_bytes, self.busy_ms) = (received_bytes, busy_ms);
-        }
-        if self.get_recent_rate() > self.peak_rate {
-            self.peak_rate = self.get_recent_rate();
-        }
+        self.saturated_ms += busy_ms;
+        self.received_bytes += byte_count;
+        let time_constant_ms = (self.saturated_ms / 4).max(busy_ms).max(1) as f64;
+        self.recent_rate += (1000.0 * byte_count as f64 - self.recent_rate * busy_ms as f64) / time_constant_ms;
+        self.typical_rate +=
+            (self.recent_rate - self.typical_rate) * byte_count as f64 / self.received_bytes.max(1) as f64;
+        self.peak_rate = self.peak_rate.max(self.get_recent_rate().unwrap_or(0.0));
     }
 
     pub fn get_recent_rate(&self) -> Option<f64> {
-        (self.busy_ms >= MIN_BUSY_MS && self.received_bytes > 0).then_some(self.recent_rate.max(1.0))
+        (self.saturated_ms >= MIN_MEASUREMENT_MS && self.received_bytes > 0).then_some(self.recent_rate.max(1.0))
     }
 
-    pub fn mark_degraded(&mut self) {
-        self.degraded_rate = self.degraded_rate.or(self.get_recent_rate());
+    pub fn get_typical_rate(&self) -> Option<f64> {
+        self.get_recent_rate().and(Some(self.typical_rate))
+    }
+
+    /// Returns whether it has received at its peak rate throughout, which is then the hardware's.
+    pub fn is_steady(&self) -> bool {
+        self.get_mean_rate().is_some_and(|rate| rate.min(self.recent_rate) >= (1.0 - NOISE_FRACTION) * self.peak_rate)
     }
 
     pub fn get_mean_rate(&self) -> Option<f64> {
-        self.get_recent_rate().map(|_| 1000.0 * self.received_bytes as f64 / self.busy_ms as f64)
+        self.get_recent_rate().map(|_| 1000.0 * self.received_bytes as f64 / self.saturated_ms as f64)
+    }
+}
+
+impl Aggregator {
+    fn set_speed(&mut self, speed: f64) {
+        let is_near = |other: &f64| (speed / other).ln().abs() <= NOISE_FRACTION;
+        self.speed = [1.0, self.speed].into_iter().find(is_near).unwrap_or(speed);
     }
 }
 
@@ -80,17 +89,44 @@ impl Aggregators {
             .then(|| *values.select_nth_unstable_by(middle, f64::total_cmp).1)
     }
 
+    /// Gives a new leader the speeds that its predecessor's placement implies, so that it does not undo that placement.
+    /// A placement that leaves out an aggregator is due to a failure.
+    pub fn infer_speeds(&mut self) {
+        let owners = self.iterate_entries().filter(|(_, entry)| !entry.is_draining);
+        let mut counts: Vec<_> = owners.map(|(_, entry)| entry.slices.len()).collect();
+        counts.sort_unstable();
+        if let [lowest @ 1..=usize::MAX, .., highest] = counts[..]
+            && highest > lowest + 1
+        {
+            let median_count = counts[counts.len() / 2] as f64;
+            for (_, entry) in self.iterate_entries_mut().filter(|(_, entry)| !entry.is_draining) {
+                entry.speed = entry.slices.len() as f64 / median_count;
+            }
+        }
+    }
+
+    /// Discards the earlier rates of the owners of `slices`, so that the next round starts with their present speeds.
+    pub fn record_degradation(&mut self, slices: impl Iterator<Item = SliceIndex>) {
+        let typical_rate = self.compute_median(|meter, _| meter.get_typical_rate());
+        let Some((typical_rate, recent_rate)) =
+            typical_rate.zip(self.compute_median(|meter, _| meter.get_recent_rate()))
+        else {
+            return;
+        };
+        for owner in slices.filter_map(|slice| self.owners[slice.0 as usize]) {
+            let meter = &mut self.entries[owner.0].rate_meter;
+            meter.typical_rate = typical_rate * meter.recent_rate / recent_rate;
+        }
+    }
+
     /// Sets the speeds for the next round from the rates of the one that has ended.
-    pub(super) fn carry_over_speeds(&mut self) {
-        let median_rate = self.compute_median(|meter, _| meter.get_mean_rate());
+    pub(super) fn update_speeds(&mut self) {
+        let median_rate = self.compute_median(|meter, _| meter.get_typical_rate());
         for (_, aggregator) in self.iterate_entries_mut() {
-            let meter = std::mem::take(&mut aggregator.rate_meter);
+            let rate = std::mem::take(&mut aggregator.rate_meter).get_typical_rate();
             let Some(median_rate) = median_rate else { continue };
-            let rate = meter.degraded_rate.or(meter.get_mean_rate().filter(|_| aggregator.moved_slice_count == 0));
-            // One that did not work throughout is not measured, and gets a larger share to be measured with.
-            let speed = rate.map_or(aggregator.speed.sqrt(), |rate| rate / median_rate);
-            let is_near = |other: &f64| (speed / other).ln().abs() <= SPEED_TOLERANCE;
-            aggregator.speed = [1.0, aggregator.speed].into_iter().find(is_near).unwrap_or(speed);
+            // One that is not measured gets a larger share to be measured with.
+            aggregator.set_speed(rate.map_or(aggregator.speed.sqrt(), |rate| rate / median_rate));
         }
     }
 }

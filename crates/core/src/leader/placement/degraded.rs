@@ -1,27 +1,21 @@
 //! Evens out the rest of a round in which an aggregator has fallen far behind.
 //!
-//! A low rate alone is no evidence, because it also follows the sites and the scheduler. A wrong move discards the
-//! slice's unaccepted work, whereas waiting costs no throughput until some aggregator is idle.
+//! A low rate alone is no reason, because it also follows the sites and the scheduler, and a move discards the slice's
+//! unaccepted work.
 
 use super::Moves;
 use super::shares::{Shares, find_minimum};
 use crate::cluster::Round;
 use crate::geometry::get_length;
 use crate::ids::SliceIndex;
-use crate::leader::aggregators::{Aggregator, Aggregators, RateMeter};
+use crate::leader::aggregators::{
+    Aggregator, AggregatorIndex, Aggregators, MIN_MEASUREMENT_MS, NOISE_FRACTION, RateMeter,
+};
 use crate::leader::live::LiveState;
 use crate::protocol::report::RoundProgress;
 
-/// An aggregator is degraded once it is behind the median one by this fraction of the round.
-const MIN_LAG_FRACTION: f64 = 0.08;
-/// A shorter lag only shows which aggregators a returning site has reached first.
-const MIN_LAG_DURATION_MS: u64 = 1000;
-/// Its peak rate shows its limit once it has been busy for this fraction of the round.
-const MIN_OBSERVED_FRACTION: f64 = 0.25;
-/// Moves must shorten the rest of the round by both this many seconds and this fraction, plus the time that all
-/// aggregators together need for the discarded work, which is lost if the sites or a shared link are the limit.
-const MIN_GAIN_SECONDS: f64 = 2.0;
-const MIN_GAIN_FRACTION: f64 = 0.1;
+/// A slower aggregator is degraded once it lags by this fraction of the round, or its rate has been steady for as long.
+const MIN_ROUND_FRACTION: f64 = 0.25;
 
 /// The rates are those of the network, which spooled inputs do not need.
 fn count_unreceived_bytes(progress: &RoundProgress) -> f64 {
@@ -55,35 +49,29 @@ impl Backlog {
     }
 }
 
-/// Returns whether an owner is behind the median one, and either has never been fast enough or keeps another idle.
-/// The lag is the time for which it was busy longer, plus that of its additional bytes at the median pace.
-fn is_any_degraded(
-    aggregators: &Aggregators,
-    site_count: usize,
-    lagging_since: &mut Option<u64>,
-    now: u64,
-) -> Option<bool> {
-    let site_seconds = 1.0
+/// Returns the owners that are saturated, slower than the median one and far behind it. The lag is the time for which
+/// one was saturated longer, plus that of its additional bytes at the median rate.
+fn list_degraded_owners(aggregators: &Aggregators, site_count: usize) -> Option<Vec<AggregatorIndex>> {
+    let site_ms = 1000.0
         / aggregators.compute_median(|meter, progress| Some(meter.get_mean_rate()? / progress.share_bytes as f64))?;
-    let get_total_seconds = |meter: &RateMeter, progress: &RoundProgress| {
-        let remaining_site_count = count_unreceived_bytes(progress) / progress.share_bytes.max(1) as f64;
-        meter.busy_ms as f64 / 1000.0 + site_seconds * remaining_site_count
+    let compute_total_ms = |meter: &RateMeter, progress: &RoundProgress| {
+        meter.saturated_ms as f64 + site_ms * count_unreceived_bytes(progress) / progress.share_bytes.max(1) as f64
     };
-    let get_peak_site_seconds =
-        |meter: &RateMeter, progress: &RoundProgress| Some(progress.share_bytes as f64 / meter.peak_rate?);
-    let round_seconds = site_seconds * site_count as f64;
     // Of two in the middle, the faster one counts.
-    let median_seconds = -aggregators.compute_median(|meter, progress| Some(-get_total_seconds(meter, progress)))?;
-    let max_total_seconds = median_seconds + MIN_LAG_FRACTION * round_seconds;
-    let is_any_idle = aggregators.iterate_meters().any(|(meter, _)| meter.is_idle);
-    let is_lagging = |&(meter, progress): &(_, _)| get_total_seconds(meter, progress) > max_total_seconds;
-    let mut lagging = aggregators.iterate_meters().filter(is_lagging).peekable();
-    *lagging_since = lagging.peek().map(|_| lagging_since.unwrap_or(now));
-    let is_too_slow = |(meter, progress): (&RateMeter, &RoundProgress)| {
-        meter.busy_ms as f64 / 1000.0 >= MIN_OBSERVED_FRACTION * round_seconds
-            && get_peak_site_seconds(meter, progress) > Some((1.0 + MIN_LAG_FRACTION) * site_seconds)
+    let median_ms = -aggregators.compute_median(|meter, progress| Some(-compute_total_ms(meter, progress)))?;
+    let median_rate = aggregators.compute_median(|meter, _| meter.get_recent_rate())?;
+    let round_ms = site_ms * site_count as f64;
+    let is_degraded = |meter: &RateMeter, progress: &RoundProgress| {
+        let is_steady = meter.is_steady() && meter.saturated_ms as f64 >= MIN_ROUND_FRACTION * round_ms;
+        let min_lag_ms = round_ms * if is_steady { NOISE_FRACTION } else { MIN_ROUND_FRACTION };
+        progress.leases.is_receiving
+            && meter.recent_rate < (1.0 - NOISE_FRACTION) * median_rate
+            && compute_total_ms(meter, progress) > median_ms + min_lag_ms
     };
-    Some(now - (*lagging_since)? >= MIN_LAG_DURATION_MS && (is_any_idle || lagging.any(is_too_slow)))
+    let degraded = aggregators.iterate_entries().filter(|(_, entry)| {
+        entry.get_active_progress().is_some_and(|progress| is_degraded(&entry.rate_meter, progress))
+    });
+    Some(degraded.map(|(index, _)| index).collect())
 }
 
 /// Returns one backlog for each entry of `shares`.
@@ -100,14 +88,15 @@ pub(super) fn plan_load_shedding(
     mut shares: Shares,
     live: &LiveState,
     round: &Round,
-    lagging_since: &mut Option<u64>,
-    now: u64,
 ) -> Option<(Moves, f64)> {
     let undecided_count: u32 = live.undecided_groups.iter().map(|(_, site_count)| site_count).sum();
     // The owners that took over from an aggregator which has now returned may all be equally far behind.
-    let is_any_unused = aggregators.iterate_entries().any(|(_, entry)| entry.can_own() && entry.slices.is_empty());
+    let is_any_unused = aggregators.iterate_entries().any(|(_, entry)| {
+        entry.can_own() && entry.slices.is_empty() && entry.progress.as_ref().is_none_or(|p| p.share_bytes == 0)
+    });
     let site_count = round.members.len() + undecided_count as usize;
-    (is_any_unused || is_any_degraded(aggregators, site_count, lagging_since, now)?).then_some(())?;
+    let degraded_owners = list_degraded_owners(aggregators, site_count).unwrap_or_default();
+    (is_any_unused || !degraded_owners.is_empty()).then_some(())?;
     // A report from before the last move still counts the moved work toward its previous owner.
     let is_outdated = |member: &Aggregator| {
         member
@@ -126,7 +115,11 @@ pub(super) fn plan_load_shedding(
 
     let (mut moves, mut discarded_bytes) = (Moves::new(), 0.0);
     let (mut best_count, mut best_gain_seconds) = (0, 0.0);
-    while let Some((slice, remaining_bytes)) = backlogs[donor].movable_slices.pop() {
+    let may_donate =
+        |index| is_any_unused || degraded_owners.contains(&index) || aggregators[index].rate_meter.is_steady();
+    while let Some((slice, remaining_bytes)) = backlogs[donor].movable_slices.pop()
+        && may_donate(shares.entries[donor].index)
+    {
         let slice_bytes = get_length(&live.geometry.get_input_range(live.geometry.get_slice_lanes(slice)));
         let restart_bytes = remaining_bytes.max(slice_bytes as f64 * live.uploading_sites.len() as f64);
         let get_cost = |position: usize| {
@@ -135,7 +128,7 @@ pub(super) fn plan_load_shedding(
             // Equal loads drift apart and together again, so between them only an idle aggregator takes a slice.
             let get_load = |position: usize| shares.entries[position].owned_count as f64 / backlogs[position].rate;
             let is_less_loaded =
-                backlogs[position].bytes == 0.0 || get_load(position) * (1.0 + MIN_GAIN_FRACTION) < get_load(donor);
+                backlogs[position].bytes == 0.0 || get_load(position) * (1.0 + NOISE_FRACTION) < get_load(donor);
             (is_less_loaded
                 && shares.count_replica_slots(position, 1) >= Some(replica_count)
                 && seconds < backlogs[donor].get_seconds(0.0))
@@ -149,12 +142,13 @@ pub(super) fn plan_load_shedding(
 
         discarded_bytes += restart_bytes - remaining_bytes;
         donor = find_last(&backlogs)?;
+        // The time for the discarded work is lost if the sites or a shared link are the limit.
         let gain_seconds = initial_seconds - backlogs[donor].get_seconds(0.0) - discarded_bytes / total_rate;
         if gain_seconds > best_gain_seconds {
             (best_count, best_gain_seconds) = (moves.len(), gain_seconds);
         }
     }
     moves.truncate(best_count);
-    (best_gain_seconds >= MIN_GAIN_SECONDS.max(MIN_GAIN_FRACTION * initial_seconds))
+    (best_gain_seconds >= (MIN_MEASUREMENT_MS as f64 / 1000.0).max(NOISE_FRACTION * initial_seconds))
         .then_some((moves, best_gain_seconds))
 }

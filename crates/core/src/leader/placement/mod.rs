@@ -11,7 +11,7 @@ pub(super) use self::replica_plan::ReplicaPlan;
 pub(super) use self::shares::Shares;
 use self::shares::find_minimum;
 use self::storage_wait::StorageWait;
-use super::aggregators::{Aggregator, AggregatorIndex, Aggregators, Liveness};
+use super::aggregators::{Aggregator, AggregatorIndex, Aggregators, Liveness, MIN_MEASUREMENT_MS};
 use super::capacity::SliceCosts;
 use super::live::LiveState;
 use super::{Leader, ProposalId};
@@ -20,14 +20,6 @@ use crate::cluster::{ClusterState, Command, Round, SliceMove};
 use crate::ids::SliceIndex;
 use crate::protocol::view::RoundState;
 
-/// When most aggregators are silent the fault is more likely the leader's or the network's, so slices move later.
-const MAJORITY_REPORT_TIMEOUT_MS: u64 = 6000;
-/// A silent aggregator that has not exited may only be late. It keeps its slices for this long, unless that delays the round.
-const LATE_REPORT_TIMEOUT_MS: u64 = 15_000;
-/// Where sites are the limit, a rate follows the share, so rates must settle after moves. The interval doubles
-/// each time, so that moves cannot keep a round from finishing.
-const SHEDDING_INTERVAL_MS: u64 = 5000;
-
 type Moves = Vec<(SliceIndex, AggregatorIndex)>;
 
 /// The state of placement in the live round.
@@ -35,8 +27,6 @@ type Moves = Vec<(SliceIndex, AggregatorIndex)>;
 pub(super) struct PlacementTimers {
     next_shedding_at: u64,
     shedding_count: u32,
-    /// Since when some owner has been behind the median one.
-    lagging_since: Option<u64>,
     /// The disk space that a slice needs in the next round, while none is live.
     expected_costs: Option<SliceCosts>,
     /// No disk has space for a slice of a lost aggregator.
@@ -73,7 +63,7 @@ impl Leader {
                 .get_or_insert_with(|| SliceCosts::new(state, &state.predict_round_shape())),
         };
         let shares = Shares::new(&self.aggregators, costs, Aggregator::can_store);
-        let lost_slices = list_lost_slices(&self.aggregators, live.is_some(), self.compute_late_timeout_ms(state), now);
+        let lost_slices = self.aggregators.list_lost_slices(live.is_some(), self.is_any_owner_finished(state), now);
         let moves = plan_evacuation(&self.aggregators, shares.clone(), live, &lost_slices);
         self.placement_timers.is_evacuation_blocked = moves.len() < lost_slices.len();
         let lacks_space = self.aggregators.can_replicate() && !shares.has_disk_space();
@@ -86,22 +76,12 @@ impl Leader {
             let moves = plan_balance(&self.aggregators, &shares).unwrap_or_default();
             self.propose_planned_moves(state, moves, |owner| format!("its relative speed is {:.2}", owner.speed));
         } else if let Some((live, round)) = live.filter(|_| now >= self.placement_timers.next_shedding_at)
-            && let Some((moves, gain_seconds)) = degraded::plan_load_shedding(
-                &self.aggregators,
-                shares,
-                live,
-                round,
-                &mut self.placement_timers.lagging_since,
-                now,
-            )
+            && let Some((moves, gain_seconds)) = degraded::plan_load_shedding(&self.aggregators, shares, live, round)
         {
-            self.placement_timers.next_shedding_at =
-                now + (SHEDDING_INTERVAL_MS << self.placement_timers.shedding_count);
+            // The rates must be measured again. The interval doubles, so that moves cannot keep a round from finishing.
+            self.placement_timers.next_shedding_at = now + (MIN_MEASUREMENT_MS << self.placement_timers.shedding_count);
             self.placement_timers.shedding_count += 1;
-            for (slice, _) in &moves {
-                let donor = self.aggregators.owners[slice.0 as usize].expect("a degraded aggregator owns the slice");
-                self.aggregators[donor].rate_meter.mark_degraded();
-            }
+            self.aggregators.record_degradation(moves.iter().map(|(slice, _)| *slice));
             self.propose_planned_moves(state, moves, |owner| {
                 let rate = owner.rate_meter.get_recent_rate().unwrap_or_default();
                 format!("it receives only {rate:.0} bytes/s, and the moves should gain {gain_seconds:.1} s")
@@ -129,43 +109,13 @@ impl Leader {
         }
     }
 
-    /// Returns how long an aggregator that may only be late keeps its slices.
-    fn compute_late_timeout_ms(&self, state: &ClusterState) -> u64 {
+    /// In an open round, owners are also idle while they wait for offers.
+    fn is_any_owner_finished(&self, state: &ClusterState) -> bool {
         let is_closed = state.get_live_round().is_some_and(|round| round.state == RoundState::Closed);
         let is_any_idle =
             self.aggregators.iterate_meters().any(|(meter, progress)| meter.is_idle || progress.remaining_bytes == 0);
-        if is_closed && is_any_idle { 0 } else { LATE_REPORT_TIMEOUT_MS }
+        is_closed && is_any_idle
     }
-}
-
-/// Returns the slices whose owner cannot fold them. A silent owner keeps its slices until a round needs them.
-fn list_lost_slices(aggregators: &Aggregators, is_round_live: bool, late_timeout_ms: u64, now: u64) -> Vec<SliceIndex> {
-    let count_aggregators =
-        |liveness| aggregators.iterate_entries().filter(|(_, entry)| entry.liveness == liveness).count();
-    let is_majority_down = count_aggregators(Liveness::Down) > count_aggregators(Liveness::Up);
-    let timeout_ms = aggregators.report_timeout_ms.max(if is_majority_down { MAJORITY_REPORT_TIMEOUT_MS } else { 0 });
-    // After an outage of all aggregators, the first one to return must not receive every slice.
-    let candidates = aggregators.iterate_entries().filter(|(_, aggregator)| aggregator.can_own());
-    let Some(observed_since) = candidates.map(|(_, aggregator)| aggregator.responsive_since).min() else {
-        return Vec::new();
-    };
-    let is_lost = |owner: &Aggregator| match owner.liveness {
-        _ if owner.is_draining => true,
-        Liveness::Down => {
-            let timeout_ms = timeout_ms.max(match () {
-                // It has lost most of its slices in this round and kept working, so it is probably only late.
-                () if owner.moved_slice_count >= owner.slices.len() => LATE_REPORT_TIMEOUT_MS,
-                () if owner.has_exited() => 0,
-                () => late_timeout_ms,
-            });
-            is_round_live && now - owner.reported_at.max(observed_since) >= timeout_ms
-        }
-        Liveness::Up => !owner.can_own(),
-        Liveness::Unknown => false,
-    };
-    let owners = aggregators.owners.iter().enumerate();
-    let lost = owners.filter(|(_, owner)| owner.is_none_or(|owner| is_lost(&aggregators[owner])));
-    if aggregators.is_any_unknown() { Vec::new() } else { lost.map(|(slice, _)| SliceIndex(slice as u32)).collect() }
 }
 
 /// Gives each lost slice to the aggregator that would then finish first, so that the work spreads over all of them.

@@ -32,6 +32,8 @@ struct Script {
     sums: BTreeSet<SumKey>,
     resources: Resources,
     progress: RoundProgress,
+    /// The mean bytes per second since the opening, in a timed round.
+    mean_rate: f64,
 }
 
 struct Harness {

@@ -181,9 +181,9 @@ fn wait_longer_for_an_aggregator_while_all_report_late() {
     harness.scripts.iter_mut().for_each(|script| script.is_silent = true);
     harness.run_for(1000);
     harness.scripts[1..].iter_mut().for_each(|script| script.is_silent = false);
-    harness.run_for(3000);
+    harness.run_for(13_000);
     assert_eq!(harness.count_slices(), [3, 3, 3, 3]);
-    harness.run_for(3000);
+    harness.run_for(2000);
     assert_eq!(harness.count_slices(), [0, 4, 4, 4]);
 }
 
@@ -193,7 +193,7 @@ fn wait_longer_for_an_aggregator_while_many_sites_dial_a_new_leader() {
     harness.start_round(None);
     harness.replace_leader();
     harness.scripts[0].is_silent = true;
-    harness.run_for(5000);
+    harness.run_for(14_000);
     assert_eq!(harness.count_slices(), [3, 3, 3, 3]);
     harness.run_for(2000);
     assert_eq!(harness.count_slices(), [0, 4, 4, 4]);
@@ -219,8 +219,8 @@ fn start_timed_round(speeds: [f64; 4]) -> Harness {
     let mut harness = Harness::new(2, 4, 32);
     harness.start_round(None);
     for (script, speed) in harness.scripts.iter_mut().zip(speeds) {
-        let rate = speed * get_share_bytes(&harness.fixture.state) / 100.0;
-        (script.resources.ingress_rate, script.resources.ingress_capacity) = (rate, rate);
+        script.mean_rate = speed * get_share_bytes(&harness.fixture.state) / 100.0;
+        script.progress.leases.is_receiving = true;
     }
     advance_timed_round(&mut harness, 0);
     harness
@@ -238,8 +238,8 @@ fn advance_timed_round(harness: &mut Harness, seconds: u64) {
         let state = &harness.fixture.state;
         let slice_bytes = get_share_bytes(state) / 8.0;
         let elapsed_seconds = (harness.fixture.now_ms - harness.fixture.get_round().opened_at_ms) as f64 / 1000.0;
-        for (index, Script { resources, progress, .. }) in harness.scripts.iter_mut().enumerate() {
-            let done_count = resources.ingress_rate * elapsed_seconds / slice_bytes;
+        for (index, Script { mean_rate, progress, .. }) in harness.scripts.iter_mut().enumerate() {
+            let done_count = *mean_rate * elapsed_seconds / slice_bytes;
             let owned = (0..32).filter(|&slice| state.shards[slice as usize].owner == get_name(index));
             let get_progress = |(rank, slice)| (SliceIndex(slice), (done_count - rank as f64).clamp(0.0, 1.0) as f32);
             progress.slices = owned.enumerate().map(get_progress).collect();
@@ -253,43 +253,76 @@ fn advance_timed_round(harness: &mut Harness, seconds: u64) {
 }
 
 #[test]
-fn move_slices_from_degraded_aggregators_and_keep_the_shares_for_the_next_round() {
+fn move_slices_from_degraded_aggregators_and_keep_the_shares_for_the_next_round_and_leader() {
     let mut harness = start_timed_round([0.75, 1.0, 0.75, 1.5]);
     advance_timed_round(&mut harness, 40);
     assert_eq!(harness.count_slices(), [6, 8, 6, 12]);
     assert!(harness.has_logged(&format!("moving slices from {} because it receives only", get_name(0))));
     harness.finish_pass(0);
+    harness.replace_leader();
+    harness.run_for(1000);
     harness.start_round(None);
     assert_eq!(harness.count_slices(), [6, 8, 6, 12]);
 }
 
 #[test]
-fn keep_the_slices_of_a_stalled_aggregator_until_another_is_idle() {
+fn keep_the_slices_of_a_slowed_aggregator_until_it_is_far_behind() {
     let mut harness = start_timed_round([1.0; 4]);
     advance_timed_round(&mut harness, 29);
-    for seconds in 31..55 {
+    for seconds in 31..60 {
+        assert!(seconds > 55 || harness.count_slices() == [8; 4], "{seconds} s");
         // The mean rate falls so that almost no bytes are added.
-        harness.scripts[0].resources.ingress_rate *= f64::from(seconds) / f64::from(seconds + 1);
+        harness.scripts[0].mean_rate *= f64::from(seconds) / f64::from(seconds + 1);
         advance_timed_round(&mut harness, 0);
     }
-    assert_eq!(harness.count_slices(), [8; 4]);
-    harness.scripts[1].progress.times.idle_ms += REPORT_INTERVAL_MS;
-    harness.run_for(REPORT_INTERVAL_MS);
     assert!(harness.count_slices()[0] <= 3, "{:?}", harness.count_slices());
 }
 
 #[test]
-fn keep_the_slices_of_an_aggregator_that_a_returning_site_reaches_last() {
+fn keep_the_slices_of_an_aggregator_that_waits_for_a_site_while_the_others_are_idle() {
     let mut harness = start_timed_round([1.0; 4]);
     advance_timed_round(&mut harness, 29);
-    for script in &mut harness.scripts[1..] {
-        script.progress.remaining_bytes = 0;
-        script.progress.times.idle_ms += REPORT_INTERVAL_MS;
+    harness.scripts[0].progress.leases.is_receiving = false;
+    for _ in 0..100 {
+        harness.scripts[0].progress.times.site_ms += 1000;
+        for script in &mut harness.scripts[1..] {
+            script.progress.remaining_bytes = 0;
+            script.progress.times.idle_ms += 1000;
+        }
+        harness.run_for(1000);
     }
-    harness.run_for(900);
-    assert_eq!(harness.count_slices(), [8; 4]);
-    harness.run_for(1500);
-    assert!(harness.count_slices()[0] < 8);
+    harness.finish_pass(0);
+    assert!(!harness.has_logged("moving slices"));
+}
+
+#[test]
+fn measure_equal_speeds_although_a_slow_site_serves_the_aggregators_unevenly() {
+    let mut harness = start_timed_round([1.0; 4]);
+    advance_timed_round(&mut harness, 98);
+    for second in 0..400 {
+        for Script { progress, .. } in &mut harness.scripts[second / 100..] {
+            progress.times.site_ms += 1000;
+            progress.received_bytes += progress.share_bytes / 50_000;
+        }
+        harness.run_for(1000);
+    }
+    harness.finish_pass(0);
+    assert!(harness.leader.aggregators.iterate_entries().all(|(_, aggregator)| aggregator.speed == 1.0));
+    assert!(!harness.has_logged("moving slices"));
+}
+
+#[test]
+fn spread_the_slices_of_a_silent_aggregator_as_soon_as_the_sites_miss_it_too() {
+    let mut harness = Harness::new(2, 16, 240);
+    harness.scripts.iter_mut().for_each(|script| script.progress.remaining_bytes = 1);
+    harness.start_round(None);
+    harness.scripts[5].is_silent = true;
+    harness.run_for(4000);
+    assert_eq!(harness.count_slices(), [15; 16]);
+    let report = SiteReport { unreachable: vec![get_name(5)], reachable_count: 15, ..SiteReport::default() };
+    (1..=2).for_each(|site| _ = harness.poll_site(site, report.clone()));
+    harness.run_for(REPORT_INTERVAL_MS);
+    assert_eq!(harness.count_slices(), std::array::from_fn::<_, 16, _>(|index| if index == 5 { 0 } else { 16 }));
 }
 
 #[test]

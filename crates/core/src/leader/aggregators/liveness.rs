@@ -1,0 +1,88 @@
+//! When a silent aggregator is down, and when it loses its slices.
+//!
+//! Silence means a failure while reports are otherwise punctual. Where most have been late, it may be overload.
+
+use super::{Aggregator, AggregatorIndex, Aggregators, Liveness};
+use crate::ids::SliceIndex;
+
+/// A punctual aggregator is down after this long without a report. A report is late after half of it.
+const REPORT_TIMEOUT_MS: u64 = 2000;
+/// The timeout for an aggregator that may only be overloaded, and for how long a late report suggests that.
+const OVERLOAD_TIMEOUT_MS: u64 = 15_000;
+
+impl Aggregator {
+    pub fn is_report_late(&self, now: u64) -> bool {
+        now > self.reported_at + REPORT_TIMEOUT_MS / 2
+    }
+
+    /// Returns whether it closed its connections so soon after a report that no request of its own had timed out.
+    pub fn has_exited(&self) -> bool {
+        self.disconnected_at.is_some_and(|at| !self.is_report_late(at))
+    }
+
+    /// Returns whether more than its silence indicates a failure.
+    fn is_failure_confirmed(&self) -> bool {
+        self.has_exited() || self.is_unreachable_for_most_sites
+    }
+
+    fn was_recently_late(&self, now: u64) -> bool {
+        self.late_at.is_some_and(|at| now <= at + OVERLOAD_TIMEOUT_MS)
+    }
+}
+
+impl Aggregators {
+    /// Every site of a live round dials a new leader at once, which delays the owners' reports.
+    pub fn expect_late_reports(&mut self, now: u64) {
+        self.iterate_entries_mut().for_each(|(_, entry)| entry.late_at = Some(now));
+    }
+
+    pub fn update_liveness(&mut self, now: u64) {
+        for index in (0..self.entries.len()).map(AggregatorIndex) {
+            let (entry, silent_ms) = (&self[index], now - self[index].reported_at);
+            if entry.liveness == Liveness::Down || silent_ms < REPORT_TIMEOUT_MS {
+                continue;
+            }
+            let count_running = |predicate: &dyn Fn(&Aggregator) -> bool| {
+                self.count_matching(|other| other.liveness != Liveness::Down && predicate(other))
+            };
+            let may_be_overloaded =
+                2 * count_running(&|other| other.was_recently_late(entry.reported_at)) > count_running(&|_| true);
+            // Waiting for an aggregator without slices would save no work, and would delay the plans for copies.
+            if may_be_overloaded
+                && silent_ms < OVERLOAD_TIMEOUT_MS
+                && !entry.slices.is_empty()
+                && !entry.is_failure_confirmed()
+            {
+                continue;
+            }
+            self.log_messages.push(format!("{} is down: it has not reported for {silent_ms} ms", entry.spec.name));
+            self[index].liveness = Liveness::Down;
+            self.mark_sums_changed(index);
+        }
+    }
+
+    /// Returns the slices whose owner cannot fold them. A silent owner keeps its slices until a round needs them.
+    /// `is_round_delayed` means that the round has no other work while it waits for them.
+    pub fn list_lost_slices(&self, is_round_live: bool, is_round_delayed: bool, now: u64) -> Vec<SliceIndex> {
+        // The fault is then more likely the leader's or the network's.
+        let are_most_down =
+            self.count_matching(|entry| entry.liveness == Liveness::Down) > self.count_matching(Aggregator::is_up);
+        // After an outage of all aggregators, the first one to return must not receive every slice.
+        let candidates = self.iterate_entries().filter(|(_, entry)| entry.can_own());
+        let observed_since = candidates.map(|(_, entry)| entry.responsive_since).min();
+        let Some(observed_since) = observed_since.filter(|_| !self.is_any_unknown()) else { return Vec::new() };
+        let is_lost = |owner: &Aggregator| match owner.liveness {
+            _ if owner.is_draining => true,
+            Liveness::Down => {
+                // Each loss that it has survived in this round makes the next one less credible.
+                let is_urgent = (owner.is_failure_confirmed() || is_round_delayed) && !are_most_down;
+                let timeout_ms = OVERLOAD_TIMEOUT_MS * u64::from(owner.return_count + u32::from(!is_urgent));
+                is_round_live && now - owner.reported_at.max(observed_since) >= timeout_ms.max(REPORT_TIMEOUT_MS)
+            }
+            Liveness::Up => !owner.can_own(),
+            Liveness::Unknown => false,
+        };
+        let lost = (0..).zip(&self.owners).filter(|(_, owner)| owner.is_none_or(|owner| is_lost(&self[owner])));
+        lost.map(|(slice, _)| SliceIndex(slice)).collect()
+    }
+}
