@@ -103,6 +103,30 @@ def test_running_reader_keeps_its_round_and_its_output(start_cluster, tmp_path):
     wait_for_deletion(cluster, 1)
 
 
+@pytest.mark.parametrize("is_frozen", [False, True], ids=["slow", "frozen"])
+def test_readers_expire_before_they_block_a_round(start_cluster, tmp_path, is_frozen):
+    """Each disk holds three results, so the fourth round needs the space of the first."""
+    workload = Workload(tmp_path, [1, 2], element_count=4_000_000)
+    options = {"aggregators": 2, "keep_rounds": 1, "disk_limit": int(3.5 * workload.update_bytes)}
+    cluster = start_cluster(workload.model_path, workload.sites, **options)
+    fetches = []
+    for _ in range(5):
+        options = {"round": workload.run_round(cluster), "max_rate": "20KB/s", "progress_interval": "50ms"}
+        fetches.append(cluster.start_command("fetch", cluster.get_output_path(), site=1, **options))
+        wait_until(
+            fetches[-1].get_lines,
+            "first bytes",
+            lambda lines: any(line.get("bytes_received") for line in lines),
+        )
+        if is_frozen:
+            fetches[-1].send_signal(signal.SIGSTOP)
+    assert cluster.get_status()["opening_error"] is None
+    for fetch in fetches[:2]:
+        fetch.send_signal(signal.SIGCONT)
+        assert fetch.wait_for_exit().expect_error(EXIT_REFUSED)["error"] == "expired"
+    assert is_frozen or not cluster.show_round(3)["is_deleted"]
+
+
 @pytest.mark.parametrize("until_deleted", [False, True], ids=["short pause", "paused until the deletion"])
 def test_paused_reader_gets_the_whole_round_or_an_error(start_cluster, tmp_path, until_deleted):
     first, later = (Workload(tmp_path, [1, 2], element_count=8_000_000, seed=seed) for seed in (1, 2))

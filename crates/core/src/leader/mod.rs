@@ -366,7 +366,7 @@ impl Leader {
         }
         // `status` shows the error.
         if round_options::build_checked_round(state, schedule)
-            .and_then(|round| self.check_capacity(state, &round.shape))
+            .and_then(|round| self.claim_capacity(state, &round.shape))
             .is_ok()
         {
             let (last_round, deleted_base) = (state.last_round, state.get_last_committed_round());

@@ -294,7 +294,7 @@ impl Leader {
                     if may_wait && !self.has_current_reports(state) {
                         return Ok(Step::Wait(Topic::Reports));
                     }
-                    self.check_capacity(&changed, &changed.get_round(round)?.shape)?;
+                    self.claim_capacity(&changed, &changed.get_round(round)?.shape)?;
                 }
                 propose(command)
             }
@@ -423,7 +423,7 @@ impl Leader {
 
     /// Waits for reports that reflect the last commit or deletion, and refuses a round that the disks cannot hold.
     fn handle_opening(
-        &self,
+        &mut self,
         state: &ClusterState,
         request_id: u64,
         build_round: impl FnOnce() -> Result<Round>,
@@ -431,7 +431,7 @@ impl Leader {
         may_wait: bool,
     ) -> Result<Step> {
         if state.find_opened_round(request_id).is_none() && state.get_live_round().is_none() {
-            let capacity = self.check_capacity(state, &build_round()?.shape);
+            let capacity = self.claim_capacity(state, &build_round()?.shape);
             if may_wait && (capacity.is_err() || !self.has_current_reports(state)) {
                 return Ok(Step::Wait(Topic::Reports));
             }

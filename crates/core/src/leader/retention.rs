@@ -1,8 +1,11 @@
-//! Deleting the rounds that `keep_rounds` no longer covers, once no reader uses them, and evicting old kept rounds.
+//! Deleting the rounds that `keep_rounds` no longer covers, and evicting old kept rounds.
+//!
+//! A reader delays the deletion of its round, but only until another round needs the disk space.
 
 use std::collections::{BTreeMap, HashMap};
 
 use super::{Leader, ProposalId};
+use crate::chain::RoundShape;
 use crate::cluster::{ClusterState, Command};
 use crate::error::{Error, ErrorCode, Result};
 use crate::identity::Identity;
@@ -19,11 +22,17 @@ pub(super) struct ReaderPins {
     expirations: HashMap<Identity, BTreeMap<(RoundId, ReaderId), u64>>,
     /// The rounds up to this one may have been pinned with the previous leader.
     last_inherited_round: Option<RoundId>,
+    /// An opening has lacked disk space since the last expiry was planned.
+    is_opening_blocked: bool,
 }
 
 impl ReaderPins {
     pub fn new(state: &ClusterState) -> Self {
-        Self { expirations: HashMap::new(), last_inherited_round: state.get_latest_kept_round() }
+        Self {
+            expirations: HashMap::new(),
+            last_inherited_round: state.get_latest_kept_round(),
+            is_opening_blocked: false,
+        }
     }
 
     pub fn pin_round(&mut self, round: RoundId, identity: &Identity, reader: ReaderId, now: u64) -> Result<()> {
@@ -57,7 +66,23 @@ impl ReaderPins {
     }
 }
 
+/// Returns whether `error` is a lack of disk space that the deletion of rounds beyond `keep_rounds` may resolve.
+pub(super) fn can_expiry_resolve(state: &ClusterState, error: &Error) -> bool {
+    error.code == ErrorCode::DiskFull && !state.list_expirable_rounds(1, |_| true).is_empty()
+}
+
 impl Leader {
+    /// Fails unless a round of `shape` fits. The error is retryable while old rounds are deleted to make it fit.
+    pub(super) fn claim_capacity(&mut self, state: &ClusterState, shape: &RoundShape) -> Result<()> {
+        match self.check_capacity(state, shape) {
+            Err(error) if can_expiry_resolve(state, &error) => {
+                self.reader_pins.is_opening_blocked |= self.has_current_reports(state);
+                Err(Error::new(ErrorCode::Overloaded, "rounds beyond keep_rounds are being deleted to free disk space"))
+            }
+            result => result,
+        }
+    }
+
     pub(super) fn propose_eviction(&mut self, state: &ClusterState) {
         if let Some(last_round) = state.find_eviction_limit() {
             self.propose(ProposalId::Evict, Command::EvictRounds { last_round });
@@ -66,7 +91,11 @@ impl Leader {
 
     pub(super) fn propose_expiry(&mut self, state: &ClusterState) {
         let pinned = self.reader_pins.collect_pinned_rounds(self.clock.get_now());
-        let rounds = state.list_expirable_rounds(MAX_EXPIRY_COUNT, |id| !pinned.contains(id.0));
+        let mut rounds = state.list_expirable_rounds(MAX_EXPIRY_COUNT, |id| !pinned.contains(id.0));
+        let lacks_space = std::mem::take(&mut self.reader_pins.is_opening_blocked) || self.is_round_waiting_for_space();
+        if rounds.is_empty() && lacks_space && self.has_current_reports(state) {
+            rounds = state.list_expirable_rounds(1, |_| true);
+        }
         if !rounds.is_empty() {
             self.propose(ProposalId::Expire, Command::ExpireRounds(rounds));
         }

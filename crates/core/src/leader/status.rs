@@ -10,6 +10,7 @@ use super::explain::{LISTED_COUNT, list_logged_findings};
 use super::live::LiveState;
 use super::outliers::find_recent_outliers;
 use super::progress::estimate_remaining_ms;
+use super::retention::can_expiry_resolve;
 use super::round_options::build_checked_round;
 use super::views::build_round_summary;
 use super::warnings::STOPPED_ABORT_COUNT;
@@ -165,7 +166,8 @@ impl Leader {
         status.under_replicated_slice_count.take_if(|count| *count == 0 && is_verifying);
         if is_known {
             let shape = state.predict_round_shape();
-            status.opening_error = self.check_opening(state, &shape).err();
+            status.opening_error =
+                self.check_opening(state, &shape).err().filter(|error| !can_expiry_resolve(state, error));
             status.rounds_until_disk_full = self.count_rounds_until_disk_full(state, &shape, &status);
         }
         status.health = self.assess_health(state, &status);
@@ -189,9 +191,11 @@ impl Leader {
             return Some(0);
         }
         let count = self.aggregators.can_replicate().then(|| self.count_storable_rounds(state, shape))?;
+        let expirable_count = state.list_expirable_rounds(1, |_| true).len() as u64;
         // A round is deleted only after its successor has committed.
         let total_count = state.count_kept_rounds() + count;
-        let is_limited = count > 0 && state.get_kept_round_limit().is_some_and(|limit| total_count > limit.into());
+        let is_limited =
+            count + expirable_count > 0 && state.get_kept_round_limit().is_some_and(|limit| total_count > limit.into());
         (!is_limited || status.archives.iter().any(|archive| archive.retained_round_count > 0)).then_some(count)
     }
 

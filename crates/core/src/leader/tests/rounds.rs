@@ -149,6 +149,33 @@ fn keep_old_round_while_a_reader_pins_it() {
 }
 
 #[test]
+fn delete_only_the_oldest_pinned_round_when_the_schedule_needs_its_space() {
+    let mut harness = Harness::new(2, 2, 2);
+    harness.fixture.state.settings.keep_rounds = Some(1);
+    for reader in 0..3 {
+        harness.run_round();
+        harness.call(&get_site_identity(1), Request::GetDownload { selector: RoundSelector::Latest, reader });
+    }
+    harness.scripts.iter_mut().for_each(|script| script.resources.disk_available_bytes = 0);
+    harness.run_for(1000);
+    let status = harness.get_status();
+    assert_eq!(
+        (status.healthy, status.rounds_until_disk_full, harness.fixture.state.count_kept_rounds()),
+        (true, None, 3)
+    );
+
+    let schedule = Schedule { every_ms: 10_000, options: build_options(None), is_base_latest: false };
+    harness.call(&Identity::FIRST_OPERATOR, Request::SetSchedule(Some(schedule)));
+    harness.run_tick();
+    harness.fixture.now_ms += REPORT_INTERVAL_MS;
+    harness.run_tick();
+    harness.scripts.iter_mut().for_each(|script| script.resources.disk_available_bytes = u64::MAX);
+    harness.run_for(1000);
+    assert_eq!(Vec::from_iter(harness.fixture.state.collect_kept_rounds()), [2, 3]);
+    assert!(harness.fixture.get_round().is_live());
+}
+
+#[test]
 fn refuse_round_that_the_disks_cannot_hold() {
     let mut harness = Harness::new(8, 4, 8);
     let share_bytes = LANE_COUNT + 2 * SUM_FILE_OVERHEAD_BYTES;
