@@ -120,6 +120,52 @@ def test_slow_uplink_of_the_only_uploading_site_is_found(start_cluster, workload
     workload.check_commit(cluster, round_number, submits)
 
 
+@pytest.mark.parametrize("max_overtime", [None, "1h"])
+def test_restarting_site_is_dropped_across_a_change_of_leader(start_cluster, workload, max_overtime):
+    """It is never silent for the site timeout, and would need over 4 minutes."""
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, site_timeout="15s")
+    cluster.network.limit_uplink("site-1", 2)
+    round_number = cluster.open_round(cutoff="15s", deadline="15s", max_overtime=max_overtime)
+    submits = workload.start_submits(cluster, round_number)
+    cluster.wait_for_offers(round_number, submits)
+    restarting = submits.pop(1)
+    for restart_index in range(12):
+        time.sleep(1.5)
+        if cluster.show_round(round_number)["refused"]:
+            break
+        restarting.kill()
+        if restart_index == 1:
+            cluster.kill_nodes(cluster.get_leader())
+        time.sleep(4)
+        restarting = workload.start_submit(cluster, 1, round_number)
+    assert [refusal["reason"] for refusal in cluster.show_round(round_number)["refused"]] == ["dropped_slow"]
+    assert restarting.wait_for_exit().expect_error(EXIT_REFUSED)["error"] == "dropped_slow"
+    workload.check_commit(cluster, round_number, submits)
+
+
+def test_default_schedule_does_not_wait_for_a_site_that_needs_more_than_the_period(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, site_timeout="10s", aggregators=2)
+    cluster.run_command("schedule", "set", every="6m").expect_success()
+    round_number = cluster.run_command("round", "next").expect_success()["round"]
+    slow = workload.start_submit(cluster, 1, round_number, max_rate=workload.get_rate(1200))
+    submits = workload.start_submits(cluster, round_number, workload.sites[1:])
+    assert slow.wait_for_exit().expect_error(EXIT_REFUSED)["error"] == "dropped_slow"
+    workload.check_commit(cluster, round_number, submits)
+
+
+def test_slow_cluster_drops_sites_only_after_the_overtime_and_blames_none(start_cluster, workload):
+    """The round would take over 100 s."""
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, aggregators=2)
+    limit_ingress(cluster, cluster.list_nodes("aggregator"), 4)
+    round_number = cluster.open_round(cutoff="5s", deadline="6s", max_overtime="7s", min_sites=8)
+    submits = workload.start_submits(cluster, round_number)
+    errors = {submit.wait_for_exit().last_line["error"] for submit in submits.values()}
+    assert errors - {"aborted"} == {"dropped_overtime"}
+    shown = cluster.show_round(round_number)
+    assert shown["ended_at_ms"] >= shown["opened_at_ms"] + 6000 + shown["max_overtime_ms"]
+    assert "max_overtime is 7000 ms" in shown["refused"][0]["message"]
+
+
 def test_equally_slow_uplinks_do_not_pass_the_deadline(start_cluster, workload):
     sites = workload.sites[:4]
     cluster = start_cluster(workload.model_path, sites, isolated=True, site_timeout="10s", aggregators=2)

@@ -24,7 +24,14 @@ from tests.faults.history import (
 )
 from tests.faults.machine_faults import BASIC_KINDS, FAILURE_KINDS, PARTIAL_RESTORE, FaultInjector, FaultPlan
 from tests.faults.recorder import Recorder
-from tests.faults.sites import PUNCTUAL_WEIGHTS, RoundEvents, SitePlan, choose_site_plans, run_site
+from tests.faults.sites import (
+    PUNCTUAL_WEIGHTS,
+    RoundEvents,
+    SitePlan,
+    choose_site_plans,
+    make_site_late,
+    run_site,
+)
 from tests.faults.stored_sums import list_copies, list_leftover_files
 from tests.faults.training import Trainer
 from tests.support.cluster import Cluster
@@ -54,6 +61,7 @@ class Options:
     With `host_count`, each host has two aggregators, which fail together. `has_training` adds optimizers,
     rollbacks, model changes and revocations, which a partial restore needs. With `overtime_seconds`,
     the cutoff and the deadline are `NEAR_DEADLINE_MS` after the opening.
+    With `has_late_site`, each round has a site that only that deadline can drop.
     With `has_cache`, readers are offered an HTTP cache that has faults of its own.
     """
 
@@ -71,6 +79,7 @@ class Options:
     host_count: int | None = None
     has_training: bool = False
     overtime_seconds: int | None = None
+    has_late_site: bool = False
     has_cache: bool = False
 
     def list_kinds(self) -> list[str]:
@@ -206,6 +215,8 @@ class _Harness:
         cutoff_ms = (
             int(1000 * generator.uniform(1, 2) * self.options.upload_seconds) if is_cutoff_timed else 600_000
         )
+        if self.options.has_late_site:
+            make_site_late(generator, site_plans)
         limits = {"deadline": "20m"}
         if self.options.overtime_seconds:
             is_cutoff_timed, cutoff_ms = True, NEAR_DEADLINE_MS

@@ -5,7 +5,7 @@ import signal
 import threading
 import time
 from contextlib import AbstractContextManager
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from tests.faults.history import SiteFault
 from tests.faults.recorder import Recorder
@@ -57,6 +57,12 @@ def choose_site_plans(generator: random.Random, sites: list[int], upload_seconds
     ]
 
 
+def make_site_late(generator: random.Random, plans: list[SitePlan]) -> None:
+    """Gives one site an upload of an hour that is never silent for the site timeout."""
+    index, behaviour = generator.randrange(len(plans)), generator.choice(["trickle", "flap"])
+    plans[index] = replace(plans[index], behaviour=behaviour, upload_seconds=3600)
+
+
 def run_site(recorder: Recorder, round_number: int, plan: SitePlan, events: RoundEvents) -> None:
     behaviour = plan.behaviour
 
@@ -79,6 +85,12 @@ def run_site(recorder: Recorder, round_number: int, plan: SitePlan, events: Roun
     else:
         time.sleep(plan.start_delay_seconds)
 
+    if behaviour in ("trickle", "flap"):
+        record_fault(time.time(), None)
+    while behaviour == "flap" and not events.ended.wait(plan.fault_seconds):
+        with submit_update() as process:
+            events.ended.wait(1 + plan.fault_delay_seconds)
+            process.kill()
     with submit_update() as process:
         if behaviour in ("conflict", "corrupt"):
             wait_until(lambda: process.get_bytes_sent() or not process.is_running(), "first bytes")

@@ -22,6 +22,7 @@ CASES = {
     "forwarded sums": Options(7, memory_limit_bytes=128_000_000, **FORWARDED),
     "resumed copies": Options(8, failpoints="tls-record-limit=return(256)", **FORWARDED),
     "unequal aggregators": Options(9, round_count=2, ingress_rates=("500kB/s", "4MB/s", "8MB/s")),
+    "late site": Options(21, round_count=3, overtime_seconds=3600, has_late_site=True),
     "two hosts": Options(10, round_count=4, host_count=2, kinds=HOST_KINDS),
     "three hosts": Options(11, round_count=4, host_count=3, kinds=HOST_KINDS),
     "cache": Options(14, round_count=4, has_cache=True),
