@@ -12,7 +12,9 @@ use crate::protocol::report::{LeaseReport, MIN_REPORTED_WAIT_MS, REPORT_INTERVAL
 
 /// A working connection delivers a payload or a pong within this time.
 pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_millis(2 * PING_INTERVAL_MS);
-/// Besides the silent sites, a report lists this many of the slowest, and as many others in rotation.
+/// A report lists at most this many silent sites, the longest first, so that it does not grow with an overload.
+const REPORTED_SILENT_COUNT: usize = 128;
+/// It also lists this many of the slowest sites, and as many others in rotation.
 const REPORTED_SITE_COUNT: usize = 8;
 /// The time constant of `RecentRate`.
 const RECENT_SECONDS: f64 = 5.0;
@@ -192,6 +194,8 @@ impl LeaseTable {
             others.rotate_left(report_index * REPORTED_SITE_COUNT % others.len());
             senders.truncate(2 * REPORTED_SITE_COUNT);
         }
+        listed.sort_by_key(|wait| std::cmp::Reverse(wait.silent_ms));
+        listed.truncate(REPORTED_SILENT_COUNT);
         listed.append(&mut senders);
         listed
     }
