@@ -29,7 +29,7 @@ const MIN_COPY_TIMEOUT_MS: u64 = 3000;
 const COPY_TIMEOUT_FACTOR: f64 = 4.0;
 /// The bytes per second assumed for aggregators without a measured rate.
 const MIN_COPY_RATE: f64 = 1e6;
-/// After this many timeouts the source, not the destinations, is taken to be cut off.
+/// After this many timeouts the source, not the destinations, counts as unreachable.
 const UNREACHABLE_TIMEOUT_COUNT: usize = 3;
 
 /// The aggregators that are ordered to copy one sum.

@@ -1,4 +1,5 @@
-//! Measures how fast each aggregator receives while it is saturated: while it has work, and bytes arrive.
+//! Measures how fast each aggregator receives while it is saturated: while bytes arrive, and it is not just waiting for
+//! sites that are slow everywhere.
 
 use super::{Aggregator, Aggregators};
 use crate::ids::SliceIndex;
@@ -23,10 +24,13 @@ pub(in crate::leader) struct RateMeter {
     /// Over about the last quarter of `saturated_ms`.
     pub recent_rate: f64,
     peak_rate: f64,
+    /// Its rate has cost it slices.
+    is_degraded: bool,
     /// The mean of `recent_rate` over the received bytes, in which the time spent on a few slow sites has no weight.
     typical_rate: f64,
     /// It had nothing to fold between its last two reports.
     pub is_idle: bool,
+    pub is_waiting_for_slow_sites: bool,
 }
 
 impl RateMeter {
@@ -37,7 +41,7 @@ impl RateMeter {
         if progress.times != previous.times {
             self.is_idle = busy_ms == 0;
         }
-        if byte_count == 0 && !progress.leases.is_receiving {
+        if self.is_waiting_for_slow_sites || (byte_count == 0 && !progress.leases.is_receiving) {
             return;
         }
         self.saturated_ms += busy_ms;
@@ -116,17 +120,24 @@ impl Aggregators {
         for owner in slices.filter_map(|slice| self.owners[slice.0 as usize]) {
             let meter = &mut self.entries[owner.0].rate_meter;
             meter.typical_rate = typical_rate * meter.recent_rate / recent_rate;
+            meter.is_degraded = true;
         }
     }
 
     /// Sets the speeds for the next round from the rates of the one that has ended.
     pub(super) fn update_speeds(&mut self) {
         let median_rate = self.compute_median(|meter, _| meter.get_typical_rate());
+        let median_peak_rate = self.compute_median(|meter, _| Some(meter.peak_rate));
         for (_, aggregator) in self.iterate_entries_mut() {
-            let rate = std::mem::take(&mut aggregator.rate_meter).get_typical_rate();
-            let Some(median_rate) = median_rate else { continue };
-            // One that is not measured gets a larger share to be measured with.
-            aggregator.set_speed(rate.map_or(aggregator.speed.sqrt(), |rate| rate / median_rate));
+            let meter = std::mem::take(&mut aggregator.rate_meter);
+            let Some((median_rate, median_peak_rate)) = median_rate.zip(median_peak_rate) else { continue };
+            aggregator.set_speed(match meter.get_typical_rate() {
+                // Rates that vary enough to overlap follow the sites, and not the hardware.
+                Some(rate) if !meter.is_degraded && rate <= median_peak_rate && meter.peak_rate >= median_rate => 1.0,
+                Some(rate) => rate / median_rate,
+                // It gets a larger share to be measured with.
+                None => aggregator.speed.sqrt(),
+            });
         }
     }
 }

@@ -2,7 +2,9 @@
 //!
 //! The rule has no state. The clocks are the aggregators', and the allowances follow from the log.
 
-use super::{DropCause, Observation, Review, SiteRecord};
+use std::collections::BTreeMap;
+
+use super::{DropCause, Observation, Review, SiteRecord, iterate_current_reports};
 use crate::error::ErrorCode;
 use crate::ids::SiteId;
 use crate::protocol::report::SiteWait;
@@ -12,14 +14,14 @@ const SLOW_FACTOR: u64 = 2;
 /// While other sites still send, unequal credit on a full link can explain up to this factor.
 const CONTENDED_SLOW_FACTOR: u64 = 4;
 
-pub(super) enum Violation {
+enum Violation {
     Definite(DropCause),
     /// The site is slow, and exceeds its allowance at its present rate. That rate may still be due to other sites.
     Provisional(DropCause),
 }
 
 impl SiteWait {
-    fn is_slow(&self) -> bool {
+    pub(super) fn is_slow(&self) -> bool {
         self.owed_ms > self.median_ms.saturating_mul(SLOW_FACTOR)
     }
 
@@ -47,15 +49,33 @@ fn find_majority<'a>(observations: &[Observation<'a>], predicate: impl Fn(&SiteW
 }
 
 impl Review<'_> {
-    /// While `is_delay_common`, a comparison with the sites that finished earlier says nothing about this one.
-    pub(super) fn check_deadline(
+    pub(super) fn collect_late_sites(
         &self,
-        site: SiteId,
-        record: &SiteRecord,
-        observations: &[Observation],
+        records: &BTreeMap<SiteId, SiteRecord>,
         is_delay_common: bool,
-    ) -> Option<Violation> {
-        let overtime_ms = self.round.get_max_overtime_ms();
+    ) -> BTreeMap<SiteId, DropCause> {
+        let (mut definite, mut provisional) = (BTreeMap::new(), BTreeMap::new());
+        for (&site, record) in records {
+            match self.check_deadline(site, record, is_delay_common) {
+                Some(Violation::Definite(cause)) => definite.insert(site, cause),
+                Some(Violation::Provisional(cause)) => provisional.insert(site, cause),
+                None => None,
+            };
+        }
+        // Once no other site competes for the links, the late sites' rates are their own.
+        let is_late = |wait: &&SiteWait| {
+            provisional.contains_key(&wait.site) || records.get(&wait.site).is_some_and(SiteRecord::is_suspect)
+        };
+        let mut reports = iterate_current_reports(self.aggregators, self.clock.get_now()).map(|(_, p)| &p.leases);
+        if reports.all(|report| report.waits.iter().filter(is_late).count() >= report.owing_count as usize) {
+            definite.append(&mut provisional);
+        }
+        definite
+    }
+
+    /// While `is_delay_common`, a comparison with the sites that finished earlier says nothing about this one.
+    fn check_deadline(&self, site: SiteId, record: &SiteRecord, is_delay_common: bool) -> Option<Violation> {
+        let (overtime_ms, observations) = (self.round.get_max_overtime_ms(), self.get_observations(site));
         let has_overtime_ended = self.clock.get_wall_time() >= self.limits.deadline_at_ms.saturating_add(overtime_ms);
         if observations.is_empty() && !has_overtime_ended {
             return None;

@@ -12,8 +12,9 @@ use super::clock::Clock;
 use crate::cluster::{ClusterState, Round};
 use crate::error::{Error, ErrorCode};
 use crate::ids::{SiteId, UnixMillis};
+use crate::lease::REPLY_TIMEOUT;
 use crate::protocol::control::LONG_POLL_MS;
-use crate::protocol::report::{LeaseReport, MIN_REPORTED_WAIT_MS, SiteReport, SiteWait};
+use crate::protocol::report::{LeaseReport, MIN_REPORTED_WAIT_MS, RoundProgress, SiteReport, SiteWait};
 use crate::protocol::view::{SiteOutcome, Straggler};
 
 /// The failures of fewer than one in this many sites count as their own.
@@ -84,8 +85,7 @@ struct Review<'a> {
     aggregators: &'a Aggregators,
     limits: &'a Limits,
     clock: &'a Clock,
-    /// The current reports of the working owners.
-    reports: Vec<(AggregatorIndex, &'a LeaseReport)>,
+    observations: BTreeMap<SiteId, Vec<Observation<'a>>>,
     /// The aggregators that will be excluded if they stay unreachable.
     suspected_aggregators: BTreeSet<AggregatorIndex>,
 }
@@ -95,15 +95,28 @@ impl<'a> Review<'a> {
         self.clock.get_wall_time() >= self.limits.deadline_at_ms
     }
 
-    fn collect_observations(&self) -> BTreeMap<SiteId, Vec<Observation<'a>>> {
-        let mut observations: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for &(aggregator, report) in &self.reports {
-            for wait in report.waits.iter().filter(|wait| self.aggregators[aggregator].is_target_of(wait.site)) {
-                observations.entry(wait.site).or_default().push(Observation { aggregator, report, wait });
-            }
-        }
-        observations
+    fn get_observations(&self, site: SiteId) -> &[Observation<'a>] {
+        self.observations.get(&site).map_or(&[], Vec::as_slice)
     }
+}
+
+/// Leaves out the owners that may have stopped.
+fn iterate_current_reports(
+    aggregators: &Aggregators,
+    now: u64,
+) -> impl Iterator<Item = (AggregatorIndex, &RoundProgress)> {
+    let owners = aggregators.iterate_entries().filter(move |(_, entry)| !entry.is_report_late(now));
+    owners.filter_map(|(index, entry)| Some((index, entry.get_active_progress()?)))
+}
+
+fn collect_observations(aggregators: &Aggregators, now: u64) -> BTreeMap<SiteId, Vec<Observation<'_>>> {
+    let mut observations: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for (aggregator, RoundProgress { leases: report, .. }) in iterate_current_reports(aggregators, now) {
+        for wait in report.waits.iter().filter(|wait| aggregators[aggregator].is_target_of(wait.site)) {
+            observations.entry(wait.site).or_default().push(Observation { aggregator, report, wait });
+        }
+    }
+    observations
 }
 
 #[derive(Default)]
@@ -112,6 +125,8 @@ pub(super) struct SiteMonitor {
     records: BTreeMap<SiteId, SiteRecord>,
     /// For how long each site has delayed the round.
     lag_ms: BTreeMap<SiteId, u64>,
+    /// The sites that most owners have found slow at the same time.
+    slow_sites: BTreeSet<SiteId>,
     /// The sites that delay a pass now.
     pub awaited_sites: Vec<SiteId>,
     /// So many sites are missing at once that the site timeout is prolonged.
@@ -165,74 +180,66 @@ impl SiteMonitor {
         limits: &Limits,
         clock: &Clock,
     ) -> SiteDecisions {
-        let now = clock.get_now();
-        let elapsed_ms = now - std::mem::replace(&mut self.reviewed_at, now);
         if self.records.len() + (round.accepted_count + round.dropped_count) as usize != round.members.len() {
             self.records.retain(|&site, _| round.get_site_outcome(site) == SiteOutcome::Uploading);
         }
         let suspected_aggregators =
-            reachability::exclude_unreachable_aggregators(&self.records, aggregators, limits, now);
-        let owners = aggregators.iterate_entries().filter(|(_, entry)| !entry.is_report_late(now));
-        let progresses = owners.filter_map(|(index, entry)| Some((index, entry.get_active_progress()?)));
-        let reports = progresses.clone().map(|(index, progress)| (index, &progress.leases)).collect();
-        let review = Review { round, aggregators, limits, clock, reports, suspected_aggregators };
+            reachability::exclude_unreachable_aggregators(&self.records, aggregators, limits, clock.get_now());
+        let observations = collect_observations(aggregators, clock.get_now());
+        let review = Review { round, aggregators, limits, clock, observations, suspected_aggregators };
+        self.advance_timeouts(&review);
+        self.record_lags(&review);
 
-        let mut drops: BTreeMap<SiteId, DropCause> = BTreeMap::new();
-        for (site, cause) in progresses.flat_map(|(_, progress)| &progress.faults) {
-            drops.entry(*site).or_insert_with(|| (ErrorCode::DroppedBadData, cause.clone()));
+        let mut causes = BTreeMap::new();
+        if aggregators.can_replicate() {
+            causes = review.collect_late_sites(&self.records, self.is_delay_common);
         }
-        let timeout_factor = review.compute_cluster_factor(&self.records);
-        self.is_delay_common = timeout_factor > 1;
+        causes
+            .extend(self.records.iter().filter_map(|(&site, record)| Some((site, review.find_timeout(site, record)?))));
+        let faults = iterate_current_reports(aggregators, clock.get_now()).flat_map(|(_, progress)| &progress.faults);
+        for (site, cause) in faults.filter(|(site, _)| self.records.contains_key(site)) {
+            causes.insert(*site, (ErrorCode::DroppedBadData, cause.clone()));
+        }
+        let build_error = |(site, (code, cause)): (SiteId, DropCause)| {
+            (site, Error::new(code, format!("site {site} was dropped from round {}: {cause}", round.shape.round)))
+        };
+        let drops: Vec<_> = causes.into_iter().map(build_error).collect();
+        if let Some((site, error)) = drops.first() {
+            let (SiteRecord { absent_ms, silent_ms, .. }, count) = (&self.records[site], drops.len());
+            aggregators
+                .log_messages
+                .push(format!("{error}; absent_ms={absent_ms} silent_ms={silent_ms} drop_count={count}"));
+        }
+        self.mark_waiting_aggregators(aggregators);
+        let suspects = self.records.iter().filter(|(_, record)| record.is_suspect());
+        SiteDecisions { suspects: suspects.map(|(&site, _)| site).collect(), drops }
+    }
+
+    fn record_lags(&mut self, review: &Review) {
         self.awaited_sites.clear();
-        let (observations, can_accept) = (review.collect_observations(), aggregators.can_replicate());
-        let (mut suspects, mut provisional_drops) = (Vec::new(), BTreeMap::new());
-        for (&site, record) in &mut self.records {
-            let observations = observations.get(&site).map_or(&[][..], Vec::as_slice);
-            review.advance_timeouts(record, observations, elapsed_ms, timeout_factor);
-            if !can_accept {
-                (record.absent_ms, record.silent_ms) = (0, 0);
-            }
-            let Some(lag_ms) = observations.iter().map(|o| o.wait.get_lag_ms().max(record.silent_ms)).max() else {
-                continue;
-            };
+        let owner_count = review.aggregators.iterate_meters().count();
+        for (&site, observations) in &review.observations {
+            let Some(record) = self.records.get(&site) else { continue };
+            let waits = observations.iter().map(|observation| observation.wait);
+            let lag_ms = waits.clone().map(SiteWait::get_lag_ms).fold(record.silent_ms, u64::max);
             if lag_ms >= MIN_REPORTED_WAIT_MS {
                 self.awaited_sites.push(site);
                 self.lag_ms.entry(site).and_modify(|longest| *longest = lag_ms.max(*longest)).or_insert(lag_ms);
             }
-            suspects.extend(record.is_suspect().then_some(site));
-            if let Some(cause) = review.find_timeout(record, observations) {
-                drops.entry(site).or_insert(cause);
+            if 2 * waits.filter(|wait| wait.is_slow() && wait.get_lag_ms() >= REPLY_TIMEOUT.as_millis() as u64).count()
+                > owner_count
+            {
+                self.slow_sites.insert(site);
             }
         }
-        for (&site, record) in self.records.iter().filter(|_| can_accept) {
-            let observations = observations.get(&site).map_or(&[][..], Vec::as_slice);
-            match review.check_deadline(site, record, observations, self.is_delay_common) {
-                Some(deadline::Violation::Definite(cause)) => _ = drops.entry(site).or_insert(cause),
-                Some(deadline::Violation::Provisional(cause)) => _ = provisional_drops.insert(site, cause),
-                None => {}
-            }
-        }
-        // Once no other site competes for the links, the late sites' rates are their own.
-        let is_late =
-            |wait: &&SiteWait| provisional_drops.contains_key(&wait.site) || suspects.binary_search(&wait.site).is_ok();
-        let has_only_late_sites =
-            |report: &LeaseReport| report.waits.iter().filter(is_late).count() >= report.owing_count as usize;
-        if !provisional_drops.is_empty() && review.reports.iter().all(|(_, report)| has_only_late_sites(report)) {
-            drops = provisional_drops.into_iter().chain(drops).collect();
-        }
+    }
 
-        let build_error = |(site, (code, cause)): (SiteId, DropCause)| {
-            (site, Error::new(code, format!("site {site} was dropped from round {}: {cause}", round.shape.round)))
-        };
-        let drops: Vec<_> =
-            drops.into_iter().filter(|(site, _)| self.records.contains_key(site)).map(build_error).collect();
-        if let Some((site, error)) = drops.first() {
-            let SiteRecord { absent_ms, silent_ms, .. } = self.records[site];
-            aggregators.log_messages.push(format!(
-                "{error}; absent_ms={absent_ms} silent_ms={silent_ms} timeout_factor={timeout_factor} drop_count={}",
-                drops.len()
-            ));
+    /// The rate of an aggregator that waits mostly for slow sites says nothing about its speed.
+    fn mark_waiting_aggregators(&self, aggregators: &mut Aggregators) {
+        for (_, aggregator) in aggregators.iterate_entries_mut() {
+            let Some(RoundProgress { leases, .. }) = &aggregator.progress else { continue };
+            let slow_count = leases.waits.iter().filter(|wait| self.slow_sites.contains(&wait.site)).count();
+            aggregator.rate_meter.is_waiting_for_slow_sites = 2 * slow_count >= leases.owing_count.max(1) as usize;
         }
-        SiteDecisions { suspects, drops }
     }
 }

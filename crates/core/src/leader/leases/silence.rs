@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{DropCause, FEW_SITES_DIVISOR, Limits, Observation, Review, SiteRecord};
+use super::{DropCause, FEW_SITES_DIVISOR, Limits, Observation, Review, SiteMonitor, SiteRecord};
 use crate::error::ErrorCode;
 use crate::ids::SiteId;
 use crate::lease::{REPLY_TIMEOUT, are_others_responsive};
@@ -30,6 +30,23 @@ impl SiteRecord {
     }
 }
 
+impl SiteMonitor {
+    /// The timeouts do not run while no site can be accepted.
+    pub(super) fn advance_timeouts(&mut self, review: &Review) {
+        let (now, can_accept) = (review.clock.get_now(), review.aggregators.can_replicate());
+        let elapsed_ms = now - std::mem::replace(&mut self.reviewed_at, now);
+        let cluster_factor = review.compute_cluster_factor(&self.records);
+        self.is_delay_common = cluster_factor > 1;
+        for (&site, record) in &mut self.records {
+            if can_accept {
+                review.advance_site_timeouts(record, review.get_observations(site), elapsed_ms, cluster_factor);
+            } else {
+                (record.absent_ms, record.silent_ms) = (0, 0);
+            }
+        }
+    }
+}
+
 impl Review<'_> {
     /// Returns how many times longer an observer's timeout is. The more sites it misses at once, the less probable it
     /// is that each has failed, and the longer their return takes.
@@ -44,7 +61,7 @@ impl Review<'_> {
     }
 
     /// Returns the timeout factor of the leader or of the median aggregator, whichever is higher.
-    pub(super) fn compute_cluster_factor(&self, records: &BTreeMap<SiteId, SiteRecord>) -> u64 {
+    fn compute_cluster_factor(&self, records: &BTreeMap<SiteId, SiteRecord>) -> u64 {
         let median_factor = self
             .aggregators
             .compute_median(|_, progress| Some(self.compute_aggregator_factor(&progress.leases) as f64));
@@ -75,7 +92,7 @@ impl Review<'_> {
         if is_explained && record.is_present(self.limits, now) { 0 } else { silent_ms }
     }
 
-    pub(super) fn advance_timeouts(
+    fn advance_site_timeouts(
         &self,
         record: &mut SiteRecord,
         observations: &[Observation],
@@ -94,7 +111,7 @@ impl Review<'_> {
         record.silent_ms = observations.iter().map(compute_silence_ms).max().unwrap_or(0);
     }
 
-    pub(super) fn find_timeout(&self, record: &SiteRecord, observations: &[Observation]) -> Option<DropCause> {
+    pub(super) fn find_timeout(&self, site: SiteId, record: &SiteRecord) -> Option<DropCause> {
         let timeout_ms = self.limits.site_timeout_ms;
         let min_absent_ms = if record.heartbeat_at.is_some() { MIN_ABSENT_TIMEOUT_MS } else { MIN_PRESENT_TIMEOUT_MS };
         // The timeout of a site that failed before its turn has run since its last heartbeat.
@@ -102,7 +119,7 @@ impl Review<'_> {
         if !is_absent && record.silent_ms < self.limits.get_timeout_ms() {
             return None;
         }
-        let mut indexes = observations.iter().map(|observation| observation.aggregator);
+        let mut indexes = self.get_observations(site).iter().map(|observation| observation.aggregator);
         Some(match indexes.find(|index| !is_absent && record.unreachable_since.contains_key(index)) {
             Some(index) => {
                 let spec = &self.aggregators[index].spec;

@@ -182,12 +182,12 @@ fn move_slices_of_aggregator_that_two_sites_cannot_reach() {
 }
 
 #[test]
-fn keep_slices_of_aggregator_that_one_of_two_cut_off_sites_soon_reaches() {
+fn keep_slices_of_aggregator_that_one_of_two_partitioned_sites_soon_reaches() {
     let mut harness = start_harness();
     harness.run_scripted(6, |harness, elapsed_ms| {
         for site in 1..=3 {
-            let is_cut_off = site == 1 || (site == 2 && elapsed_ms == 1000);
-            harness.poll_site(site, build_unreachable_report(if is_cut_off { &[1] } else { &[] }));
+            let is_partitioned = site == 1 || (site == 2 && elapsed_ms == 1000);
+            harness.poll_site(site, build_unreachable_report(if is_partitioned { &[1] } else { &[] }));
         }
     });
     assert!(!harness.has_moved_slices());
