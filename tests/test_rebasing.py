@@ -9,51 +9,72 @@ from tests.support.command import wait_until
 from tests.support.workload import Workload
 
 ELEMENT_COUNT = 1_000_003
+# The first pass keeps 8 sites after its dropout, which is the least that a mask may be computed from.
+PASS_SIZE = 9
+SITE_COUNT = 3 * PASS_SIZE
+LATER_SITE_COUNT = SITE_COUNT - PASS_SIZE
+LOST_SITE = 2
 
 
-@pytest.fixture
-def workload(tmp_path):
-    """Model weights that differ by 1%. Site 1 weighs as much as a few hundred sites would."""
-    workload = Workload(tmp_path / "updates", range(1, 9), ELEMENT_COUNT)
+def build_workload(directory, heavy_site_count):
+    """Model weights that differ by 1%. Each of the first `heavy_site_count` sites outweighs all later ones."""
+    workload = Workload(directory, range(1, SITE_COUNT + 1), ELEMENT_COUNT)
     generator = np.random.default_rng(0)
     base = generator.normal(0, 0.02, ELEMENT_COUNT)
     for site, path in workload.paths.items():
         workload.vectors[site] = (base + generator.normal(0, 2e-4, ELEMENT_COUNT)).astype(np.float32)
-        workload.weights[site] = 2000 if site == 1 else site
+        workload.weights[site] = 2000 if site <= heavy_site_count else site
         np.save(path, workload.vectors[site])
     return workload
 
 
-@pytest.mark.parametrize("is_file_changed", [False, True])
-def test_later_passes_finish_before_a_dropout_and_are_rebased(start_cluster, workload, is_file_changed):
-    cluster = start_cluster(workload.model_path, workload.sites, spool_limit="0B", site_timeout="5m")
-    round_number = cluster.open_round(pass_size=2)
+def explain_round(cluster, round_number):
+    return cluster.run_command("round", "explain", round_number).expect_success()
 
-    def explain_round():
-        return cluster.run_command("round", "explain", round_number).expect_success()
 
+def upload_later_passes(cluster, workload):
+    """Returns the round, the frozen submit of LOST_SITE and the other submits, once the later passes have arrived."""
+    round_number = cluster.open_round(pass_size=PASS_SIZE)
     # A late offer discards speculative work, so all offers are logged before a block is complete.
     offering = workload.start_submits(cluster, round_number, max_rate=workload.get_rate(300))
     cluster.wait_for_offers(round_number, offering)
-    frozen = offering.pop(2)
+    frozen = offering.pop(LOST_SITE)
     frozen.send_signal(signal.SIGSTOP)
     for submit in offering.values():
         submit.kill()
     submits = workload.start_submits(cluster, round_number, offering)
     wait_until(
-        explain_round,
-        "the updates of sites 3 to 8",
-        lambda counts: counts["received_bytes"] - counts["resent_bytes"] >= 6 * workload.update_bytes,
+        lambda: explain_round(cluster, round_number),
+        "the updates of the later passes",
+        lambda counts: counts["received_bytes"] - counts["resent_bytes"] >= LATER_SITE_COUNT * workload.update_bytes,
     )
+    return round_number, frozen, submits
+
+
+@pytest.mark.parametrize("is_file_changed", [False, True])
+def test_later_passes_finish_before_a_dropout_and_are_rebased(start_cluster, tmp_path, is_file_changed):
+    workload = build_workload(tmp_path / "updates", heavy_site_count=PASS_SIZE)
+    cluster = start_cluster(workload.model_path, workload.sites, spool_limit="0B", site_timeout="5m")
+    round_number, frozen, submits = upload_later_passes(cluster, workload)
     if is_file_changed:
-        np.load(workload.paths[8], mmap_mode="r+")[::1000] += 1
-        changed = submits.pop(8)
-    cluster.run_command("site", "revoke", 2).expect_success()
+        np.load(workload.paths[SITE_COUNT], mmap_mode="r+")[::1000] += 1
+        changed = submits.pop(SITE_COUNT)
+    cluster.run_command("site", "revoke", LOST_SITE).expect_success()
     workload.check_commit(cluster, round_number, submits)
     frozen.kill()
     if is_file_changed:
         assert changed.wait_for_exit().exit_code != 0
     else:
-        counts = explain_round()
-        assert 0 < counts["masked_bytes"] < 0.1 * 6 * workload.update_bytes
-        assert counts["resent_bytes"] - counts["masked_bytes"] <= workload.update_bytes
+        counts = explain_round(cluster, round_number)
+        assert 0 < counts["masked_bytes"] < 0.1 * LATER_SITE_COUNT * workload.update_bytes
+        assert counts["resent_bytes"] - counts["masked_bytes"] <= (PASS_SIZE - 1) * workload.update_bytes
+
+
+def test_no_mask_is_computed_from_a_sum_that_one_site_dominates(start_cluster, tmp_path):
+    workload = build_workload(tmp_path / "updates", heavy_site_count=1)
+    cluster = start_cluster(workload.model_path, workload.sites, site_timeout="5m")
+    round_number, frozen, submits = upload_later_passes(cluster, workload)
+    cluster.run_command("site", "revoke", LOST_SITE).expect_success()
+    workload.check_commit(cluster, round_number, submits)
+    frozen.kill()
+    assert explain_round(cluster, round_number)["masked_bytes"] == 0

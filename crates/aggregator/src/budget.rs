@@ -32,8 +32,8 @@ pub const ARCHIVE_CHUNK_BYTES: usize = 128 << 10;
 /// The send buffer of such an upload.
 pub const ARCHIVE_SEND_BYTES: usize = 400 << 10;
 
-/// An entry of the spool takes at most this many blocks.
-pub const MAX_ENTRY_BLOCK_COUNT: usize = 2;
+/// The least credit that is worth a message, where the memory allows it. The fold writes four batches as one disk chunk.
+pub const BATCH_BYTES: usize = 256 << 10;
 /// The lanes of one disk operation of the optimizer's step. It is a multiple of every block's lane count.
 pub const STEP_LANE_COUNT: usize = 64 << 10;
 /// The memory of one slice's step.
@@ -56,6 +56,11 @@ const MIN_HUGE_PAGE_MEMORY_LIMIT: u64 = 200_000_000;
 /// A row of the largest pass: 128 sites, the totals and the upstream block.
 pub const MIN_BLOCK_COUNT: u64 = 130;
 
+/// docs/security.md states what a mask reveals.
+const MIN_MASKED_SITE_COUNT: u64 = 8;
+/// Of every 100 buffers, this many may be requested at once. The others hold blocks that have arrived.
+const TRANSIT_PERCENT: u64 = 72;
+
 /// The memory limit divided by this is for metadata, which grows with the rounds that a larger machine takes on.
 const METADATA_DIVISOR: u64 = 50;
 
@@ -69,6 +74,8 @@ pub fn reserve_host_memory(byte_count: u64) {
 #[derive(Clone, Debug)]
 pub struct Budget {
     pub block_count: usize,
+    pub transit_block_count: usize,
+    block_bytes: usize,
     /// The least that the pools of blocks and of disk chunks grow by.
     pub slab_bytes: usize,
     /// What the leader plans with. A few more are admitted, for sites that are about to leave.
@@ -90,6 +97,7 @@ pub struct Budget {
     pub stripe_count: usize,
     /// Concurrent disk operations on sums, on the spool, and on the reference of uploads.
     pub disk_operation_count: usize,
+    pub log_write_count: usize,
     /// Slices whose optimizer step runs at once.
     pub step_count: usize,
 }
@@ -120,6 +128,10 @@ impl Budget {
     pub fn build_limits(&self) -> Limits {
         Limits {
             memory_block_count: self.block_count,
+            transit_block_count: self.transit_block_count,
+            batch_block_count: BATCH_BYTES / self.block_bytes,
+            heap_bytes_per_block: self.block_bytes,
+            min_masked_site_count: MIN_MASKED_SITE_COUNT,
             upload_connection_limit: self.upload_connection_limit,
             spool_limit_bytes: u64::MAX,
             spool_policy: SpoolPolicy::Adaptive,
@@ -135,6 +147,7 @@ impl Budget {
         let handshake_count = (memory_limit / 2_400_000).clamp(40, 2048);
         let upload_connection_count = upload_connection_limit + handshake_count;
         let disk_operation_count = (memory_limit / 32_000_000).clamp(2, 12);
+        let log_write_count = disk_operation_count.div_ceil(4);
         let step_count = disk_operation_count / 2;
         let copy_count = (memory_limit / 64_000_000).clamp(1, 8);
         let archive_count = (memory_limit / 256_000_000).clamp(1, 8);
@@ -157,9 +170,10 @@ impl Budget {
             + 2 * (copy_count + forward_count) * copy_window_bytes
             + step_count * STEP_BYTES
             + archive_count * ((4 * ARCHIVE_CHUNK_BYTES + ARCHIVE_SEND_BYTES) as u64 + copy_window_bytes)
-            + disk_operation_count * (DISK_CHUNK_BYTES + (MAX_ENTRY_BLOCK_COUNT + 1) * block_bytes) as u64;
+            + disk_operation_count * (DISK_CHUNK_BYTES + block_bytes) as u64
+ + log_write_count * DISK_CHUNK_BYTES as u64;
         // A requested block has a buffer, and may also sit in the socket with a quarter of packet overhead.
-        let bytes_per_block = (block_bytes + block_bytes * 5 / 4) as u64;
+        let bytes_per_block = block_bytes as u64 * (400 + 5 * TRANSIT_PERCENT) / 400;
         let block_count = memory_limit.saturating_sub(fixed_bytes) / bytes_per_block;
         ensure!(
             block_count >= MIN_BLOCK_COUNT,
@@ -169,6 +183,9 @@ impl Budget {
         );
         Ok(Self {
             block_count: block_count as usize,
+            transit_block_count: (block_count * TRANSIT_PERCENT / 100) as usize,
+            block_bytes,
+            log_write_count: log_write_count as usize,
             slab_bytes,
             upload_connection_limit: upload_connection_limit as usize,
             upload_connection_count: upload_connection_count as usize,
@@ -192,11 +209,15 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn fit_the_largest_block_that_each_limit_allows() {
+    fn build_layout() -> Layout {
         let (name, dtype, shape) = ("vector".into(), "F32".into(), vec![1 << 30]);
         let tensor = TensorSpec { name, dtype, shape, byte_count: 4 << 30, lane_type: LaneType::F32 };
-        let layout = Layout { tensors: vec![tensor], metadata: Default::default() };
+        Layout { tensors: vec![tensor], metadata: Default::default() }
+    }
+
+    #[test]
+    fn fit_the_largest_block_that_each_limit_allows() {
+        let layout = build_layout();
         let small_limits = (MIN_MEMORY_LIMIT..600_000_000).step_by(250_000);
         for memory_limit in small_limits.chain([64 * MIB, 128 * MIB, 256 * MIB, 8_000_000_000]) {
             let block_bytes = VectorSpec::new(&layout, 1, memory_limit, false).block_lane_count as usize * 4;
@@ -208,13 +229,10 @@ mod tests {
     #[test]
     fn let_every_site_hold_credit_at_once() {
         for (memory_limit, site_count) in [(256_000_000, 2000), (8_000_000_000, 10_000)] {
-            let (layout_id, segments) = Default::default();
-            let vector =
-                VectorSpec { layout_id, segments, slice_count: 1, block_lane_count: 1 << 16, is_output_f32: false };
-            let block_bytes = vector.fit_sites(site_count, memory_limit).block_lane_count as usize * 4;
+            let block_bytes = VectorSpec::new(&build_layout(), 1, memory_limit, false).block_lane_count as usize * 4;
             let budget = Budget::new(memory_limit, 8, block_bytes).unwrap();
             assert!(
-                budget.upload_connection_limit >= site_count && budget.block_count > site_count + 100,
+                budget.upload_connection_limit >= site_count && budget.transit_block_count > site_count + 100,
                 "{budget:?}"
             );
         }

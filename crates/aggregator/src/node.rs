@@ -1,7 +1,6 @@
 //! What the aggregator's tasks share.
 
 use std::io;
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
@@ -153,12 +152,20 @@ impl Node {
         operation: impl FnOnce(&mut Buffer) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let pool = self.disk_chunk_pool.clone();
-        let mut running =
-            pin!(run_blocking(&self.disk_permits, move || operation(&mut pool.take_buffer(DISK_CHUNK_BYTES))));
+        self.run_monitored(&self.disk_permits, move || operation(&mut pool.take_buffer(DISK_CHUNK_BYTES))).await
+    }
+
+    /// Runs a blocking operation with a permit, and marks the disk as failing while `operation` hangs.
+    pub async fn run_monitored<T: Send + 'static>(
+        &self,
+        permits: &Arc<Semaphore>,
+        operation: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let mut running = start_blocking(permits, operation).await?;
         let mut duration = DISK_HANG_DURATION;
         loop {
             if let Ok(result) = tokio::time::timeout(duration, &mut running).await {
-                return result;
+                return result?;
             }
             self.record_disk_failure(&io::Error::new(io::ErrorKind::TimedOut, "a disk operation does not finish"));
             duration = DISK_FAILURE_DURATION / 2;
@@ -187,7 +194,7 @@ impl Node {
         }
         tracing::error!(%error, "cannot store a sum");
         let mut state = self.state.lock();
-        let has_spool = state.round.as_ref().is_some_and(|round| !round.spool_files.is_empty());
+        let has_spool = state.round.as_ref().is_some_and(|round| !round.log_files.is_empty());
         if let Some(round) = state.round.as_mut().filter(|_| error.kind() == io::ErrorKind::StorageFull) {
             let is_recent = round.disk_filled_at.get_or_insert_with(Instant::now).elapsed() < DISK_FAILURE_DURATION;
             if is_recent && is_at_limit {
@@ -206,12 +213,18 @@ pub async fn run_blocking<T: Send + 'static>(
     permits: &Arc<Semaphore>,
     operation: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
+    start_blocking(permits, operation).await?.await?
+}
+
+async fn start_blocking<T: Send + 'static>(
+    permits: &Arc<Semaphore>,
+    operation: impl FnOnce() -> T + Send + 'static,
+) -> io::Result<tokio::task::JoinHandle<T>> {
     let permit = permits.clone().acquire_owned().await.map_err(io::Error::other)?;
-    tokio::task::spawn_blocking(move || {
+    Ok(tokio::task::spawn_blocking(move || {
         let _permit = permit;
         operation()
-    })
-    .await?
+    }))
 }
 
 impl State {

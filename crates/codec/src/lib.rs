@@ -42,7 +42,7 @@ impl Format {
     }
 }
 
-/// How one block is encoded. A new variant needs a capability in the handshake.
+/// How one block is encoded. A new variant needs a new feature version.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Codec {
     #[default]

@@ -15,10 +15,9 @@ const MAX_BLOCK_BYTES: u64 = 256 << 10;
 const TARGET_BLOCKS_PER_SLICE: u64 = 16;
 /// About what an aggregator needs besides blocks, however low its memory limit is.
 pub(crate) const FIXED_MEMORY_BYTES: u64 = 56_000_000;
-/// The rest of the memory limit holds at least this many blocks where `MIN_BLOCK_BYTES` allows.
-const TARGET_BLOCKS_PER_MEMORY_LIMIT: u64 = 768;
-/// It also holds this many for each site. About a fifth of them are buffers, so all sites can send at once.
-const TARGET_BLOCKS_PER_SITE: u64 = 5;
+/// The rest of the memory limit holds at least this many blocks where `MIN_BLOCK_BYTES` allows, so that every connected
+/// site can hold credit.
+const TARGET_BLOCKS_PER_MEMORY_LIMIT: u64 = 12_000;
 
 /// All that a node or site needs to know about the model to move and add its bytes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,14 +51,6 @@ impl VectorSpec {
     /// Returns whether a round of `kind` has float32 results for BF16 and F16 tensors.
     pub fn is_result_widened(&self, kind: RoundKind) -> bool {
         self.is_output_f32 && kind != RoundKind::Publish
-    }
-
-    /// Lowers the block size until `site_count` sites can hold credit at once.
-    pub fn fit_sites(self, site_count: usize, memory_limit_bytes: u64) -> Self {
-        let block_count = TARGET_BLOCKS_PER_SITE * site_count.max(1) as u64;
-        let block_bytes = (memory_limit_bytes.saturating_sub(FIXED_MEMORY_BYTES) / block_count)
-            .clamp(MIN_BLOCK_BYTES, MAX_BLOCK_BYTES);
-        Self { block_lane_count: self.block_lane_count.min((1 << block_bytes.ilog2()) / 4), ..self }
     }
 }
 

@@ -65,6 +65,10 @@ impl Default for Config {
             block_lane_count: 8,
             limits: Limits {
                 memory_block_count: 1024,
+                transit_block_count: 1024,
+                batch_block_count: 2,
+                heap_bytes_per_block: 1024,
+                min_masked_site_count: 0,
                 upload_connection_limit: 128,
                 spool_limit_bytes: 0,
                 spool_policy: SpoolPolicy::None,
@@ -145,7 +149,7 @@ impl Config {
                 upload_connection_limit: group_size * choose_value(random, &[1, 2, 20]),
                 spool_limit_bytes: choose_value(random, &[0, 300, u64::MAX, u64::MAX]),
                 spool_policy: choose_value(random, &[SpoolPolicy::None, SpoolPolicy::Adaptive, SpoolPolicy::All]),
-                max_ingress: None,
+                ..defaults.limits
             },
             disk_bytes: choose_value(random, &[0, 1500, u64::MAX, u64::MAX]),
             settings: ClusterSettings {
@@ -171,7 +175,9 @@ impl Config {
             has_training: seed / 2000 % 2 == 1,
             ..defaults
         };
-        if seed % 1000 < 500 { config } else { config.extend_workload(random, rate) }
+        let mut config = if seed % 1000 < 500 { config } else { config.extend_workload(random, rate) };
+        config.limits.transit_block_count = config.limits.memory_block_count;
+        config
     }
 
     /// Adds a near deadline, and draws between the small cluster, a long history and a larger cluster.

@@ -36,6 +36,12 @@ pub(crate) struct Load {
     pub link_busy_time: u64,
 }
 
+impl Load {
+    pub fn is_cpu_saturated(&self, now: u64) -> bool {
+        self.cpu_busy_until as u64 > now + BUFFERED_CPU_TIME / 2
+    }
+}
+
 impl Simulation {
     /// Returns the costs of a simulated byte, block and operation, each of which stands for several real ones.
     pub(crate) fn get_scaled_costs(&self) -> Costs {
@@ -73,12 +79,17 @@ impl Simulation {
         byte_count: usize,
         finish: impl FnOnce(&mut Simulation) + 'static,
     ) {
+        let delay = self.reserve_disk_operation(index, byte_count) + self.draw_disk_latency();
+        self.events.schedule(Process::Aggregator(index), delay, finish);
+    }
+
+    /// Returns the time until the disk has done its queued work and one read or write of `byte_count` bytes.
+    pub(crate) fn reserve_disk_operation(&mut self, index: usize, byte_count: usize) -> u64 {
         let costs = self.get_scaled_costs();
         self.reserve_cpu_time(index, costs.disk_call + costs.disk_byte * byte_count as f64);
         let rate = self.workload.as_ref().map_or(u64::MAX, |workload| workload.hardware.disk_rate);
         let duration = self.compute_transfer_time(byte_count, rate) + (costs.disk_operation * SECOND as f64) as u64;
-        let delay = self.reserve_disk_time(index, duration) + self.draw_disk_latency();
-        self.events.schedule(Process::Aggregator(index), delay, finish);
+        self.reserve_disk_time(index, duration)
     }
 
     pub(crate) fn schedule_write(

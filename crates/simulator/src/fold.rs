@@ -6,12 +6,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rand::Rng;
-use shardfold_core::digest::SliceChecksum;
 use shardfold_core::fold::{
-    Action, BlockBuffer, Limits, RoundFold, RowAddress, SUMMARY_TAG_BYTES, SpoolAddress, SpoolFile, TICK_INTERVAL,
-    TaskId, UpstreamSource,
+    Action, BlockBuffer, FoldJob, Limits, Load, Location, RoundFold, Source, TICK_INTERVAL, TaskId,
 };
-use shardfold_core::geometry::get_length;
 use shardfold_core::ids::{RoundId, SiteId};
 use shardfold_core::protocol::assignment::RoundAssignment;
 
@@ -21,14 +18,8 @@ use crate::events::{Process, SECOND};
 
 const DISK_FAILURE_DURATION: u64 = 3 * SECOND;
 
-/// Each entry's buffers, concatenated.
-type SpoolEntries = Rc<RefCell<HashMap<RowAddress, Vec<u8>>>>;
-
-/// Leaves out a summary's tag, which is negligible beside blocks of a real size.
-fn count_entry_bytes(lengths: impl ExactSizeIterator<Item = usize>) -> usize {
-    let tag_bytes = (lengths.len() - 1) * SUMMARY_TAG_BYTES;
-    lengths.sum::<usize>() - tag_bytes
-}
+/// Each buffer of the log, by its offset.
+type LogFile = Rc<RefCell<foldhash::HashMap<u32, Vec<u8>>>>;
 
 /// One aggregator's part of the live round.
 pub(crate) struct Fold {
@@ -36,7 +27,7 @@ pub(crate) struct Fold {
     /// The ID of each site's current connection.
     pub connections: BTreeMap<SiteId, u64>,
     outputs: HashMap<TaskId, Rc<RefCell<Vec<u8>>>>,
-    spool_files: BTreeMap<SpoolFile, SpoolEntries>,
+    log_files: BTreeMap<u32, LogFile>,
 }
 
 impl Simulation {
@@ -72,7 +63,7 @@ impl Simulation {
             let limits = Limits { max_ingress, ..self.config.limits };
             let sealed = aggregator.disk.sums.iter().map(|(&key, sum)| (key, sum.digest));
             let engine = RoundFold::new(geometry, assignment.shape.clone(), limits, sealed, carryover, now);
-            Fold { engine, connections: BTreeMap::new(), outputs: HashMap::new(), spool_files: BTreeMap::new() }
+            Fold { engine, connections: BTreeMap::new(), outputs: HashMap::new(), log_files: BTreeMap::new() }
         });
         fold.engine.handle_assignment(assignment);
         fold.engine.handle_disk_space(self.config.disk_bytes);
@@ -82,8 +73,9 @@ impl Simulation {
         let now = self.get_engine_time();
         let memory = &mut self.aggregators[index].memory;
         let ingress_bytes = std::mem::take(&mut memory.ingress_bytes);
+        let load = Load { ingress_bytes, is_cpu_saturated: memory.load.is_cpu_saturated(self.events.now) };
         if let Some(fold) = &mut memory.fold {
-            fold.engine.handle_tick(now, ingress_bytes);
+            fold.engine.handle_tick(now, load);
             self.run_engine(index);
         }
         let delay = TICK_INTERVAL.as_micros() as u64;
@@ -124,22 +116,11 @@ impl Simulation {
     }
 
     fn start_action(&mut self, index: usize, round: RoundId, action: Action<Buffer>) {
-        let pool = Rc::downgrade(&self.aggregators[index].memory.buffer_pool);
         let fold = self.get_fold(index, round).expect("the action's round is live");
         match action {
             Action::Send { site, command } => self.send_upload_command(index, round, site, command),
-            Action::Fold(job) => {
-                let geometry = fold.engine.get_geometry().clone();
-                let delay = self.random.random_range(0..100);
-                self.events.schedule(Process::Aggregator(index), delay, move |simulation| {
-                    let pool = pool.upgrade().expect("a crash cancels the event");
-                    let outcome = job.execute(&geometry, |length| Buffer::new(&pool, &vec![0xA5; length]));
-                    drop(pool);
-                    simulation.update_engine(index, round, |engine| engine.handle_folded(outcome));
-                });
-            }
-            Action::ReadUpstream { task, block, source } => self.start_upstream_read(index, task, block, source),
-            Action::Write { task, blocks, reservations } => {
+            Action::Fold(job) => self.start_job(index, round, *job),
+            Action::Write { task, blocks, reservation } => {
                 let output = fold.outputs.entry(task).or_default().clone();
                 let byte_count = blocks.iter().map(|block| block.get_bytes().len()).sum();
                 self.schedule_write(index, byte_count, move |simulation| {
@@ -147,7 +128,7 @@ impl Simulation {
                     for block in blocks.into_iter().filter(|_| is_written) {
                         output.borrow_mut().extend_from_slice(block.get_bytes());
                     }
-                    drop(reservations);
+                    drop(reservation);
                     simulation.update_engine(index, round, |engine| engine.handle_written(task, is_written));
                 });
             }
@@ -169,42 +150,63 @@ impl Simulation {
             Action::VerifySum(_) => {
                 self.schedule_disk_operation(index, 0, move |simulation| simulation.scrub_sums(index))
             }
-            Action::WriteSpool { address, buffers, reservation } => {
-                let file = fold.spool_files.entry(address.file).or_default().clone();
-                let byte_count = count_entry_bytes(buffers.iter().map(|buffer| buffer.get_bytes().len()));
+            Action::WriteLog { address, buffers, reservation } => {
+                let file = fold.log_files.entry(address.file).or_default().clone();
+                let byte_count = buffers.iter().map(|(_, buffer)| buffer.get_bytes().len()).sum();
                 self.schedule_write(index, byte_count, move |simulation| {
                     let is_written = !simulation.draw_fault(simulation.config.disk_error_probability);
-                    let bytes = buffers.iter().map(Buffer::get_bytes).collect::<Vec<_>>().concat();
-                    file.borrow_mut().extend(is_written.then_some((address.row, bytes)));
-                    drop((buffers, reservation));
-                    simulation.update_engine(index, round, |engine| engine.handle_spool_written(address, is_written));
+                    for (offset, buffer) in buffers.into_iter().filter(|_| is_written) {
+                        file.borrow_mut().insert(address.offset + offset as u32, buffer.get_bytes().to_vec());
+                    }
+                    drop(reservation);
+                    simulation.update_engine(index, round, |engine| engine.handle_log_written(address, is_written));
                 });
             }
-            Action::ReadSpool { address, lengths } => {
-                let file = fold.spool_files.get(&address.file).cloned();
-                self.schedule_disk_operation(index, count_entry_bytes(lengths.iter().copied()), move |simulation| {
-                    simulation.finish_spool_read(index, round, address, file, &lengths);
-                });
-            }
-            Action::DiscardSpool(file) => drop(fold.spool_files.remove(&file)),
+            Action::DiscardLogFile(file) => drop(fold.log_files.remove(&file)),
         }
     }
 
-    fn start_upstream_read(&mut self, index: usize, task: TaskId, block: u32, source: UpstreamSource) {
+    fn find_stored_bytes(&self, index: usize, location: &Location, length: usize) -> Option<Vec<u8>> {
         let aggregator = &self.aggregators[index];
         let fold = aggregator.memory.fold.as_ref().expect("the action's round is live");
-        let geometry = fold.engine.get_geometry();
-        let start = block as usize * geometry.get_max_block_bytes();
-        let range = start..start + get_length(&geometry.get_block_lanes(task.key.slice, block)) * 4;
-        let bytes = match source {
-            UpstreamSource::Task(upstream) => fold.outputs.get(&upstream).map(|file| file.borrow()[range].to_vec()),
-            UpstreamSource::Sealed(key) => aggregator.disk.sums.get(&key).map(|sum| sum.bytes[range].to_vec()),
+        match location {
+            Location::Log(address) => fold.log_files.get(&address.file)?.borrow().get(&address.offset).cloned(),
+            Location::Upstream(upstream) => {
+                let start = upstream.block as usize * fold.engine.get_geometry().get_max_block_bytes();
+                match upstream.task.and_then(|task| fold.outputs.get(&task)) {
+                    Some(output) => Some(output.borrow()[start..][..length].to_vec()),
+                    None => Some(aggregator.disk.sums.get(&upstream.key)?.bytes[start..][..length].to_vec()),
+                }
+            }
+        }
+    }
+
+    /// Each stored source takes one read, except a summary's exponents, which follow its words.
+    fn start_job(&mut self, index: usize, round: RoundId, mut job: FoldJob<Buffer>) {
+        let (is_rebase, mut lengths) = (job.is_rebase(), Vec::new());
+        self.statistics.rebased_row_count += u64::from(is_rebase);
+        for source in job.iterate_sources() {
+            let Source::Stored(location, length) = source else { continue };
+            self.statistics.spool_read_count += u64::from(!is_rebase && matches!(location, Location::Log(_)));
+            lengths.push(*length);
+            if let Some(buffer) = self.draw_read_result(index, self.find_stored_bytes(index, location, *length)) {
+                *source = Source::Loaded(buffer);
+            }
+        }
+        let geometry = self.get_fold(index, round).expect("the action's round is live").engine.get_geometry().clone();
+        let execute_job = move |simulation: &mut Simulation| {
+            let pool = &simulation.aggregators[index].memory.buffer_pool;
+            let outcome = job.execute(&geometry, |length| Buffer::new(pool, &vec![0xA5; length]));
+            simulation.update_engine(index, round, |engine| engine.handle_folded(outcome));
         };
-        self.schedule_disk_operation(index, bytes.as_ref().map_or(0, Vec::len), move |simulation| {
-            let buffer = simulation.draw_read_result(index, bytes);
-            simulation
-                .update_engine(index, task.key.name.round, |engine| engine.handle_upstream_read(task, block, buffer));
-        });
+        let Some(last_length) =
+            lengths.drain(lengths.len().saturating_sub(1 + usize::from(is_rebase))..).reduce(usize::saturating_add)
+        else {
+            let delay = self.random.random_range(0..100);
+            return self.events.schedule(Process::Aggregator(index), delay, execute_job);
+        };
+        lengths.into_iter().for_each(|length| _ = self.reserve_disk_operation(index, length));
+        self.schedule_disk_operation(index, last_length, execute_job);
     }
 
     fn finish_seal(&mut self, index: usize, task: TaskId, bytes: Vec<u8>, is_durable: bool) {
@@ -218,27 +220,5 @@ impl Simulation {
         self.update_engine(index, task.key.name.round, |engine| {
             engine.handle_sealed(task, is_sealed.then_some(digest))
         });
-    }
-
-    fn finish_spool_read(
-        &mut self,
-        index: usize,
-        round: RoundId,
-        address: SpoolAddress,
-        file: Option<SpoolEntries>,
-        lengths: &[usize],
-    ) {
-        match address.file {
-            SpoolFile::Summaries(_) => self.statistics.rebased_row_count += 1,
-            SpoolFile::Inputs(_) => self.statistics.spool_read_count += 1,
-        }
-        let mut bytes = file.and_then(|file| file.borrow().get(&address.row).cloned());
-        let read_buffer =
-            |&length: &usize| self.draw_read_result(index, Some(bytes.as_mut()?.drain(..length).collect()));
-        let entry = lengths.iter().map(read_buffer).collect::<Option<Vec<Buffer>>>().map(|buffers| {
-            let checksum = SliceChecksum::from_block(address.row.block, buffers[0].get_bytes());
-            (buffers, checksum)
-        });
-        self.update_engine(index, round, |engine| engine.handle_spool_read(address, entry));
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shardfold_core::digest::{SliceChecksum, SliceProof};
-use shardfold_core::fold::RowAddress;
+use shardfold_core::fold::{Payload, RowAddress};
 use shardfold_core::ids::{RoundId, SiteId, SliceIndex};
 use shardfold_core::protocol::data::{PING_INTERVAL_MS, UploadCommand};
 
@@ -144,13 +144,14 @@ impl Simulation {
             _ if !is_current => return self.send_to_site(connection, None),
             Message::Proof(slice, proof) => fold.engine.handle_proof(site, slice, &proof),
             Message::Block(row, bytes) => {
-                assert_eq!(fold.engine.get_expected_length(site, row, false), Some(bytes.len()), "site={site} {row:?}");
-                let checksum = SliceChecksum::from_block(row.block, &bytes);
-                fold.engine.handle_block(site, row, Buffer::new(&pool, &bytes), checksum, now);
+                let payload = Payload::Block(Buffer::new(&pool, &bytes), SliceChecksum::from_block(row.block, &bytes));
+                assert!(fold.engine.handle_payload(site, row, payload, now), "site={site} {row:?}");
             }
             Message::Lanes(row, bytes, checksum) => {
-                assert_eq!(fold.engine.get_expected_length(site, row, true), Some(bytes.len()), "site={site} {row:?}");
-                fold.engine.handle_lanes(site, row, bytes, checksum, now);
+                assert!(
+                    fold.engine.handle_payload(site, row, Payload::Lanes(bytes, checksum), now),
+                    "site={site} {row:?}"
+                );
             }
             // Only the lowest round trip counts, which `admit_connection` has given.
             Message::Pong => return fold.engine.handle_round_trip(site, Duration::MAX),

@@ -34,6 +34,10 @@ fn build_scenario(spool_policy: SpoolPolicy, disk_rate: u64, change: fn(usize, &
     };
     let limits = Limits {
         memory_block_count: 1600,
+        transit_block_count: 1200,
+        batch_block_count: 8,
+        heap_bytes_per_block: 32768,
+        min_masked_site_count: 8,
         upload_connection_limit: 512,
         spool_limit_bytes: u64::MAX,
         spool_policy,
@@ -199,6 +203,7 @@ fn limit_resends_at_production_ratios_on_a_noisy_ingress() {
     (hardware.ingress_rates, hardware.ingress_jitter) = (vec![72_500_000; 32], 0.25);
     hardware.disk_bytes = 1_200_000_000;
     (hardware.limits.memory_block_count, hardware.limits.upload_connection_limit) = (8500, 2000);
+    hardware.limits.transit_block_count = 6000;
 
     let prediction = predict_round(&scenario);
     assert!(prediction.round_seconds.is_some_and(|seconds| seconds < 216.0), "{prediction:?}");

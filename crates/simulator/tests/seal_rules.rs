@@ -12,8 +12,8 @@ use rand::SeedableRng;
 use shardfold_core::chain::{Group, Member, RoundShape, SumKey, SumKind};
 use shardfold_core::digest::SliceChecksum;
 use shardfold_core::fold::{
-    Action, BlockBuffer, Carryover, ContentHasher, Limits, RoundFold, RowAddress, SpoolAddress, SpoolFile,
-    TICK_INTERVAL, TaskId, UpstreamSource,
+    Action, BlockBuffer, Carryover, ContentHasher, Limits, Load, Location, LogAddress, Payload, RoundFold, RowAddress,
+    Source, TICK_INTERVAL, TaskId,
 };
 use shardfold_core::geometry::{Geometry, RoundKind};
 use shardfold_core::ids::{RoundId, SiteId, SliceIndex, Version};
@@ -36,6 +36,8 @@ enum Corruption {
     SummaryRead,
     /// The site's file changes between a block and its masked resend.
     MaskedResend,
+    /// A resent lane differs from the block whose checksum the site reports.
+    PackedLanes,
 }
 
 struct Driver {
@@ -49,7 +51,7 @@ struct Driver {
     held_actions: VecDeque<Action<Buffer>>,
     outputs: HashMap<TaskId, Vec<u8>>,
     sums: HashMap<SumKey, Vec<u8>>,
-    spool: HashMap<SpoolAddress, Vec<Buffer>>,
+    spool: HashMap<LogAddress, Buffer>,
     masked_reply_count: usize,
 }
 
@@ -103,7 +105,7 @@ impl Driver {
         self.engine.handle_assignment(&RoundAssignment { runnable_group_count, ..self.assignment.clone() });
         for _ in 0..40 {
             self.now += TICK_INTERVAL;
-            self.engine.handle_tick(self.now, 0);
+            self.engine.handle_tick(self.now, Load::default());
             let mut actions = std::mem::take(&mut self.held_actions);
             actions.extend(self.engine.poll_actions(self.now));
             while let Some(action) = actions.pop_front() {
@@ -130,27 +132,46 @@ impl Driver {
                 for block in first_block..first_block + block_count {
                     let bytes = self.updates[site.0 as usize].get_block(&geometry, slice, block).to_vec();
                     let (buffer, checksum) = self.read_block(Corruption::Upload, block, bytes);
-                    self.engine.handle_block(site, RowAddress { slice, block }, buffer, checksum, self.now);
+                    assert!(self.engine.handle_payload(
+                        site,
+                        RowAddress { slice, block },
+                        Payload::Block(buffer, checksum),
+                        self.now
+                    ));
                 }
             }
             Action::Send { site, command: UploadCommand::PullLanes { slice, block, mask } } => {
                 let bytes = self.updates[site.0 as usize].get_block(&geometry, slice, block);
                 let (buffer, checksum) = self.read_block(Corruption::MaskedResend, block, bytes);
-                let lanes = mask.pack_lanes(&geometry, geometry.get_block_lanes(slice, block), buffer.get_bytes());
+                let mut lanes = mask.pack_lanes(&geometry, geometry.get_block_lanes(slice, block), buffer.get_bytes());
+                if !lanes.is_empty()
+                    && self.corruption.take_if(|corruption| *corruption == Corruption::PackedLanes).is_some()
+                {
+                    lanes[3] ^= 0x80;
+                }
                 self.masked_reply_count += 1;
-                self.engine.handle_lanes(site, RowAddress { slice, block }, lanes, checksum, self.now);
+                assert!(self.engine.handle_payload(
+                    site,
+                    RowAddress { slice, block },
+                    Payload::Lanes(lanes, checksum),
+                    self.now
+                ));
             }
-            Action::Fold(job) => {
+            Action::Fold(mut job) => {
+                let log_source = if job.is_rebase() { Corruption::SummaryRead } else { Corruption::SpoolRead };
+                for source in job.iterate_sources() {
+                    let (corruption, bytes) = match source {
+                        Source::Loaded(_) => continue,
+                        Source::Stored(Location::Log(address), _) => (log_source, self.spool[address].get_bytes()),
+                        Source::Stored(Location::Upstream(upstream), _) => {
+                            let file =
+                                upstream.task.map_or_else(|| &self.sums[&upstream.key], |task| &self.outputs[&task]);
+                            (Corruption::UpstreamRead, &file[upstream.block as usize * BLOCK_BYTES..][..BLOCK_BYTES])
+                        }
+                    };
+                    *source = Source::Loaded(self.read_block(corruption, 0, bytes.to_vec()).0);
+                }
                 self.engine.handle_folded(job.execute(&geometry, |length| create_buffer(&vec![0; length])))
-            }
-            Action::ReadUpstream { task, block, source } => {
-                let file = match source {
-                    UpstreamSource::Task(upstream) => &self.outputs[&upstream],
-                    UpstreamSource::Sealed(key) => &self.sums[&key],
-                };
-                let bytes = file[block as usize * BLOCK_BYTES..][..BLOCK_BYTES].to_vec();
-                let (buffer, _) = self.read_block(Corruption::UpstreamRead, block, bytes);
-                self.engine.handle_upstream_read(task, block, Some(buffer));
             }
             Action::Write { task, blocks, .. } => {
                 self.outputs.entry(task).or_default().extend(blocks.iter().flat_map(BlockBuffer::get_bytes));
@@ -166,17 +187,11 @@ impl Driver {
             // The attempt counts even if it ends before its first write.
             Action::DiscardTask(task) => _ = self.outputs.entry(task).or_default(),
             Action::DiscardSum(key) => _ = self.sums.remove(&key),
-            Action::WriteSpool { address, buffers, .. } => {
-                self.spool.insert(address, buffers);
-                self.engine.handle_spool_written(address, true);
-            }
-            Action::ReadSpool { address, .. } => {
-                let is_input = matches!(address.file, SpoolFile::Inputs(_));
-                let source = if is_input { Corruption::SpoolRead } else { Corruption::SummaryRead };
-                let mut buffers = self.spool[&address].clone();
-                let (first, checksum) = self.read_block(source, address.row.block, buffers[0].get_bytes().to_vec());
-                buffers[0] = first;
-                self.engine.handle_spool_read(address, Some((buffers, checksum)));
+            Action::WriteLog { address, buffers, .. } => {
+                for (offset, buffer) in buffers {
+                    self.spool.insert(LogAddress { offset: address.offset + offset as u32, ..address }, buffer);
+                }
+                self.engine.handle_log_written(address, true);
             }
             _ => {}
         }
@@ -248,7 +263,8 @@ fn discard_descendants_of_a_pass_that_read_a_corrupt_spool() {
 fn run_rebased_round(corruption: Option<Corruption>) -> Driver {
     let mut driver = Driver::new(SpoolPolicy::None, corruption);
     driver.run_groups(0);
-    assert_eq!((driver.spool.len(), driver.masked_reply_count), (2, 0));
+    // Each of the two summaries has two buffers.
+    assert_eq!((driver.spool.len(), driver.masked_reply_count), (4, 0));
     driver.run_groups(2);
     driver
 }
@@ -262,7 +278,7 @@ fn rebase_a_pass_that_was_summarized_before_its_upstream() {
 
 #[test]
 fn use_no_summary_that_differs_from_the_resent_blocks() {
-    for corruption in [Corruption::Upload, Corruption::SummaryRead, Corruption::MaskedResend] {
+    for corruption in [Corruption::Upload, Corruption::SummaryRead, Corruption::MaskedResend, Corruption::PackedLanes] {
         run_rebased_round(Some(corruption)).assert_recovered();
     }
 }

@@ -4,6 +4,7 @@
 
 use std::future::poll_fn;
 use std::io;
+use std::task::{Context, Poll};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -77,13 +78,16 @@ struct Input {
 }
 
 impl Input {
-    /// Cancel safe.
-    async fn read_some(&mut self, output: &mut [u8]) -> io::Result<usize> {
-        poll_fn(|context| match &mut self.stripes {
+    fn poll_read_some(&mut self, context: &mut Context, output: &mut [u8]) -> Poll<io::Result<usize>> {
+        match &mut self.stripes {
             Some(stripes) => stripes.poll_read_some(context, &mut self.stream, output),
             None => self.stream.poll_read_some(context, output),
-        })
-        .await
+        }
+    }
+
+    /// Cancel safe.
+    async fn read_some(&mut self, output: &mut [u8]) -> io::Result<usize> {
+        poll_fn(|context| self.poll_read_some(context, output)).await
     }
 }
 
@@ -152,6 +156,11 @@ impl FrameReader {
             return Ok(None);
         }
         is_complete.then(|| self.decoder.take_message()).transpose()
+    }
+
+    /// Reads at least one byte of the stream, frames included, for a caller with a `FrameDecoder` of its own.
+    pub fn poll_read_bytes(&mut self, context: &mut Context, output: &mut [u8]) -> Poll<io::Result<usize>> {
+        self.input.poll_read_some(context, output)
     }
 
     /// Fills `payload`. Not cancel safe.

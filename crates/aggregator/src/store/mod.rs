@@ -17,4 +17,4 @@ pub use charge::DiskLimitError;
 pub use directory::DataDirectory;
 pub use index::{StoredSum, SumIndex};
 pub use sum_file::{SumReader, SumWriter};
-pub use work_file::WorkFile;
+pub use work_file::{WorkFile, read_pages};

@@ -17,7 +17,7 @@ use shardfold_core::protocol::assignment::HeldSum;
 
 use super::index::{Location, StoredSum};
 use super::record::{decode_record, encode_record};
-use super::work_file::open_direct;
+use super::work_file::{open_direct, read_pages};
 use super::{DataDirectory, WorkFile};
 use crate::buffer::{Buffer, PAGE_BYTES};
 
@@ -127,9 +127,9 @@ impl SumWriter {
         cursor.offset + cursor.tail.len() as u64..self.byte_count
     }
 
-    /// Fills `buffer` from the page-aligned `offset` of the written content.
-    pub fn read_at(&self, buffer: &mut Buffer, offset: u64) -> io::Result<()> {
-        self.get_file()?.read_exact_at(buffer.get_pages_mut(), HEADER_BYTES + offset)
+    /// Fills `pages` from the page-aligned `offset` of the written content.
+    pub fn read_pages(&self, pages: &mut [io::IoSliceMut], offset: u64) -> io::Result<()> {
+        read_pages(self.get_file()?, pages, HEADER_BYTES + offset)
     }
 
     /// Describes the content, once all of it is appended.
@@ -180,6 +180,10 @@ impl SumReader {
 
     pub fn read_at(&self, buffer: &mut Buffer, offset: u64) -> io::Result<()> {
         self.read_bytes_at(if self.is_direct { buffer.get_pages_mut() } else { buffer.get_bytes_mut() }, offset)
+    }
+
+    pub fn read_pages(&self, pages: &mut [io::IoSliceMut], offset: u64) -> io::Result<()> {
+        read_pages(&self.file, pages, HEADER_BYTES + offset)
     }
 
     pub fn read_bytes_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {

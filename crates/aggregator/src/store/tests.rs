@@ -101,7 +101,9 @@ fn read_each_block_of_a_partial_sum_before_its_seal() {
     for (index, block) in expected.chunks(BLOCK_BYTES).enumerate() {
         writer.append([block], &mut create_buffer(STAGING_BYTES)).unwrap();
         let mut buffer = create_buffer(block.len());
-        writer.read_at(&mut buffer, (index * BLOCK_BYTES) as u64).unwrap();
+        writer
+            .read_pages(&mut [std::io::IoSliceMut::new(buffer.get_pages_mut())], (index * BLOCK_BYTES) as u64)
+            .unwrap();
         assert!(buffer.get_bytes() == block, "block {index}");
     }
     let mut hasher = ContentHasher::new(SumKind::Partial, BLOCK_BYTES);

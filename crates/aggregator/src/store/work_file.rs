@@ -1,7 +1,7 @@
 //! A file in `work/` that is created on first use and deleted when dropped.
 
 use std::fs::{self, File, OpenOptions};
-use std::io;
+use std::io::{self, IoSliceMut};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -12,6 +12,13 @@ use super::charge::DiskCharge;
 
 pub(super) fn open_direct(options: &mut OpenOptions, path: &Path) -> io::Result<File> {
     options.custom_flags(rustix::fs::OFlags::DIRECT.bits() as i32).open(path)
+}
+
+/// Fills all of `pages`. A direct read is short only at the end of its file.
+pub fn read_pages(file: &File, pages: &mut [IoSliceMut], offset: u64) -> io::Result<()> {
+    let byte_count = rustix::io::retry_on_intr(|| rustix::io::preadv(file, pages, offset))?;
+    let is_filled = byte_count == pages.iter().map(|pages| pages.len()).sum::<usize>();
+    if is_filled { Ok(()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
 }
 
 /// Deletes a file without blocking the caller. File names are never reused, so this cannot hit a newer file.
@@ -32,7 +39,7 @@ pub(super) fn delete_in_background(path: PathBuf, on_deleted: impl FnOnce() + Se
 pub(super) fn list_own_files(directory: &Path) -> io::Result<impl Iterator<Item = io::Result<PathBuf>> + use<>> {
     let is_own_name = |name: &str| {
         let suffix = name.rsplit('-').next().unwrap_or_default();
-        let is_labelled = name.starts_with("round-") || name.starts_with("spool-site-");
+        let is_labelled = name.starts_with("round-") || name.starts_with("spool-");
         is_labelled && suffix.len() == 16 && u64::from_str_radix(suffix, 16).is_ok()
     };
     let is_own_path = move |path: &PathBuf| path.file_name().and_then(|name| name.to_str()).is_some_and(is_own_name);

@@ -1,31 +1,33 @@
 //! One site's upload connection: sends the fold's credit and hands it the blocks that come back.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::task::{Poll, ready};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use shardfold_codec::Codec;
-use shardfold_core::digest::SliceChecksum;
 use shardfold_core::error::{Error, ErrorCode, Result};
-use shardfold_core::fold::{RoundFold, RowAddress};
-use shardfold_core::geometry::RoundKind;
+use shardfold_core::fold::RoundFold;
+use shardfold_core::geometry::{Geometry, RoundKind};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{RoundId, SiteId};
-use shardfold_core::protocol::data::{PING_INTERVAL_MS, PUBLISHER_SITE, UploadCommand, UploadCompression, UploadReply};
-use shardfold_core::protocol::hello::UPLOAD_COMPRESSION;
+use shardfold_core::protocol::data::{PING_INTERVAL_MS, PUBLISHER_SITE, UploadCommand, UploadCompression};
 use shardfold_transport::{FrameReader, FrameWriter, Permit};
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, timeout};
 
 use super::dispatch::{get_round, update_state};
 use super::reference::UploadDecoder;
+use super::replies::{Reply, ReplyParser, build_protocol_error};
 use super::state::{LiveRound, UploadHandle};
+use crate::budget::BATCH_BYTES;
 use crate::buffer::Block;
 use crate::node::{Node, State};
-use crate::reply::{MAX_MESSAGE_BYTES, WRITE_TIMEOUT, build_overload_error, send_reply};
+use crate::reply::{WRITE_TIMEOUT, build_overload_error, send_reply};
 use crate::sum_source::SumSource;
 
 /// A request for masked lanes waits half a round trip, and at most this long, for others to share its packet. The site
@@ -34,11 +36,18 @@ const MAX_LANE_REQUEST_DELAY: Duration = Duration::from_millis(10);
 
 static NEXT_CONNECTION_ID: AtomicU64 = AtomicU64::new(0);
 
+thread_local! {
+    /// Holds all that one read of a connection returns. The extra bytes are for the messages between the blocks.
+    static PLAINTEXT_BUFFER: RefCell<Box<[u8]>> = RefCell::new(vec![0; BATCH_BYTES + 1024].into());
+}
+
 struct Upload<'a> {
     node: &'a Arc<Node>,
     round: RoundId,
     site: SiteId,
     connection_id: u64,
+    /// The requested payloads that have not begun to arrive.
+    credit: AtomicU32,
     unanswered_pings: Mutex<VecDeque<Instant>>,
     decoder: UploadDecoder<'a>,
 }
@@ -61,18 +70,25 @@ pub async fn serve_upload(
     }
     let connection_id = NEXT_CONNECTION_ID.fetch_add(1, Ordering::Relaxed);
     let decoder = UploadDecoder::new(&node.uploads.reference, site);
-    let upload = Upload { node, round, site, connection_id, decoder, unanswered_pings: Mutex::default() };
+    let upload = Upload {
+        node,
+        round,
+        site,
+        connection_id,
+        decoder,
+        credit: AtomicU32::new(0),
+        unanswered_pings: Mutex::default(),
+    };
     let admission =
         node.retry_on_assignment(|| update_state(node, |state| upload.register_connection(state, &identity, kind)));
-    let commands = match admission.await {
+    let (commands, geometry) = match admission.await {
         Ok(admitted) => admitted,
         Err(error) => return send_reply(&mut writer, Err(error)).await,
     };
     drop(admission_permit);
-    let can_compress = reader.get_peer_hello().is_some_and(|hello| hello.has_capability(UPLOAD_COMPRESSION));
     let result = tokio::select! {
-        result = upload.send_commands(&mut writer, commands, can_compress) => result,
-        result = upload.receive_replies(&mut reader) => result,
+        result = upload.send_commands(&mut writer, commands) => result,
+        result = upload.receive_replies(&mut reader, geometry) => result,
     };
     update_state(node, |state| {
         if let Some(live) = upload.get_current_round(state) {
@@ -87,17 +103,13 @@ pub async fn serve_upload(
     result
 }
 
-fn build_protocol_error(message: String) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, message)
-}
-
 impl Upload<'_> {
     fn register_connection(
         &self,
         state: &mut State,
         identity: &Identity,
         kind: RoundKind,
-    ) -> Result<mpsc::UnboundedReceiver<UploadCommand>> {
+    ) -> Result<(mpsc::UnboundedReceiver<UploadCommand>, Arc<Geometry>)> {
         let Some(live) = get_round(state, self.round).filter(|live| live.fold.get_geometry().kind == kind) else {
             let message = format!("round {} takes no upload from {identity} on this aggregator now", self.round);
             return Err(Error::new(ErrorCode::Unavailable, message));
@@ -112,7 +124,7 @@ impl Upload<'_> {
             let message = format!("a newer connection of {identity} replaced this one");
             replaced.send_command(UploadCommand::Close(Error::new(ErrorCode::Conflict, message)));
         }
-        Ok(receiver)
+        Ok((receiver, live.fold.get_geometry().clone()))
     }
 
     /// Returns the round while this connection is the site's current one.
@@ -121,15 +133,10 @@ impl Upload<'_> {
         get_round(state, self.round).filter(|live| live.uploads.get(&self.site).is_some_and(is_current))
     }
 
-    fn update_fold(&self, event: impl FnOnce(&mut RoundFold<Block>)) {
-        update_state(self.node, |state| self.get_current_round(state).map(|live| event(&mut live.fold)));
-    }
-
     async fn send_commands(
         &self,
         writer: &mut FrameWriter,
         mut commands: mpsc::UnboundedReceiver<UploadCommand>,
-        can_compress: bool,
     ) -> io::Result<()> {
         let period = Duration::from_millis(PING_INTERVAL_MS);
         let mut pings = tokio::time::interval_at(tokio::time::Instant::now() + period, period);
@@ -144,14 +151,19 @@ impl Upload<'_> {
                 tokio::time::sleep(lane_request_delay).await;
             }
             let chosen = self.node.uploads.choose_compression();
-            if can_compress && std::mem::replace(&mut compression, chosen) != chosen {
+            if std::mem::replace(&mut compression, chosen) != chosen {
                 writer.queue_message(&UploadCommand::SetCompression(chosen))?;
             }
             for command in std::iter::once(first).chain(std::iter::from_fn(|| commands.try_recv().ok())) {
-                if command == UploadCommand::Ping {
-                    self.unanswered_pings.lock().push_back(Instant::now());
+                match command {
+                    UploadCommand::Ping => self.unanswered_pings.lock().push_back(Instant::now()),
+                    UploadCommand::Pull { block_count, .. } => {
+                        _ = self.credit.fetch_add(block_count, Ordering::Relaxed)
+                    }
+                    UploadCommand::PullLanes { .. } => _ = self.credit.fetch_add(1, Ordering::Relaxed),
+                    _ => {}
                 }
-                if let Some(preceding) = self.decoder.build_reference_command(&command).filter(|_| can_compress) {
+                if let Some(preceding) = self.decoder.build_reference_command(&command) {
                     writer.queue_message(&preceding)?;
                 }
                 writer.queue_message(&command)?;
@@ -165,85 +177,68 @@ impl Upload<'_> {
         Ok(())
     }
 
-    async fn receive_replies(&self, reader: &mut FrameReader) -> io::Result<()> {
+    /// Each wake-up reads, checks and folds all that has arrived.
+    async fn receive_replies(&self, reader: &mut FrameReader, geometry: Arc<Geometry>) -> io::Result<()> {
+        let uploads = &self.node.uploads;
+        let mut parser = ReplyParser::new(geometry, &uploads.block_pool, &self.credit);
         loop {
-            match reader.read_message(MAX_MESSAGE_BYTES).await? {
-                UploadReply::Block { slice, block } => {
-                    self.receive_block(reader, RowAddress { slice, block }, None).await?;
+            let mut replies = Vec::new();
+            let reading = poll_fn(|context| {
+                PLAINTEXT_BUFFER.with_borrow_mut(|buffer| {
+                    let length = uploads.get_max_read_bytes().min(buffer.len());
+                    let byte_count = ready!(reader.poll_read_bytes(context, &mut buffer[..length]))?;
+                    Poll::Ready(parser.parse_bytes(&buffer[..byte_count], &mut replies))
+                })
+            });
+            let payload_bytes = reading.await?;
+            if payload_bytes > 0 {
+                uploads.record_ingress(payload_bytes).await;
+                uploads.wire_bytes.fetch_add(payload_bytes as u64, Ordering::Relaxed);
+                uploads.received_bytes.fetch_add(payload_bytes as u64, Ordering::Relaxed);
+            }
+            for reply in &mut replies {
+                if let Reply::Encoded(row, coding, encoded, block_bytes) = reply {
+                    let decoding = self.decoder.decode_block(
+                        *row,
+                        *coding,
+                        encoded.get_bytes(),
+                        *block_bytes,
+                        &uploads.block_pool,
+                    );
+                    uploads.record_saved_bytes(*block_bytes - encoded.get_bytes().len());
+                    *reply = Reply::from_block(*row, decoding.await?);
                 }
-                UploadReply::EncodedBlock { slice, block, codec, length, reference } => {
-                    self.receive_block(
-                        reader,
-                        RowAddress { slice, block },
-                        Some(((codec, reference), length as usize)),
-                    )
-                    .await?;
-                }
-                UploadReply::Lanes { slice, block, checksum } => {
-                    let row = RowAddress { slice, block };
-                    let mut lanes = vec![0; self.get_expected_length(row, true).await?];
-                    self.read_payload(reader, &mut lanes).await?;
-                    self.update_fold(|fold| {
-                        fold.handle_lanes(self.site, row, lanes, checksum, self.node.uploads.get_time())
-                    });
-                }
-                UploadReply::Proof { slice, proof } => {
-                    self.update_fold(|fold| fold.handle_proof(self.site, slice, &proof))
-                }
-                UploadReply::Pong => {
-                    let sent_at = self.unanswered_pings.lock().pop_front();
-                    let round_trip =
-                        sent_at.ok_or_else(|| build_protocol_error("a pong answers no ping".into()))?.elapsed();
-                    self.update_fold(|fold| fold.handle_round_trip(self.site, round_trip));
-                }
+            }
+            if replies.is_empty() {
+                continue;
+            }
+            let deliver_replies = |live: &mut LiveRound| self.deliver_replies(&mut live.fold, replies);
+            match update_state(self.node, |state| self.get_current_round(state).map(deliver_replies)) {
+                Some(result) => result?,
+                // The connection is no longer current. `send_commands` delivers the reason and ends it.
+                None => return std::future::pending().await,
             }
         }
     }
 
-    async fn receive_block(
-        &self,
-        reader: &mut FrameReader,
-        row: RowAddress,
-        encoding: Option<((Codec, Option<u64>), usize)>,
-    ) -> io::Result<()> {
-        let (uploads, block_bytes) = (&self.node.uploads, self.get_expected_length(row, false).await?);
-        let wire_bytes = encoding.map_or(block_bytes, |(_, length)| length);
-        if wire_bytes > block_bytes {
-            return Err(build_protocol_error(format!(
-                "{row:?} has length={wire_bytes}, above its {block_bytes} bytes"
-            )));
+    fn deliver_replies(&self, fold: &mut RoundFold<Block>, replies: Vec<Reply>) -> io::Result<()> {
+        let now = self.node.uploads.get_time();
+        for reply in replies {
+            match reply {
+                Reply::Payload(row, payload) => {
+                    if !fold.handle_payload(self.site, row, payload, now) {
+                        return Err(build_protocol_error(format!("this payload of {row:?} was not requested next")));
+                    }
+                }
+                Reply::Proof(slice, proof) => fold.handle_proof(self.site, slice, &proof),
+                Reply::Pong => {
+                    let sent_at = self.unanswered_pings.lock().pop_front();
+                    let sent_at = sent_at.ok_or_else(|| build_protocol_error("a pong answers no ping".into()))?;
+                    fold.handle_round_trip(self.site, sent_at.elapsed());
+                }
+                Reply::Encoded(..) => unreachable!("the caller has decoded it"),
+            }
         }
-        let mut buffer = uploads.block_pool.take_buffer(wire_bytes);
-        self.read_payload(reader, buffer.get_bytes_mut()).await?;
-        if let Some((coding, _)) = encoding {
-            buffer =
-                self.decoder.decode_block(row, coding, buffer.get_bytes(), block_bytes, &uploads.block_pool).await?;
-            uploads.record_saved_bytes(block_bytes - wire_bytes);
-        }
-        let checksum = SliceChecksum::from_block(row.block, buffer.get_bytes());
-        self.update_fold(|fold| {
-            fold.handle_block(self.site, row, buffer.into(), checksum, self.node.uploads.get_time())
-        });
-        Ok(())
-    }
-
-    async fn get_expected_length(&self, row: RowAddress, is_masked: bool) -> io::Result<usize> {
-        let get_length = |live: &mut LiveRound| live.fold.get_expected_length(self.site, row, is_masked);
-        let length = self.get_current_round(&mut self.node.state.lock()).map(get_length);
-        // Once the connection is not current, `send_commands` delivers the reason and ends it.
-        let Some(length) = length else { return std::future::pending().await };
-        length.ok_or_else(|| build_protocol_error(format!("{row:?} with is_masked={is_masked} was not requested next")))
-    }
-
-    async fn read_payload(&self, reader: &mut FrameReader, payload: &mut [u8]) -> io::Result<()> {
-        let mut filled_count = 0;
-        while filled_count < payload.len() {
-            let byte_count = reader.read_partial_payload(&mut payload[filled_count..]).await?;
-            self.node.uploads.record_ingress(byte_count).await;
-            filled_count += byte_count;
-        }
-        self.node.uploads.wire_bytes.fetch_add(payload.len() as u64, Ordering::Relaxed);
-        self.node.uploads.received_bytes.fetch_add(payload.len() as u64, Ordering::Relaxed);
         Ok(())
     }
 }

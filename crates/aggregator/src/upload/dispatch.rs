@@ -1,50 +1,50 @@
 //! Feeds events to the fold and executes its actions.
 
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use shardfold_core::digest::SliceChecksum;
 use shardfold_core::fold::{
-    Action, FoldJob, Reservation, RoundFold, SpoolAddress, TICK_INTERVAL, TaskId, UpstreamSource,
+    Action, FoldJob, FoldOutcome, Load, LogAddress, Reservation, RoundFold, TICK_INTERVAL, TaskId,
 };
-use shardfold_core::geometry::{Geometry, get_length};
+use shardfold_core::geometry::Geometry;
 use shardfold_core::ids::RoundId;
 use shardfold_core::protocol::data::UploadCommand;
 use tokio::time::MissedTickBehavior;
 
+use super::loading::ReadBatch;
+use super::log_file::LogFile;
 use super::planted_bugs;
-use super::spool::EncryptedFile;
 use super::state::LiveRound;
+use crate::budget::DISK_CHUNK_BYTES;
 use crate::buffer::Block;
-use crate::node::{Node, State, run_blocking};
-use crate::store::{SumIndex, SumReader, SumWriter};
+use crate::node::{Node, State};
+use crate::store::{SumIndex, SumWriter};
 
 /// Runs `change` under the lock, then the fold's actions. Additions run on this thread, outside the lock, while
 /// the block that just arrived is in its cache.
 pub fn update_state<T>(node: &Arc<Node>, change: impl FnOnce(&mut State) -> T) -> T {
-    let mut jobs = Vec::new();
     let mut state = node.state.lock();
     let result = change(&mut state);
     loop {
         let State { round, index, .. } = &mut *state;
-        if let Some(round) = round {
-            for action in round.fold.poll_actions(node.uploads.get_time()) {
-                start_action(node, round, index, action, &mut jobs);
-            }
-        }
+        let jobs = round.as_mut().map(|round| start_actions(node, round, index)).unwrap_or_default();
         if index.has_changes() {
             node.report_signal.notify_one();
         }
-        let Some((job, geometry)) = jobs.pop() else { return result };
+        let Some(live) = round.as_ref().filter(|_| !jobs.is_empty()) else { return result };
+        let (round, geometry) = (live.fold.get_round(), live.fold.get_geometry().clone());
         drop(state);
-        let outcome = planted_bugs::corrupt_job(*job)
-            .execute(&geometry, |length| node.uploads.block_pool.take_buffer(length).into());
+        let outcomes = execute_jobs(node, jobs, &geometry);
         state = node.state.lock();
-        if let Some(round) = &mut state.round {
-            round.fold.handle_folded(outcome);
+        if let Some(live) = get_round(&mut state, round) {
+            outcomes.into_iter().for_each(|outcome| live.fold.handle_folded(outcome));
         }
     }
+}
+
+fn execute_jobs(node: &Node, jobs: Vec<FoldJob<Block>>, geometry: &Geometry) -> Vec<FoldOutcome<Block>> {
+    let allocate = |length| node.uploads.block_pool.take_buffer(length).into();
+    jobs.into_iter().map(|job| planted_bugs::corrupt_job(job).execute(geometry, allocate)).collect()
 }
 
 /// Runs `event` on the fold, unless `round` has ended.
@@ -63,9 +63,10 @@ pub async fn run_ticks(node: Arc<Node>) {
     loop {
         interval.tick().await;
         let ingress_bytes = node.uploads.ingress_bytes.swap(0, Ordering::Relaxed);
+        let load = Load { ingress_bytes, is_cpu_saturated: node.uploads.threads.is_saturated() };
         let current = update_state(&node, |state| {
             let fold = &mut state.round.as_mut()?.fold;
-            fold.handle_tick(node.uploads.get_time(), ingress_bytes);
+            fold.handle_tick(node.uploads.get_time(), load);
             fold.find_first_needed_site()
         });
         if std::mem::replace(&mut first_needed_site, current) != current {
@@ -74,13 +75,25 @@ pub async fn run_ticks(node: Arc<Node>) {
     }
 }
 
-fn start_action(
-    node: &Arc<Node>,
-    round: &mut LiveRound,
-    index: &mut SumIndex,
-    action: Action<Block>,
-    jobs: &mut Vec<(Box<FoldJob<Block>>, Arc<Geometry>)>,
-) {
+/// Returns the jobs that need no read.
+fn start_actions(node: &Arc<Node>, round: &mut LiveRound, index: &mut SumIndex) -> Vec<FoldJob<Block>> {
+    let (mut jobs, mut batch) = (Vec::new(), ReadBatch::default());
+    for action in round.fold.poll_actions(node.uploads.get_time()) {
+        match action {
+            Action::Fold(job) => jobs.extend(batch.add_job(*job, round, index)),
+            action => start_action(node, round, index, action),
+        }
+        if batch.is_full() {
+            start_reads(node.clone(), round, std::mem::take(&mut batch));
+        }
+    }
+    if !batch.is_empty() {
+        start_reads(node.clone(), round, batch);
+    }
+    jobs
+}
+
+fn start_action(node: &Arc<Node>, round: &mut LiveRound, index: &mut SumIndex, action: Action<Block>) {
     match action {
         Action::Send { site, command } => {
             let is_last = matches!(command, UploadCommand::Close(_));
@@ -91,11 +104,8 @@ fn start_action(
                 round.uploads.remove(&site);
             }
         }
-        Action::Fold(job) => jobs.push((job, round.fold.get_geometry().clone())),
-        Action::ReadUpstream { task, block, source } => {
-            start_upstream_read(node.clone(), round, index, task, block, source)
-        }
-        Action::Write { task, blocks, reservations } => start_write(node.clone(), round, task, blocks, reservations),
+        Action::Fold(_) => unreachable!("start_actions collects the jobs"),
+        Action::Write { task, blocks, reservation } => start_write(node.clone(), round, task, blocks, reservation),
         Action::Seal { task, is_durable } => {
             tokio::spawn(seal_task(node.clone(), round.writers[&task].file.clone(), task, is_durable));
         }
@@ -110,11 +120,10 @@ fn start_action(
                 let _ = node.scrub_requests.send(stored);
             }
         }
-        Action::WriteSpool { address, buffers, reservation } => {
-            start_spool_write(node.clone(), round, address, buffers, reservation)
+        Action::WriteLog { address, buffers, reservation } => {
+            start_log_write(node.clone(), round, address, buffers, reservation)
         }
-        Action::ReadSpool { address, lengths } => start_spool_read(node.clone(), round, address, lengths),
-        Action::DiscardSpool(file) => drop(round.spool_files.remove(&file)),
+        Action::DiscardLogFile(file) => drop(round.log_files.remove(&file)),
     }
 }
 
@@ -128,7 +137,7 @@ fn start_write(
     round: &mut LiveRound,
     task: TaskId,
     blocks: Vec<Block>,
-    reservations: Vec<Reservation>,
+    reservation: Arc<Reservation>,
 ) {
     let create_writer = || {
         let byte_count = round.fold.get_geometry().count_sum_bytes(task.key);
@@ -138,7 +147,7 @@ fn start_write(
     let writer = round.writers.entry(task).or_insert_with(create_writer).clone();
     spawn_action(node, |node| async move {
         let is_written = writer.append_blocks(&node, blocks).await.is_ok();
-        drop(reservations);
+        drop(reservation);
         update_fold(&node, task.key.name.round, |fold| fold.handle_written(task, is_written));
     });
 }
@@ -155,68 +164,34 @@ async fn seal_task(node: Arc<Node>, writer: Arc<SumWriter>, task: TaskId, is_dur
     });
 }
 
-fn start_upstream_read(
-    node: Arc<Node>,
-    round: &LiveRound,
-    index: &SumIndex,
-    task: TaskId,
-    block: u32,
-    source: UpstreamSource,
-) {
-    let (writer, stored) = match source {
-        UpstreamSource::Task(upstream) => (round.writers.get(&upstream).map(|writer| writer.file.clone()), None),
-        UpstreamSource::Sealed(key) => (None, index.get_sum(&key).cloned()),
-    };
-    let length = get_length(&round.fold.get_geometry().get_block_lanes(task.key.slice, block)) * 4;
-    let (mut buffer, offset) =
-        (node.uploads.block_pool.take_buffer(length), u64::from(block) * node.get_block_bytes() as u64);
+fn start_reads(node: Arc<Node>, round: &LiveRound, batch: ReadBatch) {
+    let (round, geometry) = (round.fold.get_round(), round.fold.get_geometry().clone());
+    let (pool, block_bytes) = (node.uploads.block_pool.clone(), geometry.get_max_block_bytes());
     spawn_action(node, |node| async move {
-        let read = node.run_disk_operation(move |_| {
-            match (writer, stored) {
-                (Some(writer), _) => writer.read_at(&mut buffer, offset)?,
-                (_, Some(stored)) => SumReader::open(stored.get_path(), true)?.read_at(&mut buffer, offset)?,
-                _ => return Err(io::ErrorKind::NotFound.into()),
-            }
-            Ok(buffer.into())
-        });
-        let buffer =
-            read.await.inspect_err(|error| tracing::debug!(?source, %error, "cannot read an upstream block")).ok();
-        update_fold(&node, task.key.name.round, |fold| fold.handle_upstream_read(task, block, buffer));
+        let loading =
+            node.run_monitored(&node.uploads.read_permits, move || Ok(batch.load_sources(&pool, block_bytes)));
+        let outcomes = execute_jobs(&node, loading.await.unwrap_or_default(), &geometry);
+        update_fold(&node, round, |fold| outcomes.into_iter().for_each(|outcome| fold.handle_folded(outcome)));
     });
 }
 
-fn start_spool_write(
+fn start_log_write(
     node: Arc<Node>,
     round: &mut LiveRound,
-    address: SpoolAddress,
-    buffers: Vec<Block>,
+    address: LogAddress,
+    buffers: Vec<(usize, Block)>,
     reservation: Reservation,
 ) {
-    let create_file = || Arc::new(EncryptedFile::new(&node.directory, round.fold.get_geometry(), address.file));
-    let file = round.spool_files.entry(address.file).or_insert_with(create_file).clone();
-    let (round, staging_pool) = (round.fold.get_round(), node.uploads.spool_staging_pool.clone());
+    let create_file = || Arc::new(LogFile::new(&node.directory, address.file));
+    let file = round.log_files.entry(address.file).or_insert_with(create_file).clone();
+    let (round, pool) = (round.fold.get_round(), node.uploads.extent_pool.clone());
     spawn_action(node, |node| async move {
-        let write =
-            run_blocking(&node.uploads.spool_permits, move || file.write_entry(address.row, buffers, &staging_pool));
+        let write_extent =
+            move || file.write_extent(address.offset.into(), buffers, &mut pool.take_buffer(DISK_CHUNK_BYTES));
+        let result = node.run_monitored(&node.uploads.write_permits, write_extent).await;
         let is_written =
-            write.await.inspect_err(|error| tracing::warn!(?address, %error, "cannot spool a block")).is_ok();
+            result.inspect_err(|error| tracing::warn!(?address, %error, "cannot write to the spool")).is_ok();
         drop(reservation);
-        update_fold(&node, round, |fold| fold.handle_spool_written(address, is_written));
-    });
-}
-
-fn start_spool_read(node: Arc<Node>, round: &LiveRound, address: SpoolAddress, lengths: Vec<usize>) {
-    let (file, round) = (round.spool_files.get(&address.file).cloned(), round.fold.get_round());
-    let (block_pool, staging_pool) = (node.uploads.block_pool.clone(), node.uploads.spool_staging_pool.clone());
-    spawn_action(node, |node| async move {
-        let read = run_blocking(&node.uploads.spool_permits, move || {
-            let mut buffers: Vec<_> = lengths.into_iter().map(|length| block_pool.take_buffer(length)).collect();
-            file.ok_or(io::ErrorKind::NotFound)?.read_entry(address.row, &mut buffers, &staging_pool)?;
-            let checksum = SliceChecksum::from_block(address.row.block, buffers[0].get_bytes());
-            Ok((buffers.into_iter().map(Block::from).collect(), checksum))
-        });
-        let entry =
-            read.await.inspect_err(|error| tracing::warn!(?address, %error, "cannot read a spooled block")).ok();
-        update_fold(&node, round, |fold| fold.handle_spool_read(address, entry));
+        update_fold(&node, round, |fold| fold.handle_log_written(address, is_written));
     });
 }

@@ -4,9 +4,11 @@
 
 pub mod connection;
 pub mod dispatch;
+mod loading;
+mod log_file;
 mod planted_bugs;
 mod reference;
-mod spool;
+mod replies;
 pub mod state;
 pub mod stripes;
 pub mod threads;

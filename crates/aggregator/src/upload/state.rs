@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use shardfold_config::AggregatorConfig;
 use shardfold_core::error::{Error, ErrorCode};
-use shardfold_core::fold::{Carryover, Limits, RoundFold, SpoolFile, TaskId};
+use shardfold_core::fold::{Carryover, Limits, RoundFold, TaskId};
 use shardfold_core::geometry::VectorSpec;
 use shardfold_core::identity::{Identity, Revocations};
 use shardfold_core::ids::SiteId;
@@ -18,11 +18,11 @@ use shardfold_core::protocol::data::UploadCompression;
 use shardfold_transport::{CODEC_BYTES_PER_SECOND, CpuGovernor, RateLimiter};
 use tokio::sync::{Semaphore, mpsc};
 
+use super::log_file::LogFile;
 use super::reference::UploadReference;
-use super::spool::EncryptedFile;
 use super::threads::UploadThreads;
-use crate::budget::{Budget, MAX_ENTRY_BLOCK_COUNT, MIN_BLOCK_COUNT, count_displaced_blocks};
-use crate::buffer::{Block, BufferPool};
+use crate::budget::{Budget, DISK_CHUNK_BYTES, count_displaced_blocks};
+use crate::buffer::{Block, BufferPool, PAGE_BYTES};
 use crate::copy::TaskWriter;
 use crate::store::SumIndex;
 
@@ -32,8 +32,10 @@ const HELD_SLICES_PER_OWNED_SLICE: usize = 4;
 pub struct Uploads {
     pub threads: UploadThreads,
     pub block_pool: BufferPool,
-    pub spool_staging_pool: BufferPool,
-    pub spool_permits: Arc<Semaphore>,
+    /// For the writes of the log, which have a permit each.
+    pub extent_pool: BufferPool,
+    pub write_permits: Arc<Semaphore>,
+    pub read_permits: Arc<Semaphore>,
     pub reference: UploadReference,
     /// The sites' payload since the process started.
     pub received_bytes: AtomicU64,
@@ -56,7 +58,7 @@ pub struct LiveRound {
     pub fold: RoundFold<Block>,
     pub uploads: HashMap<SiteId, UploadHandle>,
     pub writers: HashMap<TaskId, Arc<TaskWriter>>,
-    pub spool_files: HashMap<SpoolFile, Arc<EncryptedFile>>,
+    pub log_files: HashMap<u32, Arc<LogFile>>,
     /// When a sum first found no space. From then on, the fold keeps only what the next checkpoint needs.
     pub disk_filled_at: Option<Instant>,
 }
@@ -81,8 +83,9 @@ impl Uploads {
         Self {
             threads,
             block_pool: BufferPool::new(block_bytes, budget.slab_bytes),
-            spool_staging_pool: BufferPool::new(MAX_ENTRY_BLOCK_COUNT * block_bytes, 0),
-            spool_permits: Arc::new(Semaphore::new(budget.disk_operation_count)),
+            extent_pool: BufferPool::new(DISK_CHUNK_BYTES, 0),
+            write_permits: Arc::new(Semaphore::new(budget.log_write_count)),
+            read_permits: Arc::new(Semaphore::new(budget.disk_operation_count)),
             reference: UploadReference::new(budget.disk_operation_count),
             wire_bytes: AtomicU64::new(0),
             received_bytes: AtomicU64::new(0),
@@ -105,6 +108,11 @@ impl Uploads {
     pub async fn record_ingress(&self, byte_count: usize) {
         self.ingress.acquire(byte_count as u64).await;
         self.ingress_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
+    }
+
+    /// A limited ingress is read in parts of 20 ms, so that its rate is even.
+    pub fn get_max_read_bytes(&self) -> usize {
+        self.ingress.get_rate().map_or(usize::MAX, |rate| (rate as usize / 50).max(PAGE_BYTES))
     }
 
     /// Counts the payload that compression kept off the wire.
@@ -141,15 +149,16 @@ impl Uploads {
             let sealed = index.iterate_sums().map(|stored| (stored.sum.key, stored.sum.digest));
             let held_count = (HELD_SLICES_PER_OWNED_SLICE * assigned.slices.len()).min(geometry.slice_count as usize);
             let displaced_count = count_displaced_blocks(self.memory_limit, geometry.get_max_block_bytes(), held_count);
-            let block_count = self.limits.memory_block_count.saturating_sub(displaced_count);
-            let limits = Limits { memory_block_count: block_count.max(MIN_BLOCK_COUNT as usize), ..self.limits };
+            let transit_count = self.limits.transit_block_count;
+            let limits =
+                Limits { transit_block_count: transit_count - displaced_count.min(transit_count / 2), ..self.limits };
             let fold = RoundFold::new(geometry, assigned.shape.clone(), limits, sealed, carryover, self.get_time());
             LiveRound {
                 vector,
                 fold,
                 uploads: HashMap::new(),
                 writers: HashMap::new(),
-                spool_files: HashMap::new(),
+                log_files: HashMap::new(),
                 disk_filled_at: None,
             }
         };

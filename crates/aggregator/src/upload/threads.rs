@@ -19,6 +19,7 @@ use crate::budget::BLOCKING_THREAD_LIMIT;
 /// Thread 0 polls the sockets after it has run tasks for this long.
 const BATCH_DURATION: Duration = Duration::from_micros(300);
 const LOAD_INTERVAL: Duration = Duration::from_millis(20);
+const UTILIZATION_INTERVAL: Duration = Duration::from_millis(500);
 /// Threads are activated above this utilization of the active ones.
 const MAX_UTILIZATION: f64 = 0.9;
 /// Threads are deactivated as far as the others stay below this utilization.
@@ -44,6 +45,8 @@ struct State {
     busy_time: Duration,
     /// The time and `busy_time` at the start of the load interval.
     interval_start: (Instant, Duration),
+    /// The recent mean over all threads.
+    utilization: f64,
 }
 
 impl UploadThreads {
@@ -59,6 +62,7 @@ impl UploadThreads {
                 active_count: 1,
                 busy_time: Duration::ZERO,
                 interval_start: (Instant::now(), Duration::ZERO),
+                utilization: 0.0,
             }),
         });
         // Dropping a runtime after a failed spawn would panic in an asynchronous caller.
@@ -88,6 +92,11 @@ impl UploadThreads {
         });
         runnable.schedule();
         task
+    }
+
+    /// Returns whether more work for each byte would lower the ingress rate.
+    pub fn is_saturated(&self) -> bool {
+        self.0.state.lock().utilization > TARGET_UTILIZATION
     }
 
     /// Returns the mean over all threads, active or not. It includes the time for which they waited for a core.
@@ -147,6 +156,8 @@ impl State {
             let is_saturated = busy_count > MAX_UTILIZATION * self.active_count as f64;
             let max_count = if is_saturated { self.is_running.len() } else { self.active_count };
             self.active_count = max_count.min((busy_count / TARGET_UTILIZATION) as usize + 1);
+            let weight = elapsed.div_duration_f64(UTILIZATION_INTERVAL).min(1.0);
+            self.utilization += weight * (busy_count / self.is_running.len() as f64 - self.utilization);
             self.interval_start = (now, self.busy_time);
         }
     }

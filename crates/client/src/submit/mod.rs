@@ -2,6 +2,7 @@
 
 mod connection;
 mod digest_cache;
+mod payload;
 mod prepare;
 mod publish;
 mod session;

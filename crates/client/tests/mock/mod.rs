@@ -270,11 +270,13 @@ impl MockCluster {
             let (mut checksum, mut bytes) = (SliceChecksum::default(), Vec::new());
             loop {
                 match reader.read_message(MAX_MESSAGE_BYTES).await? {
-                    UploadReply::Block { slice, block } => {
-                        let range = self.geometry.get_input_range(self.geometry.get_block_lanes(slice, block));
-                        bytes.resize(get_length(&range), 0);
-                        reader.read_payload(&mut bytes).await?;
-                        checksum.add(SliceChecksum::from_block(block, &bytes));
+                    UploadReply::Blocks { slice, first_block, block_count } => {
+                        for block in first_block..first_block + block_count {
+                            let range = self.geometry.get_input_range(self.geometry.get_block_lanes(slice, block));
+                            bytes.resize(get_length(&range), 0);
+                            reader.read_payload(&mut bytes).await?;
+                            checksum.add(SliceChecksum::from_block(block, &bytes));
+                        }
                     }
                     UploadReply::Proof { slice, proof } => {
                         let mut state = self.state.lock();

@@ -9,9 +9,18 @@ const MAX_GROUP_SIZE: usize = 32;
 pub(super) const MAX_PASS_SIZE: usize = 128;
 /// A group is a checkpoint once this many sites follow the previous one, which gives one for about 64 sites.
 const MIN_SITES_PER_CHECKPOINT: usize = 56;
+/// A round with more sites has half as many checkpoints. A lost aggregator then still repeats under an eighth of it.
+const MAX_DENSELY_CHECKPOINTED_SITE_COUNT: usize = 1024;
 
 /// Cuts the sorted, non-empty `sites` into groups. Each site for which `is_unreliable` holds gets a barrier group.
-pub fn build_groups(sites: &[SiteId], pass_size: Option<u32>, is_unreliable: impl Fn(SiteId) -> bool) -> Vec<Group> {
+/// `is_upgraded` is false for the log entries of releases before 0.3.0.
+pub fn build_groups(
+    sites: &[SiteId],
+    pass_size: Option<u32>,
+    is_upgraded: bool,
+    is_unreliable: impl Fn(SiteId) -> bool,
+) -> Vec<Group> {
+    let is_sparse = is_upgraded && sites.len() > MAX_DENSELY_CHECKPOINTED_SITE_COUNT;
     let mut groups = Vec::new();
     let mut uncheckpointed_count = 0;
     for run in sites.chunk_by(|&left, &right| !is_unreliable(left) && !is_unreliable(right)) {
@@ -25,7 +34,7 @@ pub fn build_groups(sites: &[SiteId], pass_size: Option<u32>, is_unreliable: imp
             uncheckpointed_count += size;
             let is_checkpoint = match pass_size {
                 Some(_) => groups.len() % 2 == 1,
-                None => uncheckpointed_count >= MIN_SITES_PER_CHECKPOINT && !is_barrier,
+                None => uncheckpointed_count >= MIN_SITES_PER_CHECKPOINT << usize::from(is_sparse) && !is_barrier,
             };
             if is_checkpoint {
                 uncheckpointed_count = 0;
@@ -44,7 +53,7 @@ mod tests {
 
     fn describe_groups(site_count: u64, pass_size: Option<u32>, unreliable: &[u64]) -> Vec<(u64, bool, bool)> {
         let sites: Vec<SiteId> = (1..=site_count).map(SiteId).collect();
-        let groups = build_groups(&sites, pass_size, |site| unreliable.contains(&site.0));
+        let groups = build_groups(&sites, pass_size, true, |site| unreliable.contains(&site.0));
         groups.iter().map(|group| (group.last_site.0, group.is_checkpoint, group.is_barrier)).collect()
     }
 

@@ -137,7 +137,7 @@ impl ClusterState {
     fn assemble_round(&self, kind: RoundKind, invited: Vec<SiteId>, options: &RoundOptions) -> Round {
         let is_unreliable =
             |site| self.sites.get(&site).is_some_and(|site| site.consecutive_drop_count >= UNRELIABLE_DROP_COUNT);
-        let groups = build_groups(&invited, options.pass_size, is_unreliable);
+        let groups = build_groups(&invited, options.pass_size, self.is_upgraded(), is_unreliable);
         Round {
             shape: RoundShape { round: RoundId(self.last_round.0 + 1), kind, groups, step_output_count: 0 },
             request_id: None,

@@ -88,6 +88,12 @@ pub fn plan_downloads(groups: &[Vec<SiteRates>], total_egress: f64, default_rate
         |group: &Vec<SiteRates>| group.iter().map(|site| get_upload(site).unwrap_or(median_upload)).fold(0.0, f64::max);
     let median_group_upload = find_median(groups.iter().map(get_group_upload)).unwrap_or_default();
 
+    let get_cycle =
+        |site: &SiteRates| get_download(site).unwrap_or(median_download) + get_upload(site).unwrap_or(median_upload);
+    let longest_cycle = groups.iter().flatten().map(get_cycle).fold(0.0, f64::max);
+    // A slow site starts early enough to upload within the period's lower bound, whatever its index in the fold.
+    let shortest_period = longest_cycle.max(1.0 + longest_cycle / 2.0) - median_download;
+
     let mut tickets = Vec::new();
     for group in groups {
         // The first and the last sites start together, because fewer would not fill the aggregators' links.
@@ -97,7 +103,10 @@ pub fn plan_downloads(groups: &[Vec<SiteRates>], total_egress: f64, default_rate
         tickets.extend(group.iter().map(|site| {
             let download = get_download(site).unwrap_or(median_download);
             let excess = download - median_download + upload_excess;
-            Ticket::from_position((median_start - excess) * TOTAL_DURATION, PROGRESS_WEIGHT * download * TOTAL_DURATION)
+            Ticket::from_position(
+                (median_start - excess).min(shortest_period - get_cycle(site)) * TOTAL_DURATION,
+                PROGRESS_WEIGHT * download * TOTAL_DURATION,
+            )
         }));
     }
     tickets

@@ -2,13 +2,12 @@
 
 use super::job::FoldJob;
 use super::memory::Reservation;
-use super::passes::SegmentId;
 use crate::chain::SumKey;
 use crate::ids::{SiteId, SliceIndex};
 use crate::protocol::data::UploadCommand;
 
 /// One attempt to compute a sum. Events of an earlier attempt are ignored.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct TaskId {
     pub key: SumKey,
     pub(super) group_index: u32,
@@ -22,25 +21,26 @@ pub struct RowAddress {
     pub block: u32,
 }
 
+/// Each buffer in the log starts at a multiple of a quarter block. A round uses no address twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum SpoolFile {
-    /// Each entry has two buffers: a block, and a quarter of one with `SUMMARY_TAG_BYTES` more.
-    Summaries(SegmentId),
-    /// Each entry is one block of the site's update.
-    Inputs(SiteId),
+pub struct LogAddress {
+    pub file: u32,
+    pub offset: u32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct SpoolAddress {
-    pub file: SpoolFile,
-    pub row: RowAddress,
+/// A block of the output of `task` or, once that is sealed, of the stored sum `key`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct UpstreamBlock {
+    pub key: SumKey,
+    pub task: Option<TaskId>,
+    pub block: u32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum UpstreamSource {
-    /// The written part of an unsealed task's output.
-    Task(TaskId),
-    Sealed(SumKey),
+/// Locations sort by file and offset.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Location {
+    Log(LogAddress),
+    Upstream(Box<UpstreamBlock>),
 }
 
 /// Each action that names a `handle_*` method is answered by exactly one call of it, in any order, after the caller
@@ -52,19 +52,13 @@ pub enum Action<B> {
         site: SiteId,
         command: UploadCommand,
     },
-    /// `FoldJob::execute`, then `handle_folded`.
+    /// Reads the job's stored sources, calls `FoldJob::execute`, then `handle_folded`.
     Fold(Box<FoldJob<B>>),
-    /// `handle_upstream_read`.
-    ReadUpstream {
-        task: TaskId,
-        block: u32,
-        source: UpstreamSource,
-    },
     /// Appends blocks to the task's output, which the first write creates. `handle_written`.
     Write {
         task: TaskId,
         blocks: Vec<B>,
-        reservations: Vec<Reservation>,
+        reservation: std::sync::Arc<Reservation>,
     },
     /// Gives the task's output its name, after a sync if `is_durable`. `handle_sealed`.
     Seal {
@@ -77,16 +71,11 @@ pub enum Action<B> {
     DiscardSum(SumKey),
     /// Checks a synced sum against its digest. If it is damaged, deletes it and calls `handle_sum_removed`.
     VerifySum(SumKey),
-    /// The first write creates the file. `handle_spool_written`.
-    WriteSpool {
-        address: SpoolAddress,
-        buffers: Vec<B>,
+    /// Writes an extent: buffers with their offsets from `address`. A file's first write creates it. `handle_log_written`.
+    WriteLog {
+        address: LogAddress,
+        buffers: Vec<(usize, B)>,
         reservation: Reservation,
     },
-    /// Reads buffers of these lengths. `handle_spool_read`.
-    ReadSpool {
-        address: SpoolAddress,
-        lengths: Vec<usize>,
-    },
-    DiscardSpool(SpoolFile),
+    DiscardLogFile(u32),
 }

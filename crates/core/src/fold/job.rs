@@ -4,20 +4,20 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::action::{RowAddress, TaskId};
+use super::action::{Location, LogAddress, RowAddress, TaskId};
 use super::estimate::{RowEstimate, compute_crossing_fraction, sample_lanes};
 use super::memory::Reservation;
-use super::passes::{Segment, SegmentId};
+use super::passes::Segment;
+use super::rows::Row;
+use super::sites::{LaneRequest, SiteState};
 use crate::arithmetic::{InvalidLane, Weighting, add_update, write_mean};
 use crate::digest::SliceChecksum;
 use crate::geometry::{Geometry, get_length};
 use crate::ids::SiteId;
-use crate::rebase::{LaneMask, rebase_summary, summarize_inputs};
+use crate::rebase::{MaskedSummary, rebase_summaries, summarize_inputs};
 
-/// A summary ends with a checksum of its own bytes and of its inputs.
-pub const SUMMARY_TAG_BYTES: usize = 16;
-/// A summary takes two buffers.
-pub(super) const SUMMARY_BLOCK_COUNT: usize = 2;
+/// See `summarize_inputs`.
+type UpstreamEstimator<'a> = dyn FnMut(usize, &[f32], &[f32], &mut [f32]) + 'a;
 
 /// A shared handle to at most one block of bytes, aligned to 4 bytes or more.
 pub trait BlockBuffer: Clone {
@@ -26,30 +26,29 @@ pub trait BlockBuffer: Clone {
     fn get_bytes_mut(&mut self) -> &mut [u8];
 }
 
+/// The caller replaces `Stored`, which has a length, by `Loaded`. If the read fails, it leaves the source as it is.
+#[derive(Clone, Debug)]
+pub enum Source<B> {
+    Loaded(B),
+    Stored(Location, usize),
+}
+
 /// One block of one site.
 #[derive(Clone, Debug)]
 pub struct Input<B> {
     pub arrived_at: Duration,
-    pub(super) site: SiteId,
-    pub(super) weighting: Weighting,
-    pub(super) buffer: B,
-    pub(super) checksum: SliceChecksum,
-    pub(super) origin: Origin,
-    pub(super) reservation: Reservation,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Origin {
-    FirstUpload,
-    Resend,
-    Spool,
+    site: SiteId,
+    weighting: Weighting,
+    source: Source<B>,
+    /// That of a block that has not been on the disk.
+    checksum: Option<SliceChecksum>,
 }
 
 #[derive(Debug)]
 pub(super) enum Totals<B> {
     Zero,
     /// The upstream block, which others may share.
-    Upstream(B),
+    Upstream(Source<B>),
     /// The result of the row's previous job.
     Running(B),
 }
@@ -58,54 +57,51 @@ pub(super) enum Totals<B> {
 pub struct FoldJob<B> {
     /// In fold order.
     pub inputs: Vec<Input<B>>,
-    pub(super) row: RowAddress,
     pub(super) estimate: Option<RowEstimate>,
-    /// Set if the job also summarizes `inputs`.
-    pub(super) summary: Option<(Segment, Reservation)>,
-    pub(super) sum: Option<SumJob<B>>,
-}
-
-/// One step of a task's row.
-#[derive(Debug)]
-pub(super) struct SumJob<B> {
-    pub task: TaskId,
-    pub totals: Totals<B>,
-    pub operation: Operation<B>,
-    /// The weight of all sites up to this step's.
-    pub total_weight: u64,
-    pub reservations: Vec<Reservation>,
+    /// Set if the job summarizes `inputs`.
+    pub(super) summarized_segment: Option<Segment>,
+    /// Set if it is a step of a task's row.
+    pub(super) step: Option<(TaskId, Totals<B>, Operation<B>)>,
+    row: Row,
+    address: RowAddress,
+    /// The job's buffers, and its part of the read queue.
+    reservations: [Reservation; 2],
 }
 
 #[derive(Debug)]
 pub(super) enum Operation<B> {
     /// Adds the job's inputs.
-    Add,
-    /// `checksum` is that of the summary's first buffer.
-    Rebase {
-        summary: Vec<B>,
-        checksum: SliceChecksum,
+    Add(Segment),
+    /// The sources are each summary's words and exponents.
+    Rebase(Vec<(Segment, [Source<B>; 2])>),
+    AddLanes(Segment, MaskedSummary, Vec<(Vec<u8>, Weighting)>, #[expect(dead_code)] Arc<LaneRequest>),
+    Divide {
+        total_weight: u64,
     },
-    AddLanes {
-        mask: Arc<LaneMask>,
-        inputs: Vec<(Vec<u8>, Weighting)>,
-    },
-    Divide,
     Copy,
 }
 
-/// A summary's buffers, and an estimate of the fraction of the lanes that its rebase will mask.
-type SummaryResult<B> = Result<(Vec<B>, Option<f64>), BadInput>;
-type SumResult<B> = Result<SumOutcome<B>, BadInput>;
-
 #[derive(Debug)]
 pub struct FoldOutcome<B> {
-    pub(super) row: RowAddress,
-    pub(super) summary: Option<(SegmentId, SummaryResult<B>, Reservation)>,
-    pub(super) sum: Option<(TaskId, SumResult<B>, Vec<Reservation>)>,
+    pub(super) row: Row,
+    pub(super) address: RowAddress,
+    pub(super) summary: Option<(Segment, Result<Summary<B>, BadInput>)>,
+    pub(super) step: Option<(TaskId, Result<StepOutcome<B>, Failure>)>,
+    pub(super) memory: Reservation,
 }
 
 #[derive(Debug)]
-pub(super) struct SumOutcome<B> {
+pub(super) struct Summary<B> {
+    /// The words and the exponents, with their lengths.
+    pub buffers: [(B, usize); 2],
+    /// Of both buffers and of the inputs.
+    pub checksum: SliceChecksum,
+    /// An estimate of the fraction of the lanes that its rebase will mask.
+    pub masked_fraction: Option<f64>,
+}
+
+#[derive(Debug)]
+pub(super) struct StepOutcome<B> {
     /// The new totals or the mean.
     pub buffer: B,
     /// Of the upstream block, if this job consumed it.
@@ -115,18 +111,14 @@ pub(super) struct SumOutcome<B> {
 
 #[derive(Debug)]
 pub(super) enum Detail {
-    /// `masked_fraction` estimates what a rebase of the inputs would mask.
+    /// Each input has its checksum, and whether it was spooled. `masked_fraction` estimates what a rebase would mask.
     Added {
-        first_site: SiteId,
+        segment: Segment,
+        inputs: Vec<(SiteId, SliceChecksum, bool)>,
         masked_fraction: f64,
     },
-    Rebased {
-        mask: LaneMask,
-        check: SummaryCheck,
-    },
-    LanesAdded {
-        is_valid: bool,
-    },
+    /// Each summary has its checksum as it was read.
+    Rebased(Vec<(Segment, MaskedSummary, SliceChecksum)>),
     Finished,
 }
 
@@ -139,49 +131,109 @@ pub(super) struct BadInput {
     pub is_spooled: bool,
 }
 
+/// Why a task must start again.
 #[derive(Debug)]
-pub(super) struct SummaryCheck {
-    checksum: SliceChecksum,
-    tag: [u8; SUMMARY_TAG_BYTES],
+pub(super) enum Failure {
+    Input(BadInput),
+    /// One of the pass's summaries is unreadable, or does not match what its sites resent.
+    Summary,
+    /// The upstream sum is unreadable or corrupt.
+    Upstream,
+    /// The output cannot be stored.
+    Disk,
 }
 
-impl SummaryCheck {
-    /// Returns whether the summary was read intact, and was computed from blocks with these checksums.
-    pub fn matches_inputs(&self, checksums: impl Iterator<Item = SliceChecksum>) -> bool {
-        compute_tag(self.checksum, checksums) == self.tag
+impl<B: BlockBuffer> Source<B> {
+    fn get_bytes(&self) -> Option<&[u8]> {
+        if let Self::Loaded(buffer) = self { Some(buffer.get_bytes()) } else { None }
     }
 }
 
-fn compute_tag(mut checksum: SliceChecksum, others: impl Iterator<Item = SliceChecksum>) -> [u8; SUMMARY_TAG_BYTES] {
-    others.for_each(|other| checksum.add(other));
-    *checksum.to_digest().0.first_chunk().expect("a digest has 32 bytes")
-}
-
 impl<B> Input<B> {
+    pub(super) fn new(state: &SiteState, source: Source<B>, checksum: Option<SliceChecksum>, now: Duration) -> Self {
+        Self { arrived_at: now, site: state.id, weighting: state.offer.get_weighting(), source, checksum }
+    }
+
+    pub(super) fn get_log_address(&self) -> Option<LogAddress> {
+        if let Source::Stored(Location::Log(address), _) = self.source { Some(address) } else { None }
+    }
+
+    pub(super) fn get_buffer(&self) -> Option<&B> {
+        if let Source::Loaded(buffer) = &self.source { Some(buffer) } else { None }
+    }
+
     fn reject_lane(&self, InvalidLane(lane): InvalidLane) -> BadInput {
         let cause = format!(
             "element {lane} of the vector is NaN, above the offered largest magnitude, or above 2^100 once weighted"
         );
-        BadInput { site: self.site, cause, is_spooled: self.origin == Origin::Spool }
+        BadInput { site: self.site, cause, is_spooled: self.checksum.is_none() }
     }
 }
 
-fn get_values(buffer: &impl BlockBuffer) -> &[f32] {
-    bytemuck::cast_slice(buffer.get_bytes())
+impl<B: BlockBuffer> Input<B> {
+    fn get_bytes(&self) -> Result<&[u8], BadInput> {
+        let build_error = || BadInput { site: self.site, cause: "the spool is unreadable".into(), is_spooled: true };
+        self.source.get_bytes().ok_or_else(build_error)
+    }
+
+    fn compute_checksum(&self, block: u32) -> SliceChecksum {
+        self.checksum.unwrap_or_else(|| SliceChecksum::from_block(block, self.source.get_bytes().unwrap_or_default()))
+    }
+}
+
+impl<B: BlockBuffer> Totals<B> {
+    fn get_values(&self) -> Option<&[f32]> {
+        match self {
+            Self::Zero => None,
+            Self::Upstream(source) => source.get_bytes().map(bytemuck::cast_slice),
+            Self::Running(buffer) => Some(bytemuck::cast_slice(buffer.get_bytes())),
+        }
+    }
+}
+
+impl<B> FoldJob<B> {
+    pub(super) fn new(row: Row, address: RowAddress, reservations: [Reservation; 2]) -> Box<Self> {
+        let (inputs, estimate, summarized_segment, step) = Default::default();
+        Box::new(Self { inputs, estimate, summarized_segment, step, row, address, reservations })
+    }
+
+    pub(super) fn add_memory(&mut self, memory: Reservation) {
+        self.reservations[0].merge_reservation(memory);
+    }
+
+    pub(super) fn set_inputs(&mut self, (inputs, memory): (Vec<Input<B>>, Reservation)) {
+        self.inputs = inputs;
+        self.add_memory(memory);
+    }
+
+    pub fn is_rebase(&self) -> bool {
+        matches!(self.step, Some((_, _, Operation::Rebase(..))))
+    }
+
+    pub fn iterate_sources(&mut self) -> impl Iterator<Item = &mut Source<B>> {
+        let step_sources = self.step.iter_mut().flat_map(|(_, totals, operation)| {
+            let upstream = if let Totals::Upstream(source) = totals { Some(source) } else { None };
+            let summary = if let Operation::Rebase(summaries) = operation { &mut summaries[..] } else { &mut [] };
+            upstream.into_iter().chain(summary.iter_mut().flat_map(|(_, sources)| sources))
+        });
+        self.inputs.iter_mut().map(|input| &mut input.source).chain(step_sources)
+    }
 }
 
 impl<B: BlockBuffer> FoldJob<B> {
     /// `allocate` returns a buffer of the given length with any content.
     pub fn execute(mut self, geometry: &Geometry, allocate: impl Fn(usize) -> B) -> FoldOutcome<B> {
-        let lanes = geometry.get_block_lanes(self.row.slice, self.row.block);
-        let summary = self.summary.take().map(|(segment, reservation)| {
-            (segment.id, self.compute_summary(geometry, lanes.clone(), &segment, &allocate), reservation)
+        let lanes = geometry.get_block_lanes(self.address.slice, self.address.block);
+        let checksums: Vec<_> = self.inputs.iter().map(|input| input.compute_checksum(self.address.block)).collect();
+        let summary = self.summarized_segment.take().map(|segment| {
+            let summary = self.compute_summary(geometry, lanes.clone(), &segment, &checksums, &allocate);
+            (segment, summary)
         });
-        let sum = self.sum.take().map(|mut job| {
-            let reservations = std::mem::take(&mut job.reservations);
-            (job.task, self.compute_sum(geometry, lanes, job, &allocate), reservations)
+        let step = self.step.take().map(|(task, totals, operation)| {
+            (task, self.compute_step(geometry, lanes, (totals, operation), &checksums, &allocate))
         });
-        FoldOutcome { row: self.row, summary, sum }
+        let [memory, _] = self.reservations;
+        FoldOutcome { row: self.row, address: self.address, summary, step, memory }
     }
 
     fn compute_summary(
@@ -189,97 +241,122 @@ impl<B: BlockBuffer> FoldJob<B> {
         geometry: &Geometry,
         lanes: Range<u64>,
         segment: &Segment,
+        input_checksums: &[SliceChecksum],
         allocate: impl Fn(usize) -> B,
-    ) -> SummaryResult<B> {
+    ) -> Result<Summary<B>, BadInput> {
         let lane_count = get_length(&lanes);
-        let [mut word_buffer, mut exponent_buffer] = [4 * lane_count, lane_count + SUMMARY_TAG_BYTES].map(allocate);
-        let words = bytemuck::cast_slice_mut(word_buffer.get_bytes_mut());
-        let (exponents, tag) = exponent_buffer.get_bytes_mut().split_at_mut(lane_count);
-        let inputs: Vec<_> = self.inputs.iter().map(|input| (input.buffer.get_bytes(), input.weighting)).collect();
+        let mut buffers = [4 * lane_count, lane_count].map(|length| (allocate(length), length));
+        let [words, exponents] = buffers.each_mut().map(|(buffer, _)| buffer.get_bytes_mut());
+        let inputs = self.inputs.iter().map(|input| Ok((input.get_bytes()?, input.weighting)));
+        let inputs = inputs.collect::<Result<Vec<_>, _>>()?;
+        let mut summarize = |estimate_upstream: &mut UpstreamEstimator| {
+            summarize_inputs(
+                geometry,
+                lanes.clone(),
+                &inputs,
+                estimate_upstream,
+                bytemuck::cast_slice_mut(words),
+                exponents,
+            )
+        };
         let mut masked_fraction = None;
-        let result = match self.sum.as_ref().map(|job| &job.totals) {
-            Some(Totals::Upstream(totals) | Totals::Running(totals)) => {
-                let copy_totals = |offset: usize, sums: &[f32], upstream: &mut [f32]| {
-                    upstream.copy_from_slice(&get_values(totals)[offset..][..sums.len()]);
-                };
-                summarize_inputs(geometry, lanes, &inputs, copy_totals, words, exponents)
+        let result = match self.step.as_ref().and_then(|(_, totals, _)| totals.get_values()) {
+            Some(totals) => {
+                summarize(&mut |offset, _, sums, upstream| upstream.copy_from_slice(&totals[offset..][..sums.len()]))
             }
-            _ => self.estimate.clone().unwrap_or_default().update_mean(lane_count, |mean| {
-                let weight = segment.get_weight();
-                let merge_sums = |offset: usize, sums: &[f32], upstream: &mut [f32]| {
-                    let fraction = mean.merge_sums(offset, sums, weight, segment.expected_weight, upstream);
+            None => self.estimate.clone().unwrap_or_default().update_mean(lane_count, |mean| {
+                let result = summarize(&mut |offset, terms, sums, upstream| {
+                    let fraction = mean.merge_segment(offset, (terms, sums), segment, upstream);
                     if mean.weight > 0 {
                         *masked_fraction.get_or_insert(0.0) += fraction * sums.len() as f64 / lane_count as f64;
                     }
-                };
-                let result = summarize_inputs(geometry, lanes, &inputs, merge_sums, words, exponents);
-                mean.weight += weight;
+                });
+                mean.weight += segment.weight;
                 result
             }),
         };
         result.map_err(|(index, lane)| self.inputs[index].reject_lane(lane))?;
-        let [checksum, exponent_checksum] =
-            [word_buffer.get_bytes(), exponents].map(|bytes| SliceChecksum::from_block(self.row.block, bytes));
-        let input_checksums = self.inputs.iter().map(|input| input.checksum);
-        tag.copy_from_slice(&compute_tag(checksum, input_checksums.chain([exponent_checksum])));
-        Ok((vec![word_buffer, exponent_buffer], masked_fraction))
+        let mut checksum = self.compute_summary_checksum(words, exponents);
+        input_checksums.iter().for_each(|&other| checksum.add(other));
+        Ok(Summary { buffers, checksum, masked_fraction })
     }
 
-    fn compute_sum(
+    fn compute_summary_checksum(&self, words: &[u8], exponents: &[u8]) -> SliceChecksum {
+        let mut checksum = SliceChecksum::from_block(self.address.block, words);
+        checksum.add(SliceChecksum::from_block(self.address.block, exponents));
+        checksum
+    }
+
+    fn compute_step(
         &self,
         geometry: &Geometry,
         lanes: Range<u64>,
-        job: SumJob<B>,
+        (totals, operation): (Totals<B>, Operation<B>),
+        input_checksums: &[SliceChecksum],
         allocate: impl Fn(usize) -> B,
-    ) -> Result<SumOutcome<B>, BadInput> {
-        let has_lowest_site = matches!(job.totals, Totals::Zero);
-        let upstream_checksum = match &job.totals {
-            Totals::Upstream(upstream) => SliceChecksum::from_block(self.row.block, upstream.get_bytes()),
+    ) -> Result<StepOutcome<B>, Failure> {
+        let has_lowest_site = matches!(totals, Totals::Zero);
+        let upstream_checksum = match &totals {
+            Totals::Upstream(source) => {
+                SliceChecksum::from_block(self.address.block, source.get_bytes().ok_or(Failure::Upstream)?)
+            }
             _ => SliceChecksum::default(),
         };
-        let mut buffer = match (job.totals, &job.operation) {
-            (Totals::Upstream(totals) | Totals::Running(totals), Operation::Divide) => {
+        let mut buffer = match (totals, &operation) {
+            (totals, &Operation::Divide { total_weight }) => {
                 let mut mean = allocate(get_length(&geometry.get_output_range(lanes.clone())));
-                write_mean(geometry, lanes, get_values(&totals), job.total_weight, mean.get_bytes_mut());
-                return Ok(SumOutcome { buffer: mean, upstream_checksum, detail: Detail::Finished });
+                let totals = totals.get_values().expect("a final pass without an upstream has sites");
+                write_mean(geometry, lanes, totals, total_weight, mean.get_bytes_mut());
+                return Ok(StepOutcome { buffer: mean, upstream_checksum, detail: Detail::Finished });
             }
             (Totals::Running(buffer), _) => buffer,
             (totals, _) => {
                 let mut buffer = allocate(4 * get_length(&lanes));
-                match totals {
-                    Totals::Upstream(upstream) => buffer.get_bytes_mut().copy_from_slice(upstream.get_bytes()),
-                    _ => buffer.get_bytes_mut().fill(0),
+                match totals.get_values() {
+                    Some(upstream) => buffer.get_bytes_mut().copy_from_slice(bytemuck::cast_slice(upstream)),
+                    None => buffer.get_bytes_mut().fill(0),
                 }
                 buffer
             }
         };
         let totals: &mut [f32] = bytemuck::cast_slice_mut(buffer.get_bytes_mut());
-        let detail = match job.operation {
-            Operation::Add => {
+        let record_totals = |totals: &[f32], segment: &Segment| {
+            self.estimate.iter().for_each(|estimate| estimate.record_totals(totals, segment));
+        };
+        let detail = match operation {
+            Operation::Add(segment) => {
                 let starts = sample_lanes(totals).into_iter();
                 for (index, input) in self.inputs.iter().enumerate() {
-                    let (bytes, is_first) = (input.buffer.get_bytes(), has_lowest_site && index == 0);
+                    let (bytes, is_first) = (input.get_bytes().map_err(Failure::Input)?, has_lowest_site && index == 0);
                     add_update(geometry, lanes.clone(), totals, bytes, input.weighting, is_first)
-                        .map_err(|lane| input.reject_lane(lane))?;
+                        .map_err(|lane| Failure::Input(input.reject_lane(lane)))?;
                 }
+                record_totals(totals, &segment);
                 let masked_fraction = compute_crossing_fraction(starts, sample_lanes(totals).into_iter());
-                Detail::Added { first_site: self.inputs[0].site, masked_fraction }
+                let inputs = self.inputs.iter().zip(input_checksums);
+                let inputs =
+                    inputs.map(|(input, &checksum)| (input.site, checksum, input.checksum.is_none())).collect();
+                Detail::Added { segment, inputs, masked_fraction }
             }
-            Operation::Rebase { summary, mut checksum } => {
-                let (exponents, tag) = summary[1].get_bytes().split_last_chunk().expect("a summary has a tag");
-                checksum.add(SliceChecksum::from_block(self.row.block, exponents));
-                let mask = rebase_summary(totals, bytemuck::cast_slice(summary[0].get_bytes()), exponents);
-                Detail::Rebased { mask, check: SummaryCheck { checksum, tag: *tag } }
+            Operation::Rebase(sources) => {
+                let (mut summaries, mut checksums) = (Vec::new(), Vec::new());
+                for (segment, [words, exponents]) in &sources {
+                    let (words, exponents) = words.get_bytes().zip(exponents.get_bytes()).ok_or(Failure::Summary)?;
+                    summaries.push((bytemuck::cast_slice(words), exponents, segment.sites.len()));
+                    checksums.push((segment.clone(), self.compute_summary_checksum(words, exponents)));
+                }
+                let results = rebase_summaries(totals, &summaries).into_iter().zip(checksums);
+                Detail::Rebased(results.map(|(masked, (segment, checksum))| (segment, masked, checksum)).collect())
             }
-            Operation::AddLanes { mask, inputs } => {
-                Detail::LanesAdded { is_valid: mask.add_packed_lanes(geometry, lanes, totals, &inputs) }
+            Operation::AddLanes(segment, masked, inputs, _) => {
+                if !masked.add_packed_lanes(geometry, lanes, totals, &inputs) {
+                    return Err(Failure::Summary);
+                }
+                record_totals(totals, &segment);
+                Detail::Finished
             }
-            Operation::Copy => return Ok(SumOutcome { buffer, upstream_checksum, detail: Detail::Finished }),
-            Operation::Divide => unreachable!("a final pass without an upstream has sites"),
+            Operation::Copy | Operation::Divide { .. } => Detail::Finished,
         };
-        if let Some(estimate) = self.estimate.as_ref().filter(|_| !matches!(detail, Detail::Rebased { .. })) {
-            estimate.record_totals(totals, job.total_weight);
-        }
-        Ok(SumOutcome { buffer, upstream_checksum, detail })
+        Ok(StepOutcome { buffer, upstream_checksum, detail })
     }
 }

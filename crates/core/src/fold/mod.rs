@@ -3,11 +3,11 @@
 //! A *segment* is about 16 consecutive sites of a pass, and a *row* is one block of the vector. Blocks flow this way:
 //!
 //! ```text
-//! sites --credit--> intake (a segment's rows) --> slice (a pass's exact sum) --> sealed sum
-//!            \--> spool (inputs) --/   \--> spool (summaries) --rebase--/
+//! sites --credit--> stream (a segment's next rows) --> slice (a pass's exact sum) --> sealed sum
+//!            \--> log (inputs) --/   \--> log (summaries) --rebase--/
 //! ```
 //!
-//! `scheduler` is the only policy. It turns a `snapshot` and `rates` into grants, which `admission` carries out within
+//! `scheduler` is the only policy. It turns a `snapshot` into grants, which `intake` and `admission` carry out within
 //! the `memory`. `RoundFold` routes events between these parts.
 
 mod action;
@@ -16,37 +16,36 @@ mod content;
 mod estimate;
 mod intake;
 mod job;
+mod log;
 mod memory;
 mod passes;
-mod prefetch;
 mod progress;
-mod rates;
 mod round;
+mod rows;
 mod scheduler;
 mod sites;
 mod slice;
 mod snapshot;
-mod spool;
+mod stream;
 mod sum_row;
 mod sums;
-mod window;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use action::{Action, RowAddress, SpoolAddress, SpoolFile, TaskId, UpstreamSource};
+pub use action::{Action, Location, LogAddress, RowAddress, TaskId, UpstreamBlock};
 pub use content::ContentHasher;
-pub use job::{BlockBuffer, FoldJob, FoldOutcome, SUMMARY_TAG_BYTES};
+pub use job::{BlockBuffer, FoldJob, FoldOutcome, Source};
 pub use memory::Reservation;
-pub use round::{Carryover, RoundFold};
+pub use round::{Carryover, Payload, RoundFold};
 
-use self::memory::Quota;
-use self::passes::{Chain, Segment};
+use self::log::Log;
+use self::memory::Memory;
+use self::passes::Chain;
+use self::rows::RowMap;
 use self::sites::Sites;
 use self::slice::SliceFold;
-use self::spool::Spool;
-use self::sum_row::{ROW_BLOCK_COUNT, count_lane_blocks};
 use crate::chain::SumKey;
 use crate::digest::Digest;
 use crate::geometry::Geometry;
@@ -59,12 +58,28 @@ pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
 pub struct Limits {
     /// How many block buffers may be in use or requested. It is at least the largest pass's site count plus 2.
     pub memory_block_count: usize,
+    /// The memory for requested blocks in their sockets and for the heap, in blocks.
+    pub transit_block_count: usize,
+    /// This many blocks amortize the cost of a message or a system call.
+    pub batch_block_count: usize,
+    /// The bytes of heap that one block of transit memory covers.
+    pub heap_bytes_per_block: usize,
     pub upload_connection_limit: usize,
+    /// No site has more than one part in this many of a sum from which a mask is computed.
+    pub min_masked_site_count: u64,
     /// The disk space for inputs.
     pub spool_limit_bytes: u64,
     pub spool_policy: SpoolPolicy,
     /// The configured ingress limit in bytes per second.
     pub max_ingress: Option<u64>,
+}
+
+/// What the caller has measured since the last tick.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Load {
+    /// Copies of sums included.
+    pub ingress_bytes: u64,
+    pub is_cpu_saturated: bool,
 }
 
 type Slices<B> = BTreeMap<SliceIndex, SliceFold<B>>;
@@ -74,58 +89,20 @@ struct Context<B> {
     geometry: Arc<Geometry>,
     limits: Limits,
     now: Duration,
+    rows: RowMap,
     chain: Chain,
     sites: Sites,
-    /// The buffers, and the transit memory.
-    memory: Quota,
-    transit: Quota,
-    spool: Spool<B>,
+    memory: Memory,
+    log: Log<B>,
     /// The content digest of each of this round's sums in the local store.
     sealed: HashMap<SumKey, Digest>,
-    /// The (group, slice) pairs whose next sum row may be ready.
-    ready_tasks: BTreeSet<(u32, SliceIndex)>,
-    /// The memory of each running write and upstream read, by attempt and read block. It outlives a discarded task.
-    disk_reservations: HashMap<(u64, Option<u32>), Vec<Reservation>>,
+    /// The groups whose passes may be able to take or summarize a row.
+    ready_groups: BTreeSet<u32>,
+    /// The rows that the passes and segments need must be listed again.
+    is_rewind_due: bool,
+    is_schedule_due: bool,
     next_attempt: u64,
     /// One site's input bytes for the owned slices.
     share_bytes: u64,
-    /// The smoothed time from a request to its block, over all sites.
-    latency_seconds: f64,
     actions: Vec<Action<B>>,
-}
-
-impl<B> Context<B> {
-    /// Returns the memory that one rebased row needs at most.
-    fn count_rebase_blocks(&self) -> usize {
-        let (block_bytes, lane_count) = (self.geometry.get_max_block_bytes(), self.geometry.block_lane_count as usize);
-        let transferred_bytes = block_bytes + lane_count.div_ceil(8);
-        2 * ROW_BLOCK_COUNT + count_lane_blocks(self.chain.max_segment_size, transferred_bytes, block_bytes)
-    }
-
-    /// Returns the memory beyond one input row of a pass and one rebased row, or `None` if rebasing is off.
-    fn count_spare_blocks(&self) -> Option<usize> {
-        let spare_count = self.transit.capacity.checked_sub(self.chain.max_pass_size + self.count_rebase_blocks());
-        spare_count.filter(|_| self.limits.spool_policy != SpoolPolicy::All)
-    }
-
-    /// Returns the memory that input rows leave to sum rows.
-    fn get_headroom(&self) -> usize {
-        self.count_spare_blocks().map_or(ROW_BLOCK_COUNT, |_| self.count_rebase_blocks())
-    }
-
-    /// Returns whether `block_count` more blocks may be requested.
-    fn check_request_capacity(&mut self, block_count: usize) -> bool {
-        let required_count = block_count + self.get_headroom();
-        self.memory.check_capacity(required_count) && self.transit.check_capacity(required_count)
-    }
-
-    fn reserve_requested_block(&self) -> Reservation {
-        self.memory.reserve_blocks(1).attach_transit(self.transit.reserve_blocks(1))
-    }
-
-    fn can_summarize(&self, segment: &Segment) -> bool {
-        segment.preceding_weight > 0
-            && self.count_spare_blocks().is_some()
-            && self.spool.has_space(SpoolFile::Summaries(segment.id))
-    }
 }

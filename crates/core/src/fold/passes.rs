@@ -1,7 +1,7 @@
 //! The unaccepted passes of the round, each cut into segments.
 
 use std::collections::{HashMap, HashSet};
-use std::ops::{Bound, Range, RangeInclusive};
+use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use super::Limits;
@@ -19,18 +19,26 @@ const MERGED_PASSES_PER_LIMIT: usize = 8;
 
 /// Names one list of sites for as long as it stays a segment. IDs sort in fold order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct SegmentId {
+pub(super) struct SegmentId {
     pub first_site: SiteId,
     serial: u64,
 }
 
-/// Consecutive sites of one pass, which send in lockstep and share a summary.
+/// Consecutive sites of one group, whose blocks are added or summarized together.
 #[derive(Clone, Debug)]
 pub(super) struct Segment {
     pub id: SegmentId,
+    /// That of its pass.
     pub group_index: u32,
     pub sites: Arc<[(SiteId, Offer)]>,
-    /// The weight of all earlier sites. It is 0 for the segment that supplies the copied lanes, which has no summary.
+    /// Among the pending sites, until the chain is rebuilt.
+    pub first_site_index: usize,
+    pub weight: u64,
+    /// No site dominates a sum of this weight.
+    pub anonymous_weight: u64,
+    /// No site dominates the sums from which its masks would be computed.
+    pub is_maskable: bool,
+    /// The weight of all earlier sites.
     pub preceding_weight: u64,
     /// The same once the earlier sites that can still offer have done so, with the mean weight.
     pub expected_weight: u64,
@@ -39,12 +47,8 @@ pub(super) struct Segment {
 }
 
 impl Segment {
-    pub fn get_weight(&self) -> u64 {
-        self.sites.iter().map(|(_, offer)| offer.weight).sum()
-    }
-
-    pub fn iterate_sites(&self) -> impl Iterator<Item = SiteId> {
-        self.sites.iter().map(|(site, _)| *site)
+    pub fn get_site_indexes(&self) -> Range<usize> {
+        self.first_site_index..self.first_site_index + self.sites.len()
     }
 
     pub fn find_position(&self, site: SiteId) -> Option<usize> {
@@ -80,37 +84,60 @@ impl Chain {
             self.merge_passes(limits.memory_block_count.min(limits.upload_connection_limit) / MERGED_PASSES_PER_LIMIT);
         }
 
+        self.cut_segments(members, assignment, limits.min_masked_site_count);
+        self.group_indexes = self.passes.iter().map(|pass| (pass.name, pass.group_index)).collect();
+        self.max_pass_size = self.passes.iter().map(|pass| pass.sites.len()).fold(self.max_pass_size, usize::max);
+    }
+
+    /// A segment keeps its ID for as long as it has the same sites.
+    fn cut_segments(&mut self, members: &Members, assignment: &RoundAssignment, min_masked_site_count: u64) {
+        let shape = &assignment.shape;
+        let weights = || {
+            members.iter().filter(|(_, member)| !member.is_dropped).map(|(site, member)| (*site, member.offer.weight))
+        };
+        let anonymous_weight = min_masked_site_count * weights().map(|(_, weight)| weight).max().unwrap_or(0);
         let mean_weight = self.passes.last().map_or(0, |pass| pass.total_weight / members.len() as u64);
+        let (mut weights, mut max_weight, mut first_site_index) = (weights().peekable(), 0, 0);
         let (mut undecided_groups, mut absent_weight) = (assignment.undecided_groups.iter().peekable(), 0);
         let previous = std::mem::take(&mut self.segments);
         for pass in &self.passes {
             let is_earlier = |group: &Group| pass.sites.first().is_none_or(|(site, _)| group.last_site < *site);
-            let groups = (shape.groups.partition_point(is_earlier) as u32).min(pass.group_index)..=pass.group_index;
-            let mut preceding_weight =
-                pass.total_weight - pass.sites.iter().map(|(_, offer)| offer.weight).sum::<u64>();
-            let mut is_decided = true;
-            while let Some((index, site_count)) = undecided_groups.next_if(|(index, _)| index <= groups.end()) {
-                absent_weight += u64::from(*site_count) * mean_weight;
-                is_decided &= !groups.contains(index);
-            }
-            for sites in cut_segments(shape, members, groups) {
-                self.max_segment_size = self.max_segment_size.max(sites.len());
-                let first_site = sites[0].0;
-                let index = previous.partition_point(|segment| segment.id.first_site < first_site);
-                let is_unchanged =
-                    |old: &&Segment| old.sites == sites && (old.preceding_weight == 0) == (preceding_weight == 0);
-                self.next_serial += 1;
-                let new_id = SegmentId { first_site, serial: self.next_serial };
-                let id = previous.get(index).filter(is_unchanged).map_or(new_id, |old| old.id);
-                let expected_weight = preceding_weight + absent_weight;
-                let segment =
-                    Segment { id, group_index: pass.group_index, sites, preceding_weight, expected_weight, is_decided };
-                preceding_weight += segment.get_weight();
-                self.segments.push(segment);
+            let mut preceding_weight = pass.total_weight - add_weights(&pass.sites);
+            for group_index in shape.groups.partition_point(is_earlier) as u32..=pass.group_index {
+                let mut is_decided = true;
+                while let Some((index, site_count)) = undecided_groups.next_if(|(index, _)| *index <= group_index) {
+                    absent_weight += u64::from(*site_count) * mean_weight;
+                    is_decided = *index < group_index;
+                }
+                for sites in cut_group(shape, members, group_index) {
+                    self.max_segment_size = self.max_segment_size.max(sites.len());
+                    let (first_site, site_count, weight) = (sites[0].0, sites.len(), add_weights(&sites));
+                    while let Some((_, weight)) = weights.next_if(|(site, _)| *site <= sites[site_count - 1].0) {
+                        max_weight = weight.max(max_weight);
+                    }
+                    let index = previous.partition_point(|segment| segment.id.first_site < first_site);
+                    // The round's lowest site supplies the copied lanes, which a summary leaves unchanged.
+                    let is_maskable = site_count as u64 >= min_masked_site_count
+                        && preceding_weight >= (min_masked_site_count * max_weight).max(1);
+                    let unchanged =
+                        previous.get(index).filter(|old| old.sites == sites && (is_maskable || !old.is_maskable));
+                    self.next_serial += 1;
+                    self.segments.push(Segment {
+                        id: unchanged.map_or(SegmentId { first_site, serial: self.next_serial }, |old| old.id),
+                        group_index: pass.group_index,
+                        sites,
+                        first_site_index,
+                        weight,
+                        anonymous_weight,
+                        is_maskable,
+                        preceding_weight,
+                        expected_weight: preceding_weight + absent_weight,
+                        is_decided,
+                    });
+                    (preceding_weight, first_site_index) = (preceding_weight + weight, first_site_index + site_count);
+                }
             }
         }
-        self.group_indexes = self.passes.iter().map(|pass| (pass.name, pass.group_index)).collect();
-        self.max_pass_size = self.passes.iter().map(|pass| pass.sites.len()).fold(self.max_pass_size, usize::max);
     }
 
     /// Joins each pass that is no checkpoint to the next one, so that its sum is neither written nor read.
@@ -187,12 +214,16 @@ impl Chain {
     }
 }
 
+fn add_weights(sites: &[(SiteId, Offer)]) -> u64 {
+    sites.iter().map(|(_, offer)| offer.weight).sum()
+}
+
 /// Dropped sites count toward the segments' sizes, so that a drop changes only its own segment.
-fn cut_segments(shape: &RoundShape, members: &Members, groups: RangeInclusive<u32>) -> Vec<Arc<[(SiteId, Offer)]>> {
-    let previous_group = groups.start().checked_sub(1).map(|index| shape.groups[index as usize]);
+fn cut_group(shape: &RoundShape, members: &Members, group_index: u32) -> Vec<Arc<[(SiteId, Offer)]>> {
+    let previous_group = group_index.checked_sub(1).map(|index| shape.groups[index as usize]);
     let start = previous_group.map_or(Bound::Unbounded, |group| Bound::Excluded(group.last_site));
     let offered: Vec<_> =
-        members.range((start, Bound::Included(shape.groups[*groups.end() as usize].last_site))).collect();
+        members.range((start, Bound::Included(shape.groups[group_index as usize].last_site))).collect();
     let segment_count = ((offered.len() + SEGMENT_SITE_COUNT / 2) / SEGMENT_SITE_COUNT).max(1);
     let chunks = offered.chunks(offered.len().div_ceil(segment_count).max(1));
     let segments = chunks.map(|chunk| {

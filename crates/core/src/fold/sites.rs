@@ -1,14 +1,15 @@
 //! The fold's side of each site's connection: credit, proofs and faults.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::action::{RowAddress, TaskId};
-use super::job::Origin;
-use super::memory::Reservation;
-use super::passes::Segment;
+use super::action::{LogAddress, RowAddress, TaskId};
+use super::log::{Log, LogKey};
+use super::memory::{Memory, Reservation};
+use super::rows::{Row, RowMap};
+use super::scheduler::SiteMeter;
 use crate::chain::Offer;
 use crate::digest::{Digest, SliceProof};
 use crate::error::{Error, ErrorCode};
@@ -19,144 +20,190 @@ use crate::rebase::LaneMask;
 /// The offered sites that are neither accepted nor dropped.
 #[derive(Default)]
 pub(super) struct Sites {
-    pub states: BTreeMap<SiteId, SiteState>,
+    /// In ID order.
+    pub states: Vec<SiteState>,
     /// What is to be sent, in order.
     pub commands: Vec<(SiteId, UploadCommand)>,
+    /// The replies since the scheduler last took these values, and the sum of the silences that they ended.
+    pub reply_count: u32,
+    pub reply_silence: Duration,
+    /// When a site last connected for the first time.
+    pub admitted_at: Duration,
+    /// Those of `states`, which is too large to search for each block.
+    ids: Vec<SiteId>,
 }
 
 pub(super) struct SiteState {
+    pub id: SiteId,
     pub offer: Offer,
-    pub is_connected: bool,
+    /// Since when it has had no connection.
+    pub disconnected_at: Option<Duration>,
     /// The credit that the site holds, in the order in which it must answer. It outlives a connection.
-    pub requests: VecDeque<Request>,
+    pub requests: VecDeque<(Request, Duration)>,
+    /// The buffers of the requested blocks.
+    pub credit: Reservation,
     /// The lowest round trip seen.
     pub round_trip: Option<Duration>,
     pub fault: Option<String>,
-    /// Resends left out.
-    pub uploaded_bytes: u64,
-    /// When it last answered a request.
-    pub replied_at: Duration,
-    /// No row before this one is worth prefetching.
-    pub prefetch_cursor: RowAddress,
-    slices: BTreeMap<SliceIndex, SiteSlice>,
+    /// It is cleared once a spooled block of the site was wrong.
+    pub can_spool: bool,
+    pub meter: SiteMeter,
+    /// Each row before this one is unneeded, requested, in memory or in the log.
+    pub unrequested_start: Row,
+    transit: Reservation,
+    replied_at: Duration,
+    /// The ends of the highest rows so far.
+    requested_end: Row,
+    pub received_end: Row,
+    /// For each requested slice, the digest that the site has proven to be part of its offer.
+    digests: BTreeMap<SliceIndex, Option<Digest>>,
 }
 
-#[derive(Default)]
-struct SiteSlice {
-    /// The digest that the site has proven to be part of its offer.
-    digest: Option<Digest>,
-    /// A block below this index counts as resent.
-    received_count: u32,
+#[derive(Clone)]
+pub(super) enum Request {
+    /// Rows of one slice.
+    Blocks(Range<Row>),
+    Lanes(Arc<LaneRequest>),
 }
 
-pub(super) struct Request {
+/// What all sites of a segment are asked for one rebased row.
+#[derive(Debug)]
+pub(super) struct LaneRequest {
+    pub task: TaskId,
     pub row: RowAddress,
-    pub kind: RequestKind,
-    pub issued_at: Duration,
-    pub reservation: Reservation,
-}
-
-pub(super) enum RequestKind {
-    /// A prefetched block is meant for the spool.
-    Block {
-        is_prefetched: bool,
-    },
-    Lanes {
-        task: TaskId,
-        mask: Arc<LaneMask>,
-        byte_count: usize,
-    },
+    pub mask: Arc<LaneMask>,
+    pub byte_count: usize,
+    pub _reservations: [Reservation; 2],
 }
 
 impl SiteState {
-    fn new(offer: Offer) -> Self {
-        Self {
-            offer,
-            is_connected: false,
-            requests: VecDeque::new(),
-            round_trip: None,
-            fault: None,
-            uploaded_bytes: 0,
-            replied_at: Duration::ZERO,
-            prefetch_cursor: RowAddress::default(),
-            slices: BTreeMap::new(),
-        }
+    pub fn is_connected(&self) -> bool {
+        self.disconnected_at.is_none()
     }
 
-    pub fn is_block_requested(&self, row: RowAddress) -> bool {
-        self.requests.iter().any(|request| request.row == row && matches!(request.kind, RequestKind::Block { .. }))
+    pub fn is_requested(&self, row: Row) -> bool {
+        let contains_row =
+            |(request, _): &(Request, _)| matches!(request, Request::Blocks(rows) if rows.contains(&row));
+        row < self.requested_end && self.requests.iter().any(contains_row)
+    }
+
+    pub fn find_logged_block<B>(&self, log: &Log<B>, row: Row) -> Option<LogAddress> {
+        (row < self.received_end).then(|| log.find_entry(LogKey::Inputs(self.id), row)).flatten()
     }
 
     pub fn get_proven_digest(&self, slice: SliceIndex) -> Option<Digest> {
-        self.slices.get(&slice)?.digest
+        *self.digests.get(&slice)?
     }
 
     /// Returns for how long it has held credit without answering any.
     pub fn get_silence(&self, now: Duration) -> Duration {
-        self.requests.front().map_or(Duration::ZERO, |request| now - request.issued_at.max(self.replied_at))
+        self.requests.front().map_or(Duration::ZERO, |(_, issued_at)| now - self.replied_at.max(*issued_at))
     }
 
     pub fn record_proof(&mut self, slice: SliceIndex, slice_count: u32, proof: &SliceProof) {
-        let Some(site_slice) = self.slices.get_mut(&slice) else { return };
+        let Some(digest) = self.digests.get_mut(&slice) else { return };
         if proof.is_valid(slice.0, slice_count, self.offer.digest) {
-            site_slice.digest = Some(proof.digest);
+            *digest = Some(proof.digest);
         } else {
             self.fault = Some(format!("the digest of slice {slice} is not part of the offered digest"));
         }
     }
 
-    /// Removes the request that a reply of `byte_count` has just answered.
-    pub fn take_request(&mut self, byte_count: u64, now: Duration) -> (Request, Origin) {
-        let request = self.requests.pop_front().expect("the reply is expected");
-        let RowAddress { slice, block } = request.row;
-        self.replied_at = now;
-        let received_count = &mut self.slices.get_mut(&slice).expect("the slice was requested").received_count;
-        if block < *received_count {
-            return (request, Origin::Resend);
+    /// Returns the row of a block that answers the next request, and whether it is a resend. Its buffer stays in `credit`.
+    pub fn take_block_request(&mut self, address: RowAddress, map: &RowMap) -> Option<(Row, bool)> {
+        let (Request::Blocks(rows), _) = self.requests.front_mut()? else { return None };
+        let row = Some(rows.start).filter(|&row| map.locate_row(row).0 == address)?;
+        rows.start += 1;
+        if rows.start == rows.end {
+            self.requests.pop_front();
         }
-        *received_count = block + 1;
-        self.uploaded_bytes += byte_count;
-        (request, Origin::FirstUpload)
+        self.transit.release_blocks(1);
+        self.meter.record_block();
+        let is_resent = row < self.received_end;
+        self.received_end = self.received_end.max(row + 1);
+        Some((row, is_resent))
+    }
+
+    pub fn take_lane_request(&mut self, row: RowAddress, byte_count: usize) -> Option<TaskId> {
+        let (Request::Lanes(request), _) = self.requests.front()? else { return None };
+        let task = Some(request.task).filter(|_| (request.row, request.byte_count) == (row, byte_count))?;
+        self.requests.pop_front();
+        Some(task)
+    }
+
+    /// Withdraws the credit of a disconnected site. Returns the tasks that wait for its masked lanes.
+    pub fn cancel_requests(&mut self) -> impl Iterator<Item = TaskId> + use<> {
+        [&mut self.credit, &mut self.transit]
+            .into_iter()
+            .for_each(|memory| memory.release_blocks(memory.get_block_count()));
+        let requests = std::mem::take(&mut self.requests).into_iter();
+        requests
+            .filter_map(|(request, _)| if let Request::Lanes(request) = request { Some(request.task) } else { None })
     }
 }
 
-/// A `Pull` is joined to the previous command where that pulls the preceding blocks.
-fn push_request(commands: &mut Vec<(SiteId, UploadCommand)>, site: SiteId, request: &Request) {
-    let RowAddress { slice, block } = request.row;
-    if let RequestKind::Lanes { mask, .. } = &request.kind {
-        commands.push((site, UploadCommand::PullLanes { slice, block, mask: mask.clone() }));
-    } else if let Some((last_site, UploadCommand::Pull { slice: last_slice, first_block, block_count })) =
-        commands.last_mut()
-        && (*last_site, *last_slice, *first_block + *block_count) == (site, slice, block)
-    {
-        *block_count += 1;
-    } else {
-        commands.push((site, UploadCommand::Pull { slice, first_block: block, block_count: 1 }));
+fn build_command(request: &Request, map: &RowMap) -> (SliceIndex, UploadCommand) {
+    match request {
+        Request::Blocks(rows) => {
+            let (RowAddress { slice, block: first_block }, _) = map.locate_row(rows.start);
+            (slice, UploadCommand::Pull { slice, first_block, block_count: rows.end - rows.start })
+        }
+        Request::Lanes(request) => {
+            let RowAddress { slice, block } = request.row;
+            (slice, UploadCommand::PullLanes { slice, block, mask: request.mask.clone() })
+        }
     }
 }
 
 impl Sites {
-    /// Makes `offers` the pending sites. Returns those that no longer are.
-    pub fn replace_sites(&mut self, offers: BTreeMap<SiteId, Offer>) -> Vec<SiteId> {
-        let finished: Vec<SiteId> = self.states.keys().copied().filter(|site| !offers.contains_key(site)).collect();
-        for site in &finished {
-            self.close_connection(*site, "the site is accepted or dropped");
-            self.states.remove(site);
+    pub fn find_index(&self, site: SiteId) -> Option<usize> {
+        self.ids.binary_search(&site).ok()
+    }
+
+    pub fn find_state(&mut self, site: SiteId) -> Option<&mut SiteState> {
+        self.find_index(site).map(|index| &mut self.states[index])
+    }
+
+    /// Makes `offers`, which are in ID order, the pending sites. Returns those that no longer are.
+    pub fn replace_sites(
+        &mut self,
+        offers: impl Iterator<Item = (SiteId, Offer)> + Clone,
+        memory: &Memory,
+        now: Duration,
+    ) -> Vec<SiteId> {
+        let ids: Vec<SiteId> = offers.clone().map(|(site, _)| site).collect();
+        let finished: Vec<SiteId> = self.ids.iter().copied().filter(|site| ids.binary_search(site).is_err()).collect();
+        finished.iter().for_each(|&site| self.close_connection(site, "the site is accepted or dropped"));
+        let mut previous = std::mem::take(&mut self.states).into_iter().peekable();
+        self.states.reserve_exact(ids.len());
+        for (id, offer) in offers {
+            while previous.next_if(|state| state.id < id).is_some() {}
+            self.states.push(previous.next_if(|state| state.id == id).unwrap_or_else(|| SiteState {
+                id,
+                offer,
+                disconnected_at: Some(now),
+                requests: VecDeque::new(),
+                credit: memory.buffers.reserve_blocks(0),
+                round_trip: None,
+                fault: None,
+                can_spool: true,
+                meter: SiteMeter::default(),
+                unrequested_start: 0,
+                transit: memory.transit.reserve_blocks(0),
+                replied_at: now,
+                requested_end: 0,
+                received_end: 0,
+                digests: BTreeMap::new(),
+            }));
         }
-        for (site, offer) in offers {
-            self.states.entry(site).or_insert_with(|| SiteState::new(offer));
-        }
+        self.ids = ids;
         finished
     }
 
     /// Keeps sites that are not needed from holding the connections of those that are.
-    pub fn close_surplus_connections(
-        &mut self,
-        connection_limit: usize,
-        target_sites: Option<&RangeInclusive<SiteId>>,
-    ) {
-        let connected = || self.states.iter().filter(|(_, state)| state.is_connected).map(|(site, _)| *site);
-        if self.states.len() > connection_limit && connected().count() > connection_limit {
+    pub fn close_surplus_connections(&mut self, limit: usize, target_sites: Option<&RangeInclusive<SiteId>>) {
+        let connected = || self.states.iter().filter(|state| state.is_connected()).map(|state| state.id);
+        if self.states.len() > limit && connected().count() > limit {
             let is_surplus = |site: &SiteId| target_sites.is_none_or(|target_sites| !target_sites.contains(site));
             for site in connected().filter(is_surplus).collect::<Vec<_>>() {
                 self.close_connection(site, "the site's bytes are not needed now");
@@ -164,54 +211,45 @@ impl Sites {
         }
     }
 
-    fn iterate_credit(&self) -> impl Iterator<Item = &Request> {
-        self.states.values().filter(|state| state.is_connected).flat_map(|state| &state.requests)
-    }
-
-    pub fn has_credit(&self) -> bool {
-        self.iterate_credit().next().is_some()
-    }
-
-    pub fn count_requested_blocks(&self) -> usize {
-        self.iterate_credit().filter(|request| !matches!(request.kind, RequestKind::Lanes { .. })).count()
-    }
-
     /// The new connection gets the credit of the previous one.
-    pub fn connect_site(&mut self, site: SiteId) {
-        let state = self.states.get_mut(&site).expect("the site is pending");
-        state.is_connected = true;
-        for (&slice, _) in state.slices.iter().filter(|(_, slice)| slice.digest.is_none()) {
-            self.commands.push((site, UploadCommand::Prove { slice }));
-        }
-        state.requests.iter().for_each(|request| push_request(&mut self.commands, site, request));
+    pub fn connect_site(&mut self, index: usize, map: &RowMap, now: Duration) {
+        let state = &mut self.states[index];
+        (state.disconnected_at, state.replied_at) = (None, now);
+        self.admitted_at = if state.round_trip.is_none() { now } else { self.admitted_at };
+        let unproven = state.digests.iter().filter(|(_, digest)| digest.is_none());
+        self.commands.extend(unproven.map(|(&slice, _)| (state.id, UploadCommand::Prove { slice })));
+        self.commands.extend(state.requests.iter().map(|(request, _)| (state.id, build_command(request, map).1)));
     }
 
-    pub fn close_connection(&mut self, site: SiteId, reason: &str) {
-        if let Some(state) = self.states.get_mut(&site).filter(|state| state.is_connected) {
-            state.is_connected = false;
+    fn close_connection(&mut self, site: SiteId, reason: &str) {
+        if let Some(state) = self.find_state(site).filter(|state| state.is_connected()) {
+            state.disconnected_at = Some(state.replied_at);
             self.commands.push((site, UploadCommand::Close(Error::new(ErrorCode::Unavailable, reason))));
         }
     }
 
-    pub fn send_request(&mut self, site: SiteId, request: Request) {
-        let state = self.states.get_mut(&site).expect("only pending sites get credit");
-        let slice = request.row.slice;
-        state.slices.entry(slice).or_insert_with(|| {
-            self.commands.extend(state.is_connected.then_some((site, UploadCommand::Prove { slice })));
-            SiteSlice::default()
+    /// The caller has checked that `memory` has room for requested blocks.
+    pub fn send_request(&mut self, index: usize, request: Request, map: &RowMap, memory: &Memory, now: Duration) {
+        let (state, (slice, command)) = (&mut self.states[index], build_command(&request, map));
+        let (site, is_connected) = (state.id, state.is_connected());
+        state.digests.entry(slice).or_insert_with(|| {
+            self.commands.extend(is_connected.then_some((site, UploadCommand::Prove { slice })));
+            None
         });
-        if state.is_connected {
-            push_request(&mut self.commands, site, &request);
+        self.commands.extend(is_connected.then_some((site, command)));
+        if let Request::Blocks(rows) = &request {
+            state.credit.merge_reservation(memory.buffers.reserve_blocks(rows.len()));
+            state.transit.merge_reservation(memory.transit.reserve_blocks(rows.len()));
+            state.requested_end = state.requested_end.max(rows.end);
         }
-        state.requests.push_back(request);
+        state.requests.push_back((request, now));
     }
 
-    pub fn iterate_states(&self, segment: &Segment) -> impl Iterator<Item = (&SiteId, &SiteState)> {
-        self.states.range(segment.id.first_site..).take(segment.sites.len())
-    }
-
-    /// Returns the longest round trip of the segment's sites.
-    pub fn get_round_trip(&self, segment: &Segment) -> Duration {
-        self.iterate_states(segment).filter_map(|(_, state)| state.round_trip).max().unwrap_or_default()
+    /// Precedes the removal of the request that the site has just answered.
+    pub fn record_reply(&mut self, index: usize, now: Duration) {
+        let silence = self.states[index].get_silence(now);
+        self.reply_count += u32::from(!silence.is_zero());
+        self.reply_silence += silence;
+        self.states[index].replied_at = now;
     }
 }

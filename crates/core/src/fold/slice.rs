@@ -2,23 +2,27 @@
 //!
 //! A *task* computes one pass's sum for the slice, row by row. Invariants:
 //! - A row starts only after its upstream row is complete, and adds its segments in order.
-//! - A task is sealed only if each site's bytes match its proof, and the upstream bytes that it consumed match the
-//!   digest of the sealed upstream.
+//! - A task is sealed only if each site's bytes match its proof, the summaries that it read match those that were written
+//!   from the same bytes, and the upstream bytes that it consumed match the digest of the sealed upstream.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
 
 use super::Context;
-use super::action::{Action, TaskId, UpstreamSource};
+use super::action::{Action, Location, RowAddress, TaskId, UpstreamBlock};
 use super::estimate::RowEstimate;
-use super::job::{BadInput, Origin, Totals};
+use super::job::{BadInput, Failure, Source, Totals};
 use super::memory::Reservation;
-use super::passes::Chain;
+use super::passes::{Chain, SegmentId};
+use super::rows::Row;
 use super::sum_row::{Step, SumRow};
 use crate::chain::{Pass, SumKey, SumKind, SumName};
 use crate::digest::SliceChecksum;
 use crate::ids::{SiteId, SliceIndex};
 
 pub(super) struct SliceFold<B> {
+    pub rows: Range<Row>,
     pub block_count: u32,
     /// The groups of the chain's passes whose sums are in the store.
     pub sealed_groups: BTreeSet<u32>,
@@ -32,33 +36,26 @@ pub(super) struct Task<B> {
     /// The blocks below this index are on disk. `rows` starts here.
     pub written_count: u32,
     pub upstream_checksum: SliceChecksum,
+    /// What `Log::get_summary_checksum` must be for each segment whose summaries the task has read or made.
+    pub summary_checksums: BTreeMap<SegmentId, SliceChecksum>,
+    pub has_rebased: bool,
     upstream: Option<SumName>,
-    /// How many leading `rows` are being written.
-    writing_count: usize,
+    /// That of the leading `rows` that are being written, one block for each.
+    write_memory: Option<Arc<Reservation>>,
     rows: VecDeque<SumRow<B>>,
-    /// Emptied once they have passed their check.
-    contributions: BTreeMap<SiteId, Contribution>,
+    /// In ID order. Emptied once they have passed their check.
+    contributions: Vec<Contribution>,
     is_sealing: bool,
     /// That of the slice's last row, which bounds how many tasks wait for their seals.
-    _reservations: Vec<Reservation>,
+    _permit: Option<Reservation>,
 }
 
 /// What a task has taken from one site.
 #[derive(Default)]
 struct Contribution {
+    site: SiteId,
     checksum: SliceChecksum,
     has_spooled_block: bool,
-}
-
-/// Why a task must start again.
-pub(super) enum Failure {
-    Input(BadInput),
-    /// One of the pass's summaries is unreadable, or does not match what its sites resent.
-    Summary,
-    /// The upstream sum is unreadable or corrupt.
-    Upstream,
-    /// The output cannot be stored.
-    Disk,
 }
 
 impl<B: Clone> Task<B> {
@@ -71,10 +68,15 @@ impl<B: Clone> Task<B> {
         &mut self.rows[(block - self.written_count) as usize]
     }
 
-    pub fn record_input(&mut self, site: SiteId, checksum: SliceChecksum, origin: Origin) {
-        let contribution = self.contributions.get_mut(&site).expect("the site is in the task's pass");
+    pub fn record_input(&mut self, site: SiteId, checksum: SliceChecksum, is_spooled: bool) {
+        let index = self.contributions.binary_search_by_key(&site, |contribution| contribution.site);
+        let contribution = &mut self.contributions[index.expect("the site is in the task's pass")];
         contribution.checksum.add(checksum);
-        contribution.has_spooled_block |= origin == Origin::Spool;
+        contribution.has_spooled_block |= is_spooled;
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.write_memory.is_some() || self.is_sealing
     }
 
     /// Writes the leading complete rows, if there are `min_count` or they end the slice. A task has one write at a time. Returns
@@ -83,30 +85,28 @@ impl<B: Clone> Task<B> {
         let unwritten_count = context.geometry.get_block_count(self.id.key.slice) - self.written_count;
         let min_count = min_count.min(unwritten_count as usize).max(1);
         let outputs = || self.rows.iter().map_while(SumRow::get_output);
-        if self.writing_count > 0 || outputs().nth(min_count - 1).is_none() {
-            return self.writing_count == 0 && outputs().next().is_some();
+        if self.write_memory.is_some() || outputs().nth(min_count - 1).is_none() {
+            return self.write_memory.is_none() && outputs().next().is_some();
         }
         let blocks: Vec<B> = outputs().cloned().collect();
-        self.writing_count = blocks.len();
-        let reservations: Vec<_> =
-            self.rows.iter().take(blocks.len()).flat_map(SumRow::get_reservations).cloned().collect();
-        context.disk_reservations.insert((self.id.attempt, None), reservations.clone());
-        context.actions.push(Action::Write { task: self.id, blocks, reservations });
+        let mut memory = context.memory.buffers.reserve_blocks(0);
+        self.rows.iter_mut().take(blocks.len()).for_each(|row| memory.take_blocks(&mut row.memory, 1));
+        let reservation = self.write_memory.insert(Arc::new(memory)).clone();
+        context.actions.push(Action::Write { task: self.id, blocks, reservation });
         false
     }
 
     pub fn finish_write(&mut self, block_count: u32) {
-        if self.written_count + self.writing_count as u32 == block_count {
-            self._reservations = self.get_row(block_count - 1).get_reservations().to_vec();
-        }
-        self.rows.drain(..self.writing_count);
-        self.written_count += std::mem::take(&mut self.writing_count) as u32;
+        let count = self.write_memory.take().expect("a write is running").get_block_count();
+        self.written_count += count as u32;
+        let last_row = self.rows.drain(..count).next_back();
+        self._permit = last_row.filter(|_| self.written_count == block_count).map(|row| row._permit);
     }
 }
 
 impl<B: Clone> SliceFold<B> {
-    pub fn new(slice: SliceIndex, block_count: u32) -> Self {
-        Self { slice, block_count, sealed_groups: BTreeSet::new(), tasks: BTreeMap::new() }
+    pub fn new(slice: SliceIndex, rows: Range<Row>) -> Self {
+        Self { slice, block_count: rows.end - rows.start, rows, sealed_groups: BTreeSet::new(), tasks: BTreeMap::new() }
     }
 
     /// Returns whether the pass's sum is missing between the last sealed one and the end of the chain. The first
@@ -149,16 +149,16 @@ impl<B: Clone> SliceFold<B> {
         block.checked_sub(task.written_count).is_none_or(is_complete)
     }
 
-    /// Creates the pass's next row, with one of `steps` for each segment. `is_upstream_complete` holds for it.
+    /// Creates the pass's next row, whose `steps` cover its segments. `is_upstream_complete` holds for it.
     pub fn create_row(
         &mut self,
         context: &mut Context<B>,
         group_index: u32,
         mut steps: VecDeque<Step<B>>,
         estimate: Option<RowEstimate>,
+        [memory, _permit]: [Reservation; 2],
     ) -> TaskId {
         let pass = context.chain.find_pass(group_index).expect("the group has a pass");
-        assert_eq!(steps.len(), context.chain.get_segments(group_index).len(), "group_index={group_index}");
         let task = self.tasks.entry(group_index).or_insert_with(|| {
             context.next_attempt += 1;
             let key = SumKey { name: pass.name, slice: self.slice };
@@ -166,39 +166,39 @@ impl<B: Clone> SliceFold<B> {
                 id: TaskId { key, group_index, attempt: context.next_attempt },
                 written_count: 0,
                 upstream_checksum: SliceChecksum::default(),
+                summary_checksums: BTreeMap::new(),
+                has_rebased: false,
                 upstream: pass.upstream,
-                writing_count: 0,
+                write_memory: None,
                 rows: VecDeque::new(),
-                contributions: pass.sites.iter().map(|(site, _)| (*site, Contribution::default())).collect(),
+                contributions: pass
+                    .sites
+                    .iter()
+                    .map(|&(site, _)| Contribution { site, ..Default::default() })
+                    .collect(),
                 is_sealing: false,
-                _reservations: Vec::new(),
+                _permit: None,
             }
         });
-        for step in &steps {
-            if let Step::Add { inputs, .. } = step {
-                inputs.iter().for_each(|input| task.record_input(input.site, input.checksum, input.origin));
-            }
-        }
         steps.extend((pass.name.kind == SumKind::Final).then_some(Step::Divide { total_weight: pass.total_weight }));
         steps.extend(steps.is_empty().then_some(Step::Copy));
         let (id, block) = (task.id, task.get_next_block());
-        let mut row = SumRow::new(context, id, block, steps, estimate);
-        let upstream = match (pass.upstream, self.find_upstream_task(&context.chain, group_index)) {
-            (None, _) => Ok(Totals::Zero),
-            (Some(name), None) => Err(UpstreamSource::Sealed(SumKey { name, slice: self.slice })),
-            (_, Some(upstream)) if block < upstream.written_count => Err(UpstreamSource::Task(upstream.id)),
-            (_, Some(upstream)) => {
+        let totals = match (pass.upstream, self.find_upstream_task(&context.chain, group_index)) {
+            (None, _) => Totals::Zero,
+            (_, Some(upstream)) if block >= upstream.written_count => {
                 let output = upstream.rows[(block - upstream.written_count) as usize].get_output();
-                Ok(Totals::Upstream(output.expect("the upstream row is complete").clone()))
+                Totals::Upstream(Source::Loaded(output.expect("the upstream row is complete").clone()))
+            }
+            (Some(name), upstream) => {
+                let (key, task) = (SumKey { name, slice: self.slice }, upstream.map(|upstream| upstream.id));
+                let length =
+                    context.geometry.count_lane_bytes(name.kind, context.geometry.get_block_lanes(self.slice, block));
+                let location = Location::Upstream(Box::new(UpstreamBlock { key, task, block }));
+                Totals::Upstream(Source::Stored(location, length as usize))
             }
         };
-        match upstream {
-            Ok(totals) => row.set_totals(totals),
-            Err(source) => {
-                context.disk_reservations.insert((id.attempt, Some(block)), row.get_reservations().to_vec());
-                context.actions.push(Action::ReadUpstream { task: id, block, source });
-            }
-        }
+        let (row, address) = (self.rows.start + block, RowAddress { slice: self.slice, block });
+        let row = SumRow { task: id, row, address, totals: Some(totals), steps, estimate, memory, _permit };
         self.find_task(id).expect("the task was just seen").rows.push_back(row);
         id
     }
@@ -209,10 +209,16 @@ impl<B: Clone> SliceFold<B> {
         let Some(task) = self.tasks.get_mut(&group_index).filter(is_due) else { return Ok(()) };
         let (pass, slice) = (context.chain.find_pass(group_index).expect("a task's pass is live"), self.slice);
         assert_eq!(task.id.key.name, pass.name, "group_index={group_index}");
-        for (site, contribution) in std::mem::take(&mut task.contributions) {
-            if context.sites.states[&site].get_proven_digest(slice) != Some(contribution.checksum.to_digest()) {
+        let mut summaries = std::mem::take(&mut task.summary_checksums).into_iter();
+        if task.has_rebased && summaries.any(|(id, checksum)| *context.log.get_summary_checksum(id, slice) != checksum)
+        {
+            return Err(Failure::Summary);
+        }
+        for Contribution { site, checksum, has_spooled_block } in std::mem::take(&mut task.contributions) {
+            let state = context.sites.find_state(site).expect("a task's sites are pending");
+            if state.get_proven_digest(slice) != Some(checksum.to_digest()) {
                 let cause = format!("the bytes of slice {slice} do not match the offered digest");
-                return Err(Failure::Input(BadInput { site, cause, is_spooled: contribution.has_spooled_block }));
+                return Err(Failure::Input(BadInput { site, cause, is_spooled: has_spooled_block }));
             }
         }
         match pass.upstream.map(|name| context.sealed.get(&SumKey { name, slice })) {

@@ -3,18 +3,19 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use super::action::{Action, SpoolFile, TaskId};
-use super::job::{BadInput, Detail, Origin, SumOutcome, Totals};
+use super::action::{Action, TaskId};
+use super::estimate::MaskModel;
+use super::job::{BadInput, Detail, Failure, StepOutcome};
+use super::log::{LogKey, WRITE_BATCH_COUNT};
 use super::memory::Reservation;
-use super::slice::{Failure, SliceFold, Task};
+use super::slice::{SliceFold, Task};
+use super::sum_row::{MaskedLanes, Step};
 use super::{Context, Slices};
 use crate::chain::SumKey;
 use crate::digest::{Digest, SliceChecksum};
 use crate::geometry::get_length;
 use crate::ids::{SiteId, SliceIndex};
 
-/// A write waits for this many rows or for the next tick, because most of its cost is per call.
-const MIN_WRITE_BLOCK_COUNT: usize = 8;
 /// It keeps a failing disk from causing a stream of resends.
 const DISK_ERROR_BACKOFF: Duration = Duration::from_millis(500);
 
@@ -22,8 +23,7 @@ pub(super) struct Sums<B> {
     pub slices: Slices<B>,
     /// The rows whose next step lacks memory.
     pub blocked_rows: VecDeque<(TaskId, u32)>,
-    /// Rows that were started or summarized are missing again, or rows in memory are no longer needed.
-    pub is_rewind_due: bool,
+    pub mask_model: MaskModel,
     /// No row starts before this time.
     pub resume_at: Duration,
     pub has_disk_failed: bool,
@@ -36,7 +36,7 @@ impl<B: Clone> Sums<B> {
         Self {
             slices: Slices::new(),
             blocked_rows: VecDeque::new(),
-            is_rewind_due: false,
+            mask_model: MaskModel::default(),
             resume_at: Duration::ZERO,
             has_disk_failed: false,
             unflushed_tasks: BTreeSet::new(),
@@ -45,7 +45,8 @@ impl<B: Clone> Sums<B> {
 
     pub fn assign_slices(&mut self, context: &mut Context<B>, slices: &[SliceIndex]) {
         let mut previous = std::mem::take(&mut self.slices);
-        let create_fold = |slice| SliceFold::new(slice, context.geometry.get_block_count(slice));
+        let mut create_fold =
+            |slice| SliceFold::new(slice, context.rows.append_slice(slice, context.geometry.get_block_count(slice)));
         self.slices = slices
             .iter()
             .map(|&slice| (slice, previous.remove(&slice).unwrap_or_else(|| create_fold(slice))))
@@ -63,19 +64,18 @@ impl<B: Clone> Sums<B> {
                 fold.sealed_groups.insert(pass.group_index);
             }
         }
-        for (&slice, fold) in &mut self.slices {
-            fold.discard_tasks(context, |_| false);
-            let chain = &context.chain;
-            let followers =
-                fold.tasks.keys().chain(&fold.sealed_groups).filter_map(|&index| chain.find_next_group(index));
-            let groups = chain.passes.first().map(|pass| pass.group_index).into_iter().chain(followers);
-            context.ready_tasks.extend(groups.map(|group_index| (group_index, slice)));
-        }
+        self.slices.values_mut().for_each(|fold| _ = fold.discard_tasks(context, |_| false));
         // A written task's upstream may have arrived as a copy.
         let tasks: Vec<TaskId> =
             self.slices.values().flat_map(|fold| fold.tasks.values().map(|task| task.id)).collect();
         tasks.into_iter().for_each(|id| self.seal_task(context, id.key.slice, id.group_index));
-        self.is_rewind_due = true;
+        context.is_rewind_due = true;
+    }
+
+    pub fn is_disk_busy(&self, Context { log, memory, .. }: &Context<B>) -> bool {
+        log.get_queue_fraction() > 0.0
+            || memory.log_reads.get_used_count() > 0
+            || self.slices.values().flat_map(|fold| fold.tasks.values()).any(Task::is_writing)
     }
 
     pub fn find_task(&mut self, id: TaskId) -> Option<&mut Task<B>> {
@@ -86,8 +86,7 @@ impl<B: Clone> Sums<B> {
     pub fn advance_row(&mut self, context: &mut Context<B>, id: TaskId, block: u32) {
         let row = self.find_task(id).expect("the task is current").get_row(block);
         if row.get_output().is_some() {
-            row.permits.clear();
-            context.ready_tasks.extend(context.chain.find_next_group(id.group_index).map(|next| (next, id.key.slice)));
+            context.ready_groups.extend(context.chain.find_next_group(id.group_index));
             self.start_write(context, id);
         } else if !row.start_step(context) {
             self.blocked_rows.push_back((id, block));
@@ -103,7 +102,10 @@ impl<B: Clone> Sums<B> {
     }
 
     fn start_write(&mut self, context: &mut Context<B>, id: TaskId) {
-        if self.find_task(id).is_some_and(|task| task.start_write(context, MIN_WRITE_BLOCK_COUNT)) {
+        if self
+            .find_task(id)
+            .is_some_and(|task| task.start_write(context, WRITE_BATCH_COUNT * context.limits.batch_block_count))
+        {
             self.unflushed_tasks.insert((id.key.slice, id.group_index));
         }
     }
@@ -116,76 +118,66 @@ impl<B: Clone> Sums<B> {
         }
     }
 
-    pub fn handle_upstream_read(&mut self, context: &mut Context<B>, id: TaskId, block: u32, buffer: Option<B>) {
-        context.disk_reservations.remove(&(id.attempt, Some(block)));
-        let Some(task) = self.find_task(id) else { return };
-        let Some(buffer) = buffer else { return self.restart_task(context, id, Failure::Upstream) };
-        task.get_row(block).set_totals(Totals::Upstream(buffer));
-        self.advance_row(context, id, block);
-    }
-
-    pub fn handle_summary_read(
-        &mut self,
-        context: &mut Context<B>,
-        (id, block): (TaskId, u32),
-        summary: Option<(Vec<B>, SliceChecksum)>,
-        reservation: Reservation,
-    ) {
-        let Some(task) = self.find_task(id) else { return };
-        let Some((summary, checksum)) = summary else { return self.restart_task(context, id, Failure::Summary) };
-        context.actions.push(task.get_row(block).handle_summary(summary, checksum, reservation));
-    }
-
     pub fn handle_lanes(
         &mut self,
         context: &mut Context<B>,
         (id, block): (TaskId, u32),
         site: SiteId,
-        lanes: Vec<u8>,
-        checksum: SliceChecksum,
+        (lanes, checksum): (Vec<u8>, SliceChecksum),
     ) {
         let Some(task) = self.find_task(id) else { return };
-        task.record_input(site, checksum, Origin::Resend);
-        match task.get_row(block).handle_lanes(site, lanes, checksum) {
-            Ok(job) => context.actions.extend(job),
-            Err(failure) => self.restart_task(context, id, failure),
+        task.record_input(site, checksum, false);
+        let (segment, is_complete) = task.get_row(block).insert_lanes(site, lanes);
+        task.summary_checksums.entry(segment).or_default().add(checksum);
+        if is_complete {
+            self.advance_row(context, id, block);
         }
     }
 
-    /// Returns a site of the job's segment, and the fraction of its bytes that a rebase needs again.
-    pub fn handle_outcome(
+    /// `memory` is that of the job.
+    pub fn handle_step(
         &mut self,
         context: &mut Context<B>,
         (id, block): (TaskId, u32),
-        result: Result<SumOutcome<B>, BadInput>,
-    ) -> Option<(SiteId, f64)> {
-        let task = self.find_task(id)?;
-        let SumOutcome { buffer, upstream_checksum, detail } = match result {
-            Ok(SumOutcome { detail: Detail::LanesAdded { is_valid: false }, .. }) | Err(_) => {
-                self.restart_task(context, id, result.err().map_or(Failure::Summary, Failure::Input));
-                return None;
-            }
+        result: Result<StepOutcome<B>, Failure>,
+        mut memory: Reservation,
+    ) {
+        let Some(task) = self.slices.get_mut(&id.key.slice).and_then(|fold| fold.find_task(id)) else { return };
+        let StepOutcome { buffer, upstream_checksum, detail } = match result {
             Ok(outcome) => outcome,
+            Err(failure) => return self.restart_task(context, id, failure),
         };
         task.upstream_checksum.add(upstream_checksum);
-        let row = task.get_row(block);
-        row.set_totals(Totals::Running(buffer));
-        let sample = match detail {
-            Detail::Added { first_site, masked_fraction } => Some((first_site, masked_fraction)),
-            Detail::Rebased { mask, check } => {
-                let lanes = context.geometry.get_block_lanes(id.key.slice, block);
-                let packed_bytes = mask.count_packed_bytes(&context.geometry, lanes.clone());
-                let masked_fraction = packed_bytes as f64 / get_length(&context.geometry.get_input_range(lanes)) as f64;
-                Some((row.handle_mask(mask, packed_bytes, check).first_site, masked_fraction))
+        task.get_row(block).finish_job(buffer, &mut memory);
+        drop(memory);
+        match detail {
+            Detail::Added { segment, inputs, masked_fraction } => {
+                inputs
+                    .into_iter()
+                    .for_each(|(site, checksum, is_spooled)| task.record_input(site, checksum, is_spooled));
+                self.mask_model.record_sample(&segment, masked_fraction);
             }
-            Detail::LanesAdded { .. } | Detail::Finished => None,
-        };
+            Detail::Rebased(summaries) => {
+                for (segment, masked, checksum) in summaries.into_iter().rev() {
+                    task.has_rebased = true;
+                    task.summary_checksums.entry(segment.id).or_default().add(checksum);
+                    let lanes = context.geometry.get_block_lanes(id.key.slice, block);
+                    let packed_bytes = masked.mask.count_packed_bytes(&context.geometry, lanes.clone());
+                    let input_bytes = get_length(&context.geometry.get_input_range(lanes));
+                    self.mask_model.record_sample(&segment, packed_bytes as f64 / input_bytes as f64);
+                    task.get_row(block).steps.push_front(Step::AddLanes(MaskedLanes::new(
+                        segment,
+                        masked,
+                        packed_bytes,
+                    )));
+                }
+            }
+            Detail::Finished => {}
+        }
         self.advance_row(context, id, block);
-        sample
     }
 
     pub fn handle_written(&mut self, context: &mut Context<B>, id: TaskId, is_written: bool) {
-        context.disk_reservations.remove(&(id.attempt, None));
         let Some(task) = self.find_task(id) else { return };
         if !is_written {
             return self.restart_task(context, id, Failure::Disk);
@@ -226,31 +218,33 @@ impl<B: Clone> Sums<B> {
         }
         context.sealed.insert(key, digest);
         if context.chain.accepted_checkpoint == Some(key.name) {
-            context.ready_tasks.extend(context.chain.passes.first().map(|pass| (pass.group_index, key.slice)));
+            context.ready_groups.extend(context.chain.passes.first().map(|pass| pass.group_index));
         } else if self.slices.contains_key(&key.slice) {
             self.reconcile_tasks(context);
         }
     }
 
-    /// Discards the task with its unsealed descendants, which may have consumed its output, and removes the cause.
+    /// Discards the task with its unsealed descendants, which may have consumed its output.
+    pub fn discard_task(&mut self, context: &mut Context<B>, id: TaskId) {
+        if let Some(fold) = self.slices.get_mut(&id.key.slice) {
+            context.is_rewind_due |= fold.discard_tasks(context, |task| task.id == id);
+        }
+    }
+
     fn restart_task(&mut self, context: &mut Context<B>, id: TaskId, failure: Failure) {
-        let (slice, fold) = (id.key.slice, self.slices.get_mut(&id.key.slice).expect("the task's slice is owned"));
-        fold.discard_tasks(context, |task| task.id == id);
-        context.ready_tasks.insert((id.group_index, slice));
-        self.is_rewind_due = true;
+        self.discard_task(context, id);
+        let fold = &self.slices[&id.key.slice];
         match failure {
             Failure::Input(input) => reject_input(context, input),
             Failure::Summary => {
                 let segments = context.chain.get_segments(id.group_index);
-                segments.iter().for_each(|segment| context.spool.disable_file(SpoolFile::Summaries(segment.id)));
+                segments.iter().for_each(|segment| context.log.disable_entries(LogKey::Summaries(segment.id)));
             }
             Failure::Upstream => match fold.find_upstream_task(&context.chain, id.group_index).map(|task| task.id) {
                 Some(upstream) => self.restart_task(context, upstream, Failure::Disk),
                 None => self.reject_upstream(context, id),
             },
             Failure::Disk => {
-                // The disk may be full, so the spool goes first.
-                context.spool.shrink_files(0);
                 (self.has_disk_failed, self.resume_at) = (true, context.now + DISK_ERROR_BACKOFF);
             }
         }
@@ -272,12 +266,15 @@ impl<B: Clone> Sums<B> {
     }
 }
 
-/// Blames the site only for bytes that never touched the local disk. The caller rewinds the intake.
+/// Blames the site only for bytes that never touched the local disk.
 pub(super) fn reject_input<B>(context: &mut Context<B>, BadInput { site, cause, is_spooled }: BadInput) {
     let Some(segment) = context.chain.find_segment(site) else { return };
-    context.spool.disable_file(SpoolFile::Inputs(site));
+    context.is_rewind_due = true;
+    context.log.discard_entries(LogKey::Inputs(site));
+    let state = context.sites.find_state(site).expect("a segment's site is pending");
+    (state.can_spool, state.unrequested_start) = (false, 0);
     if !is_spooled {
-        context.spool.disable_file(SpoolFile::Summaries(segment.id));
-        context.sites.states.get_mut(&site).expect("a segment's site is pending").fault = Some(cause);
+        context.log.disable_entries(LogKey::Summaries(segment.id));
+        state.fault = Some(cause);
     }
 }

@@ -60,7 +60,7 @@ pub struct CopyRequest {
 /// From the aggregator. The site answers commands strictly in their order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum UploadCommand {
-    /// Credit for consecutive blocks. The site sends one `Block` for each.
+    /// Credit for consecutive blocks. The site sends them as `Blocks` and `EncodedBlock`.
     Pull { slice: SliceIndex, first_block: u32, block_count: u32 },
     /// Credit for some lanes of a block that the site has sent before. It sends `Lanes`.
     PullLanes { slice: SliceIndex, block: u32, mask: Arc<LaneMask> },
@@ -76,7 +76,7 @@ pub enum UploadCommand {
     Close(Error),
 }
 
-/// When an aggregator takes `EncodedBlock` instead of `Block`.
+/// When an aggregator takes `EncodedBlock` instead of `Blocks`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum UploadCompression {
     /// The aggregator has no CPU time to spare.
@@ -90,12 +90,13 @@ pub enum UploadCompression {
 /// From the site.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum UploadReply {
-    /// The block's input bytes follow. `Geometry` gives their count.
-    Block {
+    /// The input bytes of consecutive blocks follow. `Geometry` gives their count.
+    Blocks {
         slice: SliceIndex,
-        block: u32,
+        first_block: u32,
+        block_count: u32,
     },
-    /// Replaces a `Block`. `length` encoded bytes follow, fewer than the block has.
+    /// `length` encoded bytes follow, fewer than the block has.
     EncodedBlock {
         slice: SliceIndex,
         block: u32,
@@ -109,6 +110,7 @@ pub enum UploadReply {
     Lanes {
         slice: SliceIndex,
         block: u32,
+        length: u32,
         checksum: SliceChecksum,
     },
     Proof {

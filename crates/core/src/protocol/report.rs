@@ -92,10 +92,8 @@ pub struct RoundProgress {
     pub first_needed_site: Option<SiteId>,
     /// One site's input bytes for the owned slices.
     pub share_bytes: u64,
-    /// The input bytes that are still to be folded, over all offered sites.
+    /// The input bytes that are still to be received, over all offered sites.
     pub remaining_bytes: u64,
-    /// The part of `remaining_bytes` that is in the spool.
-    pub prefetched_bytes: u64,
     pub passes: Vec<PassProgress>,
     /// The folded fraction of the offered sites' bytes, for each owned slice.
     pub slices: Vec<(SliceIndex, f32)>,

@@ -35,7 +35,7 @@ const OVERSHOOT_BITS: u32 = 7;
 const MAX_OVERSHOOT: u32 = (1 << OVERSHOOT_BITS) - 1;
 const INCREMENT_SHIFT: u32 = OVERSHOOT_BITS + 2;
 /// The exponent of subnormals. It marks a lane that cannot be rebased.
-const UNUSABLE_EXPONENT: u32 = 0;
+pub(super) const UNUSABLE_EXPONENT: u32 = 0;
 /// An odd accumulator's increments are within 1 ULP of an even one's, and a value on a binade's edge may have been
 /// rounded from outside it.
 const MARGIN_ULP_COUNT: u32 = 2;
@@ -54,7 +54,7 @@ pub(super) struct Trajectory {
 
 /// From the top, `word` has the even accumulator's signed increment in ULPs (23 bits), the odd accumulator's final
 /// distance from it (2 bits), and how far the trajectory went beyond its two ends (7 bits).
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub(super) struct LaneSummary {
     pub word: u32,
     pub exponent: u8,
@@ -97,6 +97,29 @@ impl Trajectory {
 }
 
 impl LaneSummary {
+    /// Returns `rebase`'s result for a float32 upstream that is within `error` of `estimate`, with its error, and whether
+    /// every such upstream is rebased exactly.
+    pub fn rebase_estimate(self, estimate: f64, error: f64, term_count: usize) -> (f64, f64, bool) {
+        let ends = [(estimate - error) as f32, (estimate + error) as f32];
+        let is_exact = ends[0].is_sign_negative() == ends[1].is_sign_negative()
+            && ends.iter().all(|end| self.rebase::<Float32>(end.to_bits()).1);
+        let binade = f64::from(f32::from_bits(u32::from(self.exponent) << Float32::FRACTION_BITS));
+        let epsilon = f64::from(f32::EPSILON);
+        match u32::from(self.exponent) {
+            Float32::UNCHANGED_EXPONENT => (estimate, error, true),
+            UNUSABLE_EXPONENT => (estimate, f64::INFINITY, false),
+            // No partial sum of the terms exceeds `binade`. The summary and the true sum each round every term once.
+            _ => {
+                let rounding = term_count as f64 * epsilon * (estimate.abs() + error + 2.0 * binade);
+                (
+                    estimate + f64::from(self.word as i32 >> INCREMENT_SHIFT) * binade * epsilon,
+                    error + rounding,
+                    is_exact,
+                )
+            }
+        }
+    }
+
     /// Returns the sum of `upstream`, which is not -0.0, and the terms, with whether that sum is the sequential one.
     #[inline(always)]
     pub fn rebase<F: Format>(self, upstream: u32) -> (u32, bool) {

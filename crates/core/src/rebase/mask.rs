@@ -4,7 +4,6 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::arithmetic::{Weighting, add_run};
 use crate::geometry::{Geometry, Run};
 
 /// Bit `i % 8` of byte `i / 8` selects the block's lane `i`. Bits beyond the block select nothing.
@@ -24,8 +23,7 @@ impl LaneMask {
         self.0.len()
     }
 
-    /// Calls `visit` with each run of `lanes` and its selected lanes, which count from the start of `lanes`.
-    fn visit_runs(&self, geometry: &Geometry, lanes: Range<u64>, mut visit: impl FnMut(Run, &[u32])) {
+    pub(super) fn list_lanes(&self) -> Vec<u32> {
         let mut selected = Vec::new();
         for (first_lane, bytes) in (0..).step_by(64).zip(self.0.chunks(8)) {
             let mut word = bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
@@ -34,6 +32,12 @@ impl LaneMask {
                 word &= word - 1;
             }
         }
+        selected
+    }
+
+    /// Calls `visit` with each run of `lanes` and its selected lanes, which count from the start of `lanes`.
+    pub(super) fn visit_runs(&self, geometry: &Geometry, lanes: Range<u64>, mut visit: impl FnMut(Run, &[u32])) {
+        let selected = self.list_lanes();
         let mut remaining = &selected[..];
         for run in geometry.iterate_runs(lanes) {
             let count = remaining.partition_point(|&lane| u64::from(lane) < run.lane_offset + run.lane_count);
@@ -58,29 +62,9 @@ impl LaneMask {
         });
         packed
     }
-
-    /// Adds (packed lanes, weighting) pairs to `totals` in order. Returns whether every weighted value is valid.
-    pub fn add_packed_lanes(
-        &self,
-        geometry: &Geometry,
-        lanes: Range<u64>,
-        totals: &mut [f32],
-        inputs: &[(Vec<u8>, Weighting)],
-    ) -> bool {
-        let (mut offset, mut is_valid) = (0, true);
-        self.visit_runs(geometry, lanes, |run, selected| {
-            let mut sums: Vec<f32> = selected.iter().map(|&lane| totals[lane as usize]).collect();
-            for (packed, weighting) in inputs {
-                is_valid &= add_run(run.lane_type, &mut sums, &packed[offset..], *weighting);
-            }
-            selected.iter().zip(sums).for_each(|(&lane, sum)| totals[lane as usize] = sum);
-            offset += selected.len() * get_width(&run);
-        });
-        is_valid
-    }
 }
 
-fn get_width(run: &Run) -> usize {
+pub(super) fn get_width(run: &Run) -> usize {
     run.lane_type.get_byte_width() as usize
 }
 

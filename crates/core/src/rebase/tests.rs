@@ -4,9 +4,10 @@ use std::sync::LazyLock;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use super::lane::Format;
+use super::lane::{Format, Trajectory};
 use super::*;
-use crate::geometry::{RoundKind, VectorSpec};
+use crate::arithmetic::{Weighting, add_update};
+use crate::geometry::{Geometry, RoundKind, VectorSpec};
 use crate::half_float::{narrow_to_bf16, narrow_to_f16};
 use crate::layout::{LaneType, Segment};
 
@@ -112,18 +113,30 @@ fn check_rebase(upstream: &[f32], estimate: &[f32], updates: &[(Vec<u8>, u64)]) 
     }
 
     let inputs: Vec<_> = updates.iter().map(|(bytes, weight)| (&bytes[..], Weighting::new(*weight, None))).collect();
-    let (mut words, mut exponents) = (vec![0; upstream.len()], vec![0; upstream.len()]);
-    let copy_estimate =
-        |offset: usize, _: &[f32], output: &mut [f32]| output.copy_from_slice(&estimate[offset..][..output.len()]);
-    summarize_inputs(&geometry, lanes.clone(), &inputs, copy_estimate, &mut words, &mut exponents).unwrap();
-    let mut totals = upstream.to_vec();
-    let mask = rebase_summary(&mut totals, &words, &exponents);
-    let packed: Vec<_> =
-        inputs.iter().map(|&(bytes, weight)| (mask.pack_lanes(&geometry, lanes.clone(), bytes), weight)).collect();
-    assert_eq!(packed[0].0.len(), mask.count_packed_bytes(&geometry, lanes.clone()));
-    assert!(mask.add_packed_lanes(&geometry, lanes, &mut totals, &packed));
-    assert_eq!(bytemuck::cast_slice::<f32, u32>(&totals), bytemuck::cast_slice::<f32, u32>(&expected));
-    packed[0].0.len() as f64 / updates[0].0.len() as f64
+    let copy_estimate = |offset: usize, _: &[f32], _: &[f32], output: &mut [f32]| {
+        output.copy_from_slice(&estimate[offset..][..output.len()])
+    };
+    let rebase_segments = |segment_size: usize| {
+        let summarize_segment = |inputs: &[_]| {
+            let (mut words, mut exponents) = (vec![0; upstream.len()], vec![0; upstream.len()]);
+            summarize_inputs(&geometry, lanes.clone(), inputs, copy_estimate, &mut words, &mut exponents).unwrap();
+            (words, exponents, inputs.len())
+        };
+        let summaries: Vec<_> = inputs.chunks(segment_size).map(summarize_segment).collect();
+        let summaries: Vec<_> =
+            summaries.iter().map(|(words, exponents, count)| (&words[..], &exponents[..], *count)).collect();
+        let (mut totals, mut packed_bytes) = (upstream.to_vec(), 0);
+        for (masked, inputs) in rebase_summaries(&mut totals, &summaries).iter().zip(inputs.chunks(segment_size)) {
+            let pack_lanes = |&(bytes, weight)| (masked.mask.pack_lanes(&geometry, lanes.clone(), bytes), weight);
+            let packed: Vec<_> = inputs.iter().map(pack_lanes).collect();
+            packed_bytes = packed[0].0.len();
+            assert_eq!(packed_bytes, masked.mask.count_packed_bytes(&geometry, lanes.clone()));
+            assert!(masked.add_packed_lanes(&geometry, lanes.clone(), &mut totals, &packed));
+        }
+        assert_eq!(bytemuck::cast_slice::<f32, u32>(&totals), bytemuck::cast_slice::<f32, u32>(&expected));
+        packed_bytes as f64 / updates[0].0.len() as f64
+    };
+    [1, 3, inputs.len()].map(rebase_segments)[2]
 }
 
 #[test]

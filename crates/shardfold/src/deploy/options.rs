@@ -59,8 +59,8 @@ pub struct ClusterOptions {
     /// Keep the mean of BF16 and F16 tensors in float32
     #[arg(long, value_name = "DTYPE", value_parser = ["f32"], ignore_case = true)]
     pub output_dtype: Option<String>,
-    /// The site count that the cluster will grow to. Blocks are sized so that all can send at once [default: the initial sites]
-    #[arg(long, value_name = "N")]
+    /// Has no effect
+    #[arg(long, value_name = "N", hide = true)]
     pub expected_sites: Option<usize>,
 }
 
@@ -97,10 +97,7 @@ impl ClusterOptions {
         let site_timeout_ms = self.site_timeout.as_millis() as u64;
         Ok(Genesis {
             settings: ClusterSettings { site_timeout_ms, keep_rounds: self.keep_rounds, ..Default::default() },
-            vector: Arc::new(
-                VectorSpec::new(&layout, slice_count, memory_limit, self.output_dtype.is_some())
-                    .fit_sites(self.expected_sites.unwrap_or(sites.len()), memory_limit),
-            ),
+            vector: Arc::new(VectorSpec::new(&layout, slice_count, memory_limit, self.output_dtype.is_some())),
             layout: Arc::new(layout),
             nodes,
             sites: sites.to_vec(),

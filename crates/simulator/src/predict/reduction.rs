@@ -41,7 +41,10 @@ fn choose_merge_count(scenario: &Scenario) -> u64 {
     let (hardware, site_count) = (&scenario.hardware, scenario.sites.len() as u64);
     let block_count =
         lane_count / u64::from(scenario.vector.block_lane_count) * site_count / hardware.ingress_rates.len() as u64;
-    block_count.div_ceil(MAX_BLOCK_COUNT).min(hardware.limits.memory_block_count as u64 / site_count.max(1024)).max(1)
+    block_count
+        .div_ceil(MAX_BLOCK_COUNT)
+        .min(hardware.limits.memory_block_count as u64 / (2 * site_count).max(1024))
+        .max(1)
 }
 
 /// Returns how many blocks each simulated aggregator receives, to which the simulation's cost is proportional.
@@ -76,6 +79,8 @@ pub(super) fn reduce_scenario(scenario: &Scenario) -> (Config, Workload) {
         block_lane_count: BLOCK_LANE_COUNT,
         limits: Limits {
             memory_block_count: hardware.limits.memory_block_count / merge_count as usize,
+            transit_block_count: hardware.limits.transit_block_count / merge_count as usize,
+            batch_block_count: hardware.limits.batch_block_count.div_ceil(merge_count as usize),
             spool_limit_bytes: hardware.limits.spool_limit_bytes / byte_scale,
             ..hardware.limits
         },

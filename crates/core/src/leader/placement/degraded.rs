@@ -19,7 +19,7 @@ const MIN_ROUND_FRACTION: f64 = 0.25;
 
 /// The rates are those of the network, which spooled inputs do not need.
 fn count_unreceived_bytes(progress: &RoundProgress) -> f64 {
-    progress.remaining_bytes.saturating_sub(progress.prefetched_bytes) as f64
+    progress.remaining_bytes as f64
 }
 
 /// An aggregator's remaining work after the planned moves.

@@ -167,8 +167,7 @@ impl PlanArguments {
         }
         let memory_limit = self.aggregator.get_memory_limit();
         let layout = build_flat_layout(self.dtype, self.update_size)?;
-        let vector = VectorSpec::new(&layout, choose_slice_count(&layout, self.aggregator_count), memory_limit, false)
-            .fit_sites(sites.len(), memory_limit);
+        let vector = VectorSpec::new(&layout, choose_slice_count(&layout, self.aggregator_count), memory_limit, false);
         let block_bytes = vector.block_lane_count as usize * 4;
         let limits = Limits {
             spool_limit_bytes: self.aggregator.spool_limit.unwrap_or(u64::MAX),

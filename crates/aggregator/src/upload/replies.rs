@@ -1,0 +1,243 @@
+//! Cuts the bytes that a site sends into replies, without I/O.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use shardfold_codec::Codec;
+use shardfold_core::digest::{SliceChecksum, SliceProof};
+use shardfold_core::fold::{Payload, RowAddress};
+use shardfold_core::geometry::{Geometry, get_length};
+use shardfold_core::ids::SliceIndex;
+use shardfold_core::protocol::data::UploadReply;
+use shardfold_transport::FrameDecoder;
+
+use crate::buffer::{Block, Buffer, BufferPool};
+use crate::reply::MAX_MESSAGE_BYTES;
+
+pub enum Reply {
+    Payload(RowAddress, Payload<Block>),
+    /// The codec with the checksum of its reference, the encoded bytes, and the block's length.
+    Encoded(RowAddress, (Codec, Option<u64>), Buffer, usize),
+    Proof(SliceIndex, SliceProof),
+    Pong,
+}
+
+enum PartialPayload {
+    /// The buffer is taken with the block's first byte.
+    Blocks {
+        slice: SliceIndex,
+        blocks: Range<u32>,
+        encoding: Option<((Codec, Option<u64>), usize)>,
+        buffer: Option<Buffer>,
+    },
+    Lanes(RowAddress, Vec<u8>, SliceChecksum),
+}
+
+pub struct ReplyParser<'a> {
+    geometry: Arc<Geometry>,
+    pool: &'a BufferPool,
+    /// How many payloads the site may still send. It bounds the memory before the fold has checked a reply.
+    credit: &'a AtomicU32,
+    decoder: FrameDecoder,
+    partial: Option<PartialPayload>,
+    filled_count: usize,
+}
+
+pub fn build_protocol_error(message: String) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, message)
+}
+
+impl Reply {
+    pub fn from_block(row: RowAddress, buffer: Buffer) -> Self {
+        let checksum = SliceChecksum::from_block(row.block, buffer.get_bytes());
+        Self::Payload(row, Payload::Block(buffer.into(), checksum))
+    }
+}
+
+/// Moves as many bytes as both have.
+fn move_bytes(source: &mut &[u8], destination: &mut [u8]) -> usize {
+    io::Read::read(source, destination).expect("reading a slice cannot fail")
+}
+
+impl<'a> ReplyParser<'a> {
+    pub fn new(geometry: Arc<Geometry>, pool: &'a BufferPool, credit: &'a AtomicU32) -> Self {
+        Self { geometry, pool, credit, decoder: FrameDecoder::default(), partial: None, filled_count: 0 }
+    }
+
+    /// Appends the replies that `bytes` complete. Returns how many of the bytes are payload.
+    pub fn parse_bytes(&mut self, mut bytes: &[u8], replies: &mut Vec<Reply>) -> io::Result<usize> {
+        let mut payload_bytes = 0;
+        // Masked lanes can be empty.
+        while !bytes.is_empty() || matches!(&self.partial, Some(PartialPayload::Lanes(_, lanes, _)) if lanes.is_empty())
+        {
+            if let Some(partial) = self.partial.take() {
+                let length = bytes.len();
+                self.partial = self.fill_payload(partial, &mut bytes, replies)?;
+                payload_bytes += length - bytes.len();
+                continue;
+            }
+            let byte_count = move_bytes(&mut bytes, self.decoder.get_unfilled(MAX_MESSAGE_BYTES)?);
+            self.decoder.mark_filled(byte_count);
+            if self.decoder.get_unfilled(MAX_MESSAGE_BYTES)?.is_empty() {
+                let message = self.decoder.take_message()?;
+                self.partial = self.start_reply(message, replies)?;
+            }
+        }
+        Ok(payload_bytes)
+    }
+
+    fn get_block_bytes(&self, slice: SliceIndex, block: u32) -> io::Result<usize> {
+        let geometry = &self.geometry;
+        let lanes = (slice.0 < geometry.slice_count).then(|| geometry.get_block_lanes(slice, block));
+        let range = lanes.filter(|lanes| !lanes.is_empty()).map(|lanes| geometry.get_input_range(lanes));
+        range
+            .as_ref()
+            .map(get_length)
+            .ok_or_else(|| build_protocol_error(format!("slice {slice} has no block {block}")))
+    }
+
+    fn check_length(&self, slice: SliceIndex, block: u32, length: u32) -> io::Result<usize> {
+        match self.get_block_bytes(slice, block)? {
+            block_bytes if block_bytes < length as usize => {
+                Err(build_protocol_error(format!("length={length} exceeds the {block_bytes} bytes of block {block}")))
+            }
+            _ => Ok(length as usize),
+        }
+    }
+
+    fn start_reply(&self, message: UploadReply, replies: &mut Vec<Reply>) -> io::Result<Option<PartialPayload>> {
+        let (slice, first_block, block_count, encoding) = match message {
+            UploadReply::Blocks { slice, first_block, block_count } => (slice, first_block, block_count, None),
+            UploadReply::EncodedBlock { slice, block, codec, length, reference } => {
+                (slice, block, 1, Some(((codec, reference), self.check_length(slice, block, length)?)))
+            }
+            UploadReply::Lanes { slice, block, length, checksum } => {
+                self.take_credit(1)?;
+                let lanes = vec![0; self.check_length(slice, block, length)?];
+                return Ok(Some(PartialPayload::Lanes(RowAddress { slice, block }, lanes, checksum)));
+            }
+            UploadReply::Proof { slice, proof } => {
+                replies.push(Reply::Proof(slice, proof));
+                return Ok(None);
+            }
+            UploadReply::Pong => {
+                replies.push(Reply::Pong);
+                return Ok(None);
+            }
+        };
+        self.take_credit(block_count)?;
+        let blocks = first_block..first_block.saturating_add(block_count);
+        Ok((!blocks.is_empty()).then_some(PartialPayload::Blocks { slice, blocks, encoding, buffer: None }))
+    }
+
+    fn take_credit(&self, count: u32) -> io::Result<()> {
+        let result = self.credit.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |credit| credit.checked_sub(count));
+        result.map(drop).map_err(|credit| build_protocol_error(format!("{count} payloads exceed credit={credit}")))
+    }
+
+    /// Returns what is still missing of the reply.
+    fn fill_payload(
+        &mut self,
+        mut partial: PartialPayload,
+        bytes: &mut &[u8],
+        replies: &mut Vec<Reply>,
+    ) -> io::Result<Option<PartialPayload>> {
+        let destination = match &mut partial {
+            PartialPayload::Lanes(_, lanes, _) => lanes,
+            PartialPayload::Blocks { buffer: Some(buffer), .. } => buffer.get_bytes_mut(),
+            PartialPayload::Blocks { slice, blocks, encoding, buffer } => {
+                let length =
+                    encoding.map_or_else(|| self.get_block_bytes(*slice, blocks.start), |(_, length)| Ok(length))?;
+                buffer.insert(self.pool.take_buffer(length)).get_bytes_mut()
+            }
+        };
+        self.filled_count += move_bytes(bytes, &mut destination[self.filled_count..]);
+        if self.filled_count < destination.len() {
+            return Ok(Some(partial));
+        }
+        self.filled_count = 0;
+        match partial {
+            PartialPayload::Lanes(row, lanes, checksum) => {
+                replies.push(Reply::Payload(row, Payload::Lanes(lanes, checksum)));
+                Ok(None)
+            }
+            PartialPayload::Blocks { slice, mut blocks, encoding, buffer } => {
+                let (block, buffer) = blocks.next().zip(buffer).expect("a block was just filled");
+                let row = RowAddress { slice, block };
+                replies.push(match encoding {
+                    Some((coding, _)) => Reply::Encoded(row, coding, buffer, self.get_block_bytes(slice, block)?),
+                    None => Reply::from_block(row, buffer),
+                });
+                Ok((!blocks.is_empty()).then_some(PartialPayload::Blocks { slice, blocks, encoding, buffer: None }))
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardfold_core::fold::BlockBuffer;
+    use shardfold_core::geometry::{RoundKind, VectorSpec};
+    use shardfold_core::layout::{LaneType, Segment};
+
+    use super::*;
+    use crate::buffer::PAGE_BYTES;
+
+    const SLICE: SliceIndex = SliceIndex(0);
+
+    /// The slice has blocks of 16, 16 and 8 bytes. Returns each payload's block and bytes.
+    fn parse_stream(
+        messages: &[(UploadReply, &[u8])],
+        credit: u32,
+        fragment_bytes: usize,
+    ) -> io::Result<Vec<(u32, Vec<u8>)>> {
+        let (layout_id, segments) = (Default::default(), vec![Segment { lane_type: LaneType::F32, lane_count: 10 }]);
+        let vector = VectorSpec { layout_id, segments, slice_count: 1, block_lane_count: 4, is_output_f32: false };
+        let (pool, credit) = (BufferPool::new(PAGE_BYTES, 0), AtomicU32::new(credit));
+        let mut parser = ReplyParser::new(Arc::new(Geometry::new(&vector, RoundKind::Average)), &pool, &credit);
+        let (mut stream, mut replies) = (Vec::new(), Vec::new());
+        for (message, payload) in messages {
+            let body = rmp_serde::to_vec_named(message).unwrap();
+            stream.extend([&(body.len() as u32).to_le_bytes()[..], &body, payload].concat());
+        }
+        for fragment in stream.chunks(fragment_bytes) {
+            parser.parse_bytes(fragment, &mut replies)?;
+        }
+        let get_payload = |reply| match reply {
+            Reply::Payload(row, Payload::Block(buffer, _)) => Some((row.block, buffer.get_bytes().to_vec())),
+            Reply::Payload(row, Payload::Lanes(lanes, _)) => Some((row.block, lanes)),
+            _ => None,
+        };
+        Ok(replies.into_iter().filter_map(get_payload).collect())
+    }
+
+    fn build_lanes(length: u32) -> UploadReply {
+        UploadReply::Lanes { slice: SLICE, block: 0, length, checksum: SliceChecksum::default() }
+    }
+
+    #[test]
+    fn parse_replies_from_fragments_of_any_size() {
+        let bytes: Vec<u8> = (0..24).collect();
+        let blocks = UploadReply::Blocks { slice: SLICE, first_block: 1, block_count: 2 };
+        let messages =
+            [(blocks, &bytes[..]), (UploadReply::Pong, &[]), (build_lanes(4), &bytes[..4]), (build_lanes(0), &[])];
+        let expected = [(1, &bytes[..16]), (2, &bytes[16..]), (0, &bytes[..4]), (0, &[])]
+            .map(|(block, bytes)| (block, bytes.to_vec()));
+        for fragment_bytes in 1..300 {
+            assert_eq!(parse_stream(&messages, 4, fragment_bytes).unwrap(), expected);
+        }
+    }
+
+    #[test]
+    fn refuse_payloads_beyond_the_credit_or_the_model() {
+        let build_blocks = |first_block, block_count| UploadReply::Blocks { slice: SLICE, first_block, block_count };
+        for (message, expected) in
+            [(build_blocks(0, 3), "credit=2"), (build_blocks(3, 1), "no block 3"), (build_lanes(17), "length=17")]
+        {
+            let error = parse_stream(&[(message, &[0])], 2, 1000).unwrap_err();
+            assert!(error.to_string().contains(expected), "{error}");
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! Reads, encodes and sends the payload of an upload connection's replies, within the rate limit.
+
+use std::io;
+use std::ops::Range;
+
+use shardfold_codec::{Codec, Format};
+use shardfold_core::digest::SliceChecksum;
+use shardfold_core::error::Error;
+use shardfold_core::geometry::get_length;
+use shardfold_core::ids::SliceIndex;
+use shardfold_core::protocol::data::UploadReply;
+use shardfold_core::rebase::LaneMask;
+use shardfold_transport::{FrameWriter, RateLimiter};
+
+use super::session::Session;
+use crate::client::choose_chunk_bytes;
+use crate::parallel::run_blocking;
+use crate::reference::UploadEncoder;
+
+/// A connection holds this much plaintext while it sends, and none while it is idle.
+pub(super) const CHUNK_BYTES: u64 = 128 << 10;
+/// A chunk with its frame and record overhead. One write for each wakes the aggregator half as often as the default.
+const WRITE_BYTES: usize = CHUNK_BYTES as usize + 1024;
+
+/// Why a connection ended.
+pub(super) enum Disconnect {
+    Network(io::Error),
+    /// The aggregator gave a reason. Only the coordinators decide the outcome, so the site dials again.
+    Refused(Error),
+    /// The update cannot be read.
+    Fatal(Error),
+}
+
+impl From<io::Error> for Disconnect {
+    fn from(error: io::Error) -> Self {
+        Self::Network(error)
+    }
+}
+
+pub(super) type ConnectionResult<T> = Result<T, Disconnect>;
+
+/// Small replies are queued until they fill a chunk. Otherwise each would cost a packet and a turn at the rate limiter.
+pub(super) struct PayloadSender<'a> {
+    pub writer: &'a mut FrameWriter,
+    session: &'a Session,
+    limiter: &'a RateLimiter,
+    /// The payload that the writer has queued, and the rate limit has yet to count.
+    queued_bytes: u64,
+}
+
+impl<'a> PayloadSender<'a> {
+    pub fn new(session: &'a Session, limiter: &'a RateLimiter, writer: &'a mut FrameWriter) -> Self {
+        writer.set_write_bytes(WRITE_BYTES);
+        Self { writer, session, limiter, queued_bytes: 0 }
+    }
+
+    async fn acquire_rate(&mut self, byte_count: usize) {
+        let byte_count = std::mem::take(&mut self.queued_bytes) + byte_count as u64;
+        if byte_count > 0 {
+            self.limiter.acquire(byte_count).await;
+        }
+    }
+
+    pub async fn flush_replies(&mut self) -> io::Result<()> {
+        self.acquire_rate(0).await;
+        self.writer.flush().await
+    }
+
+    fn get_input_range(&self, slice: SliceIndex, blocks: Range<u32>) -> Range<u64> {
+        let geometry = &self.session.update.geometry;
+        let [first, last] = [blocks.start, blocks.end - 1].map(|block| geometry.get_block_lanes(slice, block));
+        geometry.get_input_range(first.start..last.end)
+    }
+
+    /// `has_more` promises a prompt next call.
+    pub async fn send_blocks(&mut self, slice: SliceIndex, blocks: Range<u32>, has_more: bool) -> ConnectionResult<()> {
+        let (first_block, block_count) = (blocks.start, blocks.end - blocks.start);
+        self.writer.queue_message(&UploadReply::Blocks { slice, first_block, block_count })?;
+        let (range, chunk_bytes) = (self.get_input_range(slice, blocks), choose_chunk_bytes(self.limiter, CHUNK_BYTES));
+        for offset in range.clone().step_by(chunk_bytes as usize) {
+            let chunk = offset..range.end.min(offset + chunk_bytes);
+            let has_more = (has_more || chunk.end < range.end) && self.limiter.get_rate().is_none();
+            self.acquire_rate(get_length(&chunk)).await;
+            let buffer = self.read_range(chunk).await?;
+            self.session.record_payload(buffer.len() as u64, buffer.len() as u64);
+            self.writer.write_payload_part(&buffer, has_more).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn send_encoded_blocks(
+        &mut self,
+        encoder: &mut UploadEncoder,
+        slice: SliceIndex,
+        blocks: Range<u32>,
+    ) -> ConnectionResult<()> {
+        let (geometry, mut encoded) = (&self.session.update.geometry, Vec::new());
+        let buffer = self.read_range(self.get_input_range(slice, blocks.clone())).await?;
+        let mut unsent = &buffer[..];
+        for block in blocks {
+            let lanes = geometry.get_block_lanes(slice, block);
+            let range = geometry.get_input_range(lanes.clone());
+            let bytes = unsent.split_off(..get_length(&range)).expect("the buffer has every block");
+            let longest_run = geometry.iterate_runs(lanes).max_by_key(|run| run.lane_count);
+            let format = longest_run.map_or(Format::F32, |run| run.lane_type.get_codec_format());
+            encoded.clear();
+            let (reply, wire_bytes) = match encoder.encode_block(bytes, range.start, format, &mut encoded).await {
+                (Codec::Raw, _) => (UploadReply::Blocks { slice, first_block: block, block_count: 1 }, bytes),
+                (codec, reference) => (
+                    UploadReply::EncodedBlock { slice, block, codec, length: encoded.len() as u32, reference },
+                    &encoded[..],
+                ),
+            };
+            self.send_reply(&reply, wire_bytes, bytes.len()).await?;
+        }
+        Ok(())
+    }
+
+    /// The checksum covers the same read as the lanes, so the aggregator notices an update that changed since its offer.
+    pub async fn send_lanes(&mut self, slice: SliceIndex, block: u32, mask: &LaneMask) -> ConnectionResult<()> {
+        let geometry = &self.session.update.geometry;
+        let lanes = geometry.get_block_lanes(slice, block);
+        let buffer = self.read_range(geometry.get_input_range(lanes.clone())).await?;
+        let (checksum, packed) = (SliceChecksum::from_block(block, &buffer), mask.pack_lanes(geometry, lanes, &buffer));
+        drop(buffer);
+        let reply = UploadReply::Lanes { slice, block, length: packed.len() as u32, checksum };
+        self.send_reply(&reply, &packed, packed.len()).await
+    }
+
+    /// `bytes` decode to `payload_bytes`.
+    async fn send_reply(&mut self, reply: &UploadReply, bytes: &[u8], payload_bytes: usize) -> ConnectionResult<()> {
+        self.writer.queue_message(reply)?;
+        let (mut sent_count, count_payload) = (0, |wire_count| (wire_count * payload_bytes / bytes.len()) as u64);
+        let chunk_bytes = choose_chunk_bytes(self.limiter, CHUNK_BYTES);
+        for chunk in bytes.chunks(chunk_bytes as usize) {
+            let is_queued = self.queued_bytes + (chunk.len() as u64) < chunk_bytes;
+            if is_queued {
+                self.queued_bytes += chunk.len() as u64;
+                self.writer.queue_payload(chunk);
+            } else {
+                self.acquire_rate(chunk.len()).await;
+            }
+            self.session.record_payload(
+                count_payload(sent_count + chunk.len()) - count_payload(sent_count),
+                chunk.len() as u64,
+            );
+            sent_count += chunk.len();
+            if !is_queued {
+                self.writer.write_payload(chunk).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn read_range(&mut self, range: Range<u64>) -> ConnectionResult<Vec<u8>> {
+        let (source, mut buffer) = (&self.session.update.source, vec![0; get_length(&range)]);
+        if source.try_read_range(range.start, &mut buffer).map_err(Disconnect::Fatal)? {
+            return Ok(buffer);
+        }
+        let source = source.clone();
+        run_blocking(move || source.read_range(range.start, &mut buffer).map(|()| buffer))
+            .await
+            .map_err(Disconnect::Fatal)
+    }
+}

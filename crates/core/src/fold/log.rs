@@ -1,0 +1,310 @@
+//! The index and the write queue of the spool: one append-only log of inputs and summaries.
+//!
+//! A *page* is a quarter block, and a *position* counts pages from the start of the first file. Inputs and summaries
+//! have files of their own, because they become garbage at different times. A file is deleted with its last entry.
+//! The log is a cache: losing an entry costs a resend, and a damaged one fails the seal of its sum.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use super::Limits;
+use super::action::{Action, LogAddress};
+use super::memory::{Memory, Reservation, SHARE_DIVISOR};
+use super::passes::SegmentId;
+use super::rows::Row;
+use crate::digest::SliceChecksum;
+use crate::ids::{SiteId, SliceIndex};
+
+const FILE_PAGE_COUNT: u32 = 4096;
+/// A write of the log or of a sum waits for this many batches of blocks, or for the next tick.
+pub(super) const WRITE_BATCH_COUNT: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum LogKey {
+    Summaries(SegmentId),
+    Inputs(SiteId),
+}
+
+impl LogKey {
+    fn is_input(self) -> bool {
+        matches!(self, Self::Inputs(_))
+    }
+}
+
+/// The entries of consecutive rows.
+struct Run {
+    first_row: Row,
+    positions: Vec<u32>,
+}
+
+impl Run {
+    fn get_rows(&self) -> Range<Row> {
+        self.first_row..self.first_row + self.positions.len() as Row
+    }
+}
+
+#[derive(Default)]
+struct Entries {
+    /// In the order of their rows.
+    runs: Vec<Run>,
+    /// For summaries: the sum of their checksums and those of their inputs.
+    checksums: BTreeMap<SliceIndex, SliceChecksum>,
+    is_disabled: bool,
+}
+
+#[derive(Default)]
+struct File {
+    entry_count: u32,
+    page_count: u32,
+}
+
+/// The entries that no write has taken, with the position of the first.
+type Extent<B> = (u32, Vec<(usize, B)>, Reservation);
+
+/// The end of the log for one kind of entry.
+struct Head<B> {
+    file: Option<u32>,
+    extent: Option<Extent<B>>,
+    /// The size of all files of this kind.
+    byte_count: u64,
+}
+
+struct Write {
+    end_position: u32,
+    block_count: usize,
+    /// Set if the write filled the queue.
+    started_at: Option<Duration>,
+}
+
+pub(super) struct Log<B> {
+    pub actions: Vec<Action<B>>,
+    /// The limits for all files, and for those of inputs.
+    pub byte_limit: u64,
+    pub input_byte_limit: u64,
+    /// The longest time that a write took in a full queue since the scheduler last took this value.
+    pub overflow_delay: Duration,
+    page_bytes: usize,
+    limits: Limits,
+    entries: BTreeMap<LogKey, Entries>,
+    files: BTreeMap<u32, File>,
+    file_count: u32,
+    /// For summaries and for inputs.
+    heads: [Head<B>; 2],
+    /// By their first positions.
+    writes: BTreeMap<u32, Write>,
+    queued_block_count: usize,
+    index_bytes: usize,
+    index_memory: Reservation,
+}
+
+impl<B> Log<B> {
+    pub fn new(page_bytes: usize, limits: Limits, memory: &Memory) -> Self {
+        Self {
+            actions: Vec::new(),
+            byte_limit: 0,
+            input_byte_limit: 0,
+            overflow_delay: Duration::ZERO,
+            page_bytes,
+            limits,
+            entries: BTreeMap::new(),
+            files: BTreeMap::new(),
+            file_count: 0,
+            heads: [(); 2].map(|()| Head { file: None, extent: None, byte_count: 0 }),
+            writes: BTreeMap::new(),
+            queued_block_count: 0,
+            index_bytes: 0,
+            index_memory: memory.transit.reserve_blocks(0),
+        }
+    }
+
+    pub fn get_input_bytes(&self) -> u64 {
+        self.heads[1].byte_count
+    }
+
+    fn get_total_bytes(&self) -> u64 {
+        self.heads.iter().map(|head| head.byte_count).sum()
+    }
+
+    /// Returns the queued blocks over the length at which inputs are refused. Summaries may queue twice as many.
+    pub fn get_queue_fraction(&self) -> f64 {
+        self.queued_block_count as f64 / self.get_queue_limit() as f64
+    }
+
+    fn get_queue_limit(&self) -> usize {
+        self.limits.memory_block_count.div_ceil(SHARE_DIVISOR)
+    }
+
+    /// Returns whether the disk and the index have space for `block_count` more inputs.
+    pub fn has_input_space(&self, block_count: usize, memory: &Memory) -> bool {
+        self.get_input_bytes() + (4 * block_count * self.page_bytes) as u64 <= self.input_byte_limit
+            && self.index_memory.get_block_count() <= memory.get_heap_share() * 3 / 4
+            && self.has_space(memory)
+    }
+
+    /// Returns the same for a summary.
+    pub fn has_space(&self, memory: &Memory) -> bool {
+        self.get_total_bytes() + 5 * self.page_bytes as u64 <= self.byte_limit
+            && self.index_memory.get_block_count() <= memory.get_heap_share()
+            && self.file_count < u32::MAX / FILE_PAGE_COUNT
+    }
+
+    pub fn is_enabled(&self, key: LogKey) -> bool {
+        self.entries.get(&key).is_none_or(|entries| !entries.is_disabled)
+    }
+
+    /// Returns the runs of `key` that end after `start`.
+    fn get_runs(&self, key: LogKey, start: Row) -> &[Run] {
+        let runs = self.entries.get(&key).map_or(&[][..], |entries| &entries.runs);
+        &runs[runs.partition_point(|run| run.get_rows().end <= start)..]
+    }
+
+    pub fn iterate_rows(&self, key: LogKey, start: Row) -> impl Iterator<Item = Range<Row>> {
+        self.get_runs(key, start).iter().map(|run| run.get_rows())
+    }
+
+    pub fn find_entry(&self, key: LogKey, row: Row) -> Option<LogAddress> {
+        let run = self.get_runs(key, row).first().filter(|run| run.first_row <= row)?;
+        Some(self.get_address(run.positions[(row - run.first_row) as usize]))
+    }
+
+    fn get_address(&self, position: u32) -> LogAddress {
+        LogAddress { file: position / FILE_PAGE_COUNT, offset: position % FILE_PAGE_COUNT * self.page_bytes as u32 }
+    }
+
+    fn get_position(&self, address: LogAddress) -> u32 {
+        address.file * FILE_PAGE_COUNT + address.offset / self.page_bytes as u32
+    }
+
+    pub fn is_written(&self, address: LogAddress) -> bool {
+        let position = self.get_position(address);
+        let is_in_extent = |head: &Head<B>| {
+            head.file == Some(address.file) && head.extent.as_ref().is_some_and(|(start, ..)| *start <= position)
+        };
+        !self.heads.iter().any(is_in_extent)
+            && self.writes.range(..=position).next_back().is_none_or(|(_, write)| write.end_position <= position)
+    }
+
+    pub fn get_summary_checksum(&mut self, segment: SegmentId, slice: SliceIndex) -> &mut SliceChecksum {
+        self.entries.entry(LogKey::Summaries(segment)).or_default().checksums.entry(slice).or_default()
+    }
+
+    /// `reservation` has a block for each buffer. The caller has checked the space, and that `row` has no entry.
+    pub fn append_entry(
+        &mut self,
+        (key, row): (LogKey, Row),
+        buffers: impl IntoIterator<Item = (B, usize)>,
+        mut reservation: Reservation,
+        (memory, now): (&Memory, Duration),
+    ) {
+        let kind = usize::from(key.is_input());
+        let head = &mut self.heads[kind];
+        let file_index = *head.file.get_or_insert_with(|| {
+            self.file_count += 1;
+            self.file_count - 1
+        });
+        let file = self.files.entry(file_index).or_default();
+        let position = file_index * FILE_PAGE_COUNT + file.page_count;
+        let (start, extent, extent_memory) =
+            head.extent.get_or_insert_with(|| (position, Vec::new(), reservation.split_blocks(0)));
+        let mut page_count = 0;
+        for (buffer, length) in buffers {
+            extent.push(((position - *start + page_count) as usize * self.page_bytes, buffer));
+            page_count += length.div_ceil(self.page_bytes) as u32;
+        }
+        self.queued_block_count += reservation.get_block_count();
+        extent_memory.merge_reservation(reservation);
+        (file.entry_count, file.page_count) = (file.entry_count + 1, file.page_count + page_count);
+        head.byte_count += u64::from(page_count) * self.page_bytes as u64;
+
+        // The next entry must fit in the extent and in the file.
+        let max_page_count = if key.is_input() { 4 } else { 5 };
+        let extent_page_count = (position + page_count - *start + max_page_count) as usize;
+        let is_file_full = file.page_count + max_page_count > FILE_PAGE_COUNT;
+        if is_file_full || extent_page_count > 4 * WRITE_BATCH_COUNT * self.limits.batch_block_count {
+            self.flush_extent(kind, now);
+            self.heads[kind].file.take_if(|_| is_file_full);
+        }
+        self.insert_position(key, row, position);
+        if self.index_bytes / self.limits.heap_bytes_per_block > self.index_memory.get_block_count() {
+            self.index_memory.merge_reservation(memory.transit.reserve_blocks(1));
+        }
+    }
+
+    fn insert_position(&mut self, key: LogKey, row: Row, position: u32) {
+        let runs = &mut self.entries.entry(key).or_default().runs;
+        let index = runs.partition_point(|run| run.get_rows().end < row);
+        if runs.get(index).is_none_or(|run| run.get_rows().end > row) {
+            runs.insert(index, Run { first_row: row, positions: Vec::new() });
+            self.index_bytes += size_of::<Run>();
+        }
+        let positions = &mut runs[index].positions;
+        if positions.len() == positions.capacity() {
+            positions.reserve_exact(4 + positions.len() / 8);
+            self.index_bytes += (positions.capacity() - positions.len()) * size_of::<u32>();
+        }
+        positions.push(position);
+    }
+
+    fn flush_extent(&mut self, kind: usize, now: Duration) {
+        let Some((position, buffers, reservation)) = self.heads[kind].extent.take() else { return };
+        let address = self.get_address(position);
+        let end_position = address.file * FILE_PAGE_COUNT + self.files[&address.file].page_count;
+        let started_at = (self.queued_block_count + buffers.len() >= self.get_queue_limit()).then_some(now);
+        self.writes.insert(position, Write { end_position, block_count: buffers.len(), started_at });
+        self.actions.push(Action::WriteLog { address, buffers, reservation });
+    }
+
+    pub fn flush_extents(&mut self, now: Duration) {
+        (0..self.heads.len()).for_each(|kind| self.flush_extent(kind, now));
+    }
+
+    pub fn finish_write(&mut self, address: LogAddress, now: Duration) {
+        let write = self.writes.remove(&self.get_position(address)).expect("each write finishes once");
+        self.overflow_delay = self.overflow_delay.max(now - write.started_at.unwrap_or(now));
+        self.queued_block_count -= write.block_count;
+    }
+
+    pub fn discard_entries(&mut self, key: LogKey) {
+        let Some(Entries { runs, .. }) = self.entries.remove(&key) else { return };
+        self.index_bytes -=
+            runs.iter().map(|run| size_of::<Run>() + run.positions.capacity() * size_of::<u32>()).sum::<usize>();
+        let index_block_count = self.index_bytes / self.limits.heap_bytes_per_block;
+        self.index_memory.release_blocks(self.index_memory.get_block_count().saturating_sub(index_block_count));
+        let head = &mut self.heads[usize::from(key.is_input())];
+        for index in runs.iter().flat_map(|run| &run.positions).map(|position| position / FILE_PAGE_COUNT) {
+            let file = self.files.get_mut(&index).expect("a file outlives its entries");
+            file.entry_count -= 1;
+            if file.entry_count == 0 {
+                head.byte_count -= u64::from(file.page_count) * self.page_bytes as u64;
+                if head.file.take_if(|file| *file == index).is_some() {
+                    self.queued_block_count -= head.extent.take().map_or(0, |(_, buffers, _)| buffers.len());
+                }
+                self.files.remove(&index);
+                self.actions.push(Action::DiscardLogFile(index));
+            }
+        }
+    }
+
+    /// Discards the entries of `key`, and refuses further ones.
+    pub fn disable_entries(&mut self, key: LogKey) {
+        self.discard_entries(key);
+        self.entries.entry(key).or_default().is_disabled = true;
+    }
+
+    /// Discards inputs and then summaries, those of the highest sites first. Inputs also go once the
+    /// summaries need their space. Returns whether it discarded any.
+    pub fn shrink_to_limit(&mut self) -> bool {
+        let is_too_large = |log: &Self| {
+            let is_nearly_full = log.get_total_bytes() + log.heads[0].byte_count / 16 > log.byte_limit;
+            log.get_total_bytes() > log.byte_limit
+                || (is_nearly_full && log.heads.iter().all(|head| head.byte_count > 0))
+        };
+        let was_too_large = is_too_large(self);
+        while is_too_large(self) {
+            let last = self.entries.iter().rfind(|(_, entries)| !entries.runs.is_empty());
+            self.discard_entries(*last.expect("each file has an entry").0);
+        }
+        was_too_large
+    }
+}

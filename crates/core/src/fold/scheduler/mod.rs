@@ -1,0 +1,390 @@
+//! The policy: which sites send, which segments run ahead of their sums, and what the disk keeps.
+//!
+//! A snapshot goes in, and grants come out. No grant can make a sum wrong or exceed the memory.
+//! docs/scheduling.md states the rules, and journal/streams.md what each gains.
+
+mod rates;
+mod windows;
+
+use std::time::Duration;
+
+pub(super) use self::rates::SiteMeter;
+use self::rates::{RateMeter, Rates, Sample};
+use self::windows::{Windows, count_blocks_in_flight, size_windows};
+use super::snapshot::{PassStatus, SegmentStatus, Snapshot};
+use super::{Context, Limits, Load};
+use crate::settings::SpoolPolicy;
+
+/// A pass is urgent once it needs this fraction of the time that the ingress needs for all remaining blocks.
+const URGENT_TIME_FRACTION: f64 = 0.7;
+/// The windows' part of the buffers. The rest is for sum rows and the disk's queues.
+const WINDOW_MEMORY_FRACTION: f64 = 0.75;
+/// Below this masked fraction, a summary is better than spooled inputs. Above the second, it is worthless.
+const CHEAP_MASKED_FRACTION: f64 = 0.1;
+const MAX_MASKED_FRACTION: f64 = 0.75;
+/// A pass is not rebased while this many drops are expected before it.
+const PROVISIONAL_DROP_COUNT: f64 = 0.5;
+/// Below this many expected drops in a round, nothing is kept against dropouts.
+const MIN_EXPECTED_DROP_COUNT: f64 = 0.15;
+/// Until a round shows otherwise. A drop rate has the weight of `DROP_RATE_UPDATE_COUNT` updates.
+const INITIAL_DROP_RATE: f64 = 0.01;
+const DROP_RATE_UPDATE_COUNT: f64 = 100.0;
+/// A round for which the ingress needs less than this is not worth keeping on disk.
+const LONG_ROUND_SECONDS: f64 = 10.0;
+/// Passes wait this long for an offer, a connection or a block before they work around it.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A disk that needs longer for a full write queue counts as slow for a multiple of that time, which doubles each time.
+const SLOW_WRITE_DURATION: Duration = Duration::from_millis(400);
+
+/// What one round's scheduler leaves to the next.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct History {
+    rates: Rates,
+    /// The fraction of the sites that recent rounds dropped.
+    drop_rate: f64,
+}
+
+impl Default for History {
+    fn default() -> Self {
+        Self { rates: Rates::default(), drop_rate: INITIAL_DROP_RATE }
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct SegmentGrant {
+    /// Rows that the sum cannot take yet are summarized.
+    pub runs_ahead: bool,
+    /// Rows that go straight into a sum are summarized too, in case the upstream changes.
+    pub keeps_summaries: bool,
+    /// Blocks that go straight into a row are logged too.
+    pub keeps_inputs: bool,
+    /// The blocks that wait in memory move to the log.
+    pub spills_inputs: bool,
+    /// Its logged inputs give their space to segments that are still sending.
+    pub discards_inputs: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Grants {
+    /// One for each pass, each segment and each site.
+    pub rebasing_passes: Vec<bool>,
+    pub segments: Vec<SegmentGrant>,
+    pub windows: Vec<Windows>,
+    /// The transit memory for masked lanes.
+    pub lane_block_count: usize,
+    pub keeps_estimates: bool,
+}
+
+/// What a segment does once it is its turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Mode {
+    Following,
+    Ahead,
+    Spooling,
+    /// Its sites send into the log only while the ingress has room.
+    Blocked,
+    Idle,
+}
+
+/// The scheduler's view of one pass.
+#[derive(Clone, Copy, Default)]
+struct Assessment {
+    /// Its sum cannot advance.
+    is_blocked: bool,
+    /// It or an earlier pass has summaries to rebase.
+    follows_rebase: bool,
+    /// The most blocks that one of its sites has yet to send.
+    unsent_count: usize,
+}
+
+pub(super) struct Scheduler {
+    pub meter: RateMeter,
+    /// The sites that have offered, and those of them that are dropped.
+    pub member_count: usize,
+    pub dropped_count: usize,
+    limits: Limits,
+    history: History,
+    /// This round's drops over the updates received in it.
+    drop_rate: f64,
+    is_cpu_saturated: bool,
+    is_long_round: bool,
+    now: Duration,
+    first_offer_at: Duration,
+    slow_disk_until: Duration,
+    slow_disk_factor: u32,
+    /// The mean time for which a site leaves its credit unanswered.
+    usual_silence: Duration,
+    /// From the last grants: the shares per second of the median segment, and whether the limit held any back.
+    median_pace: f64,
+    is_limited: bool,
+}
+
+impl Scheduler {
+    pub fn new(limits: Limits, history: History, now: Duration) -> Self {
+        Self {
+            meter: RateMeter::new(history.rates),
+            member_count: 0,
+            dropped_count: 0,
+            limits,
+            history,
+            drop_rate: 0.0,
+            is_cpu_saturated: false,
+            is_long_round: false,
+            now,
+            first_offer_at: now,
+            slow_disk_until: Duration::ZERO,
+            slow_disk_factor: 4,
+            usual_silence: Duration::ZERO,
+            median_pace: 0.0,
+            is_limited: false,
+        }
+    }
+
+    pub fn build_history(&self) -> History {
+        let decay = DROP_RATE_UPDATE_COUNT / (DROP_RATE_UPDATE_COUNT + self.member_count as f64);
+        History { rates: self.meter.rates, drop_rate: self.drop_rate.max(decay * self.history.drop_rate) }
+    }
+
+    pub fn is_disk_slow(&self) -> bool {
+        self.now < self.slow_disk_until
+    }
+
+    /// `uploaded_bytes` is the round's total without resends.
+    pub fn handle_tick<B>(&mut self, context: &mut Context<B>, load: Load, uploaded_bytes: u64) {
+        let seconds = (context.now - std::mem::replace(&mut self.now, context.now)).as_secs_f64();
+        let (sites, share_bytes, member_count) =
+            (&mut context.sites, context.share_bytes.max(1) as f64, self.member_count as f64);
+        sites.states.iter_mut().for_each(|state| state.meter.handle_tick(seconds, state.credit.get_block_count()));
+        if let Some(silence) =
+            std::mem::take(&mut sites.reply_silence).checked_div(std::mem::take(&mut sites.reply_count))
+        {
+            self.usual_silence = (7 * self.usual_silence + silence.min(self.get_stall_timeout())) / 8;
+        }
+        let delay = std::mem::take(&mut context.log.overflow_delay);
+        if delay > SLOW_WRITE_DURATION && !self.is_disk_slow() {
+            self.slow_disk_factor = self.slow_disk_factor.saturating_mul(2);
+            self.slow_disk_until = self.now + delay * self.slow_disk_factor;
+        }
+        let is_resource_bound = load.is_cpu_saturated
+            || context.log.get_queue_fraction() >= 0.5
+            || context.memory.count_free_credit(context.chain.max_pass_size) < self.limits.batch_block_count;
+        let tick = Sample {
+            seconds,
+            ingress_bytes: load.ingress_bytes as f64,
+            sender_bytes: self.median_pace * share_bytes * seconds,
+            saturated_seconds: if load.is_cpu_saturated { seconds } else { 0.0 },
+            limited_seconds: if self.is_limited && !is_resource_bound { seconds } else { 0.0 },
+        };
+        self.meter.handle_tick(tick, self.usual_silence);
+        let update_count = (uploaded_bytes as f64 / share_bytes).max(DROP_RATE_UPDATE_COUNT.min(member_count)).max(1.0);
+        self.drop_rate = self.dropped_count as f64 / update_count;
+        self.is_long_round =
+            (1.0..member_count * share_bytes / LONG_ROUND_SECONDS).contains(&self.meter.rates.capacity);
+        self.is_cpu_saturated = load.is_cpu_saturated;
+        self.first_offer_at = if self.member_count == 0 { self.now } else { self.first_offer_at };
+    }
+
+    fn get_stall_timeout(&self) -> Duration {
+        STALL_TIMEOUT + 4 * self.usual_silence
+    }
+
+    /// TCP needs several round trips to start, or to recover from a loss.
+    fn is_stalled(&self, snapshot: &Snapshot, segment: &SegmentStatus) -> bool {
+        let timeout_seconds = self.get_stall_timeout().as_secs_f64();
+        let mut sites = snapshot.sites[segment.sites.clone()].iter();
+        sites.any(|site| site.silence.as_secs_f64() > timeout_seconds + 4.0 * site.round_trip_seconds)
+    }
+
+    pub fn compute_grants(&mut self, snapshot: &Snapshot) -> Grants {
+        let mut grants = Grants { windows: vec![Windows::default(); snapshot.sites.len()], ..Grants::default() };
+        let stalled: Vec<bool> = snapshot.segments.iter().map(|segment| self.is_stalled(snapshot, segment)).collect();
+        let assessments = self.assess_passes(snapshot, &stalled, &mut grants);
+        // The ingress receives `saturating_count` blocks in the time that a site needs for one.
+        let unsent_count: usize = snapshot.sites.iter().map(|site| site.unsent_count).sum();
+        let urgent_count =
+            URGENT_TIME_FRACTION * unsent_count as f64 / self.meter.get_saturating_count(self.member_count);
+        let mut modes = Vec::new();
+        for (pass, assessment) in snapshot.passes.iter().zip(&assessments) {
+            // A resend after its last row would end after all other work.
+            let has_no_slack = (assessment.unsent_count + snapshot.row_count) as f64 >= urgent_count;
+            for index in pass.segments.clone() {
+                let segment = &snapshot.segments[index];
+                let mode = self.choose_mode(snapshot, (pass, assessment), segment, stalled[index]);
+                grants.segments.push(self.choose_retention(snapshot, pass, segment, mode, has_no_slack));
+                modes.push(mode);
+            }
+        }
+        grants.keeps_estimates = grants.segments.iter().any(|grant| grant.runs_ahead || grant.keeps_summaries);
+        let is_urgent = assessments.iter().map(|assessment| assessment.unsent_count as f64 >= urgent_count);
+        self.grant_windows(snapshot, &modes, is_urgent, &mut grants);
+        grants
+    }
+
+    fn assess_passes(&self, snapshot: &Snapshot, stalled: &[bool], grants: &mut Grants) -> Vec<Assessment> {
+        // The rows that the previous pass cannot supply for now.
+        let mut withheld_count = if snapshot.is_checkpoint_missing { snapshot.row_count } else { 0 };
+        let (mut expected_drop_count, mut follows_barrier, mut follows_rebase) = (0.0, false, false);
+        let mut assessments = Vec::new();
+        for pass in &snapshot.passes {
+            let (segments, unstarted_count) = (&snapshot.segments[pass.segments.clone()], pass.unstarted_row_count);
+            let is_stalled = stalled[pass.segments.clone()].contains(&true) && pass.unwritten_row_count > 0;
+            let has_lead = segments.iter().any(|segment| segment.lead_row_count > 0);
+            expected_drop_count += f64::from(is_stalled);
+            let may_rebase =
+                pass.are_sites_targeted && expected_drop_count < PROVISIONAL_DROP_COUNT && !follows_barrier;
+            let is_blocked = unstarted_count > 0
+                && (!pass.is_runnable || is_stalled || unstarted_count <= withheld_count || (has_lead && !may_rebase));
+            follows_rebase |= has_lead;
+            follows_barrier |= pass.is_barrier && unstarted_count > 0;
+            withheld_count =
+                if follows_barrier { snapshot.row_count } else { usize::from(is_blocked) * unstarted_count };
+            let sites = segments.iter().flat_map(|segment| &snapshot.sites[segment.sites.clone()]);
+            let unsent_counts = sites.map(|site| site.unsent_count);
+            expected_drop_count +=
+                self.drop_rate * unsent_counts.clone().sum::<usize>() as f64 / snapshot.row_count.max(1) as f64;
+            grants.rebasing_passes.push(may_rebase);
+            assessments.push(Assessment { is_blocked, follows_rebase, unsent_count: unsent_counts.max().unwrap_or(0) });
+        }
+        assessments
+    }
+
+    fn choose_mode(
+        &self,
+        snapshot: &Snapshot,
+        (pass, assessment): (&PassStatus, &Assessment),
+        segment: &SegmentStatus,
+        is_stalled: bool,
+    ) -> Mode {
+        let &SegmentStatus { lead_row_count, missing_row_count, masked_fraction, .. } = segment;
+        let (is_cheap, can_spool) =
+            (masked_fraction < CHEAP_MASKED_FRACTION, snapshot.has_input_space && !self.is_disk_slow());
+        let is_complete = (segment.is_decided || pass.is_runnable) && !is_stalled;
+        let can_run_ahead = is_complete && is_summary_useful(segment) && (is_cheap || !can_spool);
+        // Waiting for the sum to catch up would lose more time than rebasing the remaining rows.
+        let has_long_lead =
+            lead_row_count as f64 * (1.0 - masked_fraction) > missing_row_count as f64 * masked_fraction;
+        match () {
+            () if missing_row_count == 0 || !pass.are_sites_targeted => Mode::Idle,
+            () if assessment.is_blocked && self.now < self.first_offer_at + STALL_TIMEOUT => Mode::Idle,
+            () if can_run_ahead
+                && (assessment.is_blocked || has_long_lead || (is_cheap && assessment.follows_rebase)) =>
+            {
+                Mode::Ahead
+            }
+            () if !assessment.is_blocked => Mode::Following,
+            () if is_complete && can_spool => Mode::Spooling,
+            () => Mode::Blocked,
+        }
+    }
+
+    fn choose_retention(
+        &self,
+        snapshot: &Snapshot,
+        pass: &PassStatus,
+        segment: &SegmentStatus,
+        mode: Mode,
+        has_no_slack: bool,
+    ) -> SegmentGrant {
+        let expected_drop_count = self.drop_rate.max(self.history.drop_rate) * self.member_count as f64;
+        let expects_drops = self.is_long_round && expected_drop_count >= MIN_EXPECTED_DROP_COUNT;
+        let keeps_summaries = (expects_drops || (pass.expects_offers && self.is_long_round))
+            && is_summary_useful(segment)
+            && (self.dropped_count > 0 || !self.is_cpu_saturated);
+        let has_cheap_summaries =
+            (keeps_summaries || mode == Mode::Ahead) && segment.masked_fraction < CHEAP_MASKED_FRACTION;
+        let keeps_inputs = (expects_drops && !self.is_cpu_saturated && (has_no_slack || !has_cheap_summaries))
+            // The leader runs passes past absent sites early, because `RoundFold::is_spooling` promises this.
+            || (pass.expects_offers && !(has_cheap_summaries && segment.is_decided));
+        SegmentGrant {
+            runs_ahead: mode == Mode::Ahead,
+            keeps_summaries,
+            keeps_inputs: (keeps_inputs && !self.is_disk_slow()) || self.limits.spool_policy == SpoolPolicy::All,
+            spills_inputs: matches!(mode, Mode::Spooling | Mode::Blocked) && !self.is_disk_slow(),
+            discards_inputs: has_cheap_summaries
+                && segment.lead_row_count == snapshot.row_count
+                && !snapshot.has_input_space,
+        }
+    }
+
+    /// Admits the first pass, the urgent ones, and then the others in ID order up to the sender limit.
+    fn grant_windows(
+        &mut self,
+        snapshot: &Snapshot,
+        modes: &[Mode],
+        is_urgent: impl Iterator<Item = bool>,
+        grants: &mut Grants,
+    ) {
+        let is_streaming = |index: usize| matches!(modes[index], Mode::Following | Mode::Ahead);
+        let waiting = (0..modes.len()).filter(|&index| !is_streaming(index));
+        let waiting_count: usize = waiting.map(|index| snapshot.segments[index].buffered_block_count).sum();
+        let block_count = WINDOW_MEMORY_FRACTION * self.limits.memory_block_count.saturating_sub(waiting_count) as f64;
+        let sender_limit = self.meter.get_sender_limit(self.member_count).min(block_count);
+
+        let has_turn = |pass: &PassStatus| {
+            pass.segments.clone().any(|index| is_streaming(index) || modes[index] == Mode::Spooling)
+        };
+        let mut passes: Vec<_> = snapshot.passes.iter().zip(is_urgent).filter(|(pass, _)| has_turn(pass)).collect();
+        if let Some((_, later)) = passes.split_first_mut() {
+            later.sort_by_key(|(_, is_urgent)| !is_urgent);
+        }
+        let (mut senders, mut sender_count) = (Vec::new(), 0);
+        let mut rates = Vec::new();
+        self.is_limited = false;
+        for (pass, is_urgent) in passes {
+            let site_count: usize =
+                snapshot.segments[pass.segments.clone()].iter().map(|segment| segment.sites.len()).sum();
+            let has_room = ((is_urgent && !self.meter.is_draining()) || (sender_count as f64) < sender_limit)
+                && (senders.len() + site_count) as f64 <= block_count;
+            if !has_room && !senders.is_empty() {
+                self.is_limited = true;
+                break;
+            }
+            for index in pass.segments.clone() {
+                let (segment, mode) = (&snapshot.segments[index], modes[index]);
+                let (first_sender, is_waiting) = (senders.len(), mode == Mode::Following && segment.lead_row_count > 0);
+                for site_index in segment.sites.clone() {
+                    let site = &snapshot.sites[site_index];
+                    let (is_sender, is_spooling) =
+                        (is_streaming(index) && site.is_sender, mode == Mode::Spooling && site.can_prefetch);
+                    grants.windows[site_index] =
+                        Windows { row_count: is_streaming(index).into(), prefetch_count: is_spooling.into() };
+                    senders.extend((is_sender || is_spooling).then_some(site_index));
+                    sender_count += usize::from((is_sender && !is_waiting) || is_spooling);
+                }
+                let site_rates = senders[first_sender..].iter().map(|&index| snapshot.sites[index].rate);
+                if is_streaming(index) && segment.is_decided && !is_waiting && site_rates.len() > 0 {
+                    rates.push(site_rates.clone().sum::<f64>() / site_rates.len() as f64);
+                }
+            }
+        }
+        rates.sort_by(f64::total_cmp);
+        self.median_pace = rates.get(rates.len() / 2).map_or(0.0, |rate| rate / snapshot.row_count as f64);
+
+        // Summaries make better use of a slow disk than inputs do.
+        let needs_disk = snapshot.segments.iter().any(|segment| segment.masked_fraction < CHEAP_MASKED_FRACTION);
+        let mut used_count: f64 = senders.iter().map(|&index| count_blocks_in_flight(&snapshot.sites[index])).sum();
+        let transit_count = self.limits.transit_block_count;
+        grants.lane_block_count = transit_count.saturating_sub(2 * used_count as usize).max(transit_count.div_ceil(3));
+        let has_disk_capacity = snapshot.has_input_space && !(needs_disk && self.is_disk_slow());
+        if has_disk_capacity && !self.is_limited && !self.is_cpu_saturated {
+            for index in (0..modes.len()).filter(|&index| is_streaming(index) || modes[index] == Mode::Blocked) {
+                for site_index in snapshot.segments[index].sites.clone() {
+                    let site = &snapshot.sites[site_index];
+                    if site.can_prefetch
+                        && !(is_streaming(index) && site.is_sender)
+                        && used_count + (senders.len() as f64) < block_count
+                    {
+                        grants.windows[site_index].prefetch_count = 1;
+                        used_count += count_blocks_in_flight(site);
+                        senders.push(site_index);
+                    }
+                }
+            }
+        }
+        size_windows(&mut grants.windows, &snapshot.sites, &senders, block_count, self.limits.batch_block_count);
+    }
+}
+
+fn is_summary_useful(segment: &SegmentStatus) -> bool {
+    segment.can_summarize && segment.masked_fraction < MAX_MASKED_FRACTION
+}

@@ -1,0 +1,169 @@
+//! Estimates how many senders fill the ingress: its capacity over one sender's rate.
+//!
+//! A full ingress shows the capacity, and an ingress with room shows the sender rate. Noise only lowers a sample, so both
+//! estimates are maxima, which a shortfall lowers slowly. The *gain* on their ratio answers a shortfall quickly, and falls
+//! back while the ingress is full. Each round starts from the previous one's estimates.
+
+use std::time::Duration;
+
+/// Until the sender rate is measured, one site in this many counts as needed, and at least half this many.
+const INITIAL_SENDER_DIVISOR: f64 = 32.0;
+/// The lowest gain, once the ingress has had room.
+const MIN_SENDER_GAIN: f64 = 1.5;
+/// For each interval with a shortfall.
+const ESTIMATE_DECAY: f64 = 0.97;
+/// Rates that differ by less than this factor count as equal.
+const GROWTH_FACTOR: f64 = 1.2;
+/// An interval lasts this long, plus 4 times the usual silence of a site.
+const MIN_INTERVAL: Duration = Duration::from_millis(300);
+
+/// In bytes per second.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Rates {
+    /// The highest sustained ingress rate.
+    pub capacity: f64,
+    /// What one site of the median segment sends while the ingress has room. 0 until it is measured.
+    sender_rate: f64,
+}
+
+/// What happened in one tick, or in an interval.
+#[derive(Clone, Copy, Default)]
+pub struct Sample {
+    pub seconds: f64,
+    pub ingress_bytes: f64,
+    /// What one site of the median segment sent.
+    pub sender_bytes: f64,
+    /// The time in which only the sender limit kept the rate from growing.
+    pub limited_seconds: f64,
+    /// The time in which the CPU did.
+    pub saturated_seconds: f64,
+}
+
+#[derive(Default)]
+pub struct RateMeter {
+    pub rates: Rates,
+    /// The ingress rate of the last interval, and the highest sustained one of this round.
+    pub rate: f64,
+    pub peak_rate: f64,
+    sender_rate: f64,
+    interval: Sample,
+    /// The sender limit over the count that fills the ingress.
+    gain: f64,
+    /// It is 0 until the first shortfall, because a full ingress may hide a much higher sender rate.
+    min_gain: f64,
+}
+
+/// One site's recent means, in blocks per second and in requested blocks.
+#[derive(Clone, Copy, Default)]
+pub struct SiteMeter {
+    pub rate: f64,
+    pub credit: f64,
+}
+
+impl SiteMeter {
+    pub fn record_block(&mut self) {
+        self.rate += 1.0 / MIN_INTERVAL.as_secs_f64();
+    }
+
+    pub fn handle_tick(&mut self, seconds: f64, credit: usize) {
+        let weight = (seconds / MIN_INTERVAL.as_secs_f64()).min(1.0);
+        self.rate -= weight * self.rate;
+        self.credit += weight * (credit as f64 - self.credit);
+    }
+}
+
+impl RateMeter {
+    pub fn new(rates: Rates) -> Self {
+        Self { rates, gain: MIN_SENDER_GAIN, ..Self::default() }
+    }
+
+    /// Returns how many of `site_count` sites fill the ingress.
+    pub fn get_saturating_count(&self, site_count: usize) -> f64 {
+        match self.rates.sender_rate {
+            0.0 => (site_count as f64 / INITIAL_SENDER_DIVISOR).max(INITIAL_SENDER_DIVISOR / 2.0),
+            sender_rate => self.rates.capacity.max(self.rate) / sender_rate,
+        }
+    }
+
+    /// Returns whether the sender limit is falling until the ingress has room.
+    pub fn is_draining(&self) -> bool {
+        self.gain < 1.0
+    }
+
+    pub fn get_sender_limit(&self, site_count: usize) -> f64 {
+        self.gain * self.get_saturating_count(site_count)
+    }
+
+    pub fn handle_tick(&mut self, tick: Sample, usual_silence: Duration) {
+        let interval = &mut self.interval;
+        interval.seconds += tick.seconds;
+        interval.ingress_bytes += tick.ingress_bytes;
+        interval.sender_bytes += tick.sender_bytes;
+        interval.saturated_seconds += tick.saturated_seconds;
+        interval.limited_seconds += tick.limited_seconds;
+        if interval.seconds >= (MIN_INTERVAL + 4 * usual_silence).as_secs_f64() {
+            let interval = std::mem::take(interval);
+            self.handle_interval(interval);
+        }
+    }
+
+    /// Each decision needs two intervals, which ignores a burst or a pause.
+    fn handle_interval(&mut self, interval: Sample) {
+        let rate = interval.ingress_bytes / interval.seconds;
+        let sender_rate = interval.sender_bytes / interval.seconds;
+        let previous_rate = std::mem::replace(&mut self.rate, rate);
+        let previous_sender_rate = std::mem::replace(&mut self.sender_rate, sender_rate);
+        let (rates, is_growing) = (&mut self.rates, rate > GROWTH_FACTOR * self.peak_rate);
+        self.peak_rate = self.peak_rate.max(rate.min(previous_rate));
+        rates.capacity = rates.capacity.max(rate.min(previous_rate));
+        let has_room = GROWTH_FACTOR * rate.max(previous_rate) < rates.capacity;
+        let is_limited = GROWTH_FACTOR * interval.limited_seconds >= interval.seconds;
+        // Connections, windows and TCP all start slowly. The last few senders may be the fastest ones.
+        if (rates.sender_rate > 0.0 || sender_rate <= GROWTH_FACTOR * previous_sender_rate) && (is_limited || !has_room)
+        {
+            rates.sender_rate = rates.sender_rate.max(sender_rate.min(previous_sender_rate));
+        }
+        if has_room && is_limited {
+            self.min_gain = MIN_SENDER_GAIN;
+            self.gain = (self.gain * GROWTH_FACTOR).max(self.min_gain);
+            rates.capacity *= ESTIMATE_DECAY;
+            rates.sender_rate *= ESTIMATE_DECAY.powi(2);
+        } else if !has_room && !is_growing && rates.sender_rate.min(sender_rate) > 0.0 {
+            // Fewer senders have larger windows, which cost less CPU time for each byte.
+            let is_cpu_bound = GROWTH_FACTOR * interval.saturated_seconds >= interval.seconds;
+            let min_gain =
+                if is_cpu_bound { MIN_SENDER_GAIN.powi(-3) } else { self.min_gain.max(MIN_SENDER_GAIN.recip()) };
+            self.gain = (self.gain / GROWTH_FACTOR).max(min_gain.min(self.gain));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn find_the_senders_that_fill_the_ingress() {
+        for sender_rate in [0.0, 1e4, 1e5, 1e6] {
+            let mut meter = RateMeter::new(Rates { capacity: 1e7, sender_rate });
+            for _ in 0..400 {
+                let sender_count = meter.get_sender_limit(1000).ceil();
+                let bytes = (sender_count * 1e5).min(1e7) * 0.05;
+                let tick = Sample {
+                    seconds: 0.05,
+                    ingress_bytes: bytes,
+                    sender_bytes: bytes / sender_count,
+                    limited_seconds: 0.05,
+                    saturated_seconds: 0.0,
+                };
+                meter.handle_tick(tick, Duration::ZERO);
+            }
+            // 100 senders fill the ingress. A limit that does so shows no shortfall, and is not corrected.
+            let limit = (MIN_SENDER_GAIN * meter.get_saturating_count(1000)).round();
+            assert!(
+                (100.0 / GROWTH_FACTOR..=150.0 * GROWTH_FACTOR).contains(&limit),
+                "sender_rate={sender_rate} limit={limit}"
+            );
+        }
+    }
+}
