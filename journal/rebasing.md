@@ -35,6 +35,15 @@ step of the proof, so bad data or a bad guess costs only time.
 `rebase/tests.rs` runs the production lane code on an 8-bit format, over every reachable pair of a summary state and a true sum, which covers term
 sequences of every length. Seeded float32 tests cover ties, subnormals, signed zeros, cancellation and edges, in all dtypes.
 
+## Several masks in one round trip
+
+A masked lane's exact total is unknown until its inputs return, so each segment of a pass used to cost a round trip, in which the row held its memory.
+Now such a lane is tracked as an interval. A usable summary's increment differs from the true one by at most one rounding error for each term on either
+side, which `rebase_estimate` bounds; an unusable summary makes the interval infinite. The theorem's condition is an interval of one binade, so if both ends meet it,
+the true total does. That lane's rebase is *deferred* until the earlier inputs are added, and every other tracked lane is masked.
+
+The bound affects only the cost: the deferred rebase checks the theorem's condition again on the exact total, and a failure discards the summary.
+
 ## Design
 
 | Question | Options | Choice |
@@ -43,7 +52,7 @@ sequences of every length. Seeded float32 tests cover ties, subnormals, signed z
 | What a summary covers | A pass, or a part of one | A *segment* of about 16 sites. It is local to an aggregator, so groups, names and the log are unchanged |
 | When a row is summarized | Always, or when its sum cannot take it | Rows follow the chain while it moves, so a round without faults resends nothing. They are also summarized where a drop is expected |
 | The guess | The nearest earlier sum, the segment's own inputs, or the mean of all inputs seen for the row | The mean, 2 bytes a lane in memory. No earlier sum exists while the lowest site is late. Own inputs alone sent 1.23 instead of 1.17 |
-| Verification | A checksum for each block in memory, or a tag in the summary | The tag. The table would take 300 MB for 2,000 sites x 20 GB on 16 aggregators |
+| Verification | A checksum for each block in memory, or a tag in the summary | The tag. The table would take 300 MB for 2,000 sites x 20 GB on 16 aggregators. [streams.md](streams.md) replaced it by one checksum for each segment and slice |
 
 A site answers a mask with the packed lanes and the checksum of the whole block that it took them from. The tag ties the summary's bytes to the
 checksums of the blocks that it was computed from, and the seal ties those checksums to the offer. A changed file or a corrupt summary causes a
