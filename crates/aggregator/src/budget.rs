@@ -146,13 +146,13 @@ impl Budget {
         let upload_connection_limit = (memory_limit.saturating_sub(56_000_000) / bytes_per_site).clamp(160, 12_000);
         let handshake_count = (memory_limit / 2_400_000).clamp(40, 2048);
         let upload_connection_count = upload_connection_limit + handshake_count;
-        let disk_operation_count = (memory_limit / 32_000_000).clamp(2, 12);
+        let disk_operation_count = (memory_limit / 40_000_000).clamp(2, 12);
         let log_write_count = disk_operation_count.div_ceil(4);
         let step_count = disk_operation_count / 2;
         let copy_count = (memory_limit / 64_000_000).clamp(1, 8);
         let archive_count = (memory_limit / 256_000_000).clamp(1, 8);
         let forward_count = copy_count - 1;
-        let copy_window_bytes = (memory_limit / 200).clamp(MIN_COPY_WINDOW_BYTES, MAX_COPY_WINDOW_BYTES);
+        let copy_window_bytes = (memory_limit / 250).clamp(MIN_COPY_WINDOW_BYTES, MAX_COPY_WINDOW_BYTES);
         let download_bytes = memory_limit * 14 / 75;
         let stripe_count = (memory_limit / 4_000_000).min(2048);
         let slab_bytes = if memory_limit >= MIN_HUGE_PAGE_MEMORY_LIMIT { HUGE_PAGE_BYTES } else { 0 };

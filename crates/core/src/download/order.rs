@@ -92,7 +92,8 @@ pub fn plan_downloads(groups: &[Vec<SiteRates>], total_egress: f64, default_rate
         |site: &SiteRates| get_download(site).unwrap_or(median_download) + get_upload(site).unwrap_or(median_upload);
     let longest_cycle = groups.iter().flatten().map(get_cycle).fold(0.0, f64::max);
     // A slow site starts early enough to upload within the period's lower bound, whatever its index in the fold.
-    let shortest_period = longest_cycle.max(1.0 + longest_cycle / 2.0) - median_download;
+    let margin = median_download.min(longest_cycle - median_download - median_upload);
+    let shortest_period = longest_cycle.max(1.0 + longest_cycle / 2.0) - margin;
 
     let mut tickets = Vec::new();
     for group in groups {

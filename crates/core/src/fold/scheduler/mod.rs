@@ -317,7 +317,10 @@ impl Scheduler {
         let is_streaming = |index: usize| matches!(modes[index], Mode::Following | Mode::Ahead);
         let waiting = (0..modes.len()).filter(|&index| !is_streaming(index));
         let waiting_count: usize = waiting.map(|index| snapshot.segments[index].buffered_block_count).sum();
-        let block_count = WINDOW_MEMORY_FRACTION * self.limits.memory_block_count.saturating_sub(waiting_count) as f64;
+        // A block that must be logged is reserved a second time, for the write.
+        let copy_count = if self.limits.spool_policy == SpoolPolicy::All { 2 } else { 1 };
+        let block_count =
+            WINDOW_MEMORY_FRACTION * (self.limits.memory_block_count.saturating_sub(waiting_count) / copy_count) as f64;
         let sender_limit = self.meter.get_sender_limit(self.member_count).min(block_count);
 
         let has_turn = |pass: &PassStatus| {

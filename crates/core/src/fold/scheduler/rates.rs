@@ -127,7 +127,8 @@ impl RateMeter {
             self.min_gain = MIN_SENDER_GAIN;
             self.gain = (self.gain * GROWTH_FACTOR).max(self.min_gain);
             rates.capacity *= ESTIMATE_DECAY;
-            rates.sender_rate *= ESTIMATE_DECAY.powi(2);
+            rates.sender_rate = (2.0 * sender_rate.max(previous_sender_rate))
+                .clamp(rates.sender_rate * ESTIMATE_DECAY.powi(4), rates.sender_rate * ESTIMATE_DECAY.powi(2));
         } else if !has_room && !is_growing && rates.sender_rate.min(sender_rate) > 0.0 {
             // Fewer senders have larger windows, which cost less CPU time for each byte.
             let is_cpu_bound = GROWTH_FACTOR * interval.saturated_seconds >= interval.seconds;
