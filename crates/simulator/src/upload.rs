@@ -45,7 +45,11 @@ impl Simulation {
         let site = connection.site;
         let byte_count = message.get_byte_count();
         let duration = self.compute_transfer_time(byte_count, self.config.uplink_rates[site]);
-        let delay = reserve_time(&mut self.sites[site].uplink_busy_until, self.events.now, duration);
+        let delay = match message {
+            // A new connection does not wait for the unsent blocks of the others.
+            Message::Connect => 0,
+            _ => reserve_time(&mut self.sites[site].uplink_busy_until, self.events.now, duration),
+        };
         self.events.schedule(Process::Site(site), delay, move |simulation| {
             simulation.sites[site].bytes_sent += byte_count as u64;
             simulation.statistics.sent_bytes += byte_count as u64;
