@@ -66,8 +66,8 @@ def test_copies_arrive_before_their_orders(cluster, workload, pass_size):
 
 
 def test_order_continues_a_stream_that_ended_early(cluster, workload):
-    # A block has 128 KiB, so each stream ends after 2.5 chunks.
-    restart_aggregators(cluster, "aggregator-forward=20*off->return")
+    # A block has 16 KiB, so each stream ends after 2.5 chunks.
+    restart_aggregators(cluster, "aggregator-forward=160*off->return")
     round_number = workload.run_round(cluster)
     assert sum_metric(cluster, "staged_bytes") in {count * 2 * CHUNK_BYTES for count in (1, 2, 3)}
     check_replicas(cluster, workload, round_number)

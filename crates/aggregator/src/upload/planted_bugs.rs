@@ -17,7 +17,10 @@ pub fn corrupt_job(mut job: FoldJob<Block>) -> FoldJob<Block> {
     if let Some(input) = job.inputs.first()
         && fail::eval("bug-double-count", |_| ()).is_some()
     {
-        job.inputs.push(input.clone());
+        // The seal would detect a second checksum.
+        let mut duplicate = input.clone();
+        duplicate.checksum = Some(Default::default());
+        job.inputs.push(duplicate);
     }
     job
 }

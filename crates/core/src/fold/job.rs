@@ -41,7 +41,7 @@ pub struct Input<B> {
     weighting: Weighting,
     source: Source<B>,
     /// That of a block that has not been on the disk.
-    checksum: Option<SliceChecksum>,
+    pub checksum: Option<SliceChecksum>,
 }
 
 #[derive(Debug)]

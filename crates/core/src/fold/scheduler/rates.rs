@@ -117,6 +117,7 @@ impl RateMeter {
         self.peak_rate = self.peak_rate.max(rate.min(previous_rate));
         rates.capacity = rates.capacity.max(rate.min(previous_rate));
         let has_room = GROWTH_FACTOR * rate.max(previous_rate) < rates.capacity;
+        let is_full = GROWTH_FACTOR.sqrt() * rate.max(previous_rate) >= rates.capacity;
         let is_limited = GROWTH_FACTOR * interval.limited_seconds >= interval.seconds;
         // Connections, windows and TCP all start slowly. The last few senders may be the fastest ones.
         if (rates.sender_rate > 0.0 || sender_rate <= GROWTH_FACTOR * previous_sender_rate) && (is_limited || !has_room)
@@ -127,9 +128,8 @@ impl RateMeter {
             self.min_gain = MIN_SENDER_GAIN;
             self.gain = (self.gain * GROWTH_FACTOR).max(self.min_gain);
             rates.capacity *= ESTIMATE_DECAY;
-            rates.sender_rate = (2.0 * sender_rate.max(previous_sender_rate))
-                .clamp(rates.sender_rate * ESTIMATE_DECAY.powi(4), rates.sender_rate * ESTIMATE_DECAY.powi(2));
-        } else if !has_room && !is_growing && rates.sender_rate.min(sender_rate) > 0.0 {
+            rates.sender_rate *= ESTIMATE_DECAY.powi(2);
+        } else if is_full && !is_growing && rates.sender_rate.min(sender_rate) > 0.0 {
             // Fewer senders have larger windows, which cost less CPU time for each byte.
             let is_cpu_bound = GROWTH_FACTOR * interval.saturated_seconds >= interval.seconds;
             let min_gain =
@@ -160,7 +160,7 @@ mod tests {
                 meter.handle_tick(tick, Duration::ZERO);
             }
             // 100 senders fill the ingress. A limit that does so shows no shortfall, and is not corrected.
-            let limit = (MIN_SENDER_GAIN * meter.get_saturating_count(1000)).round();
+            let limit = meter.get_sender_limit(1000).round();
             assert!(
                 (100.0 / GROWTH_FACTOR..=150.0 * GROWTH_FACTOR).contains(&limit),
                 "sender_rate={sender_rate} limit={limit}"

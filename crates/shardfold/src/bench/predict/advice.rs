@@ -41,6 +41,7 @@ const CAUSES: [Cause; 8] = [
     }),
     ("aggregator memory", |scenario| {
         scenario.hardware.limits.memory_block_count *= 4;
+        scenario.hardware.limits.transit_block_count *= 4;
         true
     }),
     ("aggregator disk", |scenario| scenario.hardware.limits.spool_limit_bytes > 0 && add_spool_disk(scenario)),
@@ -86,6 +87,7 @@ const UPGRADES: [Upgrade; 7] = [
     },
     |Deployment { scenario, memory_limit, .. }| {
         scenario.hardware.limits.memory_block_count *= 4;
+        scenario.hardware.limits.transit_block_count *= 4;
         scenario.hardware.limits.upload_connection_limit *= 4;
         Some(format!("{} of memory on each aggregator", format_size(memory_limit.saturating_mul(4))))
     },
