@@ -17,7 +17,7 @@ LOST_SITE = 2
 
 
 def build_workload(directory, heavy_site_count):
-    """Model weights that differ by 1%. Each of the first `heavy_site_count` sites outweighs all later ones."""
+    """Weights that differ by 1%. The first `heavy_site_count` sites each outweigh all later ones."""
     workload = Workload(directory, range(1, SITE_COUNT + 1), ELEMENT_COUNT)
     generator = np.random.default_rng(0)
     base = generator.normal(0, 0.02, ELEMENT_COUNT)
@@ -33,7 +33,7 @@ def explain_round(cluster, round_number):
 
 
 def upload_later_passes(cluster, workload):
-    """Returns the round, the frozen submit of LOST_SITE and the other submits, once the later passes have arrived."""
+    """Returns the round, the frozen submit of LOST_SITE and the other submits."""
     round_number = cluster.open_round(pass_size=PASS_SIZE)
     # A late offer discards speculative work, so all offers are logged before a block is complete.
     offering = workload.start_submits(cluster, round_number, max_rate=workload.get_rate(300))
@@ -46,7 +46,9 @@ def upload_later_passes(cluster, workload):
     wait_until(
         lambda: explain_round(cluster, round_number),
         "the updates of the later passes",
-        lambda counts: counts["received_bytes"] - counts["resent_bytes"] >= LATER_SITE_COUNT * workload.update_bytes,
+        lambda counts: (
+            counts["received_bytes"] - counts["resent_bytes"] >= LATER_SITE_COUNT * workload.update_bytes
+        ),
     )
     return round_number, frozen, submits
 

@@ -11,7 +11,7 @@ const INITIAL_SENDER_DIVISOR: f64 = 32.0;
 /// The lowest gain, once the ingress has had room.
 const MIN_SENDER_GAIN: f64 = 1.5;
 /// For each interval with a shortfall.
-const ESTIMATE_DECAY: f64 = 0.97;
+const ESTIMATE_DECAY: f64 = 0.94;
 /// Rates that differ by less than this factor count as equal.
 const GROWTH_FACTOR: f64 = 1.2;
 /// An interval lasts this long, plus 4 times the usual silence of a site.
@@ -47,6 +47,7 @@ pub struct RateMeter {
     pub peak_rate: f64,
     sender_rate: f64,
     interval: Sample,
+    has_shortfall: bool,
     /// The sender limit over the count that fills the ingress.
     gain: f64,
     /// It is 0 until the first shortfall, because a full ingress may hide a much higher sender rate.
@@ -124,11 +125,13 @@ impl RateMeter {
         {
             rates.sender_rate = rates.sender_rate.max(sender_rate.min(previous_sender_rate));
         }
-        if has_room && is_limited {
+        // The capacity is too high only if more senders did not raise the rate.
+        let had_shortfall = std::mem::replace(&mut self.has_shortfall, has_room && is_limited);
+        if self.has_shortfall {
             self.min_gain = MIN_SENDER_GAIN;
             self.gain = (self.gain * GROWTH_FACTOR).max(self.min_gain);
-            rates.capacity *= ESTIMATE_DECAY;
-            rates.sender_rate *= ESTIMATE_DECAY.powi(2);
+            rates.capacity *= if had_shortfall && rate <= previous_rate { ESTIMATE_DECAY } else { 1.0 };
+            rates.sender_rate *= ESTIMATE_DECAY;
         } else if is_full && !is_growing && rates.sender_rate.min(sender_rate) > 0.0 {
             // Fewer senders have larger windows, which cost less CPU time for each byte.
             let is_cpu_bound = GROWTH_FACTOR * interval.saturated_seconds >= interval.seconds;
