@@ -16,15 +16,17 @@ PRODUCTION_RATE = (
     "--sites 1800 --update-size 384MB --training-time 0s --aggregators 2 --memory-limit 8GB "
     "--disk-limit 25GB --max-ingress 23.2Gbit/s --max-egress 23.2Gbit/s --uplink 156Mbit/s "
     "--uplink-spread 4 --dropout-fraction 0.01 --restart-fraction 0.04 --stall-time 3s "
-    "--ready-spread 12s --site-timeout 6s --aggregator-cores 0-7 --site-cores 8-31"
+    "--ready-spread 12s --site-timeout 6s --aggregator-cores 0-7"
 )
+CACHES = "--caches 3 --cache-cores 8-11 --site-cores 12-31"
 PRODUCTION_UPDATE_BYTES = 1875e6
 # Each row's cores and options of `bench`.
 ROWS = {
     "many-small": ("0-7", "--sites 1800 --update-size 24MB --aggregators 2"),
     "few-large": ("0-3", "--sites 150 --update-size 700MB --aggregators 2"),
-    "production-rate": ("0-31", f"{PRODUCTION_RATE} --values weights"),
-    "production-rate-deltas": ("0-31", f"{PRODUCTION_RATE} --values deltas"),
+    "production-rate": ("0-31", f"{PRODUCTION_RATE} --site-cores 8-31 --values weights"),
+    "production-rate-deltas": ("0-31", f"{PRODUCTION_RATE} --site-cores 8-31 --values deltas"),
+    "production-rate-caches": ("0-31", f"{PRODUCTION_RATE} {CACHES} --values weights"),
     "regions": ("0-31", "--workload regions --no-compression --download"),
     "consortium": ("0-31", "--workload consortium --faults --no-compression"),
 }

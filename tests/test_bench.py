@@ -1,6 +1,7 @@
 """`demo` and `bench`: their figures, their faults, their verification and their clean-up."""
 
 import os
+import shutil
 import signal
 import subprocess
 from pathlib import Path
@@ -242,6 +243,15 @@ def test_periods_code_both_directions_against_kept_results(tmp_path):
     # Byte planes alone give 0.835.
     for direction in ("sent", "download"):
         assert report[f"{direction}_wire_bytes"] < 0.82 * report[f"{direction}_bytes"]
+
+
+@pytest.mark.skipif(shutil.which("nginx") is None, reason="needs nginx on PATH")
+def test_caches_serve_the_downloads(tmp_path):
+    report = run_bench(
+        tmp_path, "--untimed-checksum", sites=6, update_size="8MB", training_time="0s", caches=2
+    ).expect_success()
+    assert report["verified"] is True
+    assert report["download_cache_bytes"] > 0.5 * report["download_wire_bytes"]
 
 
 def test_production_rate_reports_the_period_of_production(tmp_path):

@@ -121,6 +121,16 @@ def test_staleness_overlaps_training_with_the_transfers():
     assert one_stale["period_seconds"] == 60 + one_stale["download_seconds"] < serial["period_seconds"]
 
 
+def test_shortened_round_agrees_with_the_full_length():
+    options = (
+        "--sites 64 --update-size 2GB --aggregators 2 --max-ingress 100MB/s --uplink 20MB/s --round-only"
+    )
+    options += " --dropout-fraction 0.02 --ready-spread 1m --values weights"
+    shortened, full = (run_plan(options + flag)[1]["round_seconds"] for flag in ("", " --full-length"))
+    assert shortened != full
+    assert shortened == pytest.approx(full, rel=0.1)
+
+
 def test_refuses_a_missing_uplink():
     exit_code, error = run_plan(HARDWARE)
     assert (exit_code, error["error"]) == (2, "invalid_argument")

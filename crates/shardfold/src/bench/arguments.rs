@@ -69,6 +69,9 @@ pub struct RoundArguments {
     /// Time whole periods: each site downloads the previous result, trains for this long, checksums and uploads
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, conflicts_with = "download")]
     pub training_time: Option<Duration>,
+    /// In a period, checksum the updates beforehand. This leaves out a real cost, where the sites' cores are too few
+    #[arg(long, requires = "training_time")]
+    pub untimed_checksum: bool,
     /// Transfer without compression
     #[arg(long = "no-compression")]
     pub is_uncompressed: bool,

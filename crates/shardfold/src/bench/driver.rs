@@ -126,7 +126,7 @@ impl<'a> Driver<'a> {
             profile_directory: self.profile_directory.clone(),
             data_seed,
             distribution: workload.distribution,
-            is_checksum_timed: is_period,
+            is_checksum_timed: is_period && !self.arguments.rounds.untimed_checksum,
             is_uncompressed,
             kept_result_bytes: keeps_results.then_some(self.result_bytes),
         };
@@ -392,6 +392,7 @@ impl<'a> Driver<'a> {
             download_seconds,
             download_bytes: traffic.payload_bytes,
             download_wire_bytes: traffic.wire_bytes,
+            download_cache_bytes: traffic.cache_bytes,
             download_lower_bound_seconds: bound,
             download_lower_bound_ratio: bound.map(|bound| download_seconds / bound),
         }

@@ -17,6 +17,7 @@ use shardfold_core::layout::{LaneType, Layout, TensorSpec};
 use tempfile::TempDir;
 
 use super::bound::Capacity;
+use super::caches::LocalCache;
 use super::workload::AggregatorSpeeds;
 use crate::deploy::{AggregatorOptions, LocalCluster, LocalClusterOptions};
 use crate::output::{Output, format_variant};
@@ -25,6 +26,9 @@ use crate::output::{Output, format_variant};
 pub const DEFAULT_PARENT_DIRECTORY: &str = "/var/tmp";
 /// A concurrent download reads the previous round while the next one commits.
 const DEFAULT_KEEP_ROUNDS: u32 = 2;
+/// A cache holds two results, each raw and compressed.
+const CACHED_UPDATE_COUNT: u64 = 4;
+const MIN_CACHE_BYTES: u64 = 100_000_000;
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(600);
 const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -47,6 +51,12 @@ pub struct LocalArguments {
     /// Run the aggregators on these cores, such as 8-15
     #[arg(long, value_name = "LIST", value_parser = parse_core_list, conflicts_with = "site_profiles")]
     aggregator_cores: Option<CoreList>,
+    /// Serve the downloads through this many nginx caches
+    #[arg(long = "caches", value_name = "COUNT", default_value_t = 0, conflicts_with = "site_profiles")]
+    cache_count: u8,
+    /// Run the caches on these cores
+    #[arg(long, value_name = "LIST", value_parser = parse_core_list, requires = "cache_count")]
+    cache_cores: Option<CoreList>,
     /// Where to create the temporary cluster; it must be on a disk, because aggregators use direct I/O
     #[arg(long, value_name = "DIR", default_value = DEFAULT_PARENT_DIRECTORY, conflicts_with = "site_profiles")]
     directory: PathBuf,
@@ -110,12 +120,14 @@ impl LocalArguments {
         (self.options.aggregator.max_ingress.map(scale), self.options.aggregator.max_egress.map(scale))
     }
 
-    /// Takes the rates that `capacity` lacks from the aggregators' limits.
+    /// Takes the rates that `capacity` lacks from the aggregators' limits. Caches have no limit.
     pub fn complete_capacity(&self, capacity: Capacity) -> Capacity {
         let rates = || (0..self.options.aggregator_count).map(|index| self.get_rates(index));
         Capacity {
             total_ingress: capacity.total_ingress.or(rates().map(|(ingress, _)| ingress).sum()),
-            total_egress: capacity.total_egress.or(rates().map(|(_, egress)| egress).sum()),
+            total_egress: capacity
+                .total_egress
+                .or(rates().map(|(_, egress)| egress.filter(|_| self.cache_count == 0)).sum()),
             ..capacity
         }
     }
@@ -173,6 +185,16 @@ impl TemporaryCluster {
         let cluster = Self { local: LocalCluster::create(directory.path(), &options, layout, &sites)?, directory };
         cluster.local.start(None).await?;
         Ok(cluster)
+    }
+
+    pub async fn start_caches(&self, arguments: &LocalArguments, operator: &Client) -> Result<Vec<LocalCache>> {
+        let (cores, mut caches) = (arguments.cache_cores.as_deref().unwrap_or_default(), Vec::new());
+        let max_size = (arguments.update_size * CACHED_UPDATE_COUNT).max(MIN_CACHE_BYTES);
+        for index in 0..arguments.cache_count {
+            let directory = self.directory.path().join(format!("cache-{index}"));
+            caches.push(LocalCache::start(operator, &directory, cores, max_size).await?);
+        }
+        Ok(caches)
     }
 
     pub fn get_site_profile_directory(&self) -> PathBuf {

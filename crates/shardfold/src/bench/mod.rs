@@ -2,6 +2,7 @@
 
 mod arguments;
 mod bound;
+mod caches;
 mod check;
 mod driver;
 mod history;
@@ -62,6 +63,7 @@ pub async fn run_bench(arguments: BenchArguments, context: &Context) -> CommandR
         None => {
             let cluster = TemporaryCluster::start(&arguments.local, arguments.workload.site_count, output).await?;
             let context = Context { profile_path: Some(cluster.local.get_operator_profile_path()), ..*context };
+            let _caches = cluster.start_caches(&arguments.local, &context.create_client()?).await?;
             let driver =
                 Driver::new(&arguments, Some(&cluster), cluster.get_site_profile_directory(), &context).await?;
             run_rounds(driver, &arguments, &context).await

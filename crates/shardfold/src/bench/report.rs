@@ -60,6 +60,7 @@ pub struct DownloadReport {
     pub download_seconds: f64,
     pub download_bytes: u64,
     pub download_wire_bytes: u64,
+    pub download_cache_bytes: u64,
     pub download_lower_bound_seconds: Option<f64>,
     pub download_lower_bound_ratio: Option<f64>,
 }
@@ -149,6 +150,7 @@ impl RoundReport {
         let memory = usage.aggregator_peak_memory_bytes.zip(usage.aggregator_memory_limit_bytes);
         let coordinator = usage.coordinator_cpu_seconds.zip(usage.coordinator_peak_memory_bytes);
         let production_seconds = self.period.and_then(|period| period.production_period_seconds);
+        let cache_bytes = self.download.as_ref().map(|download| download.download_cache_bytes);
         let rows = [
             ("period in production", production_seconds.map(Duration::from_secs_f64).map(format_duration)),
             ("throughput", Some(format_rate(self.accepted_bytes_per_second as u64))),
@@ -188,6 +190,7 @@ impl RoundReport {
                     )
                 }),
             ),
+            ("from caches", cache_bytes.filter(|byte_count| *byte_count > 0).map(format_size)),
             ("preparation, untimed", Some(format!("{:.3} s", self.preparation_seconds))),
             (
                 "verified",

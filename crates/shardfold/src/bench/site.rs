@@ -46,11 +46,17 @@ pub struct References {
 pub struct Traffic {
     pub payload_bytes: u64,
     pub wire_bytes: u64,
+    /// The part of `wire_bytes` that came from caches.
+    pub cache_bytes: u64,
 }
 
 impl From<&Progress> for Traffic {
     fn from(progress: &Progress) -> Self {
-        Self { payload_bytes: progress.get_transferred_bytes(), wire_bytes: progress.get_wire_bytes() }
+        Self {
+            payload_bytes: progress.get_transferred_bytes(),
+            wire_bytes: progress.get_wire_bytes(),
+            cache_bytes: progress.get_cache_bytes(),
+        }
     }
 }
 
@@ -59,6 +65,7 @@ impl std::iter::Sum for Traffic {
         transfers.fold(Self::default(), |total, transfer| Self {
             payload_bytes: total.payload_bytes + transfer.payload_bytes,
             wire_bytes: total.wire_bytes + transfer.wire_bytes,
+            cache_bytes: total.cache_bytes + transfer.cache_bytes,
         })
     }
 }

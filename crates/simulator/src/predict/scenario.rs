@@ -8,7 +8,7 @@ use shardfold_core::geometry::VectorSpec;
 
 use crate::costs::Costs;
 use crate::values::Distribution;
-use crate::workload::{NodeFault, SitePlan};
+use crate::workload::{NodeFault, SiteFault, SitePlan};
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -53,6 +53,30 @@ pub struct Hardware {
 }
 
 impl Scenario {
+    /// Divides the update, the disk space and all planned times by `factor`. Rates, memory and round trips stay.
+    pub fn divide_length(&mut self, factor: f64) {
+        let divide_size = |size: &mut u64| *size = (*size as f64 / factor).ceil() as u64;
+        let divide_time = |time: &mut Duration| *time = time.div_f64(factor);
+        let Hardware { disk_bytes, limits, disk_pause, download_seconds, .. } = &mut self.hardware;
+        let lane_counts = self.vector.segments.iter_mut().map(|segment| &mut segment.lane_count);
+        lane_counts.chain([disk_bytes, &mut limits.spool_limit_bytes]).for_each(divide_size);
+        for seconds in [&mut self.max_seconds, download_seconds, &mut disk_pause.start, &mut disk_pause.end] {
+            *seconds /= factor;
+        }
+        divide_time(&mut self.site_timeout);
+        for site in &mut self.sites {
+            divide_time(&mut site.ready_after);
+            match &mut site.fault {
+                Some(SiteFault::Stall { after_bytes, duration } | SiteFault::Restart { after_bytes, duration }) => {
+                    divide_size(after_bytes);
+                    divide_time(duration);
+                }
+                Some(SiteFault::Dropout { after_bytes }) => divide_size(after_bytes),
+                Some(SiteFault::Absent) | None => {}
+            }
+        }
+    }
+
     pub fn count_update_bytes(&self) -> u64 {
         self.vector.segments.iter().map(|segment| segment.lane_count * segment.lane_type.get_byte_width()).sum()
     }

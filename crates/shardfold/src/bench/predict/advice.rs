@@ -8,7 +8,7 @@ use shardfold_config::{format_duration, format_rate, format_size};
 use shardfold_simulator::predict::{Prediction, Scenario};
 use shardfold_simulator::workload::{NodeFault, SiteFault};
 
-use super::deployment::{Deployment, scale_rates};
+use super::deployment::{Deployment, scale_values};
 
 /// A change counts if it leaves at most this fraction of the time.
 const MAX_CAUSE_FRACTION: f64 = 0.96;
@@ -69,7 +69,7 @@ const UPGRADES: [Upgrade; 7] = [
         is_busy.then(|| format!("{} cores on each aggregator", hardware.core_count))
     },
     |Deployment { scenario: Scenario { hardware, .. }, .. }| {
-        scale_rates(hardware.ingress_rates.iter_mut().chain([&mut hardware.total_egress]), 2.0);
+        scale_values(hardware.ingress_rates.iter_mut().chain([&mut hardware.total_egress]), 2.0);
         hardware.core_count *= 2.0;
         let rate = format_rate(hardware.ingress_rates[0]);
         Some(format!("links of {rate} and {} cores on each aggregator", hardware.core_count))
@@ -81,7 +81,7 @@ const UPGRADES: [Upgrade; 7] = [
         is_changed.then(|| format!("a spool of {size} at {rate} on each aggregator"))
     },
     |Deployment { scenario, .. }| {
-        scale_rates(scenario.sites.iter_mut().flat_map(|site| &mut site.uplink), 2.0);
+        scale_values(scenario.sites.iter_mut().flat_map(|site| &mut site.uplink), 2.0);
         let rate = format_rate(scenario.sites.iter().filter_map(|site| site.uplink).min()?);
         Some(format!("twice the site uplinks, from {rate}"))
     },

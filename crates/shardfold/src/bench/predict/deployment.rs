@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use shardfold_core::protocol::report::TimeBreakdown;
 use shardfold_simulator::predict::{Costs, Prediction, Sample, Scenario, predict_downloads, predict_timeline};
 
 /// journal/simulator.md has the calibration. Options give the costs that are zero here.
@@ -17,11 +18,16 @@ pub const COSTS: Costs = Costs {
 };
 /// CPU-seconds to decompress a payload byte, and to serve a wire byte.
 const DECODED_BYTE_COST: f64 = 0.4e-9;
-const SERVED_BYTE_COST: f64 = 1.5e-9;
+const SERVED_BYTE_COST: f64 = 0.7e-9;
 /// Downloads compete with uploads, and get at most this fraction of the cores.
 const MAX_DOWNLOAD_CORE_FRACTION: f64 = 0.5;
 /// The fraction of a result that a site with a cache still downloads from the aggregators.
 const DIRECT_FRACTION: f64 = 0.005;
+
+/// A shortened round keeps at least this length, this site timeout and this many blocks in a slice.
+const MIN_ROUND_SECONDS: f64 = 100.0;
+const MIN_SITE_TIMEOUT_SECONDS: f64 = 6.0;
+const MIN_SLICE_BLOCK_COUNT: f64 = 20.0;
 
 /// The update bytes of all simulations that have started.
 #[derive(Default)]
@@ -41,11 +47,25 @@ pub struct Deployment {
     pub cache_count: u32,
     pub training_seconds: f64,
     pub max_staleness: u32,
+    /// Each simulation runs this many times shorter than the real round, because its cost grows with the length.
+    pub speedup: f64,
     pub progress: Arc<SimulationProgress>,
 }
 
-pub fn scale_rates<'a>(rates: impl IntoIterator<Item = &'a mut u64>, factor: f64) {
-    rates.into_iter().for_each(|rate| *rate = (*rate as f64 * factor) as u64);
+pub fn scale_values<'a>(values: impl IntoIterator<Item = &'a mut u64>, factor: f64) {
+    values.into_iter().for_each(|value| *value = (*value as f64 * factor) as u64);
+}
+
+/// Returns the largest factor by which the round can be shortened, before round trips and the leader's timers distort it.
+pub fn choose_speedup(Scenario { vector, hardware, sites, site_timeout, .. }: &Scenario) -> f64 {
+    let lane_count = vector.segments.iter().map(|segment| segment.lane_count as f64).sum::<f64>();
+    let input_bytes = lane_count * (vector.segments[0].lane_type.get_byte_width() * sites.len() as u64) as f64;
+    let limits = [
+        input_bytes / hardware.ingress_rates.iter().map(|&rate| rate as f64).sum::<f64>() / MIN_ROUND_SECONDS,
+        site_timeout.as_secs_f64() / MIN_SITE_TIMEOUT_SECONDS,
+        lane_count / f64::from(vector.slice_count) / f64::from(vector.block_lane_count) / MIN_SLICE_BLOCK_COUNT,
+    ];
+    limits.into_iter().fold(f64::INFINITY, f64::min).floor().max(1.0)
 }
 
 impl Deployment {
@@ -71,7 +91,7 @@ impl Deployment {
         let cpu_rate = self.count_aggregators() * hardware.core_count * MAX_DOWNLOAD_CORE_FRACTION / SERVED_BYTE_COST;
         let wire_rate = cpu_rate.min(hardware.total_egress as f64);
         hardware.total_egress = (wire_rate * self.count_input_bytes() / self.count_egress_bytes()) as u64;
-        scale_rates(scenario.sites.iter_mut().flat_map(|site| &mut site.uplink), self.download_wire_fraction.recip());
+        scale_values(scenario.sites.iter_mut().flat_map(|site| &mut site.uplink), self.download_wire_fraction.recip());
         predict_downloads(&scenario)
     }
 
@@ -104,7 +124,7 @@ impl Deployment {
         let compressed_fraction = if saving > 0.0 { affordable_fraction.clamp(0.0, 1.0) } else { 0.0 };
         hardware.costs.received_byte += compressed_fraction * DECODED_BYTE_COST;
         let uplinks = scenario.sites.iter_mut().flat_map(|site| &mut site.uplink);
-        scale_rates(uplinks.chain(&mut hardware.ingress_rates), (1.0 - compressed_fraction * saving).recip());
+        scale_values(uplinks.chain(&mut hardware.ingress_rates), (1.0 - compressed_fraction * saving).recip());
         scenario
     }
 
@@ -119,7 +139,7 @@ impl Deployment {
     }
 
     pub fn simulate_round(&self, scenario: &Scenario) -> Prediction {
-        self.simulate_timeline(scenario, Duration::from_secs_f64(scenario.max_seconds / 1000.0), |_| {})
+        self.simulate_timeline(scenario, Duration::from_secs_f64(scenario.max_seconds / 500.0), |_| {})
     }
 
     /// Calls `observe` once for each `interval` of simulated time.
@@ -136,10 +156,15 @@ impl Deployment {
             reported_bytes += new_bytes;
             self.progress.folded_bytes.fetch_add(new_bytes, Ordering::Relaxed);
         };
-        let prediction = predict_timeline(scenario, interval, |sample| {
+        let mut scenario = scenario.clone();
+        scenario.divide_length(self.speedup);
+        let mut prediction = predict_timeline(&scenario, interval.div_f64(self.speedup), |sample| {
             report_progress(sample.folded_fraction);
-            observe(sample);
+            observe(&Sample { seconds: sample.seconds * self.speedup, ..*sample });
         });
+        prediction.round_seconds = prediction.round_seconds.map(|seconds| seconds * self.speedup);
+        let TimeBreakdown { network_ms, resend_ms, site_ms, credit_ms, disk_ms, idle_ms } = &mut prediction.times;
+        scale_values([network_ms, resend_ms, site_ms, credit_ms, disk_ms, idle_ms], self.speedup);
         report_progress(1.0);
         prediction
     }

@@ -22,7 +22,7 @@ use shardfold_simulator::values::{Distribution, MODEL_SITE};
 
 use self::advice::{Remedy, find_bottleneck, find_remedies};
 use self::compression::measure_wire_fraction;
-use self::deployment::{COSTS, Deployment};
+use self::deployment::{COSTS, Deployment, choose_speedup};
 use self::timeline::build_sample_printer;
 use super::arguments::ABSENCE_CUTOFF_MARGIN;
 use super::bound::Capacity;
@@ -93,6 +93,9 @@ pub struct PlanArguments {
     /// How many of the aggregators to simulate. More can diverge, and take longer
     #[arg(long, value_name = "COUNT", default_value_t = 2, value_parser = clap::value_parser!(u16).range(2..=128))]
     simulated_aggregators: u16,
+    /// Simulate a long round at its real length instead of a fraction of it, which takes minutes
+    #[arg(long)]
+    full_length: bool,
     /// Print the state of the period, or with --round-only of the round, at this interval of simulated time
     #[arg(long, value_name = "DURATION", num_args = 0..=1, default_missing_value = "5s", value_parser = parse_duration)]
     timeline: Option<Duration>,
@@ -229,6 +232,7 @@ impl PlanArguments {
             cache_count: self.cache_count,
             training_seconds: self.training_time.as_secs_f64(),
             max_staleness: self.sites.max_staleness,
+            speedup: if self.full_length { 1.0 } else { choose_speedup(&scenario) },
             progress: Default::default(),
             scenario,
         })
