@@ -51,3 +51,38 @@ production round has 824 million blocks.
 A lost aggregator is a third one, with only the slices that the two would inherit. Byte constants in the fold or the leader do not scale, so
 they count in blocks. The bottleneck was read from the fold's time breakdown, which blamed the ingress for the connection limit; it is now
 the cause whose removal gains most, at the price of one simulation for each. separate-machines.md has the errors.
+
+## Costs and packet loss
+
+**Problem.** `plan` was 20 to 37% too low on four of the rows measured on separate machines, and the scheduler had been tuned on it.
+
+| Added | Value | From |
+|---|---|---|
+| Disk time for each operation | 100 µs | The spool peaked at 5,600 writes of 16 KiB a second on a disk of 160 MB/s |
+| CPU time for a received byte, and for a block | 1.18 ns, 20 µs | Estimated from about 1.3 CPU-seconds per GB with 256 KiB blocks. It gives 2.4 with 16 KiB, where 2.55 were then measured |
+| CPU time for a served wire byte | 0.7 ns | 0.44 of the 1.5 ns that encrypting for each reader took |
+| CPU time for a handshake, a disk call, a disk byte and a decoded byte | 1 ms, 30 µs, 0.5 ns, 0.4 ns | Estimates, not measured |
+| Loss on a link whose queue exceeds 2 ms | 7% of the blocks | Fitted |
+
+A loss delays its connection by a round trip, and by 200 ms more if no later block follows. A congestion window was not tried. Ratios over the bound,
+with the fold of 0.2.0 and seed 0:
+
+| Workload | Measured | Before | Costs and 5% loss | **7%** | 15% |
+|---|---|---|---|---|---|
+| `regions` | 1.40 | 1.05 | 1.30 | 1.40 | 1.77 |
+| `many-slow` | 1.29 | 1.03 | 1.21 | 1.29 | |
+| `many-slow`, faults | 1.91 | 1.80 | | 1.98 | |
+| `production-slow` replica, faults | 2.11 | 1.33 | 2.02 | 2.04 | |
+| `production-fast` replica, faults | 1.54 | 1.61 | 1.76 | 1.81 | |
+
+The costs were not run without loss. `production-slow` hardly follows the loss rate, so its change is probably the disk's operations. `production-fast`
+got worse. Its measured disks moved 13 MB/s in each direction at once under a limit of 16, and with twice the rate the model gives 1.64.
+The cost of a byte is too high for few sites: 150 x 700 MB took 1.13 CPU-seconds per GB in all.
+
+More simulated aggregators and varying link rates are options. They are not the default, because each aggregator costs as much time again.
+
+## Shortening long rounds
+
+One simulation of `production-fast` took 179 CPU-seconds, and a whole answer needs up to 17. Its profile was flat, and much of it was work for each
+site and tick: snapshots, leases, pings and heartbeats. Merging more blocks cannot remove that, and a shorter round does. `plan` therefore divides the
+update, the disk space and the fault times by a factor, and multiplies the result. Round trips and the leader's timers then count that much more.

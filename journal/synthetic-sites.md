@@ -57,3 +57,15 @@ up to 64 KiB in a system call while TCP still counts segments of 1,448 bytes. Wi
 
 A stall or a dropout was a flag in `SubmitOptions` that four places checked. Such a site now runs on a single-threaded runtime of its own,
 and its update's read blocks that thread, which silences payload, pongs and heartbeats at once, as a stopped process does.
+
+## The sites' own cost
+
+In `production-rate`, 1,800 sites share 24 cores, so they could be what limits it. Values are now generated in place with AVX2, and a process's sites
+stop writing their common copy of the result once it is whole. The two changes were not timed singly.
+
+A period of 450 sites x 64 MB on 6 cores cost the sites 3.82, 2.84 and 3.16 CPU-seconds per GB with 0.2.0, and alternately 2.45, 2.39 and 2.76 with
+the changes. The machine was busy, and the compressed fraction varied. Generation is now 6% of their time and copies 2%. Nearly all the rest is the real client
+and the kernel, with BLAKE3 at 16%.
+
+The whole workload cost the sites 4.1 CPU-seconds per GB on another machine, which kept 11 of 24 cores busy in a period of 262 s. They would be
+saturated at about 120 s, and earlier during the download. `bench` therefore reports their CPU time, and `--untimed-checksum` takes the hashing out of the period.
