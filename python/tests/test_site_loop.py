@@ -87,6 +87,24 @@ def test_site_trains_ahead_by_the_staleness(clients, apply_pending, expected_sta
     assert [client.get_receipt(round)["statement"]["base"] for round in (2, 3, 4)] == [1, 1, 1]
 
 
+@pytest.mark.parametrize("device", ["cpu", *DEVICES])
+def test_float32_site_sends_exact_deltas_of_a_large_16_bit_model(clients, device):
+    (operator, client, _), shape = clients, (2, 700, 501)
+    initial, change = torch.randint(8, (2, *shape)).bfloat16()
+    operator.publish({"experts": initial, "count": torch.tensor(0)}, new_layout=True)
+    operator.set_schedule(0.01, [1], base="latest", max_staleness=1, **OPTIONS)
+    model = {"experts": torch.zeros(2, 501, 700).mT.to(device), "count": torch.tensor(0).to(device)}
+    with shardfold.SiteLoop(client, model, last_round=5) as loop:
+        for index, _ in enumerate(loop):
+            assert model["experts"].cpu().equal(initial.float() + index * change)
+            model["experts"] += change.float().to(device)
+            model["count"].fill_(10 + index)
+            loop.submit()
+    assert_same_tensors(
+        operator.fetch_state_dict(5)[1], {"experts": initial + 3 * change, "count": torch.tensor(12)}
+    )
+
+
 def test_restart_without_a_state_directory_skips_the_offered_round(clients):
     (operator, _, client), vector = clients, build_vector()
     operator.open_round(base=1, **OPTIONS)

@@ -1,6 +1,7 @@
 """Moves values between the site's model and buffers in host memory. A buffer has its tensor's library."""
 
-from collections.abc import Mapping, Sequence
+import math
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 from shardfold._sharding import Shards
@@ -11,6 +12,7 @@ from shardfold._tensors import (
     get_library_dtype,
     identify_memory,
     is_instance,
+    is_on_device,
     name_tensors,
 )
 from shardfold._ties import index_specs
@@ -18,6 +20,8 @@ from shardfold.errors import build_argument_error
 from shardfold.views import ModelDescription, TensorSpec
 
 FLOAT_DTYPES = ("F16", "BF16", "F32", "F64")
+# Temporaries of this size stay in the cache, and the allocator reuses them without page faults.
+BLOCK_ELEMENT_COUNT = 1 << 18
 
 
 def is_torch_tensor(tensor: Any) -> bool:
@@ -55,9 +59,26 @@ def convert_tensor(tensor: Any, dtype_name: str = "float32", *, copy: bool = Fal
 
 def copy_values(target: Any, values: Any) -> None:
     if is_torch_tensor(target):
-        target.detach().copy_(values)
+        target.detach().copy_(values.detach())
     else:
         target[...] = values
+
+
+def iterate_blocks(shape: Sequence[int]) -> Iterator[tuple[Any, ...]]:
+    """Yields subscripts that divide a tensor into blocks of at most `BLOCK_ELEMENT_COUNT` elements."""
+    if math.prod(shape) <= BLOCK_ELEMENT_COUNT:
+        yield (...,)
+    elif row_count := BLOCK_ELEMENT_COUNT // math.prod(shape[1:]):
+        yield from ((slice(start, start + row_count),) for start in range(0, shape[0], row_count))
+    else:
+        yield from ((row, *block) for row in range(shape[0]) for block in iterate_blocks(shape[1:]))
+
+
+def sum_blocks(terms: Sequence[Any], block: tuple[Any, ...]) -> Any:
+    total = terms[0][block]
+    for term in terms[1:]:
+        total = convert_tensor(total) + convert_tensor(term[block])
+    return total
 
 
 class LocalModel:
@@ -98,10 +119,17 @@ class LocalModel:
     def load_values(self, base: Shards, deltas: Sequence[Shards] = ()) -> None:
         """Sets the tensors that `base` has to `base` plus `deltas`."""
         for stored_name in base:
-            values = self._compute_start(stored_name, base, deltas)
-            tensors = [self._shards[name] for name in self._local_names[stored_name]]
+            names, values = self._local_names[stored_name], base[stored_name]
+            tensors = [self._shards[name] for name in names]
+            if deltas and self._get_spec(stored_name)["is_averaged"]:
+                terms, values = [term[stored_name] for term in (base, *deltas)], tensors[0]
+                if is_on_device(values):
+                    values = allocate_torch_tensor(self._local_specs[names[0]])
+                for block in iterate_blocks(values.shape):
+                    copy_values(values[block], sum_blocks(terms, block))
             for tensor in {identify_memory(tensor): tensor for tensor in reversed(tensors)}.values():
-                copy_values(tensor, values)
+                if tensor is not values:
+                    copy_values(tensor, values)
 
     def build_update(self, base: Shards, deltas: Sequence[Shards], is_delta: bool) -> Shards:
         """Returns a copy of the tensors, or their change since `load_values(base, deltas)`."""
@@ -110,20 +138,20 @@ class LocalModel:
             name = self._local_names[stored_name][0]
             tensor, spec = self._shards[name], self._get_spec(stored_name)
             if is_delta and spec["is_averaged"]:
-                start = self._compute_start(stored_name, base, deltas)
-                start = convert_tensor(start, get_library_dtype(self._local_specs[name]))
-                update[stored_name] = convert_tensor(
-                    convert_tensor(tensor) - convert_tensor(start), get_library_dtype(spec)
+                terms, dtype_name = (
+                    [term[stored_name] for term in (base, *deltas)],
+                    get_library_dtype(self._local_specs[name]),
                 )
+                tensor = tensor.cpu() if is_on_device(tensor) else tensor
+                delta = update[stored_name] = allocate_buffer(
+                    {**spec, "shape": list(tensor.shape)}, is_torch_tensor(tensor)
+                )
+                for block in iterate_blocks(tensor.shape):
+                    start = convert_tensor(sum_blocks(terms, block), dtype_name)
+                    copy_values(delta[block], convert_tensor(tensor[block]) - convert_tensor(start))
             else:
                 update[stored_name] = convert_tensor(tensor, get_library_dtype(spec), copy=True)
         return Shards(update, self.parts)
 
     def _get_spec(self, stored_name: str) -> TensorSpec:
         return self._specs.get(stored_name) or self._local_specs[self._local_names[stored_name][0]]
-
-    def _compute_start(self, stored_name: str, base: Shards, deltas: Sequence[Shards]) -> Any:
-        values = base[stored_name]
-        for delta in deltas if self._get_spec(stored_name)["is_averaged"] else ():
-            values = convert_tensor(values) + convert_tensor(delta[stored_name])
-        return values
