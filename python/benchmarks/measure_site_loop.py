@@ -28,7 +28,10 @@ def measure_period(options: argparse.Namespace, max_staleness: int | None) -> fl
     with shardfold.LocalCluster(state, [1], aggregators=2, coordinators=1, keep_rounds=3) as cluster:
         operator, client = cluster.connect_operator(), cluster.connect_site(1)
         operator.publish(state)
-        optimizer = shardfold.Optimizer("sgd", updates="deltas" if max_staleness else "weights", momentum=0)
+        # With a learning rate of 1, the only site would already have each result.
+        optimizer = shardfold.Optimizer(
+            "sgd", updates="deltas" if max_staleness else "weights", learning_rate=0.5, momentum=0
+        )
         operator.set_schedule(
             0.01,
             cutoff="1h",

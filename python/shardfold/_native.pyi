@@ -50,8 +50,7 @@ class Client:
         result: RoundResult,
         target: str | TensorSet | RankArguments,
         reference: Path | TensorSet | None,
-        max_rate: str | None,
-        is_uncompressed: bool,
+        options: str,
         on_poll: PollCallback | None,
     ) -> None: ...
     def verify(self, round: int, sources: dict[int, Path | TensorSet]) -> str: ...

@@ -97,8 +97,9 @@ class Client:
     """A site's connection to a cluster. It can be shared by threads, pickled, and used after a fork.
 
     `profile` defaults to `SHARDFOLD_PROFILE`. `connect_timeout` is how long a call waits for a leader before
-    it raises `UnavailableError`. `compression=False`, or that attribute, makes all transfers raw. Every call
-    releases the GIL, and Ctrl-C cancels it.
+    it raises `UnavailableError`. `compression=False`, or that attribute, makes all transfers raw. `cache` is
+    the URL of an HTTP cache for downloads, or "none", and defaults to `SHARDFOLD_CACHE`. Every call releases
+    the GIL, and Ctrl-C cancels it.
     """
 
     def __init__(
@@ -107,12 +108,14 @@ class Client:
         *,
         connect_timeout: Duration | None = None,
         compression: bool = True,
+        cache: str | None = None,
     ) -> None:
         profile = os.environ.get("SHARDFOLD_PROFILE") if profile is None else profile
         if not profile:
             raise build_argument_error("no profile: pass profile=FILE or set SHARDFOLD_PROFILE")
         self.profile = Path(profile).absolute()
         self.compression = compression
+        self.cache = cache
         self._connect_timeout = _format_duration(connect_timeout)
         self._native_client: _native.Client | None = None
         self._channel = "call"
@@ -311,11 +314,12 @@ class Client:
         progress: ProgressOption,
         reference: Update | None = None,
     ) -> int:
-        source, rate = self._convert_reference(reference, result.round), _format_rate(max_rate)
+        source = self._convert_reference(reference, result.round)
+        options = _encode_arguments(
+            {"max_rate": _format_rate(max_rate), "is_uncompressed": not self.compression, "cache": self.cache}
+        )
         with report_progress(progress, f"fetch round {result.round}") as on_poll:
-            self._get_native().download(
-                result, target, source, rate, not self.compression, self._add_cancellation(on_poll)
-            )
+            self._get_native().download(result, target, source, options, self._add_cancellation(on_poll))
         return result.round
 
     def fetch(

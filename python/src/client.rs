@@ -90,6 +90,13 @@ struct UploadArguments {
     change: ModelChange,
 }
 
+#[derive(Deserialize)]
+struct DownloadArguments {
+    max_rate: Option<String>,
+    is_uncompressed: bool,
+    cache: Option<String>,
+}
+
 #[pyclass(frozen, module = "shardfold._native")]
 pub struct RoundResult(shardfold_client::RoundResult);
 
@@ -220,14 +227,14 @@ impl Client {
         result: PyRef<'_, RoundResult>,
         target: Participant<'_>,
         reference: Option<Location<'_>>,
-        max_rate: Option<String>,
-        is_uncompressed: bool,
+        options: &str,
         on_poll: PollCallback<'_>,
     ) -> PyResult<()> {
         let (reference, _reference_lease) = reference.as_ref().map(Location::build_update).unzip();
         let py = result.py();
-        let options =
-            FetchOptions { max_rate: parse_max_rate(max_rate)?, reference, is_uncompressed, ..Default::default() };
+        let DownloadArguments { max_rate, is_uncompressed, cache } = parse_arguments(options)?;
+        let max_rate = parse_max_rate(max_rate)?;
+        let options = FetchOptions { max_rate, reference, is_uncompressed, cache, ..Default::default() };
         let (client, result, progress) = (self.clone_client(), result.0.clone(), options.progress.clone());
         match target {
             Participant::Rank(arguments) => {

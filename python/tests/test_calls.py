@@ -10,6 +10,7 @@ import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import numpy as np
@@ -154,6 +155,26 @@ def test_interrupted_fetch_says_what_it_left_and_stops_writing(operator):
     assert_same_tensors(target, snapshot)
     operator.fetch_into(target)
     assert_same_tensors(target, expected)
+
+
+def test_fetch_asks_the_site_cache_and_falls_back(operator):
+    expected, paths = build_model(1).state_dict(), []
+    operator.publish(expected)
+
+    class EmptyCache(BaseHTTPRequestHandler):
+        def do_GET(self):
+            paths.append(self.path)
+            self.send_error(404)
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), EmptyCache) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        target = build_model(2).state_dict()
+        shardfold.Client(operator.profile, cache=f"http://127.0.0.1:{server.server_port}").fetch_into(target)
+        server.shutdown()
+    assert paths
+    assert_same_tensors(target, expected)
+    with pytest.raises(shardfold.InvalidInputError, match="cache"):
+        shardfold.Client(operator.profile, cache="not a URL").fetch_arrays()
 
 
 def test_trailing_slash_selects_a_checkpoint_directory(operator, tmp_path):
