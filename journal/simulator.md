@@ -86,3 +86,6 @@ More simulated aggregators and varying link rates are options. They are not the 
 One simulation of `production-fast` took 179 CPU-seconds, and a whole answer needs up to 17. Its profile was flat, and much of it was work for each
 site and tick: snapshots, leases, pings and heartbeats. Merging more blocks cannot remove that, and a shorter round does. `plan` therefore divides the
 update, the disk space and the fault times by a factor, and multiplies the result. Round trips and the leader's timers then count that much more.
+
+With the fold of 0.2.0, on an overloaded machine, a fifth of the length took 93 CPU-seconds instead of 179, and predicted 1.85 times the bound
+instead of 1.72. The gain is below the factor because the number of simulated blocks stays at its limit of a million. The whole answer took 12.8 CPU-minutes.
