@@ -64,9 +64,8 @@ def list_leftover_files(
             elif not _METADATA_PATH.fullmatch(str(path.relative_to(directory))):
                 leftover_files.append(str(path))
         descriptors = list_descriptors(cluster.get_pid(node))
+        # libfaketime keeps its deleted shared memory file open.
         leftover_files += [
-            target
-            for target in descriptors
-            if target.startswith(str(directory)) and target.endswith("(deleted)")
+            target for target in descriptors if target.endswith("(deleted)") and "/faketime_" not in target
         ]
     return leftover_files
