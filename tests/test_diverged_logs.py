@@ -1,4 +1,4 @@
-"""Restored coordinators go on without the aggregators that saw the lost entries, and those return later."""
+"""Restored coordinators continue without the aggregators that stored the lost entries, which return later."""
 
 import contextlib
 import signal
@@ -26,7 +26,7 @@ from tests.test_model_changes import (
 def lose_changes(cluster):
     period = LostPeriod(cluster)
     yield period
-    period.restore_without_witnesses()
+    period.restore_without_current_nodes()
 
 
 @pytest.mark.parametrize("arguments", [["--new-layout"], ["--slices", 50], ["--freeze", "a"]], ids=str)
@@ -44,10 +44,10 @@ def test_recovered_model_change_leaves_later_rounds_their_model(start_cluster, s
     period = LostPeriod(cluster, snapshots)
     publish.send_signal(signal.SIGCONT)
     publish.wait_for_exit().expect_success()
-    period.restore_without_witnesses()
+    period.restore_without_current_nodes()
     assert cluster.run_round(old, WEIGHTS) == 3
 
-    recovered = period.recover_with_witnesses()
+    recovered = period.recover_with_current_nodes()
     check_round(cluster, 2, load_file(new[1]))
     check_round(cluster, 3, compute_mean(old))
     assert recovered["missing_rounds"] == []
@@ -65,7 +65,7 @@ def test_round_is_not_recovered_with_the_frozen_tensors_of_another_log(start_clu
         assert publish_model(cluster, models[1], "--freeze", "backbone") == 1
         assert cluster.run_round(heads, WEIGHTS) == 2
     assert publish_model(cluster, models[2], "--freeze", "backbone") == 1
-    recovered = period.recover_with_witnesses("--discard-unrecoverable")
+    recovered = period.recover_with_current_nodes("--discard-unrecoverable")
     cluster.run_command("fetch", cluster.get_output_path(".safetensors"), round=2).expect_error(EXIT_REFUSED)
     assert recovered["missing_rounds"] == [[2, 2]]
     check_round(cluster, cluster.run_round(heads, WEIGHTS), load_file(models[2]) | compute_mean(heads))
@@ -89,7 +89,7 @@ def test_lost_revocations_cover_what_their_subjects_obtained_meanwhile(cluster):
     cluster.run_command("operator", "revoke", "later").expect_success()
     cluster.run_command("site", "revoke", 4).expect_success()
 
-    period.recover_with_witnesses()
+    period.recover_with_current_nodes()
     for profile in (former, stolen, added, later, cluster.get_profile(4)):
         expect_refusal(cluster, profile)
     for profile in (honest, add_operator(cluster, "former")):

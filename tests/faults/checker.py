@@ -276,7 +276,7 @@ class _Checker:
                 yield Violation("P1", f"{fetch} failed with at most one machine failing")
 
     def is_commit_lost(self, round_number: int, fetch: Fetch) -> bool:
-        """Says whether `fetch` overlaps a restore whose operator skipped every witness of the publish."""
+        """Returns whether `fetch` overlaps a recovery that skipped every aggregator with the publish."""
         opened = self.opens[round_number]
         return opened.sites == [0] and any(
             fault.start < opened.start and fetch.start < fault.end

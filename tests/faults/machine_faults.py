@@ -54,7 +54,7 @@ BASIC_KINDS = (
 DEGRADATION_KINDS = ("slow-link", "hung-disk", "clock-step")
 # A second process with a node's identity, a change of the voters, and old disks for all coordinators.
 MEMBERSHIP_KINDS = ("duplicate", "replace-coordinator", "rollback")
-# All coordinators get old disks, and the aggregators that know better return only after the round.
+# All coordinators get old disks, and the aggregators with the later state return only after the round.
 PARTIAL_RESTORE = "partial-restore"
 ALL_KIND_WEIGHTS = _FAILURE_WEIGHTS | dict.fromkeys(
     [*DEGRADATION_KINDS, *MEMBERSHIP_KINDS, PARTIAL_RESTORE], 2
@@ -124,7 +124,7 @@ class FaultPlan:
 
 
 def is_kind_supported(kind: str) -> bool:
-    """Says whether this machine has the programs and rights that the fault needs."""
+    """Returns whether this machine has the programs and permissions that the fault needs."""
     return can_isolate_network() if kind in _NETWORK_KINDS else kind != "clock-step" or bool(find_faketime())
 
 

@@ -48,7 +48,7 @@ class Trainer:
         return {"base": self.committed_rounds[-1], "step": step}
 
     def lose_changes(self, generator: random.Random) -> dict[str, object]:
-        """Changes the model and revokes identities, and restores the coordinators without the witnesses."""
+        """Changes the model and revokes identities, and restores the coordinators with only stale nodes."""
         cluster, element_count = self.cluster, self.recorder.element_count
         site = self._add_identities()
         snapshots = save_coordinators(cluster)
@@ -66,14 +66,14 @@ class Trainer:
             self._change_model(generator, stop_aggregators, max_rate=f"{element_count}B/s") + 1
         )
         self._revoke_identities(site)
-        self._lost_period.restore_without_witnesses()
+        self._lost_period.restore_without_current_nodes()
         self._lost_element_count, self.recorder.element_count = self.recorder.element_count, element_count
         for profile in self._revoked_profiles[-2:]:
             cluster.run_command("renew", profile=profile).expect_success()
         return self._get_mean_options()
 
     def recover_changes(self) -> None:
-        self._lost_period.recover_with_witnesses()
+        self._lost_period.recover_with_current_nodes()
         if self.committed_rounds[-1] < self._model_origin:
             self.recorder.element_count = self._lost_element_count
 

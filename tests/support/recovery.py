@@ -61,32 +61,34 @@ def wait_for_stored_actions(cluster: Cluster, node: str) -> None:
 
 
 class LostPeriod:
-    """Saves the coordinators' disks and stops two aggregators. Only the other ones witness what follows."""
+    """Saves the coordinators' disks and stops two aggregators. Only the others store the later changes."""
 
     def __init__(self, cluster: Cluster, snapshots: Mapping[str, Path] | None = None):
         self.cluster = cluster
         self.snapshots = snapshots or save_coordinators(cluster)
         aggregators = cluster.list_nodes("aggregator")
-        self.stale_nodes, self.witnesses = aggregators[:2], aggregators[2:]
+        self.stale_nodes, self.current_nodes = aggregators[:2], aggregators[2:]
         cluster.kill_nodes(*self.stale_nodes)
 
-    def restore_without_witnesses(self) -> None:
+    def restore_without_current_nodes(self) -> None:
         cluster = self.cluster
         rounds = cluster.run_command("round", "list").expect_success()["rounds"]
-        wait_for_stored_heads(cluster, self.witnesses, rounds[-1]["round"] if rounds else 0, has_ended=True)
-        wait_for_stored_actions(cluster, self.witnesses[0])
-        cluster.kill_nodes(*self.witnesses)
+        wait_for_stored_heads(
+            cluster, self.current_nodes, rounds[-1]["round"] if rounds else 0, has_ended=True
+        )
+        wait_for_stored_actions(cluster, self.current_nodes[0])
+        cluster.kill_nodes(*self.current_nodes)
         restore_coordinators(cluster, self.snapshots)
         starts = cluster.spawn_nodes(self.stale_nodes)
         wait_until(
             lambda: cluster.run_command("recover").last_line.get("message", ""),
             "reports of the stale aggregators",
-            lambda message: f"later rounds: {', '.join(self.witnesses)};" in message,
+            lambda message: f"later rounds: {', '.join(self.current_nodes)};" in message,
         )
         cluster.run_command("recover", "--skip-silent").expect_success()
         for start in starts:
             start.wait_for_exit()
 
-    def recover_with_witnesses(self, *arguments: str) -> dict:
-        self.cluster.spawn_nodes(self.witnesses)
+    def recover_with_current_nodes(self, *arguments: str) -> dict:
+        self.cluster.spawn_nodes(self.current_nodes)
         return recover_after_all_reports(self.cluster, *arguments)
