@@ -1,5 +1,7 @@
 # The scheduler and the spool
 
+This is the scheduler of 0.2.0. [streams.md](streams.md) describes what replaced its windows, prefetch rules and spool.
+
 ## Problem
 
 Every site that sends at the time of a dropout may have to resend, so few should send at once. Too few leave the ingress

@@ -10,7 +10,7 @@ one each, and each block was a message, a wake-up and a disk operation. The poli
 | Question | Choice | Reason |
 |---|---|---|
 | Credit | A window for each site, granted in runs of blocks | A lost packet delays one site's window, and one message covers up to 256 KiB |
-| When a block is added | When its segment's row is complete | The design asked for adding each site's block on arrival. A running summary needs 16 bytes a lane, as much as 8 BF16 inputs, and must still take the sites in order |
+| When a block is added | When its segment's row is complete | Adding each site's block on arrival was rejected: a running summary needs 16 bytes a lane, as much as 8 BF16 inputs, and must still take the sites in order |
 | The disk | One append-only log in extents of 1 MiB, for inputs and summaries | A block for each operation used up the disk's operations before its bandwidth |
 | The log's index | 4 bytes for each entry | Runs of 12 bytes were larger, because slow sites interleave single blocks |
 | The block size | From the memory limit alone | Runs amortize small blocks, so the site count no longer matters |
