@@ -147,7 +147,7 @@ fn distinguish_a_later_format_version_from_damage() {
     let record_path = root.path().join("disk");
     raise_format_version(&record_path);
     let record = fs::read(&record_path).unwrap();
-    assert!(describe_refusal(root.path(), CA_CERTIFICATE).contains("is from a later release"));
+    assert!(describe_refusal(root.path(), CA_CERTIFICATE).contains("format_version=3 is from a later release"));
     assert_eq!(fs::read(record_path).unwrap(), record);
 }
 
