@@ -267,7 +267,7 @@ impl Simulation {
         });
     }
 
-    /// An uplink stays slow while its site holds up `round` beyond the deadline, so that only a drop ends the round.
+    /// An uplink stays slow while its site delays `round` beyond the deadline, so that only a drop ends the round.
     fn restore_link(&mut self, process: Process, round: RoundId, latest_end: u64) {
         let options = &self.config.round_options;
         if let Process::Site(index) = process

@@ -73,7 +73,7 @@ pub struct Statistics {
     pub step_count: u64,
     pub model_change_count: u64,
     pub revocation_count: u64,
-    /// Recoveries in which both logs had gone on.
+    /// Recoveries that merged diverged logs.
     pub merged_log_count: u64,
     pub archived_round_count: u64,
     pub sent_bytes: u64,

@@ -1,4 +1,4 @@
-//! Keeps revocations in force when a recovery merges two logs that have both gone on.
+//! Keeps revocations in force when a recovery merges two diverged logs.
 //!
 //! Comparing generations is not enough. A restore loses the revocation of an operator with generation 1, the operator
 //! renews to generation 2 in the restored log, and the merged revocation covers only generation 1.

@@ -1,6 +1,6 @@
 //! Merges what the aggregators have stored into a state that was restored from an old copy.
 //!
-//! The restored state has *forked* if it has changes that the aggregators' copy lacks, as when it went on before any of
+//! The restored state has *forked* if it has changes that the aggregators' copy lacks, as when it ran before any of
 //! them showed that it was old. It then keeps its own settings and rounds wherever the two differ.
 
 use std::collections::BTreeMap;

@@ -41,7 +41,7 @@ pub enum TimelineCommand {
 pub(crate) struct Timelines {
     pub current: TimelineId,
     pub ends: BTreeMap<TimelineId, TimelineEnd>,
-    /// How many recoveries found that both timelines had gone on.
+    /// How many recoveries found that the timelines had diverged.
     pub fork_count: u64,
     /// Why the cluster is suspended.
     pub suspension: Option<Error>,

@@ -1,4 +1,4 @@
-//! Which updates a round admits: their kind, the bases that they were trained from, and their size.
+//! Which updates a round admits: their kind, the bases that they were trained from, and their statistics.
 
 use std::collections::BTreeMap;
 

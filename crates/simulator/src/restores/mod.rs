@@ -1,6 +1,6 @@
 //! Restores that let logs diverge, on the production `ClusterState` and `Leader` without a network or tensor data.
 //!
-//! Half of the aggregators may be down at a restore. The cluster goes on without them, can reuse round numbers, and
+//! Half of the aggregators may be down at a restore. The cluster continues without them, can reuse round numbers, and
 //! merges the lost log when they return. Any backup may be restored at any time, so several lost logs can coexist.
 
 mod access;
