@@ -103,7 +103,7 @@ def test_all_sites_send_at_once_under_the_kernels_cap(
     nodes = cluster.list_nodes("aggregator")
     peak_counts, peak_bytes = dict.fromkeys(nodes, 0), 0
     try:
-        sites = {"site_profiles": cluster.directory / "sites", "sites": site_count}
+        sites = {"site_profiles": cluster.directory / "sites", "sites": site_count, "values": "weights"}
         bench = cluster.start_command("bench", uplink=workload.get_rate(upload_seconds), **sites)
         while bench.is_running():
             for node in nodes:

@@ -144,7 +144,7 @@ impl Budget {
         // Large blocks leave credit for few sites, so their memory is not spent on connections.
         let bytes_per_site = (block_bytes as u64 * 5 / 2).max(100_000);
         let upload_connection_limit = (memory_limit.saturating_sub(56_000_000) / bytes_per_site).clamp(160, 12_000);
-        let handshake_count = (memory_limit / 2_400_000).clamp(40, 2048);
+        let handshake_count = (memory_limit / 2_200_000).clamp(40, 2048);
         let upload_connection_count = upload_connection_limit + handshake_count;
         let disk_operation_count = (memory_limit / 40_000_000).clamp(2, 12);
         let log_write_count = disk_operation_count.div_ceil(4);

@@ -63,7 +63,7 @@ async fn run_node(config: AggregatorConfig, config_path: PathBuf) -> anyhow::Res
     let mirror = tokio::spawn(metadata::mirror_metadata(node.clone(), timeline_sender));
     let unverified_sums = scrub::load_sums(&node).await?;
     metrics::start_metrics(&node)?;
-    let listener = Listener::start(listener, node.budget.handshake_count, node.busy_replies.clone())?;
+    let listener = Listener::start(listener, server::build_admission_limits(&node.budget), node.busy_replies.clone())?;
     tokio::spawn(server::serve_connections(node.clone(), listener));
     tokio::spawn(upload::dispatch::run_ticks(node.clone()));
     node.copies.start_executor(node.clone());

@@ -9,11 +9,12 @@ use parking_lot::Mutex;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
 use shardfold_core::protocol::data::DataRequest;
-use shardfold_transport::{Admission, FrameReader, Listener, TrafficClass};
+use shardfold_transport::{Admission, AdmissionLimits, FrameReader, Listener, TrafficClass};
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
+use crate::budget::Budget;
 use crate::download::origin;
 use crate::metadata;
 use crate::node::Node;
@@ -24,6 +25,8 @@ use crate::upload::stripes::Stripes;
 
 /// How long a peer may take to send its next request.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// A site reports an aggregator as unreachable after 3 s of silence at the earliest.
+const SITE_QUEUE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A reader beyond the connection limit is refused or displaces another, so its handshake adds no throughput. It keeps
 /// its handshake permit for this long, and most such readers get a busy reply instead.
 const SURPLUS_READER_DELAY: Duration = Duration::from_millis(250);
@@ -34,6 +37,15 @@ struct Server {
     node: Arc<Node>,
     stripes: Stripes,
     site_permits: Mutex<HashMap<Identity, Arc<Semaphore>>>,
+}
+
+/// At the start of a round, all sites can wait for their handshakes in the memory of their future connections.
+pub fn build_admission_limits(budget: &Budget) -> AdmissionLimits {
+    AdmissionLimits {
+        handshake_count: budget.handshake_count,
+        spare_socket_count: budget.upload_connection_count,
+        site_queue_timeout: SITE_QUEUE_TIMEOUT,
+    }
 }
 
 pub async fn serve_connections(node: Arc<Node>, mut listener: Listener) {
@@ -60,11 +72,11 @@ async fn read_request(reader: &mut FrameReader) -> io::Result<DataRequest> {
 
 impl Server {
     async fn serve_socket(&self, admission: Admission) -> io::Result<()> {
-        let Admission { socket, class, socket_permit: waiting_permit, mut handshake_permit, .. } = admission;
+        let Admission { socket, class, socket_permit, mut handshake_permit, .. } = admission;
         let socket = TcpStream::from_std(socket)?;
         if origin::is_http_request(&socket).await? {
             drop(handshake_permit);
-            return Box::pin(origin::serve_cache(&self.node, socket, waiting_permit)).await;
+            return Box::pin(origin::serve_cache(&self.node, socket, socket_permit)).await;
         }
         // The handshake's state is large, and boxed so that it does not stay in every connection's task.
         let connection = handshake_permit.run_handshake(Box::pin(self.node.tls.accept(socket))).await?;
@@ -88,9 +100,7 @@ impl Server {
         let threads = &self.node.uploads.threads;
         if let DataRequest::Upload { round } = request {
             let (node, (reader, writer)) = (self.node.clone(), reader.move_to_runtime(writer, threads.get_runtime())?);
-            return threads
-                .spawn_task(async move { serve_upload(&node, identity, round, reader, writer, waiting_permit).await })
-                .await;
+            return threads.spawn_task(async move { serve_upload(&node, identity, round, reader, writer).await }).await;
         }
         if let DataRequest::Stage { key } = request {
             // Boxed, so that the tasks of other requests do not reserve the memory of this future.
@@ -103,7 +113,7 @@ impl Server {
         if let DataRequest::ReadMetadata(part) = request {
             return Box::pin(metadata::serve_part(&self.node, &identity, part, writer)).await;
         }
-        drop(waiting_permit);
+        drop(socket_permit);
         let node = &self.node;
         match request {
             DataRequest::Copy(request) => {

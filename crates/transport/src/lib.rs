@@ -28,7 +28,8 @@ mod tls_config;
 mod upgrade_notice;
 
 pub use admission::{
-    ADMISSION_BYTES_PER_HANDSHAKE, Admission, HandshakePermit, Listener, Permit, TrafficClass, get_retry_delay,
+    ADMISSION_BYTES_PER_HANDSHAKE, Admission, AdmissionLimits, HandshakePermit, Listener, Permit, SHORT_QUEUE_TIMEOUT,
+    TrafficClass, get_retry_delay,
 };
 pub use backoff::{Backoff, apply_jitter};
 pub use compression::{CODEC_BYTES_PER_SECOND, CpuGovernor, DiskWaitBudget, LinkMeter, is_link_slower_than_codec};

@@ -16,7 +16,7 @@ use shardfold_core::geometry::{Geometry, RoundKind};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{RoundId, SiteId};
 use shardfold_core::protocol::data::{PING_INTERVAL_MS, PUBLISHER_SITE, UploadCommand, UploadCompression};
-use shardfold_transport::{FrameReader, FrameWriter, Permit};
+use shardfold_transport::{FrameReader, FrameWriter};
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, timeout};
 
@@ -58,7 +58,6 @@ pub async fn serve_upload(
     round: RoundId,
     mut reader: FrameReader,
     mut writer: FrameWriter,
-    admission_permit: Permit,
 ) -> io::Result<()> {
     let (site, kind) = match identity {
         Identity::Site { site, .. } => (site, RoundKind::Average),
@@ -85,7 +84,6 @@ pub async fn serve_upload(
         Ok(admitted) => admitted,
         Err(error) => return send_reply(&mut writer, Err(error)).await,
     };
-    drop(admission_permit);
     let result = tokio::select! {
         result = upload.send_commands(&mut writer, commands) => result,
         result = upload.receive_replies(&mut reader, geometry) => result,

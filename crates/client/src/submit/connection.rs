@@ -60,7 +60,7 @@ impl Liveness {
 
     /// No further message is expected for `expected_silence`.
     fn record_answer(&self, expected_silence: Duration) {
-        let tick_count = expected_silence.as_millis() as u64 / PING_INTERVAL_MS;
+        let tick_count = (expected_silence.as_millis() as u64).div_ceil(PING_INTERVAL_MS);
         self.silent_tick_count.store(-(tick_count as i32), Ordering::Relaxed);
         self.has_answered.store(true, Ordering::Relaxed);
     }

@@ -52,13 +52,13 @@ pub fn compute_site_connection_limit(descriptor_limit: usize) -> usize {
 }
 
 impl ConnectionTable {
-    /// Sites and unauthenticated peers together get at most 15/16 of `descriptor_limit`. The rest is for the cluster's
+    /// Sites and unauthenticated peers together get at most 7/8 of `descriptor_limit`. The rest is for the cluster's
     /// own nodes, operators and files.
     pub fn new(descriptor_limit: usize) -> Self {
         Self { pools: Arc::default(), descriptor_limit, hellos: Arc::default() }
     }
 
-    /// The listener has four sockets for each handshake.
+    /// The listener has three sockets for each handshake.
     pub fn compute_handshake_limit(&self) -> usize {
         (self.descriptor_limit / 32).clamp(1, MAX_HANDSHAKE_COUNT)
     }

@@ -10,7 +10,8 @@ use shardfold_core::error::{Error, ErrorCode};
 use shardfold_core::identity::Identity;
 use shardfold_core::protocol::control::{LONG_POLL_MS, Request, Response};
 use shardfold_transport::{
-    Admission, Connection, FrameReader, Listener, MAX_CONTROL_MESSAGE_BYTES, TlsContext, TrafficClass,
+    Admission, AdmissionLimits, Connection, FrameReader, Listener, MAX_CONTROL_MESSAGE_BYTES, SHORT_QUEUE_TIMEOUT,
+    TlsContext, TrafficClass,
 };
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -50,7 +51,8 @@ pub async fn serve_connections(
     let (cluster_handle, site_handle) = (Handle::current(), runtime.handle().clone());
     let _runtime = SiteRuntime(Some(runtime));
     let handshake_count = service.connections.compute_handshake_limit();
-    let mut listener = Listener::start(listener, handshake_count, service.metrics.busy_replies.clone())?;
+    let limits = AdmissionLimits { handshake_count, spare_socket_count: 0, site_queue_timeout: SHORT_QUEUE_TIMEOUT };
+    let mut listener = Listener::start(listener, limits, service.metrics.busy_replies.clone())?;
     let mut tasks = JoinSet::new();
     loop {
         let admission = tokio::select! {

@@ -1,7 +1,7 @@
 //! Admits connections to a node at the rate at which it finishes handshakes, in bounded memory.
 //!
 //! A thread of its own accepts every connection at once, however busy the node's runtime is, and reads its class from the
-//! first bytes. Within `QUEUE_TIMEOUT` the connection gets either a handshake permit or a busy reply with a retry delay.
+//! first bytes. Within its queue timeout the connection gets either a handshake permit or a busy reply with a retry delay.
 //! Silence therefore means that a node is unreachable, and never that it is busy.
 
 mod busy;
@@ -33,17 +33,25 @@ const PENDING_SOCKET_BYTES: usize = 6 << 10;
 /// The kernel's socket and first packet.
 const BACKLOG_SOCKET_BYTES: usize = 4 << 10;
 /// The sockets of a known class for each handshake permit. One more is only for sockets that have sent nothing yet.
-const SOCKETS_PER_HANDSHAKE: usize = 3;
+const SOCKETS_PER_HANDSHAKE: usize = 2;
 const BACKLOG_PER_HANDSHAKE: usize = 4;
 /// The memory of a `Listener`, kernel included, is its `handshake_count` times this.
 pub const ADMISSION_BYTES_PER_HANDSHAKE: usize =
     HANDSHAKE_BYTES + (SOCKETS_PER_HANDSHAKE + 1) * PENDING_SOCKET_BYTES + BACKLOG_PER_HANDSHAKE * BACKLOG_SOCKET_BYTES;
 
-/// How long a connection waits for a handshake permit. It is below every timeout of a dialer.
-const QUEUE_TIMEOUT: Duration = Duration::from_millis(500);
+/// A wait for a handshake permit that is shorter than every timeout of a dialer.
+pub const SHORT_QUEUE_TIMEOUT: Duration = Duration::from_millis(500);
 const FIRST_BYTE_TIMEOUT: Duration = Duration::from_secs(5);
 const FIRST_PACKET_BYTES: usize = 4096;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub struct AdmissionLimits {
+    pub handshake_count: usize,
+    /// Connections that another budget pays for, and that keep their socket permit. Waiting sockets use the free ones.
+    pub spare_socket_count: usize,
+    /// How long a site or a reader waits for a handshake permit.
+    pub site_queue_timeout: Duration,
+}
 
 /// A connection whose first bytes have arrived and are unread.
 pub struct Admission {
@@ -51,7 +59,7 @@ pub struct Admission {
     pub socket: TcpStream,
     pub address: SocketAddr,
     pub class: TrafficClass,
-    /// The server holds it until another budget counts the connection.
+    /// The server holds it until another limit counts the connection.
     pub socket_permit: Permit,
     pub handshake_permit: HandshakePermit,
 }
@@ -64,13 +72,15 @@ pub struct Listener {
 }
 
 impl Listener {
-    /// Allows `handshake_count` concurrent handshakes, and counts the busy replies in `busy_replies`.
-    pub fn start(socket: TcpListener, handshake_count: usize, busy_replies: Counter) -> io::Result<Self> {
+    /// Counts the busy replies in `busy_replies`.
+    pub fn start(socket: TcpListener, limits: AdmissionLimits, busy_replies: Counter) -> io::Result<Self> {
+        let AdmissionLimits { handshake_count, spare_socket_count, site_queue_timeout } = limits;
         let socket = socket.into_std()?;
         SockRef::from(&socket).listen((BACKLOG_PER_HANDSHAKE * handshake_count) as i32)?;
-        let capacity = Arc::new(Capacity::new(handshake_count, SOCKETS_PER_HANDSHAKE * handshake_count));
+        let capacity =
+            Arc::new(Capacity::new(handshake_count, SOCKETS_PER_HANDSHAKE * handshake_count, spare_socket_count));
         let (sender, admissions) = mpsc::unbounded_channel();
-        let acceptor = Arc::new(Acceptor { capacity, admissions: sender, busy_replies });
+        let acceptor = Arc::new(Acceptor { capacity, admissions: sender, busy_replies, site_queue_timeout });
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let registered = {
             let _context = runtime.enter();
@@ -106,6 +116,7 @@ struct Acceptor {
     capacity: Arc<Capacity>,
     admissions: mpsc::UnboundedSender<Admission>,
     busy_replies: Counter,
+    site_queue_timeout: Duration,
 }
 
 fn peek_class(socket: &TcpStream) -> io::Result<TrafficClass> {
@@ -163,7 +174,7 @@ impl Acceptor {
         }
         let socket = socket.into_std()?;
         match peek_class(&socket) {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.refuse_socket(socket, QUEUE_TIMEOUT),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.refuse_socket(socket, SHORT_QUEUE_TIMEOUT),
             class => self.enqueue_socket(socket, address, class?),
         }
         Ok(())
@@ -173,9 +184,10 @@ impl Acceptor {
         let Some(socket_permit) = self.capacity.try_acquire_socket(class) else {
             return self.refuse_socket(socket, self.capacity.record_refusal(class));
         };
+        let queue_timeout = if class == TrafficClass::Cluster { SHORT_QUEUE_TIMEOUT } else { self.site_queue_timeout };
         let acceptor = self.clone();
         tokio::spawn(async move {
-            match timeout(QUEUE_TIMEOUT, acceptor.capacity.acquire_handshake(class)).await {
+            match timeout(queue_timeout, acceptor.capacity.acquire_handshake(class)).await {
                 Ok(handshake_permit) => drop(acceptor.admissions.send(Admission {
                     socket,
                     address,

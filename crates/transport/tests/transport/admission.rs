@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use prometheus_client::metrics::counter::Counter;
-use shardfold_transport::{Admission, Listener, TrafficClass, get_retry_delay};
+use shardfold_transport::{Admission, AdmissionLimits, Listener, SHORT_QUEUE_TIMEOUT, TrafficClass, get_retry_delay};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
@@ -20,7 +20,12 @@ struct Fixture {
 impl Fixture {
     fn new() -> Self {
         let ((socket, address), busy_replies) = (bind_loopback(), Counter::default());
-        let listener = Listener::start(socket, HANDSHAKE_COUNT, busy_replies.clone()).unwrap();
+        let limits = AdmissionLimits {
+            handshake_count: HANDSHAKE_COUNT,
+            spare_socket_count: 0,
+            site_queue_timeout: SHORT_QUEUE_TIMEOUT,
+        };
+        let listener = Listener::start(socket, limits, busy_replies.clone()).unwrap();
         Self { authority: CertificateAuthority::generate().unwrap(), listener, address, busy_replies }
     }
 
@@ -76,7 +81,7 @@ async fn refuse_an_http_client_in_http() {
 #[tokio::test]
 async fn evict_the_oldest_silent_socket_for_a_new_one() {
     let (mut fixture, mut sockets) = (Fixture::new(), Vec::new());
-    for _ in 0..=4 * HANDSHAKE_COUNT {
+    for _ in 0..=3 * HANDSHAKE_COUNT {
         sockets.push(TcpStream::connect(&fixture.address).await.unwrap());
     }
     assert_eq!(sockets[0].read_to_end(&mut Vec::new()).await.unwrap(), 7);
