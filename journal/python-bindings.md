@@ -66,3 +66,9 @@ it can cut off once every node has offered or replied. It costs one extra Flower
 ## Pickle checkpoints
 
 A branch for the format from before PyTorch 1.6 was removed: PyTorch 2.16 refuses it with `weights_only=True`.
+
+## A device target as the reference
+
+A device target had an uninitialized buffer, and so no reference. It is now copied to the host first. A 40 MB BF16 round at 5 MB/s, after a small
+step, takes 0.6 to 0.9 s into `lazy` tensors that hold the previous round, 0.56 s into host tensors, and 5.4 to 5.8 s into zeroed `lazy` tensors
+(three alternating runs on a busy machine).
