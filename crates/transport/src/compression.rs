@@ -3,13 +3,12 @@
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tokio::net::TcpStream;
 use tokio::time::error::Elapsed;
 
-use crate::read_tcp_info;
+use crate::{FrameWriter, read_tcp_info};
 
 /// About the rate at which one thread reads, encodes and encrypts.
-pub const CODEC_BYTES_PER_SECOND: u64 = 500_000_000;
+const CODEC_BYTES_PER_SECOND: u64 = 500_000_000;
 /// A faster connection does not wait for the codec, whose threads it shares with the transfer's other connections.
 const FAST_CONNECTION_BYTES_PER_SECOND: f64 = 100e6;
 const LINK_SAMPLE_BYTES: u64 = 2 << 20;
@@ -22,11 +21,6 @@ const READ_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_WAIT_FRACTION: f64 = 0.03;
 /// A connection can use its waits of this long at once, as it must before the kernel's readahead has started.
 const WAIT_BURST_DURATION: Duration = Duration::from_secs(1);
-
-/// Judges by the kernel's delivery rate of what was last sent on `socket`.
-pub fn is_link_slower_than_codec(socket: &TcpStream) -> bool {
-    read_tcp_info(socket).is_ok_and(|info| info.tcpi_delivery_rate < CODEC_BYTES_PER_SECOND)
-}
 
 /// Measures a connection's rate outside its time in the codec. Unlike the kernel's delivery rate, that includes the
 /// path beyond a proxy and the rate limits of both ends.
@@ -41,6 +35,14 @@ pub struct LinkMeter {
 impl LinkMeter {
     pub fn is_slower_than_codec(&self) -> bool {
         !self.was_fast
+    }
+
+    /// The same for a connection that waits for credit, and whose own rate therefore understates its link. The kernel's
+    /// delivery rate excludes those waits, but describes the whole path only if no proxy or gateway ends TCP early.
+    pub fn is_path_slower_than_codec(&self, writer: &FrameWriter) -> bool {
+        let has_slow_first_hop =
+            || read_tcp_info(writer.get_socket()).is_ok_and(|info| info.tcpi_delivery_rate < CODEC_BYTES_PER_SECOND);
+        (writer.relayed_round_trip.is_some() && self.is_slower_than_codec()) || has_slow_first_hop()
     }
 
     pub fn record_codec_time(&mut self, duration: Duration) {

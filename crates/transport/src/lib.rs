@@ -32,7 +32,7 @@ pub use admission::{
     TrafficClass, get_retry_delay,
 };
 pub use backoff::{Backoff, apply_jitter};
-pub use compression::{CODEC_BYTES_PER_SECOND, CpuGovernor, DiskWaitBudget, LinkMeter, is_link_slower_than_codec};
+pub use compression::{CpuGovernor, DiskWaitBudget, LinkMeter};
 pub use control::{ControlClient, MAX_CONTROL_MESSAGE_BYTES};
 pub use frame::{FrameDecoder, FrameReader, FrameWriter};
 pub use gcm::{GcmKey, TAG_BYTES};

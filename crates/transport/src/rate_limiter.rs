@@ -1,6 +1,7 @@
 //! A byte rate limit that tasks share in the order of their requests.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -8,6 +9,8 @@ use tokio::time::Instant;
 
 /// How much idle time later requests may use. It absorbs the timer's granularity and scheduling delays.
 const BURST_DURATION: Duration = Duration::from_millis(30);
+/// A limit counts as reached until this much more than a burst has passed without a delay.
+const MAX_UNDELAYED_BYTES: u64 = 8 << 20;
 
 /// Clones share one limit.
 #[derive(Clone)]
@@ -17,18 +20,29 @@ struct Schedule {
     bytes_per_second: u64,
     /// When all reserved bytes will have passed at the limit.
     reserved_until: Mutex<Instant>,
+    /// The bytes since the last request that had to wait.
+    undelayed_bytes: AtomicU64,
 }
 
 impl RateLimiter {
     /// `None` is no limit.
     pub fn new(bytes_per_second: Option<u64>) -> Self {
         Self(bytes_per_second.map(|rate| {
-            Arc::new(Schedule { bytes_per_second: rate.max(1), reserved_until: Mutex::new(Instant::now()) })
+            let (reserved_until, undelayed_bytes) = (Mutex::new(Instant::now()), AtomicU64::new(0));
+            Arc::new(Schedule { bytes_per_second: rate.max(1), reserved_until, undelayed_bytes })
         }))
     }
 
     pub fn get_rate(&self) -> Option<u64> {
         self.0.as_ref().map(|schedule| schedule.bytes_per_second)
+    }
+
+    /// Returns whether the limit, as far as the requests so far show, is what bounds their rate.
+    pub fn is_limit_reached(&self) -> bool {
+        self.0.as_ref().is_some_and(|schedule| {
+            let burst_bytes = (schedule.bytes_per_second as f64 * BURST_DURATION.as_secs_f64()) as u64;
+            schedule.undelayed_bytes.load(Ordering::Relaxed) <= burst_bytes + MAX_UNDELAYED_BYTES
+        })
     }
 
     /// Waits until `byte_count` bytes fit the limit. Cancelling the wait returns its share to the limiter.
@@ -41,7 +55,10 @@ impl RateLimiter {
             *reserved_until = (*reserved_until).max(now - BURST_DURATION) + duration;
             *reserved_until
         };
-        if ready_at > now {
+        if ready_at <= now {
+            schedule.undelayed_bytes.fetch_add(byte_count, Ordering::Relaxed);
+        } else {
+            schedule.undelayed_bytes.store(0, Ordering::Relaxed);
             let refund = Refund { schedule, duration };
             tokio::time::sleep_until(ready_at).await;
             std::mem::forget(refund);

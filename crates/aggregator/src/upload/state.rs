@@ -15,7 +15,7 @@ use shardfold_core::ids::SiteId;
 use shardfold_core::protocol::assignment::Assignment;
 use shardfold_core::protocol::data::UploadCommand;
 use shardfold_core::protocol::data::UploadCompression;
-use shardfold_transport::{CODEC_BYTES_PER_SECOND, CpuGovernor, RateLimiter};
+use shardfold_transport::{CpuGovernor, RateLimiter};
 use tokio::sync::{Semaphore, mpsc};
 
 use super::log_file::LogFile;
@@ -122,10 +122,12 @@ impl Uploads {
     }
 
     pub fn choose_compression(&self) -> UploadCompression {
-        match self.ingress.get_rate() {
-            _ if !self.governor.permits_compression_on(|| self.threads.get_busy_time()) => UploadCompression::Never,
-            Some(..CODEC_BYTES_PER_SECOND) => UploadCompression::Always,
-            _ => UploadCompression::OnSlowLink,
+        if !self.governor.permits_compression_on(|| self.threads.get_busy_time()) {
+            UploadCompression::Never
+        } else if self.ingress.is_limit_reached() {
+            UploadCompression::Always
+        } else {
+            UploadCompression::OnSlowLink
         }
     }
 

@@ -10,8 +10,7 @@ use shardfold_core::error::{Error, ErrorCode};
 use shardfold_core::protocol::data::{DataRequest, PING_INTERVAL_MS, UploadCommand, UploadCompression, UploadReply};
 use shardfold_core::protocol::view::Endpoint;
 use shardfold_transport::{
-    Backoff, CODEC_BYTES_PER_SECOND, FrameReader, FrameWriter, RateLimiter, ThrottleDetector, apply_jitter,
-    get_retry_delay, is_link_slower_than_codec,
+    Backoff, FrameReader, FrameWriter, RateLimiter, ThrottleDetector, apply_jitter, get_retry_delay,
 };
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
@@ -183,7 +182,7 @@ async fn handle_commands(
                 let end = first_block + block_count;
                 for start in (first_block..end).step_by(run_length) {
                     let blocks = start..end.min(start + run_length as u32);
-                    if is_compression_due(session, sender.writer, compression) {
+                    if sender.is_compression_due(compression) {
                         sender.send_encoded_blocks(&mut encoder, slice, blocks).await?;
                     } else {
                         sender.send_blocks(slice, blocks, start + (run_length as u32) < end).await?;
@@ -215,16 +214,4 @@ async fn handle_commands(
         }
     }
     Err(io::Error::from(io::ErrorKind::UnexpectedEof).into())
-}
-
-fn is_compression_due(session: &Session, writer: &FrameWriter, compression: UploadCompression) -> bool {
-    let is_link_slow = match compression {
-        UploadCompression::Never => false,
-        UploadCompression::OnSlowLink => {
-            matches!(session.limiter.get_rate(), Some(..CODEC_BYTES_PER_SECOND))
-                || is_link_slower_than_codec(writer.get_socket())
-        }
-        UploadCompression::Always => true,
-    };
-    is_link_slow && !session.options.is_uncompressed && session.governor.permits_compression()
 }

@@ -2,15 +2,16 @@
 
 use std::io;
 use std::ops::Range;
+use std::time::Instant;
 
 use shardfold_codec::{Codec, Format};
 use shardfold_core::digest::SliceChecksum;
 use shardfold_core::error::Error;
 use shardfold_core::geometry::get_length;
 use shardfold_core::ids::SliceIndex;
-use shardfold_core::protocol::data::UploadReply;
+use shardfold_core::protocol::data::{UploadCompression, UploadReply};
 use shardfold_core::rebase::LaneMask;
-use shardfold_transport::{FrameWriter, RateLimiter};
+use shardfold_transport::{FrameWriter, LinkMeter, RateLimiter};
 
 use super::session::Session;
 use crate::client::choose_chunk_bytes;
@@ -46,12 +47,29 @@ pub(super) struct PayloadSender<'a> {
     limiter: &'a RateLimiter,
     /// The payload that the writer has queued, and the rate limit has yet to count.
     queued_bytes: u64,
+    link: LinkMeter,
 }
 
 impl<'a> PayloadSender<'a> {
     pub fn new(session: &'a Session, limiter: &'a RateLimiter, writer: &'a mut FrameWriter) -> Self {
         writer.set_write_bytes(WRITE_BYTES);
-        Self { writer, session, limiter, queued_bytes: 0 }
+        Self { writer, session, limiter, queued_bytes: 0, link: LinkMeter::default() }
+    }
+
+    pub fn is_compression_due(&self, compression: UploadCompression) -> bool {
+        let is_link_slow = || match compression {
+            UploadCompression::Never => false,
+            UploadCompression::OnSlowLink => {
+                self.limiter.is_limit_reached() || self.link.is_path_slower_than_codec(self.writer)
+            }
+            UploadCompression::Always => true,
+        };
+        !self.session.options.is_uncompressed && is_link_slow() && self.session.governor.permits_compression()
+    }
+
+    fn record_payload(&mut self, payload_bytes: u64, wire_bytes: usize) {
+        self.session.record_payload(payload_bytes, wire_bytes as u64);
+        self.link.record_sent_bytes(wire_bytes as u64);
     }
 
     async fn acquire_rate(&mut self, byte_count: usize) {
@@ -82,7 +100,7 @@ impl<'a> PayloadSender<'a> {
             let has_more = (has_more || chunk.end < range.end) && self.limiter.get_rate().is_none();
             self.acquire_rate(get_length(&chunk)).await;
             let buffer = self.read_range(chunk).await?;
-            self.session.record_payload(buffer.len() as u64, buffer.len() as u64);
+            self.record_payload(buffer.len() as u64, buffer.len());
             self.writer.write_payload_part(&buffer, has_more).await?;
         }
         Ok(())
@@ -104,7 +122,10 @@ impl<'a> PayloadSender<'a> {
             let longest_run = geometry.iterate_runs(lanes).max_by_key(|run| run.lane_count);
             let format = longest_run.map_or(Format::F32, |run| run.lane_type.get_codec_format());
             encoded.clear();
-            let (reply, wire_bytes) = match encoder.encode_block(bytes, range.start, format, &mut encoded).await {
+            let started_at = Instant::now();
+            let coding = encoder.encode_block(bytes, range.start, format, &mut encoded).await;
+            self.link.record_codec_time(started_at.elapsed());
+            let (reply, wire_bytes) = match coding {
                 (Codec::Raw, _) => (UploadReply::Blocks { slice, first_block: block, block_count: 1 }, bytes),
                 (codec, reference) => (
                     UploadReply::EncodedBlock { slice, block, codec, length: encoded.len() as u32, reference },
@@ -140,10 +161,7 @@ impl<'a> PayloadSender<'a> {
             } else {
                 self.acquire_rate(chunk.len()).await;
             }
-            self.session.record_payload(
-                count_payload(sent_count + chunk.len()) - count_payload(sent_count),
-                chunk.len() as u64,
-            );
+            self.record_payload(count_payload(sent_count + chunk.len()) - count_payload(sent_count), chunk.len());
             sent_count += chunk.len();
             if !is_queued {
                 self.writer.write_payload(chunk).await?;
