@@ -11,6 +11,8 @@ use std::time::{Duration, Instant};
 
 use async_task::{Runnable, Task};
 use parking_lot::{Mutex, MutexGuard};
+use procfs::FromRead;
+use procfs::process::Schedstat;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
@@ -47,6 +49,31 @@ struct State {
     interval_start: (Instant, Duration),
     /// The recent mean over all threads.
     utilization: f64,
+    /// Other threads or processes leave thread 0 less CPU time than it needs, so more threads would not help.
+    is_contended: bool,
+}
+
+/// How long the current thread has run, and how long it has waited for a core.
+struct SchedulingSample {
+    taken_at: Instant,
+    running_time: Duration,
+    waiting_time: Duration,
+}
+
+impl SchedulingSample {
+    /// Both times are 0 on a kernel without scheduler statistics.
+    fn read_sample() -> Self {
+        let times =
+            Schedstat::from_file("/proc/thread-self/schedstat").map(|stat| [stat.sum_exec_runtime, stat.run_delay]);
+        let [running_time, waiting_time] = times.unwrap_or_default().map(Duration::from_nanos);
+        Self { taken_at: Instant::now(), running_time, waiting_time }
+    }
+
+    fn is_contended_since(&self, previous: &Self) -> bool {
+        let running_time = self.running_time.saturating_sub(previous.running_time);
+        let waiting_time = self.waiting_time.saturating_sub(previous.waiting_time);
+        running_time.min(waiting_time) > (self.taken_at - previous.taken_at).mul_f64(1.0 - TARGET_UTILIZATION)
+    }
 }
 
 impl UploadThreads {
@@ -63,6 +90,7 @@ impl UploadThreads {
                 busy_time: Duration::ZERO,
                 interval_start: (Instant::now(), Duration::ZERO),
                 utilization: 0.0,
+                is_contended: false,
             }),
         });
         // Dropping a runtime after a failed spawn would panic in an asynchronous caller.
@@ -96,7 +124,8 @@ impl UploadThreads {
 
     /// Returns whether more work for each byte would lower the ingress rate.
     pub fn is_saturated(&self) -> bool {
-        self.0.state.lock().utilization > TARGET_UTILIZATION
+        let state = self.0.state.lock();
+        state.utilization > TARGET_UTILIZATION || state.is_contended
     }
 
     /// Returns the mean over all threads, active or not. It includes the time for which they waited for a core.
@@ -130,6 +159,7 @@ impl Shared {
     }
 
     async fn run_thread(&self, thread_index: usize) {
+        let mut sample = SchedulingSample::read_sample();
         loop {
             self.wake_signals[thread_index].notified().await;
             let mut is_running = true;
@@ -142,6 +172,10 @@ impl Shared {
                     tokio::task::yield_now().await;
                 }
                 self.state.lock().record_batch(started_at, Instant::now());
+                if thread_index == 0 && started_at - sample.taken_at >= UTILIZATION_INTERVAL {
+                    let previous = std::mem::replace(&mut sample, SchedulingSample::read_sample());
+                    self.state.lock().is_contended = sample.is_contended_since(&previous);
+                }
             }
         }
     }
@@ -178,6 +212,22 @@ mod tests {
             let now = state.interval_start.0 + LOAD_INTERVAL;
             state.record_batch(now - LOAD_INTERVAL.mul_f64(busy_count), now);
             assert_eq!(state.active_count, expected, "busy_count={busy_count}");
+        }
+    }
+
+    #[test]
+    fn report_contention_only_for_a_busy_thread_that_waits() {
+        let started_at = Instant::now();
+        let build_sample = |milliseconds: [u64; 3]| {
+            let [elapsed, running_time, waiting_time] = milliseconds.map(Duration::from_millis);
+            SchedulingSample { taken_at: started_at + elapsed, running_time, waiting_time }
+        };
+        for (milliseconds, expected) in [([500, 250, 200], true), ([500, 480, 10], false), ([500, 20, 300], false)] {
+            assert_eq!(
+                build_sample(milliseconds).is_contended_since(&build_sample([0; 3])),
+                expected,
+                "{milliseconds:?}"
+            );
         }
     }
 
