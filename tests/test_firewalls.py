@@ -12,7 +12,9 @@ from tests.support.cluster import Cluster
 from tests.support.command import EXIT_REFUSED, EXIT_UNAVAILABLE, EXIT_USAGE, Process, wait_until
 from tests.support.network import can_isolate_network
 from tests.support.resources import list_sockets
+from tests.support.workload import WIRE_FRACTION
 from tests.test_compatibility import prepare_stored_cluster, stored_cluster  # noqa: F401
+from tests.test_compression import get_wire_fraction
 
 # Addresses for documentation, which the namespace's loopback interface gets.
 HOST, SECOND_HOST = "192.0.2.1", "192.0.2.2"
@@ -40,6 +42,23 @@ for _ in range(count):
 for client, server in pairs:
     server.sendall(b"x")
     assert client.recv(1) == b"x"
+"""
+# A proxy that reads from its client at loopback speed, and forwards 1 MB/s on each connection.
+SLOW_PROXY = """
+import asyncio
+async def forward_bytes(reader, writer):
+    while chunk := await reader.read(16384):
+        writer.write(chunk)
+        await asyncio.sleep(len(chunk) / 1e6)
+    writer.close()
+async def serve_tunnel(reader, writer):
+    host, port = (await reader.readuntil(b"\\r\\n\\r\\n")).split()[1].decode().split(":")
+    node_reader, node_writer = await asyncio.open_connection(host, port)
+    writer.write(b"HTTP/1.1 200 OK\\r\\n\\r\\n")
+    await asyncio.gather(forward_bytes(reader, node_writer), forward_bytes(node_reader, writer))
+async def run_proxy():
+    await (await asyncio.start_server(serve_tunnel, "127.0.0.1", 3128)).serve_forever()
+asyncio.run(run_proxy())
 """
 
 pytestmark = pytest.mark.skipif(not can_isolate_network(), reason="needs a network namespace")
@@ -141,6 +160,20 @@ def test_sites_use_the_proxy_and_nodes_do_not(remote_cluster, start_server, work
     workload.run_round(cluster)
     probes = cluster.run_command("doctor", site=4).expect_success()["probes"]
     assert [probe["proxy"] for probe in probes] == [PROXY_ADDRESS] * len(NODE_PORTS)
+
+
+def test_uploads_are_compressed_for_a_slow_path_behind_the_proxy(remote_cluster, workload):
+    cluster = remote_cluster
+    proxy = Process([*cluster.network.get_command_prefix("proxy"), sys.executable, "-c", SLOW_PROXY])
+    try:
+        wait_until(lambda: any(s.is_listening for s in list_sockets(proxy.child.pid)), "proxy listener")
+        set_proxy(cluster, PROXY_URL)
+        round_number = cluster.open_round()
+        submits = workload.start_submits(cluster, round_number, [1, 2, 3])
+        workload.check_commit(cluster, round_number, submits)
+    finally:
+        proxy.send_signal(signal.SIGTERM)
+    assert min(map(get_wire_fraction, submits.values())) < WIRE_FRACTION + 0.04
 
 
 def test_doctor_names_each_proxy_fault(remote_cluster, start_server):

@@ -28,3 +28,17 @@ async fn serve_in_order_and_refund_cancelled_requests() {
     };
     assert_eq!(tokio::join!(measure_wait(5000), measure_wait(1000)), (5, 6));
 }
+
+#[tokio::test(start_paused = true)]
+async fn report_the_limit_as_reached_only_while_it_delays_requests() {
+    assert!(!RateLimiter::new(None).is_limit_reached());
+    let limiter = RateLimiter::new(Some(1_000_000_000));
+    assert!(limiter.is_limit_reached());
+    for (interval_ms, expected) in [(2, false), (0, true)] {
+        for _ in 0..100 {
+            tokio::time::advance(Duration::from_millis(interval_ms)).await;
+            limiter.acquire(1_000_000).await;
+        }
+        assert_eq!(limiter.is_limit_reached(), expected, "interval_ms={interval_ms}");
+    }
+}
