@@ -50,3 +50,28 @@ Remove the cause where it is ours (bounded handshakes, no connections that the n
 event), and let the leader suspend its judgment while many sites are delayed at once. The deadline bounds the suspension.
 The price: if a quarter of the connected sites hang while their heartbeats continue, they are dropped late
 ([scheduler.md](scheduler.md#many-hung-sites) bounds that at about 5 timeouts).
+
+## Admission
+
+**Problem.** 5,000 readers behind 100 Mbit/s took a 64 MB aggregator to 75-78 MB with its sockets, and downloads failed with handshake timeouts, in 3 of 3 runs.
+With 10,000 sites on two cores and a killed leader, the new leader declared an aggregator down five times. [docs/overload.md](../docs/overload.md) has the design.
+
+| Option | Verdict |
+|---|---|
+| A second port for nodes | Not built: it changes every firewall and configuration, and does not separate uploads from readers |
+| `overloaded` after the handshake | Stays for the readers' priorities, but each refusal costs a handshake and its bytes on the full link |
+| **A class in the ClientHello, and a TLS alert as the busy reply** | The same 5,000 readers: 49 MB, and no failed download. The 10,000 sites: 91 s instead of 96, and no aggregator down |
+
+A handshake in progress takes 19 KB of heap, and a waiting socket 0.6 KB and 4.6 KB in the kernel. The classes, the kept control connections and the
+coordinator's threads for sites were measured only together.
+
+**What failed.**
+
+- Permits that followed only from memory. At 8 GB on one core, an aggregator with 1,792 permits for sites sent no report for 3.7 s and was declared down. With at most 64
+  unstarted handshakes, none was in two runs of 150 s.
+- Refusing most sites at the start of a round. Of 1,800 sites at 20 to 240 ms, the last held up the round for 4.1 s, against 1.1 s without a memory bound. Waiting
+  in the memory of unused upload connections, for up to 1.5 s, made that 1.7 s. A round of 4 KB updates takes 2.9-3.3 s instead of 2.6-3.1.
+- Admission alone, on a full link. The 500 admitted readers filled its queue, the concurrent round took as long as all downloads (46-55 s), and one run in five dropped 5 healthy
+  sites as unreachable. A [window for the readers](download-order.md), measured together with the per-site streams, made it 19-21 s.
+
+**Limit.** With all 10,000 sites and all nodes on one core, a round of 4 KB updates did not end in 150 s, with or without admission.
