@@ -35,6 +35,12 @@ pub struct Demand {
     pub remaining_bytes: u64,
 }
 
+impl Demand {
+    fn is_sender(&self) -> bool {
+        self.is_connected && self.is_owing
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct LeaseTick {
     /// The time since the last tick, without the aggregator's own pauses.
@@ -118,8 +124,7 @@ impl LeaseTable {
         self.now += tick.elapsed;
         self.received_at = if tick.ingress_bytes > 0 { Some(self.now) } else { self.received_at };
         self.total_rate.advance_time(tick.elapsed);
-        let is_sender = |demand: &Demand| demand.is_connected && demand.is_owing;
-        let sender_count = demands.iter().filter(|demand| is_sender(demand)).count();
+        let sender_count = demands.iter().filter(|demand| demand.is_sender()).count();
         let mean_rate = self.total_rate.compute_rate(0) / sender_count as f64;
         let owing_count = demands.iter().filter(|demand| demand.is_owing).count();
         for demand in &demands {
@@ -209,6 +214,7 @@ impl LeaseTable {
             expected_count: self.demands.len() as u32,
             responsive_count: responsive_count as u32,
             owing_count: count_demands(&|demand| demand.is_owing) as u32,
+            incomplete_bytes: count_demands(&Demand::is_sender) as u64 * self.max_payload_bytes,
             is_receiving: self.is_recent(self.received_at),
             is_congested: self.is_recent(self.received_at) && !are_others_served,
             waits: self.list_waits(),

@@ -113,7 +113,7 @@ impl Leader {
             findings.extend(self.list_current_waits(live, round));
         }
         findings.extend(explanation.stragglers.first().map(|straggler| {
-            format!("Site {} held up the round longest: {}.", straggler.site, format_seconds(straggler.lag_ms))
+            format!("Site {} delayed the round longest: {}.", straggler.site, format_seconds(straggler.lag_ms))
         }));
         findings.extend(explanation.aggregators.first().map(describe_times));
         let mut slow: Vec<_> = self.aggregators.iterate_entries().filter(|(_, entry)| entry.speed < 1.0).collect();

@@ -9,7 +9,7 @@ use crate::ids::{Holder, NodeName, RoundId, RoundSet, SiteId, SliceIndex, Versio
 
 /// An aggregator reports at least this often, and at once when its sums or its applied version change.
 pub const REPORT_INTERVAL_MS: u64 = 200;
-/// A site is listed in a report once it has held up the aggregator for this long.
+/// A site is listed in a report once it has delayed the aggregator for this long.
 pub const MIN_REPORTED_WAIT_MS: u64 = 500;
 /// The disk space that is charged for a sum's file besides its content: a header page, and padding to a whole page.
 pub const SUM_FILE_OVERHEAD_BYTES: u64 = 8192;
@@ -127,6 +127,8 @@ pub struct LeaseReport {
     pub responsive_count: u32,
     /// Those of them that owe requested bytes or a connection.
     pub owing_count: u32,
+    /// The most bytes that can have arrived in incomplete payloads.
+    pub incomplete_bytes: u64,
     /// Bytes of sites or copies have recently arrived.
     pub is_receiving: bool,
     /// They complete no payload, or most connected sites do not respond, so a silent site's bytes may be in a queue.

@@ -63,7 +63,13 @@ fn list_degraded_owners(aggregators: &Aggregators, site_count: usize) -> Option<
     let round_ms = site_ms * site_count as f64;
     let is_degraded = |meter: &RateMeter, progress: &RoundProgress| {
         let is_steady = meter.is_steady() && meter.saturated_ms as f64 >= MIN_ROUND_FRACTION * round_ms;
-        let min_lag_ms = round_ms * if is_steady { NOISE_FRACTION } else { MIN_ROUND_FRACTION };
+        // On a very slow link, incomplete blocks are a large part of the round.
+        let incomplete_ms = site_ms * progress.leases.incomplete_bytes as f64 / progress.share_bytes.max(1) as f64;
+        let min_lag_ms = if is_steady {
+            NOISE_FRACTION * round_ms + incomplete_ms
+        } else {
+            (MIN_ROUND_FRACTION * round_ms).max(incomplete_ms)
+        };
         progress.leases.is_receiving
             && meter.recent_rate < (1.0 - NOISE_FRACTION) * median_rate
             && compute_total_ms(meter, progress) > median_ms + min_lag_ms
