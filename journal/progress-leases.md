@@ -4,6 +4,8 @@
 seen. When a link of the cluster fell to a fifth, every site lagged and was dropped. Silence had five more states: hung,
 unreachable, mass silence, network down and overload ([overload.md](overload.md)). The old code is `leader/drops` at 2cfa670.
 
+[Deadlines without blame](deadlines.md) have since replaced the probes and most of the factors.
+
 ## Whose slowness is it?
 
 These were compared on paper. Only the last was built, and [a probe](#probes) has since replaced it.

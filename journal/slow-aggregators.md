@@ -131,3 +131,38 @@ and still does not commit within 200 s, where its links allow 75 s: one peer's s
 rate near zero, by which the leader also divided their spooled inputs. It expected gains of up to 89 s from moving slices that were nearly finished,
 in 18 of 64 real rounds on a busy machine. Spooled inputs now count as received, and the lag must last 1 s: 0 of 64. The two changes were not tried singly.
 With 2 s, the simulated round with one of 16 aggregators at 40% exceeded its limit of 1.10.
+
+## Fifth design: saturated and far behind
+
+**Problem.** On separate machines, three of 16 equal aggregators lost 3 to 6 of their 15 slices. Busy time included waiting for sites, and once any
+aggregator was idle, a lag of 8% sufficed. A new leader reset all speeds and undid the shares. The fourth design is at 76d00dd.
+
+**Choice.** Time counts only while bytes arrive. An owner must be slower than the median and a quarter of the round behind, or 8% behind at a rate
+that has been steady for a quarter. Idleness is no trigger.
+
+Simulator with the fold of 76d00dd, 256 sites, 16 aggregators, 128 slices, one seed. The first round's time over the ingress bound; the moves in two rounds:
+
+| Aggregators | No moves in a round | Lag of 8% | 15% | 25% | **25%, or 8% if steady** |
+|---|---|---|---|---|---|
+| Equal, sites are the limit | 2.09; 0 | 2.09; 10 | 2.09; 0 | 2.09; 0 | 2.09; 0 |
+| Equal, uneven sites | 1.37; 0 | 1.37; 20 | 1.37; 0 | 1.37; 0 | 1.37; 0 |
+| Six start at 8 to 33% for 12 s | 1.20; 0 | 1.50; 78 | 1.37; 78 | 1.20; 0 | 1.20; 0 |
+| Another one at 12%, every 8 s | 1.14; 0 | 1.33; 86 | 1.14; 0 | 1.14; 0 | 1.14; 0 |
+| 85% to 115% | 1.19; 6 | 1.12; 8 | 1.19; 6 | 1.19; 6 | 1.11; 8 |
+| 70% to 170% | 1.64; 15 | 1.12; 19 | 1.16; 19 | 1.35; 15 | 1.12; 18 |
+| One at 40% | 2.45; 5 | 1.18; 5 | 1.11; 5 | 1.17; 5 | 1.11; 5 |
+| One falls to 20% after 20 s | 4.02; 7 | 1.23; 19 | 1.16; 25 | 1.25; 7 | 1.26; 13 |
+
+The ratio for 70% to 170% is 1.08 to 1.14 over three seeds. If only the degraded owners may give up slices, and not the other steady ones, it is 1.13 to 1.17.
+
+| Fault on real processes | Rule |
+|---|---|
+| One restarting site served four equal aggregators unevenly. One got a speed of 0.19 and lost 7 of its 8 slices | Waiting for sites that are slow at most aggregators is not saturation, and speeds whose ranges overlap are equal. The two were not tried singly |
+| At 0.6 Mbit/s, an equal aggregator lost 2 slices, probably because eight blocks complete together every 9 s | The lag must exceed the incomplete blocks. Its gain is not measured |
+
+With four aggregators under `tc` at 10, 10, 10 and 4 Mbit/s, two rounds took 34.4 and 30.0 s, and 34.6 and 30.1 s with the fourth design (one run each).
+
+**Limit.** An aggregator whose own scheduler holds it at a steady low rate looks like slow hardware.
+
+**Silent owners.** The estimator of report gaps and the allowance for each site are gone. The timeout is 2 s, or 15 s once most reports have been late
+or the leader is new. A silent owner that most sites report as unreachable loses its slices at once, where it kept them for 15 s.

@@ -1,0 +1,44 @@
+# Deadlines without blame
+
+**Problem.** No observation tells a slow site from a slow cluster in every case ([progress-leases.md](progress-leases.md)). Probes stopped the fold
+when it was already late, and a site that restarted during each probe was never dropped. The old code is `leader/leases` at 76d00dd.
+
+**Choice.** Bound the cost of not knowing. Any site is dropped after its allowance plus an overtime, and a comparison with the median site only
+decides whether to drop it earlier.
+
+| Where the clock is kept | Result |
+|---|---|
+| On the leader, as the union of all aggregators' waits | Not built. It needs log entries to survive an election, and with 128 aggregators a fast site owes one of them nearly always |
+| **On each aggregator, with the offer times in the log** | The leader's rule has no state. Bytes beyond one share are the resends, whatever caused them |
+
+Real processes under `tc` on loopback, default site timeout, one run each, on a machine with a load average of about 100:
+
+| Case | 0.2.0 | Now |
+|---|---|---|
+| One of 8 sites on 2 Mbit/s runs for 1.5 s in every 5.5 s. Cutoff and deadline 15 s | Live after 100 s | Commits after 15.5 s |
+| Two of 18 sites on 1 Mbit/s, the same times | 50.8 s | 15.9 s |
+| `schedule set --every 20m`, and one of 8 sites needs 28 minutes | Not run | Commits after 95 s |
+
+## False drops in the simulator
+
+| Seed | Cause | Rule |
+|---|---|---|
+| 595, 1846 | Without a leader, sites did not learn their targets while their clocks ran | The outages count as a permitted pause |
+| 1583 | On a full link, a site took 2.5 times the median's time | While others send, the factor is 4. Factor 2 applies once only late sites send, and their rate is still low |
+| 800 | An aggregator without contact to the leader waited for sites that had been told to leave, and later got slices back | An aggregator without slices resets its clocks |
+
+**Wrong guess.** For seed 1583, the first suspect was that the site sent among more concurrent senders than the median one. Scaling the median by
+the concurrency changed 6,905 ms to 6,906. The scaling stays, because with credit for each site the concurrency can vary far more within a round, but no
+measurement shows a gain from it.
+
+**Given up.** A site that sends last, after all links of the cluster have slowed down, is now dropped at its allowance. A site that is slow on
+the path to one aggregator is dropped, where a probe moved the slices.
+
+## Silence and exclusion
+
+The factors for a congested ingress, for an aggregator that no site reaches, and the refund are gone: such a silence now does not count at all, since
+the overtime bounds it. The factor for many missing sites stays. Without it, 8 paused sites are dropped together, and with no timeout instead, a round whose
+sites have mostly died waits for the deadline and the overtime.
+
+Two sites of 1,800 could exclude an aggregator for the rest of a round, after 3 to 192 s by three factors. It now takes a quarter of the sites, for the
+site timeout unless the aggregator is idle. Exclusions expire, which replaces the exchange of one excluded aggregator for another.
