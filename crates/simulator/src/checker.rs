@@ -248,7 +248,7 @@ impl Simulation {
             let is_permitted = !member.is_dropped
                 || is_paused_alone
                 || is_too_slow
-                || (has_overtime_ended && (is_slow || is_overtime))
+                || is_overtime
                 || history.droppable_sites.contains(site);
             assert!(is_permitted, "a healthy site was dropped: {}", round.refusals[site]);
             self.statistics.slow_drop_count += u64::from(is_slow);

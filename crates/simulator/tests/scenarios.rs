@@ -65,10 +65,10 @@ fn move_slices_away_from_a_slow_aggregator_and_remember_it() {
     let mut simulation = start_cluster(build_config(0, rates.clone(), 10 * INGRESS_RATE));
     // Five slices leave it in the first round, and nothing else moves.
     let mut slow_shards = Vec::new();
-    for max_ratio in [1.12, 1.1] {
+    for _ in 0..2 {
         let ratio = measure_round_seconds(&mut simulation) / compute_lower_bound_seconds(&rates);
         let move_count = simulation.statistics.slice_move_count;
-        assert!(ratio <= max_ratio && move_count == 5, "ratio {ratio} after {move_count} moves");
+        assert!(ratio <= 1.1 && move_count == 5, "ratio {ratio} after {move_count} moves");
         let shards = simulation.get_state().get_shards().iter().enumerate();
         let owned = shards.filter(|(_, shard)| shard.owner == "aggregator-5");
         slow_shards.push(owned.map(|(slice, shard)| (slice, shard.epoch)).collect::<Vec<_>>());

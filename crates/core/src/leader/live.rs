@@ -237,8 +237,9 @@ impl LiveState {
     /// Extends the deadline while a slice has no working owner or replica. Returns the deadline to log, if any.
     pub fn review_deadline(&mut self, round: &Round, aggregators: &Aggregators, now: u64) -> Option<UnixMillis> {
         let elapsed_ms = now - std::mem::replace(&mut self.deadline_reviewed_at, now);
-        let lacks_owner =
-            aggregators.owners.iter().any(|owner| owner.is_none_or(|owner| !aggregators[owner].can_own()));
+        let lacks_owner = aggregators.owners.iter().any(|owner| {
+            owner.is_none_or(|owner| !aggregators[owner].can_own() || aggregators[owner].is_report_overdue(now))
+        });
         if lacks_owner || !aggregators.can_replicate() {
             self.deadline_at_ms = self.deadline_at_ms.saturating_add(elapsed_ms);
         }

@@ -15,6 +15,11 @@ impl Aggregator {
         now > self.reported_at + REPORT_TIMEOUT_MS / 2
     }
 
+    /// Returns whether it is down, or would be if the reports had been punctual.
+    pub fn is_report_overdue(&self, now: u64) -> bool {
+        now >= self.reported_at + REPORT_TIMEOUT_MS
+    }
+
     /// Returns whether it closed its connections so soon after a report that no request of its own had timed out.
     pub fn has_exited(&self) -> bool {
         self.disconnected_at.is_some_and(|at| !self.is_report_late(at))
@@ -39,7 +44,7 @@ impl Aggregators {
     pub fn update_liveness(&mut self, now: u64) {
         for index in (0..self.entries.len()).map(AggregatorIndex) {
             let (entry, silent_ms) = (&self[index], now - self[index].reported_at);
-            if entry.liveness == Liveness::Down || silent_ms < REPORT_TIMEOUT_MS {
+            if entry.liveness == Liveness::Down || !entry.is_report_overdue(now) {
                 continue;
             }
             let count_running = |predicate: &dyn Fn(&Aggregator) -> bool| {

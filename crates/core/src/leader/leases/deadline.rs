@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use super::{DropCause, Observation, Review, SiteRecord, iterate_current_reports};
 use crate::error::ErrorCode;
 use crate::ids::SiteId;
+use crate::lease::REPLY_TIMEOUT;
 use crate::protocol::report::SiteWait;
 
 /// A site is slow if it has owed its bytes for more than this many times the median site's time.
@@ -93,15 +94,25 @@ impl Review<'_> {
             let cause = format!("its own max_rate makes the upload take {upload_ms} ms, and {}", describe_allowance());
             return Some(Violation::Definite((ErrorCode::DroppedSlow, cause)));
         }
+        let planned_at_ms = self.round.opened_at_ms.saturating_add(self.round.planned_deadline_ms);
+        let outage_ms = self.limits.deadline_at_ms.saturating_sub(planned_at_ms);
         let get_overrun_ms = |wait: &SiteWait| wait.owed_ms.checked_sub(wait.extend_allowance_ms(allowance_ms));
         if let Some(Observation { wait, .. }) =
             observations.iter().find(|o| get_overrun_ms(o.wait) >= Some(overtime_ms))
         {
-            let slow_cause = find_majority(observations, SiteWait::is_slow).map(describe_slow_site);
+            let excused_ms = outage_ms + REPLY_TIMEOUT.as_millis() as u64;
+            let is_clearly_slow = |wait: &SiteWait| {
+                !is_delay_common && wait.owed_ms > CONTENDED_SLOW_FACTOR * wait.median_ms + excused_ms
+            };
+            // A slow uplink delays every aggregator, whereas a slow link of the cluster may delay only one.
+            let slow_count = observations.iter().filter(|observation| is_clearly_slow(observation.wait)).count();
+            let slow_cause = find_majority(observations, is_clearly_slow)
+                .filter(|_| 2 * slow_count > self.aggregators.iterate_meters().count())
+                .map(describe_slow_site);
             return Some(Violation::Definite(slow_cause.unwrap_or_else(|| {
                 let cause = format!(
-                    "its upload was unfinished after {} ms; {}, and max_overtime is {overtime_ms} ms. The other sites \
-                     were not much faster, so the limit may be the cluster's or the network's",
+                    "its upload was unfinished after {} ms; {}, and max_overtime is {overtime_ms} ms. The limit \
+                     may be the site's, the network's or the cluster's",
                     wait.owed_ms,
                     describe_allowance()
                 );
@@ -112,9 +123,7 @@ impl Review<'_> {
             return None;
         }
         // Any site may pause for the site timeout, and may have been unable to connect during the outages.
-        let planned_at_ms = self.round.opened_at_ms.saturating_add(self.round.planned_deadline_ms);
-        let pause_ms =
-            self.limits.deadline_at_ms.saturating_sub(planned_at_ms).saturating_add(self.limits.get_timeout_ms());
+        let pause_ms = outage_ms.saturating_add(self.limits.get_timeout_ms());
         let is_far_behind = |wait: &SiteWait| wait.is_slow() && wait.get_lag_ms() > pause_ms;
         let has_overrun = |wait: &SiteWait| {
             is_far_behind(wait)
