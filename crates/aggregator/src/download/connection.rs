@@ -228,9 +228,8 @@ impl<'a, S: SumSource> ReaderConnection<'a, S> {
         run: Range<u32>,
         extent: Extent,
     ) -> io::Result<()> {
-        let block_count = run.len() as u32;
-        self.wait_for_turn(writer, block_count, extent.count_bytes()).await?;
-        writer.queue_message(&ReadReply::Object { key: object.spec.key, block_count })?;
+        self.wait_for_turn(writer, extent.count_bytes()).await?;
+        writer.queue_message(&ReadReply::Object { key: object.spec.key, block_count: run.len() as u32 })?;
         timeout(WRITE_TIMEOUT, writer.write_payload_part(&[], true)).await??;
         self.sender.send_extent(writer.get_socket(), object, extent).await?;
         self.sender.finish_turn(writer.get_socket())
@@ -248,7 +247,7 @@ impl<'a, S: SumSource> ReaderConnection<'a, S> {
         };
         for block in run {
             let range = locate_blocks(block..block + 1, sum.stored.sum.byte_count);
-            self.wait_for_turn(writer, 1, range.end - range.start).await?;
+            self.wait_for_turn(writer, range.end - range.start).await?;
             match run_with_heartbeat(writer, self.read_block(file, range)).await? {
                 // The buffer is never held while the socket is full, so a few serve all connections.
                 Ok(buffer) => start_block(writer, buffer.get_bytes())?,
@@ -267,7 +266,7 @@ impl<'a, S: SumSource> ReaderConnection<'a, S> {
 
     async fn send_filler(&self, writer: &mut FrameWriter) -> io::Result<()> {
         for _ in 0..FILLER_BLOCK_COUNT {
-            self.wait_for_turn(writer, 1, BLOCK_BYTES as u64).await?;
+            self.wait_for_turn(writer, BLOCK_BYTES as u64).await?;
             start_block(writer, &[0; BLOCK_BYTES])?;
             self.finish_block(writer).await?;
         }
@@ -287,8 +286,8 @@ impl<'a, S: SumSource> ReaderConnection<'a, S> {
         Ok(read.await??.0)
     }
 
-    async fn wait_for_turn(&self, writer: &mut FrameWriter, block_count: u32, byte_count: u64) -> io::Result<()> {
-        self.sender.wait_for_space(writer.get_socket(), block_count).await?;
+    async fn wait_for_turn(&self, writer: &mut FrameWriter, byte_count: u64) -> io::Result<()> {
+        self.sender.wait_for_space(writer.get_socket(), byte_count).await?;
         self.link.lock().record_sent_bytes(byte_count);
         run_with_heartbeat(writer, self.sender.slot.wait_for_grant(byte_count)).await?;
         self.downloads.reader_bytes.fetch_add(byte_count, Ordering::Relaxed);

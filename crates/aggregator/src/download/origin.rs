@@ -160,7 +160,7 @@ async fn send_part(
     );
     timeout(WRITE_TIMEOUT, writer.write_all(head.as_bytes())).await??;
     for extent in extents {
-        sender.wait_for_space(writer.as_ref(), run_length).await?;
+        sender.wait_for_space(writer.as_ref(), extent.count_bytes()).await?;
         sender.slot.wait_for_grant(extent.count_bytes()).await;
         downloads.cache_bytes.fetch_add(extent.count_bytes(), Ordering::Relaxed);
         sender.send_extent(writer.as_ref(), object, extent).await?;

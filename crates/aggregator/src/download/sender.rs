@@ -4,11 +4,9 @@ use std::fs::File;
 use std::io::{self, IoSliceMut};
 use std::ops::Range;
 use std::os::fd::AsFd;
-use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use rustix::io::{ReadWriteFlags, preadv2};
-use shardfold_core::download::tree::BLOCK_BYTES;
 use shardfold_core::geometry::get_length;
 use shardfold_transport::{read_send_memory, wait_until_writable};
 use socket2::SockRef;
@@ -22,6 +20,7 @@ use super::queue::Slot;
 use crate::node::run_blocking;
 use crate::reply::{WRITE_TIMEOUT, build_overload_error};
 
+const MIN_UNSENT_BYTES: u32 = 16 << 10;
 /// While memory is scarce, a socket's charge is refreshed this many times in a round trip.
 const POLLS_PER_ROUND_TRIP: u32 = 8;
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -36,8 +35,6 @@ pub(super) struct Sender<'a> {
     pub slot: Slot<'a>,
     /// When to refresh the socket's charge. `None` while the socket is empty.
     poll_at: watch::Sender<Option<Instant>>,
-    /// The block count that `TCP_NOTSENT_LOWAT` is set for.
-    turn_block_count: AtomicU32,
 }
 
 /// Tests the first and the last page.
@@ -58,18 +55,17 @@ fn try_send_file(socket: impl AsFd, file: &File, range: Range<u64>) -> io::Resul
 
 impl<'a> Sender<'a> {
     pub fn new(downloads: &'a Downloads, slot: Slot<'a>) -> Self {
-        Self { downloads, slot, poll_at: watch::Sender::new(None), turn_block_count: 0.into() }
+        Self { downloads, slot, poll_at: watch::Sender::new(None) }
     }
 
-    /// Waits until the socket takes `block_count` more blocks at once. It then has less than that unsent, so a slow
-    /// reader, whose requests are small, holds little memory.
-    pub async fn wait_for_space(&self, socket: &TcpStream, block_count: u32) -> io::Result<()> {
-        let block_count = block_count.next_power_of_two();
-        if self.turn_block_count.swap(block_count, Ordering::Relaxed) != block_count {
-            // The kernel reports space below half of the limit, and completes the segment that crosses the limit.
-            SockRef::from(socket).set_tcp_notsent_lowat((4 * block_count - 1) * BLOCK_BYTES as u32 / 2)?;
-        }
-        timeout(WRITE_TIMEOUT, wait_until_writable(socket)).await?
+    /// Waits until less than `byte_count` is unsent, or a quarter of that while memory is scarce, and then lets the
+    /// socket take `byte_count` at once. A slow reader, whose requests are small, therefore holds little memory.
+    pub async fn wait_for_space(&self, socket: &TcpStream, byte_count: u64) -> io::Result<()> {
+        let unsent_bytes = byte_count as u32 / if self.downloads.queue.is_memory_scarce() { 4 } else { 1 };
+        // The kernel reports space below half of the limit.
+        SockRef::from(socket).set_tcp_notsent_lowat(2 * unsent_bytes.max(MIN_UNSENT_BYTES))?;
+        timeout(WRITE_TIMEOUT, wait_until_writable(socket)).await??;
+        SockRef::from(socket).set_tcp_notsent_lowat(2 * (byte_count as u32 + MIN_UNSENT_BYTES))
     }
 
     /// Passes `extent` to the socket without a copy. An object that cannot be read is dropped.
