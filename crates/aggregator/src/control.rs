@@ -154,6 +154,7 @@ fn apply_assignment(node: &Node, state: &mut State, assignment: Assignment) {
     state.retention.apply_assignment(&assignment, live_names);
     state.index.delete_garbage(|name| state.retention.is_garbage(name));
     state.cursor = assignment.cursor;
+    node.downloads.set_round_live(state.round.is_some());
     if node.step_order.borrow().as_deref() != assignment.step.as_ref() {
         node.step_order.send_replace(assignment.step.map(Arc::new));
     }

@@ -84,6 +84,11 @@ impl Downloads {
         self.queue.estimate_capacity()
     }
 
+    /// A live round's uploads need part of the link for their credit.
+    pub fn set_round_live(&self, is_round_live: bool) {
+        self.queue.set_round_live(is_round_live);
+    }
+
     pub fn get_root_secret(&self) -> Secret {
         self.objects.get_root_secret()
     }

@@ -3,7 +3,8 @@
 //! A connection asks only while its socket has room, so a slow or hung reader holds back nobody. The lowest priority
 //! value is served first, within `max_egress` and within one pool of memory. A socket is charged for what the
 //! kernel says it holds, so the kernel alone sizes each window. Connections are charged to the same pool, which therefore
-//! serves a few fast readers or thousands of slow ones.
+//! serves a few fast readers or thousands of slow ones. While a round needs the link too, a `SendWindow` bounds the
+//! sockets' share further.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shardfold_core::download::order::Priority;
 use shardfold_core::download::tree::{BLOCK_BYTES, CHUNK_BLOCK_COUNT};
+use shardfold_core::download::window::SendWindow;
 use shardfold_transport::RateLimiter;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep};
@@ -20,7 +22,12 @@ use tokio_util::sync::CancellationToken;
 /// The task, ciphers and socket of a reader, which sends only requests.
 const CONNECTION_BYTES: u64 = 8 << 10;
 const MAX_CONNECTION_COUNT: u64 = 20_000;
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
+const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
+/// A connection that gets its turn needs about this many round trips to show in the rate.
+const SAMPLE_ROUND_TRIP_COUNT: u32 = 3;
+/// So few connections, as of one or two sites, get no window: their own congestion control suffices.
+const MAX_UNLIMITED_CONNECTION_COUNT: usize = 64;
 /// The pool has space for this many runs, so that it is not spent on the unsent bytes of a few sockets.
 const MIN_POOL_RUN_COUNT: u64 = 128;
 
@@ -45,6 +52,12 @@ struct State {
     granted_bytes: u64,
     /// The highest bytes per second that lasted for two samples.
     peak_rate: f64,
+    is_round_live: bool,
+    window: Option<SendWindow>,
+    /// A connection has waited in this sample.
+    has_waited: bool,
+    /// The longest among the connections that sent in this sample.
+    round_trip: Duration,
 }
 
 /// One connection's entry in the queue.
@@ -77,6 +90,14 @@ impl State {
         self.used_bytes + self.connections.len() as u64 * CONNECTION_BYTES < memory_limit
     }
 
+    fn get_window_bytes(&self) -> u64 {
+        self.window.map_or(u64::MAX, |window| window.get_byte_count())
+    }
+
+    fn can_grant(&self, memory_limit: u64) -> bool {
+        self.has_free_memory(memory_limit) && self.used_bytes < self.get_window_bytes()
+    }
+
     fn record_grant(&mut self, byte_count: u64) {
         self.used_bytes += byte_count;
         self.granted_bytes += byte_count;
@@ -91,14 +112,19 @@ impl SendQueue {
         let queue = Arc::new(Self { connection_limit, memory_limit, egress, state, dispatch_signal });
         tokio::spawn(queue.clone().dispatch_grants());
         if queue.egress.get_rate().is_none() {
-            tokio::spawn(queue.clone().measure_peak_rate());
+            tokio::spawn(queue.clone().adjust_window());
         }
         queue
     }
 
     /// Returns how many blocks one grant may cover.
     pub fn get_max_run_length(&self) -> u32 {
-        1 << (self.memory_limit / MIN_POOL_RUN_COUNT / BLOCK_BYTES as u64).clamp(1, CHUNK_BLOCK_COUNT.into()).ilog2()
+        let pool_bytes = self.memory_limit.min(self.state.lock().get_window_bytes());
+        1 << (pool_bytes / MIN_POOL_RUN_COUNT / BLOCK_BYTES as u64).clamp(1, CHUNK_BLOCK_COUNT.into()).ilog2()
+    }
+
+    pub fn set_round_live(&self, is_round_live: bool) {
+        self.state.lock().is_round_live = is_round_live;
     }
 
     pub fn get_used_bytes(&self) -> u64 {
@@ -110,7 +136,8 @@ impl SendQueue {
     }
 
     pub fn is_memory_scarce(&self) -> bool {
-        !self.state.lock().has_free_memory(self.memory_limit / 2)
+        let state = self.state.lock();
+        !state.has_free_memory(self.memory_limit / 2) || state.used_bytes > state.get_window_bytes() / 2
     }
 
     pub fn is_full(&self) -> bool {
@@ -145,7 +172,7 @@ impl SendQueue {
     }
 
     fn grant_first_waiter(&self) -> Option<u64> {
-        let mut state = Some(self.state.lock()).filter(|state| state.has_free_memory(self.memory_limit))?;
+        let mut state = Some(self.state.lock()).filter(|state| state.can_grant(self.memory_limit))?;
         let (_, (byte_count, sender)) = state.waiters.pop_first()?;
         state.record_grant(byte_count);
         // A connection that is closing releases the grant with its slot.
@@ -153,25 +180,35 @@ impl SendQueue {
         Some(byte_count)
     }
 
-    async fn measure_peak_rate(self: Arc<Self>) {
-        let (mut sent_bytes, mut previous_rate) = (0, 0.0);
+    async fn adjust_window(self: Arc<Self>) {
+        let (mut sent_bytes, mut previous_rate, mut interval) = (0, 0.0, MIN_SAMPLE_INTERVAL);
         loop {
             let started_at = Instant::now();
-            sleep(SAMPLE_INTERVAL).await;
+            sleep(interval).await;
             let state = &mut *self.state.lock();
             // Bytes that are still in the sockets have not passed the link.
             let earlier_bytes =
                 std::mem::replace(&mut sent_bytes, state.granted_bytes.saturating_sub(state.used_bytes));
             let rate = sent_bytes.saturating_sub(earlier_bytes) as f64 / started_at.elapsed().as_secs_f64();
             state.peak_rate = state.peak_rate.max(rate.min(std::mem::replace(&mut previous_rate, rate)));
+            let has_waited = std::mem::replace(&mut state.has_waited, !state.waiters.is_empty());
+            state.window.iter_mut().for_each(|window| window.handle_sample(rate, has_waited));
+            let needs_window = state.is_round_live && state.connections.len() > MAX_UNLIMITED_CONNECTION_COUNT;
+            state.window = needs_window.then(|| state.window.unwrap_or(SendWindow::new(self.memory_limit)));
+            if let Some(window) = state.window {
+                tracing::debug!(rate, ?window, state.used_bytes, "measured the downloads");
+            }
+            interval = (std::mem::take(&mut state.round_trip) * SAMPLE_ROUND_TRIP_COUNT)
+                .clamp(MIN_SAMPLE_INTERVAL, MAX_SAMPLE_INTERVAL);
+            self.dispatch_signal.notify_one();
         }
     }
 
     fn replace_charge(&self, old_bytes: u64, new_bytes: u64) {
         let mut state = self.state.lock();
-        let was_full = !state.has_free_memory(self.memory_limit);
+        let was_full = !state.can_grant(self.memory_limit);
         state.used_bytes = state.used_bytes - old_bytes + new_bytes;
-        if was_full && state.has_free_memory(self.memory_limit) {
+        if was_full && state.can_grant(self.memory_limit) {
             self.dispatch_signal.notify_one();
         }
     }
@@ -190,10 +227,12 @@ impl Slot<'_> {
         let grant = {
             let (mut slot, mut state) = (self.state.lock(), self.queue.state.lock());
             slot.grant_bytes = byte_count;
+            state.round_trip = state.round_trip.max(self.round_trip);
             let is_paced = self.queue.egress.get_rate().is_some();
-            if !is_paced && state.waiters.is_empty() && state.has_free_memory(self.queue.memory_limit) {
+            if !is_paced && state.waiters.is_empty() && state.can_grant(self.queue.memory_limit) {
                 return state.record_grant(byte_count);
             }
+            state.has_waited = true;
             let (sender, grant) = oneshot::channel();
             slot.waiter_key = state.take_key(slot.waiter_key.0);
             state.waiters.insert(slot.waiter_key, (byte_count, sender));

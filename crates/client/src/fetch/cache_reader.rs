@@ -27,6 +27,8 @@ use crate::parallel::unwrap_join;
 const MAX_CONNECTION_COUNT: u64 = 16;
 /// Under a rate limit, a download has one more connection for each this many bytes per second.
 const RATE_PER_CONNECTION: u64 = 20_000_000;
+/// A small download has one more connection for each this many bytes.
+const BYTES_PER_CONNECTION: u64 = 16_000_000;
 /// A cache sends nothing while it waits for the origin.
 const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 /// Long enough to get new locations and secrets from the leader.
@@ -75,8 +77,8 @@ pub(super) async fn read_cache(transfer: &Arc<Transfer>, cache: &CacheClient, mi
         last_failure,
     };
     let reader = Arc::new(reader);
-    let connection_count =
-        MAX_CONNECTION_COUNT.min(2 + transfer.limiter.get_rate().unwrap_or(u64::MAX) / RATE_PER_CONNECTION);
+    let rate_count = transfer.limiter.get_rate().unwrap_or(u64::MAX) / RATE_PER_CONNECTION;
+    let connection_count = MAX_CONNECTION_COUNT.min(2 + rate_count.min(transfer.needed_bytes / BYTES_PER_CONNECTION));
     let mut connections: JoinSet<_> = (0..connection_count).map(|_| reader.clone().read_parts()).collect();
     while !connections.is_empty() {
         let (started_at, cache_bytes) = (Instant::now(), transfer.progress.get_cache_bytes());

@@ -1,5 +1,6 @@
-//! The policies of a download: who is served first, and how parts of a slice are named and verified.
+//! The policies of a download: who is served first, how much at once, and how parts of a slice are named and verified.
 
 pub mod object;
 pub mod order;
 pub mod tree;
+pub mod window;

@@ -121,9 +121,9 @@ pub fn format_nginx_config(nodes: &[NodeSpec], options: &CacheOptions) -> Result
         .concat();
     Ok(format!(
         r#"worker_processes auto;
-worker_rlimit_nofile 65536;
+worker_rlimit_nofile 16384;
 pid "{directory}/nginx.pid";
-events {{ worker_connections 16384; }}
+events {{ worker_connections 8192; }}
 http {{
     access_log off;
     sendfile on;
