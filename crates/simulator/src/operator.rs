@@ -7,6 +7,7 @@ use shardfold_core::chain::Offer;
 use shardfold_core::cluster::Round;
 use shardfold_core::error::ErrorCode;
 use shardfold_core::identity::Identity;
+use shardfold_core::protocol::access::AccessChange;
 use shardfold_core::protocol::control::{Request, Response, RoundChange, RoundOptions, RoundSelector};
 
 use crate::Simulation;
@@ -53,6 +54,12 @@ impl Simulation {
             (101..104, _) => self.restore_drained_aggregators(),
             (104..110, _) => self.call_as_operator(Request::GetStatus),
             (110..130, _) => self.read_latest_round(),
+            (draw @ 196..200, _) => {
+                let url = format!("http://cache-{}", draw % 2);
+                let change =
+                    if draw < 198 { AccessChange::AddCache { url } } else { AccessChange::RemoveCache { url } };
+                self.call_as_operator(Request::ChangeAccess(change));
+            }
             _ => {}
         }
         self.events.schedule(Process::Operator, 200 * MILLISECOND, Self::start_operator);
