@@ -35,6 +35,8 @@ counts. That changed the model's period from 1.33 to 1.30 for `many-slow`, and f
 
 ## The pace
 
+[download-objects.md](download-objects.md) replaces the pacer, whose code is in commit 76d00dd.
+
 The first pacer set its limit to the rate of the last two windows. On separate machines with 97 MB/s links, noise took it down to
 83 MB/s for seconds at a time. A limit now falls by at most 0.5% after a probe and 3% after a slow window. The two versions were not
 timed under equal conditions.

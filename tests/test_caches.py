@@ -6,6 +6,7 @@ import subprocess
 
 import numpy as np
 import pytest
+from safetensors.numpy import load_file, save_file
 
 from tests.support.cache import Cache
 from tests.support.command import EXIT_REFUSED, EXIT_USAGE, wait_until
@@ -85,6 +86,24 @@ def test_cache_serves_differences_and_survives_a_wrong_reference(
     models[1][1_000_000] = 7
     np.save(tmp_path / "changed.npy", models[1])
     assert fetch_round(reference=tmp_path / "changed.npy") == 1
+
+
+def test_cache_serves_cold_rounds_with_frozen_tensors(start_cluster, tmp_path):
+    path, frozen = tmp_path / "model.safetensors", np.arange(3000, dtype=np.float32)
+    trained = np.arange(600_000, dtype=np.float32)
+    save_file({"frozen": frozen, "trained": trained}, path)
+    # With this many slices, at most 4 rounds stay hot.
+    cluster = start_cluster(path, [1], aggregators=2, coordinators=1, keep_rounds=10)
+    cluster.run_command("model", "publish", path, freeze="frozen", slices=400).expect_success()
+    for round_number in range(2, 7):
+        save_file({"trained": trained + round_number}, path)
+        cluster.run_round({1: path}, min_sites=1)
+    wait_until(lambda: list(cluster.directory.glob("nodes/*/data/cold/0/2")), "eviction of round 2")
+    with contextlib.closing(Cache(cluster).start_process()) as cache:
+        fetched = cluster.run_command("fetch", path, site=1, round=2, cache=cache.url).expect_success()
+    assert fetched["cache_bytes"] == fetched["wire_bytes"] > 0
+    assert_same_bits(load_file(path)["frozen"], frozen)
+    assert_same_bits(load_file(path)["trained"], trained + 2)
 
 
 def test_cache_stores_only_ciphertext(cluster, cache, models):

@@ -49,7 +49,7 @@ pub async fn serve_cache(node: &Node, mut socket: TcpStream, admission: impl Sen
     let (round_trip, downloads, mut received) = (read_round_trip(&socket)?, &node.downloads, Vec::new());
     let (mut reader, mut writer) = socket.split();
     let mut request = timeout(FIRST_REQUEST_TIMEOUT, read_request(&mut reader, &mut received)).await??;
-    if let Err(status) = find_object(node, &request) {
+    if let Err(status) = wait_for_object(node, &request).await {
         return send_refusal(&mut writer, status).await;
     }
     let permit = downloads.cache_permits.try_acquire();
@@ -60,7 +60,7 @@ pub async fn serve_cache(node: &Node, mut socket: TcpStream, admission: impl Sen
     let sender = Sender::new(downloads, slot);
     let serving = async {
         loop {
-            let (path, object) = match find_object(node, &request) {
+            let (path, object) = match wait_for_object(node, &request).await {
                 Ok(found) => found,
                 Err(status) => return send_refusal(&mut writer, status).await,
             };
@@ -116,9 +116,14 @@ fn parse_request(bytes: &[u8]) -> io::Result<Option<(Request, usize)>> {
     Ok(Some((Request { path, is_persistent: request.version == Some(1) }, length)))
 }
 
-/// The error is an HTTP status.
-fn find_object(node: &Node, request: &Request) -> Result<(PartPath, Arc<Object>), &'static str> {
-    let (path, objects) = (request.path.ok_or(NOT_FOUND)?, &node.downloads.objects);
+/// A reader can learn of a commit before the holder does. The error is an HTTP status.
+async fn wait_for_object(node: &Node, request: &Request) -> Result<(PartPath, Arc<Object>), &'static str> {
+    let path = request.path.ok_or(NOT_FOUND)?;
+    node.retry_on_assignment(|| find_object(node, path)).await.map(|object| (path, object))
+}
+
+fn find_object(node: &Node, path: PartPath) -> Result<Arc<Object>, &'static str> {
+    let objects = &node.downloads.objects;
     let find_result = |round| node.state.lock().retention.find_listed_result(round).ok_or(NOT_FOUND);
     let sum_key = SumKey { name: find_result(path.object.round)?, slice: path.object.slice };
     let reference = path.object.reference.map(find_result).transpose()?;
@@ -129,7 +134,7 @@ fn find_object(node: &Node, request: &Request) -> Result<(PartPath, Arc<Object>)
     }
     let reference = (reference.and_then(|name| find_durable_sum(node, SumKey { name, ..sum_key })))
         .filter(|reference| reference.sum.byte_count == stored.sum.byte_count);
-    Ok((path, objects.get_object(key, &stored, reference.as_ref(), path.object.format).ok_or(UNAVAILABLE)?))
+    objects.get_object(key, &stored, reference.as_ref(), path.object.format).ok_or(UNAVAILABLE)
 }
 
 async fn send_refusal(writer: &mut WriteHalf<'_>, status: &str) -> io::Result<()> {

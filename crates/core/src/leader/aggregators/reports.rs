@@ -41,6 +41,7 @@ impl Aggregators {
         entry.liveness = if entry.has_complete_inventory { Liveness::Up } else { Liveness::Unknown };
         let elapsed_ms = now - entry.reported_at;
         (entry.sequence, entry.reported_at) = (Some(report.sequence), now);
+        entry.object_secret = Some(report.object_secret);
         let received_bytes = report.resources.received_bytes;
         let previous_bytes =
             entry.resources.replace(report.resources.clone()).map_or(received_bytes, |r| r.received_bytes);

@@ -84,5 +84,6 @@ fn show_a_site_only_its_own_id() {
         panic!()
     };
     assert_eq!(download.accepted, []);
+    assert_eq!(download.secrets.iter().flatten().count(), download.endpoints.len());
     assert!(download.slices.iter().all(|slice| slice.holders.len() == 2));
 }
