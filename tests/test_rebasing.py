@@ -23,7 +23,7 @@ def build_workload(directory, heavy_site_count):
     base = generator.normal(0, 0.02, ELEMENT_COUNT)
     for site, path in workload.paths.items():
         workload.vectors[site] = (base + generator.normal(0, 2e-4, ELEMENT_COUNT)).astype(np.float32)
-        workload.weights[site] = 2000 if site <= heavy_site_count else site
+        workload.weights[site] = 2000 if site <= heavy_site_count and site != LOST_SITE else site
         np.save(path, workload.vectors[site])
     return workload
 
@@ -72,11 +72,12 @@ def test_later_passes_finish_before_a_dropout_and_are_rebased(start_cluster, tmp
         assert counts["resent_bytes"] - counts["masked_bytes"] <= (PASS_SIZE - 1) * workload.update_bytes
 
 
-def test_no_mask_is_computed_from_a_sum_that_one_site_dominates(start_cluster, tmp_path):
-    workload = build_workload(tmp_path / "updates", heavy_site_count=1)
+@pytest.mark.parametrize("heavy_site_count", [1, PASS_SIZE])
+def test_no_mask_is_computed_from_a_sum_that_one_site_dominates(start_cluster, tmp_path, heavy_site_count):
+    workload = build_workload(tmp_path / "updates", heavy_site_count)
     cluster = start_cluster(workload.model_path, workload.sites, site_timeout="5m")
     round_number, frozen, submits = upload_later_passes(cluster, workload)
     cluster.run_command("site", "revoke", LOST_SITE).expect_success()
     workload.check_commit(cluster, round_number, submits)
     frozen.kill()
-    assert explain_round(cluster, round_number)["masked_bytes"] == 0
+    assert (explain_round(cluster, round_number)["masked_bytes"] == 0) == (heavy_site_count == 1)

@@ -10,7 +10,7 @@ use crate::ids::SliceIndex;
 use crate::layout::{LaneType, Layout, Segment};
 
 pub(crate) const MIN_BLOCK_BYTES: u64 = 16 << 10;
-const MAX_BLOCK_BYTES: u64 = 256 << 10;
+const MAX_BLOCK_BYTES: u64 = 128 << 10;
 /// A slice has at least this many blocks where `MIN_BLOCK_BYTES` allows, so that passes can follow each other closely.
 const TARGET_BLOCKS_PER_SLICE: u64 = 16;
 /// About what an aggregator needs besides blocks, however low its memory limit is.

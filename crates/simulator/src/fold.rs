@@ -73,7 +73,8 @@ impl Simulation {
         let now = self.get_engine_time();
         let memory = &mut self.aggregators[index].memory;
         let ingress_bytes = std::mem::take(&mut memory.ingress_bytes);
-        let load = Load { ingress_bytes, is_cpu_saturated: memory.load.is_cpu_saturated(self.events.now) };
+        let is_cpu_saturated = memory.load.is_cpu_saturated(self.events.now);
+        let load = Load { ingress_bytes, link_rate: 0.0, is_cpu_saturated, is_cpu_busy: is_cpu_saturated };
         if let Some(fold) = &mut memory.fold {
             fold.engine.handle_tick(now, load);
             self.run_engine(index);

@@ -122,10 +122,10 @@ impl UploadThreads {
         task
     }
 
-    /// Returns whether more work for each byte would lower the ingress rate.
-    pub fn is_saturated(&self) -> bool {
+    /// Returns whether `work_factor` times the work for each byte would limit the ingress rate.
+    pub fn is_saturated(&self, work_factor: f64) -> bool {
         let state = self.0.state.lock();
-        state.utilization > TARGET_UTILIZATION || state.is_contended
+        work_factor * state.utilization > TARGET_UTILIZATION || state.is_contended
     }
 
     /// Returns the mean over all threads, active or not. It includes the time for which they waited for a core.

@@ -115,8 +115,9 @@ impl Admission {
             check_condition(sums.blocked_rows.is_empty(), Obstacle::Memory)?;
         }
         let memory = &mut context.memory;
-        let has_room = memory.sum_rows.check_capacity(1) && memory.buffers.check_capacity(memory.get_row_headroom());
-        check_condition(has_room, Obstacle::Memory)?;
+        let has_spare_capacity =
+            memory.sum_rows.check_capacity(1) && memory.buffers.check_capacity(memory.get_row_headroom());
+        check_condition(has_spare_capacity, Obstacle::Memory)?;
 
         let reservations = [memory.buffers.reserve_blocks(ROW_BLOCK_COUNT), memory.sum_rows.reserve_blocks(1)];
         let (mut steps, mut masked_fraction) = (VecDeque::new(), 0.0);

@@ -53,7 +53,10 @@ impl Estimates {
 
     pub fn find_estimate<B>(&mut self, Context { memory, .. }: &Context<B>, row: Row) -> Option<RowEstimate> {
         let missing_count = (row as usize / 2 + 1).saturating_sub(self.memory.get_block_count());
-        if missing_count > 0 && row as usize / 2 < memory.get_heap_share() && memory.transit.has_room(missing_count) {
+        if missing_count > 0
+            && row as usize / 2 < memory.get_heap_share()
+            && memory.transit.has_spare_capacity(missing_count)
+        {
             self.memory.merge_reservation(memory.transit.reserve_blocks(missing_count));
             self.rows.resize_with(2 * self.memory.get_block_count(), RowEstimate::default);
         }

@@ -152,7 +152,7 @@ impl<B: Clone> Intake<B> {
         if let Some(row_index) = stream.find_claim(position, row) {
             if grants.segments[index].keeps_inputs
                 && (log.get_queue_fraction() < 1.0 || limits.spool_policy == SpoolPolicy::All)
-                && memory.buffers.has_room(1 + memory.get_headroom())
+                && memory.buffers.has_spare_capacity(1 + memory.get_headroom())
                 && can_append()
             {
                 log.append_entry(

@@ -308,3 +308,57 @@ impl<B> Log<B> {
         was_too_large
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::settings::SpoolPolicy;
+
+    /// Blocks have 16 bytes.
+    fn create_log(memory_block_count: usize) -> (Log<()>, Memory) {
+        let limits = Limits {
+            memory_block_count,
+            transit_block_count: 1000,
+            batch_block_count: 1,
+            heap_bytes_per_block: 1024,
+            upload_connection_limit: 1,
+            min_masked_site_count: 0,
+            spool_limit_bytes: u64::MAX,
+            spool_policy: SpoolPolicy::Adaptive,
+            max_ingress: None,
+        };
+        let memory = Memory::new(&limits, Default::default());
+        (Log { byte_limit: u64::MAX, input_byte_limit: u64::MAX, ..Log::new(4, limits, &memory) }, memory)
+    }
+
+    fn append_inputs(log: &mut Log<()>, memory: &Memory, site: u64, rows: Range<Row>) {
+        for row in rows {
+            let (key, reservation) = (LogKey::Inputs(SiteId(site)), memory.buffers.reserve_blocks(1));
+            log.append_entry((key, row), [((), 16)], reservation, (memory, Duration::ZERO));
+        }
+    }
+
+    #[test]
+    fn write_several_sites_in_one_extent_that_fills_the_input_queue() {
+        let (mut log, memory) = create_log(16);
+        (0..4).for_each(|site| append_inputs(&mut log, &memory, site, 0..1));
+        let [Action::WriteLog { address, buffers, .. }] = &log.actions[..] else { panic!("expected one write") };
+        let last_address = log.find_entry(LogKey::Inputs(SiteId(3)), 0).unwrap();
+        assert_eq!((buffers.len(), last_address.offset), (4, 48));
+        assert!(log.get_queue_fraction() == 1.0 && !log.is_written(last_address));
+        log.finish_write(*address, Duration::from_secs(1));
+        assert!(log.get_queue_fraction() == 0.0 && log.is_written(last_address));
+        assert_eq!(log.overflow_delay, Duration::from_secs(1));
+    }
+
+    #[test]
+    fn keep_the_lowest_sites_that_fit() {
+        let ((mut log, memory), file_bytes) = (create_log(100), 4 * u64::from(FILE_PAGE_COUNT));
+        (0..4).for_each(|site| append_inputs(&mut log, &memory, site, 0..FILE_PAGE_COUNT / 4));
+        log.byte_limit = 5 * file_bytes / 2;
+        assert!(!log.has_input_space(1, &memory) && log.shrink_to_limit());
+        assert_eq!(log.get_input_bytes(), 2 * file_bytes);
+        let is_kept = [0, 1, 2, 3].map(|site| log.find_entry(LogKey::Inputs(SiteId(site)), 0).is_some());
+        assert_eq!(is_kept, [true, true, false, false]);
+    }
+}

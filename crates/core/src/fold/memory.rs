@@ -73,14 +73,14 @@ impl Quota {
         self.used_count.load(Ordering::Relaxed)
     }
 
-    pub fn has_room(&self, block_count: usize) -> bool {
+    pub fn has_spare_capacity(&self, block_count: usize) -> bool {
         self.get_used_count() + block_count <= self.capacity
     }
 
     pub fn check_capacity(&mut self, block_count: usize) -> bool {
-        let has_room = self.has_room(block_count);
-        self.is_exhausted |= !has_room;
-        has_room
+        let has_spare_capacity = self.has_spare_capacity(block_count);
+        self.is_exhausted |= !has_spare_capacity;
+        has_spare_capacity
     }
 
     /// The caller has checked the capacity.
@@ -169,9 +169,9 @@ impl Memory {
 
     /// Returns the buffers of a job that reads `read_count` of them from the log, and its part of the read queue.
     pub fn reserve_job(&mut self, read_count: usize, output_count: usize) -> Option<[Reservation; 2]> {
-        let has_room = (read_count == 0 || self.log_reads.has_room(1))
+        let has_spare_capacity = (read_count == 0 || self.log_reads.has_spare_capacity(1))
             && (read_count + output_count == 0 || self.buffers.check_capacity(read_count + output_count));
-        has_room.then(|| {
+        has_spare_capacity.then(|| {
             [self.buffers.reserve_blocks(read_count + output_count), self.log_reads.reserve_blocks(read_count)]
         })
     }

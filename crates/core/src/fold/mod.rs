@@ -79,7 +79,11 @@ pub struct Limits {
 pub struct Load {
     /// Copies of sums included.
     pub ingress_bytes: u64,
+    /// The egress capacity in bytes per second, or 0 if it is unknown.
+    pub link_rate: f64,
     pub is_cpu_saturated: bool,
+    /// Twice the work for each byte would saturate it. Logging or summarizing a block costs about as much as receiving it.
+    pub is_cpu_busy: bool,
 }
 
 type Slices<B> = BTreeMap<SliceIndex, SliceFold<B>>;

@@ -12,8 +12,8 @@ use crate::protocol::assignment::RoundAssignment;
 /// About this many sites form a segment. A dropout makes the others resend, and a summary takes 1.25 inputs' space.
 const SEGMENT_SITE_COUNT: usize = 16;
 
-/// A smaller round needs its sender count in finer steps than merged passes give.
-const MIN_MERGED_GROUP_COUNT: usize = 16;
+/// In a smaller round, a dropout would make too many of the sites resend.
+const MIN_MERGED_SITE_COUNT: usize = 128;
 /// The memory and the connections suffice for this many merged passes at once.
 const MERGED_PASSES_PER_LIMIT: usize = 8;
 
@@ -71,6 +71,7 @@ pub(super) struct Chain {
     pub max_segment_size: usize,
     group_indexes: HashMap<SumName, u32>,
     next_serial: u64,
+    is_merged: bool,
 }
 
 impl Chain {
@@ -80,8 +81,14 @@ impl Chain {
         self.passes = build_chain(shape, members, &[]);
         let accepted_count = self.passes.partition_point(|pass| pass.group_index < accepted_group_count);
         self.accepted_checkpoint = self.passes.drain(..accepted_count).next_back().map(|pass| pass.name);
-        if shape.groups.len() >= MIN_MERGED_GROUP_COUNT {
-            self.merge_passes(limits.memory_block_count.min(limits.upload_connection_limit) / MERGED_PASSES_PER_LIMIT);
+        let undecided_count: u32 = assignment.undecided_groups.iter().map(|(_, count)| count).sum();
+        self.is_merged |= members.len() + undecided_count as usize >= MIN_MERGED_SITE_COUNT;
+        if self.is_merged {
+            let first_checkpoint = shape.groups.iter().take_while(|group| !group.is_checkpoint).count() as u32;
+            self.merge_passes(
+                first_checkpoint,
+                limits.memory_block_count.min(limits.upload_connection_limit) / MERGED_PASSES_PER_LIMIT,
+            );
         }
 
         self.cut_segments(members, assignment, limits.min_masked_site_count);
@@ -140,11 +147,13 @@ impl Chain {
         }
     }
 
-    /// Joins each pass that is no checkpoint to the next one, so that its sum is neither written nor read.
-    fn merge_passes(&mut self, max_site_count: usize) {
+    /// Joins each pass that is no checkpoint to the next one, so that its sum is neither written nor read. The passes
+    /// before the group `first_checkpoint` stay small, because most of their sites cannot run ahead of a stalled one.
+    fn merge_passes(&mut self, first_checkpoint: u32, max_site_count: usize) {
         for mut pass in std::mem::take(&mut self.passes) {
             let is_mergeable = |last: &mut Pass| {
                 !(last.group.is_checkpoint || last.group.is_barrier || pass.group.is_barrier)
+                    && last.group_index > first_checkpoint
                     && last.sites.len() + pass.sites.len() <= max_site_count
             };
             if let Some(last) = self.passes.pop_if(is_mergeable) {

@@ -128,14 +128,16 @@ fn count_bytes<B>(context: &Context<B>, snapshot: &Snapshot, block_count: usize)
 fn list_demands<B>(context: &Context<B>, snapshot: &Snapshot) -> Vec<Demand> {
     let mut demands = Vec::with_capacity(snapshot.sites.len());
     for pass in &snapshot.passes {
-        for index in snapshot.segments[pass.segments.clone()].iter().flat_map(|segment| segment.sites.clone()) {
+        let segments = snapshot.segments[pass.segments.clone()].iter();
+        for (segment, index) in segments.flat_map(|segment| segment.sites.clone().map(move |index| (segment, index))) {
             let (state, unsent_count) = (&context.sites.states[index], snapshot.sites[index].unsent_count);
             // Credit and its block spend this long on the path. The time beyond it is the site's own.
             let is_overdue = |&(_, issued_at): &(_, Duration)| {
                 context.now - issued_at > state.round_trip.unwrap_or_default() * 5 / 4 + Duration::from_millis(1)
             };
-            let lacks_connection =
-                !state.is_connected() && pass.is_runnable && pass.are_sites_targeted && unsent_count > 0;
+            // A summary's rebase needs the site's masked lanes.
+            let is_needed = unsent_count + segment.lead_row_count > 0;
+            let lacks_connection = !state.is_connected() && pass.is_runnable && pass.are_sites_targeted && is_needed;
             // A site outside `target_sites` is told to disconnect, so it does not owe the credit that it still holds.
             let is_owing = snapshot.target_sites.as_ref().is_some_and(|sites| sites.contains(&state.id))
                 && (lacks_connection || state.requests.front().is_some_and(is_overdue));

@@ -186,7 +186,9 @@ impl<B: Clone> RoundFold<B> {
             }
         }
         let context = &mut self.context;
-        if context.memory.sum_rows.is_exhausted || !context.memory.buffers.has_room(context.memory.get_row_headroom()) {
+        if context.memory.sum_rows.is_exhausted
+            || !context.memory.buffers.has_spare_capacity(context.memory.get_row_headroom())
+        {
             self.sums.flush_writes(context);
         }
         let mut actions = std::mem::take(&mut context.actions);

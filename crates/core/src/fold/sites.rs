@@ -228,7 +228,7 @@ impl Sites {
         }
     }
 
-    /// The caller has checked that `memory` has room for requested blocks.
+    /// The caller has checked that `memory` has capacity for requested blocks.
     pub fn send_request(&mut self, index: usize, request: Request, map: &RowMap, memory: &Memory, now: Duration) {
         let (state, (slice, command)) = (&mut self.states[index], build_command(&request, map));
         let (site, is_connected) = (state.id, state.is_connected());

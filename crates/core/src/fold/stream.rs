@@ -143,7 +143,7 @@ impl<B: Clone> Stream<B> {
     }
 
     /// Lets the site claim `window` rows. With a window of 0, it only completes the rows that others have begun.
-    /// Returns false if the memory has no room for its first row.
+    /// Returns false if the memory has no capacity for its first row.
     pub fn fill_window(
         &mut self,
         context: &mut Context<B>,

@@ -46,7 +46,7 @@ impl MaskedLanes {
         Self { replies: vec![None; segment.sites.len()], segment, summary, byte_count, request: None }
     }
 
-    /// Returns false if the memory has no room. Even an empty mask goes to the sites, whose checksums verify the summary.
+    /// Returns false if the memory has no capacity. Even an empty mask goes to the sites, whose checksums verify the summary.
     fn send_request<B>(&mut self, context: &mut Context<B>, task: TaskId, row: RowAddress) -> bool {
         let (Context { geometry, sites, rows, memory, now, .. }, site_count) = (context, self.replies.len());
         let block_count = count_lane_blocks(geometry, site_count, self.byte_count, self.summary.count_heap_bytes());

@@ -81,7 +81,7 @@ enum Mode {
     Following,
     Ahead,
     Spooling,
-    /// Its sites send into the log only while the ingress has room.
+    /// Its sites send into the log only while the ingress has spare capacity.
     Blocked,
     Idle,
 }
@@ -106,7 +106,7 @@ pub(super) struct Scheduler {
     history: History,
     /// This round's drops over the updates received in it.
     drop_rate: f64,
-    is_cpu_saturated: bool,
+    is_cpu_busy: bool,
     is_long_round: bool,
     now: Duration,
     first_offer_at: Duration,
@@ -117,6 +117,9 @@ pub(super) struct Scheduler {
     /// From the last grants: the shares per second of the median segment, and whether the limit held any back.
     median_pace: f64,
     is_limited: bool,
+    has_been_limited: bool,
+    /// The mean window is below a batch, so further senders could not take its memory.
+    are_windows_small: bool,
 }
 
 impl Scheduler {
@@ -128,7 +131,7 @@ impl Scheduler {
             limits,
             history,
             drop_rate: 0.0,
-            is_cpu_saturated: false,
+            is_cpu_busy: false,
             is_long_round: false,
             now,
             first_offer_at: now,
@@ -137,12 +140,16 @@ impl Scheduler {
             usual_silence: Duration::ZERO,
             median_pace: 0.0,
             is_limited: false,
+            has_been_limited: false,
+            are_windows_small: false,
         }
     }
 
     pub fn build_history(&self) -> History {
         let decay = DROP_RATE_UPDATE_COUNT / (DROP_RATE_UPDATE_COUNT + self.member_count as f64);
-        History { rates: self.meter.rates, drop_rate: self.drop_rate.max(decay * self.history.drop_rate) }
+        // A round of a few sites, such as a publication, shows neither a typical site nor the capacity.
+        let rates = if self.has_been_limited { self.meter.rates } else { self.history.rates };
+        History { rates, drop_rate: self.drop_rate.max(decay * self.history.drop_rate) }
     }
 
     pub fn is_disk_slow(&self) -> bool {
@@ -167,7 +174,8 @@ impl Scheduler {
         }
         let is_resource_bound = load.is_cpu_saturated
             || context.log.get_queue_fraction() >= 0.5
-            || context.memory.count_free_credit(context.chain.max_pass_size) < self.limits.batch_block_count;
+            || (self.are_windows_small
+                && context.memory.count_free_credit(context.chain.max_pass_size) < self.limits.batch_block_count);
         let tick = Sample {
             seconds,
             ingress_bytes: load.ingress_bytes as f64,
@@ -175,12 +183,13 @@ impl Scheduler {
             saturated_seconds: if load.is_cpu_saturated { seconds } else { 0.0 },
             limited_seconds: if self.is_limited && !is_resource_bound { seconds } else { 0.0 },
         };
+        self.meter.assume_capacity(load.link_rate.min(self.limits.max_ingress.unwrap_or(u64::MAX) as f64));
         self.meter.handle_tick(tick, self.usual_silence);
         let update_count = (uploaded_bytes as f64 / share_bytes).max(DROP_RATE_UPDATE_COUNT.min(member_count)).max(1.0);
         self.drop_rate = self.dropped_count as f64 / update_count;
         self.is_long_round =
             (1.0..member_count * share_bytes / LONG_ROUND_SECONDS).contains(&self.meter.rates.capacity);
-        self.is_cpu_saturated = load.is_cpu_saturated;
+        self.is_cpu_busy = load.is_cpu_busy || self.meter.is_cpu_bound();
         self.first_offer_at = if self.member_count == 0 { self.now } else { self.first_offer_at };
     }
 
@@ -215,7 +224,9 @@ impl Scheduler {
             }
         }
         grants.keeps_estimates = grants.segments.iter().any(|grant| grant.runs_ahead || grant.keeps_summaries);
-        let is_urgent = assessments.iter().map(|assessment| assessment.unsent_count as f64 >= urgent_count);
+        let is_draining = self.meter.is_draining();
+        let is_urgent =
+            assessments.iter().map(|assessment| !is_draining && assessment.unsent_count as f64 >= urgent_count);
         self.grant_windows(snapshot, &modes, is_urgent, &mut grants);
         grants
     }
@@ -289,10 +300,10 @@ impl Scheduler {
         let expects_drops = self.is_long_round && expected_drop_count >= MIN_EXPECTED_DROP_COUNT;
         let keeps_summaries = (expects_drops || (pass.expects_offers && self.is_long_round))
             && is_summary_useful(segment)
-            && (self.dropped_count > 0 || !self.is_cpu_saturated);
+            && (self.dropped_count > 0 || !self.is_cpu_busy);
         let has_cheap_summaries =
             (keeps_summaries || mode == Mode::Ahead) && segment.masked_fraction < CHEAP_MASKED_FRACTION;
-        let keeps_inputs = (expects_drops && !self.is_cpu_saturated && (has_no_slack || !has_cheap_summaries))
+        let keeps_inputs = (expects_drops && !self.is_cpu_busy && (has_no_slack || !has_cheap_summaries))
             // The leader runs passes past absent sites early, because `RoundFold::is_spooling` promises this.
             || (pass.expects_offers && !(has_cheap_summaries && segment.is_decided));
         SegmentGrant {
@@ -321,7 +332,8 @@ impl Scheduler {
         let copy_count = if self.limits.spool_policy == SpoolPolicy::All { 2 } else { 1 };
         let block_count =
             WINDOW_MEMORY_FRACTION * (self.limits.memory_block_count.saturating_sub(waiting_count) / copy_count) as f64;
-        let sender_limit = self.meter.get_sender_limit(self.member_count).min(block_count);
+        let efficient_count = block_count / (2 * self.limits.batch_block_count) as f64;
+        let sender_limit = self.meter.get_sender_limit(self.member_count, efficient_count).min(block_count);
 
         let has_turn = |pass: &PassStatus| {
             pass.segments.clone().any(|index| is_streaming(index) || modes[index] == Mode::Spooling)
@@ -336,10 +348,10 @@ impl Scheduler {
         for (pass, is_urgent) in passes {
             let site_count: usize =
                 snapshot.segments[pass.segments.clone()].iter().map(|segment| segment.sites.len()).sum();
-            let has_room = ((is_urgent && !self.meter.is_draining()) || (sender_count as f64) < sender_limit)
+            let has_spare_capacity = (is_urgent || (sender_count as f64) < sender_limit)
                 && (senders.len() + site_count) as f64 <= block_count;
-            if !has_room && !senders.is_empty() {
-                self.is_limited = true;
+            if !has_spare_capacity && !senders.is_empty() {
+                (self.is_limited, self.has_been_limited) = (true, true);
                 break;
             }
             for index in pass.segments.clone() {
@@ -360,6 +372,7 @@ impl Scheduler {
                 }
             }
         }
+        self.are_windows_small = block_count < (senders.len() * self.limits.batch_block_count) as f64;
         rates.sort_by(f64::total_cmp);
         self.median_pace = rates.get(rates.len() / 2).map_or(0.0, |rate| rate / snapshot.row_count as f64);
 
@@ -369,7 +382,7 @@ impl Scheduler {
         let transit_count = self.limits.transit_block_count;
         grants.lane_block_count = transit_count.saturating_sub(2 * used_count as usize).max(transit_count.div_ceil(3));
         let has_disk_capacity = snapshot.has_input_space && !(needs_disk && self.is_disk_slow());
-        if has_disk_capacity && !self.is_limited && !self.is_cpu_saturated {
+        if has_disk_capacity && !self.is_limited && !self.is_cpu_busy {
             for index in (0..modes.len()).filter(|&index| is_streaming(index) || modes[index] == Mode::Blocked) {
                 for site_index in snapshot.segments[index].sites.clone() {
                     let site = &snapshot.sites[site_index];

@@ -1,6 +1,6 @@
 //! Estimates how many senders fill the ingress: its capacity over one sender's rate.
 //!
-//! A full ingress shows the capacity, and an ingress with room shows the sender rate. Noise only lowers a sample, so both
+//! A full ingress shows the capacity, and an ingress with spare capacity shows the sender rate. Noise only lowers a sample, so both
 //! estimates are maxima, which a shortfall lowers slowly. The *gain* on their ratio answers a shortfall quickly, and falls
 //! back while the ingress is full. Each round starts from the previous one's estimates.
 
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 /// Until the sender rate is measured, one site in this many counts as needed, and at least half this many.
 const INITIAL_SENDER_DIVISOR: f64 = 32.0;
-/// The lowest gain, once the ingress has had room.
+/// The lowest gain, once the ingress has had spare capacity.
 const MIN_SENDER_GAIN: f64 = 1.5;
 /// For each interval with a shortfall.
 const ESTIMATE_DECAY: f64 = 0.94;
@@ -22,8 +22,10 @@ const MIN_INTERVAL: Duration = Duration::from_millis(300);
 pub struct Rates {
     /// The highest sustained ingress rate.
     pub capacity: f64,
-    /// What one site of the median segment sends while the ingress has room. 0 until it is measured.
+    /// What one site of the median segment sends while the ingress has spare capacity. 0 until it is measured.
     sender_rate: f64,
+    /// The highest rate that `capacity` has been assumed to be.
+    assumed_capacity: f64,
 }
 
 /// What happened in one tick, or in an interval.
@@ -52,6 +54,8 @@ pub struct RateMeter {
     gain: f64,
     /// It is 0 until the first shortfall, because a full ingress may hide a much higher sender rate.
     min_gain: f64,
+    /// It rises by 1 in each interval in which the CPU is saturated, and falls slowly.
+    cpu_pressure: f64,
 }
 
 /// One site's recent means, in blocks per second and in requested blocks.
@@ -82,17 +86,31 @@ impl RateMeter {
     pub fn get_saturating_count(&self, site_count: usize) -> f64 {
         match self.rates.sender_rate {
             0.0 => (site_count as f64 / INITIAL_SENDER_DIVISOR).max(INITIAL_SENDER_DIVISOR / 2.0),
-            sender_rate => self.rates.capacity.max(self.rate) / sender_rate,
+            sender_rate => self.rates.capacity.max(self.rate) / sender_rate.max(self.sender_rate),
         }
     }
 
-    /// Returns whether the sender limit is falling until the ingress has room.
-    pub fn is_draining(&self) -> bool {
-        self.gain < 1.0
+    /// Most links are symmetric. A shortfall corrects a wrong assumption, whereas nothing shows that an estimate is low.
+    pub fn assume_capacity(&mut self, egress_rate: f64) {
+        let rates = &mut self.rates;
+        if egress_rate > GROWTH_FACTOR * rates.assumed_capacity {
+            (rates.assumed_capacity, rates.capacity) = (egress_rate, rates.capacity.max(egress_rate));
+        }
     }
 
-    pub fn get_sender_limit(&self, site_count: usize) -> f64 {
-        self.gain * self.get_saturating_count(site_count)
+    pub fn is_cpu_bound(&self) -> bool {
+        self.cpu_pressure >= 1.0
+    }
+
+    /// Returns whether the sender limit is falling until the ingress or the CPU has spare capacity.
+    pub fn is_draining(&self) -> bool {
+        self.gain < 1.0 || self.is_cpu_bound()
+    }
+
+    /// A saturated CPU lowers the limit toward `efficient_count`, because larger windows cost less for each byte.
+    pub fn get_sender_limit(&self, site_count: usize, efficient_count: f64) -> f64 {
+        let limit = self.gain * self.get_saturating_count(site_count);
+        (limit / self.cpu_pressure.exp2()).max(efficient_count.min(limit))
     }
 
     pub fn handle_tick(&mut self, tick: Sample, usual_silence: Duration) {
@@ -110,6 +128,7 @@ impl RateMeter {
 
     /// Each decision needs two intervals, which ignores a burst or a pause.
     fn handle_interval(&mut self, interval: Sample) {
+        self.cpu_pressure = self.cpu_pressure * ESTIMATE_DECAY.powi(2) + interval.saturated_seconds / interval.seconds;
         let rate = interval.ingress_bytes / interval.seconds;
         let sender_rate = interval.sender_bytes / interval.seconds;
         let previous_rate = std::mem::replace(&mut self.rate, rate);
@@ -117,27 +136,26 @@ impl RateMeter {
         let (rates, is_growing) = (&mut self.rates, rate > GROWTH_FACTOR * self.peak_rate);
         self.peak_rate = self.peak_rate.max(rate.min(previous_rate));
         rates.capacity = rates.capacity.max(rate.min(previous_rate));
-        let has_room = GROWTH_FACTOR * rate.max(previous_rate) < rates.capacity;
-        let is_full = GROWTH_FACTOR.sqrt() * rate.max(previous_rate) >= rates.capacity;
+        let has_spare_capacity = GROWTH_FACTOR * rate.max(previous_rate) < rates.capacity;
         let is_limited = GROWTH_FACTOR * interval.limited_seconds >= interval.seconds;
         // Connections, windows and TCP all start slowly. The last few senders may be the fastest ones.
-        if (rates.sender_rate > 0.0 || sender_rate <= GROWTH_FACTOR * previous_sender_rate) && (is_limited || !has_room)
+        if (rates.sender_rate > 0.0 || sender_rate <= GROWTH_FACTOR * previous_sender_rate)
+            && (is_limited || !has_spare_capacity)
         {
             rates.sender_rate = rates.sender_rate.max(sender_rate.min(previous_sender_rate));
         }
         // The capacity is too high only if more senders did not raise the rate.
-        let had_shortfall = std::mem::replace(&mut self.has_shortfall, has_room && is_limited);
+        let had_shortfall = std::mem::replace(&mut self.has_shortfall, has_spare_capacity && is_limited);
         if self.has_shortfall {
             self.min_gain = MIN_SENDER_GAIN;
             self.gain = (self.gain * GROWTH_FACTOR).max(self.min_gain);
             rates.capacity *= if had_shortfall && rate <= previous_rate { ESTIMATE_DECAY } else { 1.0 };
-            rates.sender_rate *= ESTIMATE_DECAY;
-        } else if is_full && !is_growing && rates.sender_rate.min(sender_rate) > 0.0 {
-            // Fewer senders have larger windows, which cost less CPU time for each byte.
-            let is_cpu_bound = GROWTH_FACTOR * interval.saturated_seconds >= interval.seconds;
-            let min_gain =
-                if is_cpu_bound { MIN_SENDER_GAIN.powi(-3) } else { self.min_gain.max(MIN_SENDER_GAIN.recip()) };
-            self.gain = (self.gain / GROWTH_FACTOR).max(min_gain.min(self.gain));
+            let is_far_off = MIN_SENDER_GAIN * sender_rate.max(previous_sender_rate) < rates.sender_rate;
+            let factor = if is_far_off { MIN_SENDER_GAIN.recip() } else { ESTIMATE_DECAY };
+            rates.sender_rate =
+                sender_rate.min(previous_sender_rate).clamp(factor * rates.sender_rate, rates.sender_rate);
+        } else if !has_spare_capacity && !is_growing && rates.sender_rate.min(sender_rate) > 0.0 {
+            self.gain = (self.gain / GROWTH_FACTOR).max(self.min_gain).max(MIN_SENDER_GAIN.recip());
         }
     }
 }
@@ -149,9 +167,9 @@ mod tests {
     #[test]
     fn find_the_senders_that_fill_the_ingress() {
         for sender_rate in [0.0, 1e4, 1e5, 1e6] {
-            let mut meter = RateMeter::new(Rates { capacity: 1e7, sender_rate });
+            let mut meter = RateMeter::new(Rates { capacity: 1e7, sender_rate, assumed_capacity: 0.0 });
             for _ in 0..400 {
-                let sender_count = meter.get_sender_limit(1000).ceil();
+                let sender_count = meter.get_sender_limit(1000, 1.0).ceil();
                 let bytes = (sender_count * 1e5).min(1e7) * 0.05;
                 let tick = Sample {
                     seconds: 0.05,
@@ -163,11 +181,8 @@ mod tests {
                 meter.handle_tick(tick, Duration::ZERO);
             }
             // 100 senders fill the ingress. A limit that does so shows no shortfall, and is not corrected.
-            let limit = meter.get_sender_limit(1000).round();
-            assert!(
-                (100.0 / GROWTH_FACTOR..=150.0 * GROWTH_FACTOR).contains(&limit),
-                "sender_rate={sender_rate} limit={limit}"
-            );
+            let limit = (MIN_SENDER_GAIN * meter.get_saturating_count(1000)).round();
+            assert!((100.0..=150.0).contains(&limit), "sender_rate={sender_rate} limit={limit}");
         }
     }
 }

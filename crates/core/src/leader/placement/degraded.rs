@@ -101,7 +101,10 @@ pub(super) fn plan_load_shedding(
         entry.can_own() && entry.slices.is_empty() && entry.progress.as_ref().is_none_or(|p| p.share_bytes == 0)
     });
     let site_count = round.members.len() + undecided_count as usize;
-    let degraded_owners = list_degraded_owners(aggregators, site_count).unwrap_or_default();
+    // Until most sites have offered, the rates follow the offers and the downloads.
+    let are_rates_comparable = f64::from(undecided_count) <= NOISE_FRACTION * site_count as f64;
+    let degraded_owners =
+        list_degraded_owners(aggregators, site_count).filter(|_| are_rates_comparable).unwrap_or_default();
     (is_any_unused || !degraded_owners.is_empty()).then_some(())?;
     // A report from before the last move still counts the moved work toward its previous owner.
     let is_outdated = |member: &Aggregator| {
