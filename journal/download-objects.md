@@ -66,4 +66,5 @@ In `regions`, unsent bytes took half of the pool. A socket now waits until a qua
 A reader cannot tell a slow cache from its own slow link without trying the origin, so it samples 0.5% there. The two sources take turns, because side by side
 they would share the site's link and each look slow.
 
-With 3 nginx caches on loopback, 1,800 sites x 16 MB took 40 MB from the aggregators for the caches and 175 MB for the samples: 0.75% of 28.8 GB.
+With 3 nginx caches on loopback, 1,800 sites x 16 MB took 40 MB from the aggregators for the caches and 163 MB for the samples: 0.7% of 28.8 GB.
+With 16 connections for each site that download took 62 s. With 3, chosen by its size, it took 12 s, on other and less busy cores.
