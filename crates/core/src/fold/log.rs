@@ -39,6 +39,10 @@ struct Run {
 }
 
 impl Run {
+    fn count_bytes(&self) -> usize {
+        size_of::<Self>() + self.positions.capacity() * size_of::<u32>()
+    }
+
     fn get_rows(&self) -> Range<Row> {
         self.first_row..self.first_row + self.positions.len() as Row
     }
@@ -267,12 +271,33 @@ impl<B> Log<B> {
 
     pub fn discard_entries(&mut self, key: LogKey) {
         let Some(Entries { runs, .. }) = self.entries.remove(&key) else { return };
-        self.index_bytes -=
-            runs.iter().map(|run| size_of::<Run>() + run.positions.capacity() * size_of::<u32>()).sum::<usize>();
+        self.index_bytes -= runs.iter().map(Run::count_bytes).sum::<usize>();
         let index_block_count = self.index_bytes / self.limits.heap_bytes_per_block;
         self.index_memory.release_blocks(self.index_memory.get_block_count().saturating_sub(index_block_count));
-        let head = &mut self.heads[usize::from(key.is_input())];
-        for index in runs.iter().flat_map(|run| &run.positions).map(|position| position / FILE_PAGE_COUNT) {
+        self.release_entries(key.is_input(), runs.into_iter().flat_map(|run| run.positions));
+    }
+
+    /// A file has entries of all sites that were sending, so discarding one site's would free no space.
+    fn discard_last_input_file(&mut self) {
+        let inputs = self.entries.range_mut(LogKey::Inputs(SiteId(0))..);
+        let runs: Vec<&mut Run> = inputs.flat_map(|(_, entries)| &mut entries.runs).collect();
+        let last_position = runs.iter().filter_map(|run| run.positions.last()).max().expect("each file has an entry");
+        let start = last_position - last_position % FILE_PAGE_COUNT;
+        let split_run = |run: &mut Run| {
+            let count = run.positions.partition_point(|&other| other < start);
+            run.positions.drain(count..).collect::<Vec<_>>()
+        };
+        let positions: Vec<u32> = runs.into_iter().flat_map(split_run).collect();
+        for entries in self.entries.values_mut() {
+            let empty_runs = entries.runs.extract_if(.., |run| run.positions.is_empty());
+            self.index_bytes -= empty_runs.map(|run| run.count_bytes()).sum::<usize>();
+        }
+        self.release_entries(true, positions.into_iter());
+    }
+
+    fn release_entries(&mut self, is_input: bool, positions: impl Iterator<Item = u32>) {
+        let head = &mut self.heads[usize::from(is_input)];
+        for index in positions.map(|position| position / FILE_PAGE_COUNT) {
             let file = self.files.get_mut(&index).expect("a file outlives its entries");
             file.entry_count -= 1;
             if file.entry_count == 0 {
@@ -292,7 +317,7 @@ impl<B> Log<B> {
         self.entries.entry(key).or_default().is_disabled = true;
     }
 
-    /// Discards inputs and then summaries, those of the highest sites first. Inputs also go once the
+    /// Discards the newest inputs, and then the summaries of the highest sites. Inputs also go once the
     /// summaries need their space. Returns whether it discarded any.
     pub fn shrink_to_limit(&mut self) -> bool {
         let is_too_large = |log: &Self| {
@@ -301,6 +326,9 @@ impl<B> Log<B> {
                 || (is_nearly_full && log.heads.iter().all(|head| head.byte_count > 0))
         };
         let was_too_large = is_too_large(self);
+        while is_too_large(self) && self.get_input_bytes() > 0 {
+            self.discard_last_input_file();
+        }
         while is_too_large(self) {
             let last = self.entries.iter().rfind(|(_, entries)| !entries.runs.is_empty());
             self.discard_entries(*last.expect("each file has an entry").0);
