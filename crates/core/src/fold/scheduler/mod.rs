@@ -383,17 +383,20 @@ impl Scheduler {
         grants.lane_block_count = transit_count.saturating_sub(2 * used_count as usize).max(transit_count.div_ceil(3));
         let has_disk_capacity = snapshot.has_input_space && !(needs_disk && self.is_disk_slow());
         if has_disk_capacity && !self.is_limited && !self.is_cpu_busy {
-            for index in (0..modes.len()).filter(|&index| is_streaming(index) || modes[index] == Mode::Blocked) {
-                for site_index in snapshot.segments[index].sites.clone() {
-                    let site = &snapshot.sites[site_index];
-                    if site.can_prefetch
-                        && !(is_streaming(index) && site.is_sender)
-                        && used_count + (senders.len() as f64) < block_count
-                    {
-                        grants.windows[site_index].prefetch_count = 1;
-                        used_count += count_blocks_in_flight(site);
-                        senders.push(site_index);
-                    }
+            let list_sites = |is_selected: &dyn Fn(usize) -> bool| -> Vec<usize> {
+                let segments = (0..modes.len()).filter(|&index| is_selected(index));
+                let sites = segments.flat_map(|index| snapshot.segments[index].sites.clone());
+                sites.filter(|&index| snapshot.sites[index].can_prefetch).collect()
+            };
+            let mut leading_sites = list_sites(&is_streaming);
+            leading_sites.retain(|&index| !snapshot.sites[index].is_sender);
+            leading_sites.sort_by_key(|&index| snapshot.sites[index].unsent_count);
+            leading_sites.drain(..(self.meter.waiting_fraction * leading_sites.len() as f64) as usize);
+            for index in [list_sites(&|index| modes[index] == Mode::Blocked), leading_sites].concat() {
+                if used_count + (senders.len() as f64) < block_count {
+                    grants.windows[index].prefetch_count = 1;
+                    used_count += count_blocks_in_flight(&snapshot.sites[index]);
+                    senders.push(index);
                 }
             }
         }

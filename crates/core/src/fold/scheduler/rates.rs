@@ -14,6 +14,8 @@ const MIN_SENDER_GAIN: f64 = 1.5;
 const ESTIMATE_DECAY: f64 = 0.94;
 /// Rates that differ by less than this factor count as equal.
 const GROWTH_FACTOR: f64 = 1.2;
+/// Sites that are ahead of their segments fill the ingress only up to this fraction.
+const PREFETCH_UTILIZATION: f64 = 0.88;
 /// An interval lasts this long, plus 4 times the usual silence of a site.
 const MIN_INTERVAL: Duration = Duration::from_millis(300);
 
@@ -50,6 +52,8 @@ pub struct RateMeter {
     sender_rate: f64,
     interval: Sample,
     has_shortfall: bool,
+    /// Of the sites that are ahead of their segments, the fraction that waits so that slower ones get the ingress.
+    pub waiting_fraction: f64,
     /// The sender limit over the count that fills the ingress.
     gain: f64,
     /// It is 0 until the first shortfall, because a full ingress may hide a much higher sender rate.
@@ -137,6 +141,10 @@ impl RateMeter {
         self.peak_rate = self.peak_rate.max(rate.min(previous_rate));
         rates.capacity = rates.capacity.max(rate.min(previous_rate));
         let has_spare_capacity = GROWTH_FACTOR * rate.max(previous_rate) < rates.capacity;
+        let excess = rate / rates.capacity.max(1.0) - PREFETCH_UTILIZATION;
+        if !is_growing {
+            self.waiting_fraction = (self.waiting_fraction + excess).clamp(0.0, 1.0);
+        }
         let is_limited = GROWTH_FACTOR * interval.limited_seconds >= interval.seconds;
         // Connections, windows and TCP all start slowly. The last few senders may be the fastest ones.
         if (rates.sender_rate > 0.0 || sender_rate <= GROWTH_FACTOR * previous_sender_rate)
