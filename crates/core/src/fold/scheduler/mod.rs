@@ -189,7 +189,7 @@ impl Scheduler {
         self.drop_rate = self.dropped_count as f64 / update_count;
         self.is_long_round =
             (1.0..member_count * share_bytes / LONG_ROUND_SECONDS).contains(&self.meter.rates.capacity);
-        self.is_cpu_busy = load.is_cpu_busy || self.meter.is_cpu_bound();
+        self.is_cpu_busy = (load.is_cpu_busy && self.dropped_count == 0) || self.meter.is_cpu_bound();
         self.first_offer_at = if self.member_count == 0 { self.now } else { self.first_offer_at };
     }
 
@@ -382,7 +382,7 @@ impl Scheduler {
         let transit_count = self.limits.transit_block_count;
         grants.lane_block_count = transit_count.saturating_sub(2 * used_count as usize).max(transit_count.div_ceil(3));
         let has_disk_capacity = snapshot.has_input_space && !(needs_disk && self.is_disk_slow());
-        if has_disk_capacity && !self.is_limited && !self.is_cpu_busy {
+        if has_disk_capacity && !self.is_limited && !self.meter.is_cpu_bound() {
             let list_sites = |is_selected: &dyn Fn(usize) -> bool| -> Vec<usize> {
                 let segments = (0..modes.len()).filter(|&index| is_selected(index));
                 let sites = segments.flat_map(|index| snapshot.segments[index].sites.clone());

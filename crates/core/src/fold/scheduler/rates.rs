@@ -16,6 +16,8 @@ const ESTIMATE_DECAY: f64 = 0.94;
 const GROWTH_FACTOR: f64 = 1.2;
 /// Sites that are ahead of their segments fill the ingress only up to this fraction.
 const PREFETCH_UTILIZATION: f64 = 0.88;
+/// The `cpu_pressure` of a CPU that is saturated a quarter of the time.
+const MAX_TRANSIENT_PRESSURE: f64 = 2.0;
 /// An interval lasts this long, plus 4 times the usual silence of a site.
 const MIN_INTERVAL: Duration = Duration::from_millis(300);
 
@@ -103,7 +105,7 @@ impl RateMeter {
     }
 
     pub fn is_cpu_bound(&self) -> bool {
-        self.cpu_pressure >= 1.0
+        self.cpu_pressure > MAX_TRANSIENT_PRESSURE
     }
 
     /// Returns whether the sender limit is falling until the ingress or the CPU has spare capacity.
@@ -114,7 +116,7 @@ impl RateMeter {
     /// A saturated CPU lowers the limit toward `efficient_count`, because larger windows cost less for each byte.
     pub fn get_sender_limit(&self, site_count: usize, efficient_count: f64) -> f64 {
         let limit = self.gain * self.get_saturating_count(site_count);
-        (limit / self.cpu_pressure.exp2()).max(efficient_count.min(limit))
+        (limit / (self.cpu_pressure - MAX_TRANSIENT_PRESSURE).max(0.0).exp2()).max(efficient_count.min(limit))
     }
 
     pub fn handle_tick(&mut self, tick: Sample, usual_silence: Duration) {
