@@ -50,7 +50,8 @@ With a scheduler that also sheds senders and keeps no summaries while the CPU is
 | 8 x 2 GB, 8 cores | 6.8, 6.9, 8.6 | 4.4, 5.5, 5.3 | 16, 16, 16 | 18, 19, 22 |
 
 The second row ran beside the others, and the new build's runs also beside the further benchmarks of this page, which overstates its loss.
-The host was short of CPU time in the new build's third run.
+The host was short of CPU time in the new build's third run. Alone on the machine, 150 x 300 MB on 4 cores took 16.1, 19.4 and 18.5 s
+at 523f91a, against 14.4, 15.3 and 16.5 in 0.1.0.
 
 1,800 x 48 MB of weights at `production-rate`'s link rates and memory, without faults or downloads, cost the aggregators 1.04 to 1.06 CPU-seconds
 per GB. The untuned TLS sink took 0.70 to 0.97 on that machine.
