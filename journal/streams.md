@@ -34,8 +34,25 @@ These are **simulated**: the replicas with faults, seed 0, 2% loss on a congeste
 
 Memory limits `production-fast`: half as many buffers again shortened its period from 212 s to 190 s.
 
+## On separate machines
+
+The simulator had no loss on the egress and no CPU contention, and the first real runs were slower than 0.2.0's. Each row adds one change, and has one run
+of the `production-fast` period with faults, seed 0.
+
+| Build | Period | What limited it |
+|---|---|---|
+| 0.2.0 | 224 s | |
+| Streams | 264 s | The sender limit stayed low because the capacity was unknown, and the leader then moved 12 slices between equal aggregators |
+| The egress capacity as the first estimate, and no moves before most offers | Over 226 s, stopped | Unpaced downloads lost about 15% of the egress packets, credit included. One stall among 128 sites stopped the first pass |
+| A send window for downloads, and small first passes | 211 s | 40 s until the first groups are complete, and 35 s at the end for late dropouts and for reading summaries |
+
+`regions` took 1.31 times its bound while near sites filled the link ahead of their segments, and 1.22 once they yield to the distant ones.
+A CPU-bound round of 1,800 sites took 27 to 57 s while it logged inputs against dropouts, and 10 to 15 s without.
+
 ## What failed
 
+- **Raising the sender rate's estimate while the ingress is full**, to admit fewer sites: 204 s against 211 s in one real run that also had a faster start, but 4 to 19% slower in every simulated workload.
+- **Three times the window for the first 80 sites:** no gain on `production-fast`, and 4% slower on `production-slow`.
 - **A sender limit that doubles after each shortfall**, and one that drains the ingress to measure the sender rate. Both admitted too many sites, whose windows
   fell to one block: 1.8 to 2.1 times the bound on `production-fast`, against 1.5.
 - **Larger windows for earlier passes:** 207 s against 212 s on `production-fast`, but 549 s against 490 s on `many-slow`.

@@ -19,6 +19,11 @@ CASES = {
     **{f"seed {seed}": Options(seed, round_count=6) for seed in range(1, 7)},
     **{f"basic seed {seed}": Options(seed, round_count=6, is_basic=True) for seed in range(1, 7)},
     **{kind: Options(11, round_count=4, kinds=(kind,)) for kind in DEGRADATION_KINDS},
+    # The harness has too few sites for a mask otherwise.
+    **{
+        f"rebasing seed {seed}": Options(seed, round_count=6, failpoints="aggregator-mask-small-sums=return")
+        for seed in range(1, 4)
+    },
     "forwarded sums": Options(7, memory_limit_bytes=128_000_000, **FORWARDED),
     "resumed copies": Options(8, failpoints="tls-record-limit=return(256)", **FORWARDED),
     "unequal aggregators": Options(9, round_count=2, ingress_rates=("500kB/s", "4MB/s", "8MB/s")),

@@ -102,6 +102,11 @@ pub struct Budget {
     pub step_count: usize,
 }
 
+fn get_min_masked_site_count() -> u64 {
+    fail::fail_point!("aggregator-mask-small-sums", |_| 0);
+    MIN_MASKED_SITE_COUNT
+}
+
 fn validate_memory_limit(memory_limit: u64) -> anyhow::Result<()> {
     ensure!(
         memory_limit >= MIN_MEMORY_LIMIT,
@@ -131,7 +136,7 @@ impl Budget {
             transit_block_count: self.transit_block_count,
             batch_block_count: BATCH_BYTES / self.block_bytes,
             heap_bytes_per_block: self.block_bytes,
-            min_masked_site_count: MIN_MASKED_SITE_COUNT,
+            min_masked_site_count: get_min_masked_site_count(),
             upload_connection_limit: self.upload_connection_limit,
             spool_limit_bytes: u64::MAX,
             spool_policy: SpoolPolicy::Adaptive,
