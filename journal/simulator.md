@@ -89,3 +89,37 @@ update, the disk space and the fault times by a factor, and multiplies the resul
 
 With the fold of 0.2.0, on an overloaded machine, a fifth of the length took 93 CPU-seconds instead of 179, and predicted 1.85 times the bound
 instead of 1.72. The gain is below the factor because the number of simulated blocks stays at its limit of a million. The whole answer took 12.8 CPU-minutes.
+
+## Answering for production within a minute
+
+With per-site streams, one simulation of production took about 60 CPU-seconds, and an answer needs up to 16. The profile is still flat: BLAKE3 has 9%
+and the event heap 8%. Rounds with faults and compression, one run each on a busy machine:
+
+| Blocks for each aggregator | Length | `production-fast` | CPU | `production-slow` | CPU |
+|---|---|---|---|---|---|
+| Up to a million | A fifth | Stopped near its end | Over 60 s | Stopped near its end | Over 61 s |
+| About 200,000 | A fifth | 1.78 | 51 s | 2.20 | 55 s |
+| **About 100,000** | **A fifth** | 1.78 | 28 s | 2.39 | 36 s |
+| About 125,000 | An eighth | 1.95 | 30 s | 2.11 | 38 s |
+
+An eighth was no faster, and inflates the leader's timers further. Merging is not neutral either: it moved `production-slow` by 9%. Only rounds of
+over 2 million blocks are merged that far, so the calibration below does not cover it.
+
+The bottleneck's simulations now start with the round's if the workload loses a site or a node, and the prediction is printed before the remedies. These two
+were not timed separately. On 8 cores the prediction takes 31 s for `production-fast` and 47 s for `production-slow`. With the remedies they take 89 and 86 s,
+which misses the minute.
+
+## Calibration for per-site streams
+
+All four rows were fitted, so none tests the model. They were measured once or twice on separate machines. Predictions use seed 0.
+
+| Workload | Measured | 7% loss, 10,000 IOPS | 3%, 10,000 | **3%, 100,000** | The same, twice the disk rate |
+|---|---|---|---|---|---|
+| `regions`, over its bound | 1.22 | 1.15 | 1.07 | 1.09 | |
+| `consortium`, faults, over its bound | 2.65 | 3.51 | 2.91 | 2.68 | |
+| `production-fast` replica, faults, period | 204 to 211 s | | 238 s | 228 s | 193 s |
+| `production-slow` replica, faults, period | 221 s | Over 320 s | 340 s | 268 s | 235 s |
+
+The model charges one operation for each block that it reads from the log, whereas the aggregator merges adjacent reads. The higher IOPS default stands in for that.
+`production-slow` stays 21% too high. Its modelled disk is the limit and shares one rate between reads and writes. The measured disks of
+`production-fast` had their rate in each direction, and with twice the rate both replicas are within 9%. The default remains a shared rate, the safer assumption for a plan.

@@ -15,6 +15,9 @@ const BLOCK_LANE_COUNT: u32 = 16;
 const UNEQUAL_SAMPLE_COUNT: usize = 6;
 /// Above this many blocks for each aggregator, one simulated block stands for several.
 const MAX_BLOCK_COUNT: u64 = 1_000_000;
+/// A round of over twice as many is merged down to this count, at which the sites' timers dominate the simulation's
+/// cost. Smaller rounds keep the resolution at which journal/simulator.md calibrates the model.
+const COARSE_BLOCK_COUNT: u64 = 100_000;
 const UNREACHED_DEADLINE_MS: u64 = 7 * 24 * 3_600_000;
 
 /// Returns the ingress rate and the slice count of each simulated aggregator. A node fault hits the last one.
@@ -41,9 +44,13 @@ fn choose_merge_count(scenario: &Scenario) -> u64 {
     let (hardware, site_count) = (&scenario.hardware, scenario.sites.len() as u64);
     let block_count =
         lane_count / u64::from(scenario.vector.block_lane_count) * site_count / hardware.ingress_rates.len() as u64;
+    let (target_count, min_memory_block_count) = match block_count > 2 * MAX_BLOCK_COUNT {
+        true => (COARSE_BLOCK_COUNT, site_count),
+        false => (MAX_BLOCK_COUNT, 2 * site_count),
+    };
     block_count
-        .div_ceil(MAX_BLOCK_COUNT)
-        .min(hardware.limits.memory_block_count as u64 / (2 * site_count).max(1024))
+        .div_ceil(target_count)
+        .min(hardware.limits.memory_block_count as u64 / min_memory_block_count.max(1024))
         .max(1)
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rayon::prelude::*;
 use serde::Serialize;
 use shardfold_config::{format_duration, format_rate, format_size};
-use shardfold_simulator::predict::{Prediction, Scenario};
+use shardfold_simulator::predict::{Hardware, Prediction, Scenario};
 use shardfold_simulator::workload::{NodeFault, SiteFault};
 
 use super::deployment::{Deployment, scale_values};
@@ -13,7 +13,7 @@ use super::deployment::{Deployment, scale_values};
 /// A change counts if it leaves at most this fraction of the time.
 const MAX_CAUSE_FRACTION: f64 = 0.96;
 const MAX_REMEDY_FRACTION: f64 = 0.9;
-/// Cores that are less busy than this over the whole round do not limit it.
+/// Cores that are less busy than this at the full ingress rate do not limit a round.
 const MIN_CPU_UTILIZATION: f64 = 0.3;
 /// One for each region of a typical federation.
 const SUGGESTED_CACHE_COUNT: u32 = 3;
@@ -63,8 +63,7 @@ const CAUSES: [Cause; 8] = [
 
 const UPGRADES: [Upgrade; 7] = [
     |Deployment { scenario: Scenario { hardware, .. }, .. }| {
-        let needed_count = hardware.ingress_rates[0] as f64 * hardware.costs.received_byte;
-        let is_busy = needed_count > MIN_CPU_UTILIZATION * hardware.core_count;
+        let is_busy = is_cpu_busy(hardware);
         hardware.core_count *= 2.0;
         is_busy.then(|| format!("{} cores on each aggregator", hardware.core_count))
     },
@@ -120,16 +119,36 @@ fn add_spool_disk(scenario: &mut Scenario) -> bool {
         || previous != (hardware.disk_rate, u64::MAX)
 }
 
-/// Returns the cause whose removal shortens `round` most.
-pub fn find_bottleneck(deployment: &Deployment, round: &Prediction) -> Option<&'static str> {
-    let mut scenario = deployment.build_round();
-    scenario.max_seconds = round.round_seconds.map_or(scenario.max_seconds, |seconds| seconds * MAX_CAUSE_FRACTION);
+fn is_cpu_busy(hardware: &Hardware) -> bool {
+    hardware.ingress_rates[0] as f64 * hardware.costs.received_byte > MIN_CPU_UTILIZATION * hardware.core_count
+}
+
+/// Returns the cause whose removal gives the shortest round within `max_seconds`, and that round's seconds.
+fn find_largest_cause(deployment: &Deployment, max_seconds: f64) -> Option<(&'static str, f64)> {
+    let scenario = Scenario { max_seconds, ..deployment.build_round() };
     let predict_removal = |&(name, remove_cause): &Cause| {
         let mut changed = scenario.clone();
         Some((name, remove_cause(&mut changed).then(|| deployment.simulate_round(&changed))?.round_seconds?))
     };
-    let causes = &CAUSES[usize::from(round.cpu_utilization < MIN_CPU_UTILIZATION)..];
-    Some(causes.par_iter().filter_map(predict_removal).min_by(|left, right| left.1.total_cmp(&right.1))?.0)
+    let causes = &CAUSES[usize::from(!is_cpu_busy(&scenario.hardware))..];
+    causes.par_iter().filter_map(predict_removal).min_by(|left, right| left.1.total_cmp(&right.1))
+}
+
+/// Predicts the round and, if it takes over `expected_seconds`, the cause whose removal shortens it most.
+pub fn predict_bottleneck(deployment: &Deployment, expected_seconds: f64) -> (Prediction, Option<&'static str>) {
+    let scenario = deployment.build_round();
+    // A round that loses a site or a node nearly always exceeds `expected_seconds`, so all simulations start at once.
+    let has_faults = !scenario.node_faults.is_empty() || scenario.sites.iter().any(|site| !site.is_healthy());
+    let (round, concurrent_result) = rayon::join(
+        || deployment.simulate_round(&scenario),
+        || has_faults.then(|| find_largest_cause(deployment, scenario.max_seconds)),
+    );
+    if round.round_seconds.is_some_and(|seconds| seconds <= expected_seconds) {
+        return (round, None);
+    }
+    let max_seconds = round.round_seconds.map_or(scenario.max_seconds, |seconds| seconds * MAX_CAUSE_FRACTION);
+    let cause = concurrent_result.unwrap_or_else(|| find_largest_cause(deployment, max_seconds));
+    (round, cause.filter(|&(_, seconds)| seconds <= max_seconds).map(|(name, _)| name))
 }
 
 /// Returns the upgrades that shorten a period whose upload commits after `commit_seconds`, fastest first.
@@ -144,4 +163,14 @@ pub fn find_remedies(deployment: &Deployment, commit_seconds: f64) -> Vec<Remedy
     let mut remedies: Vec<_> = UPGRADES.par_iter().filter_map(predict_upgrade).collect();
     remedies.sort_by(|left, right| left.period_seconds.total_cmp(&right.period_seconds));
     remedies
+}
+
+pub fn format_remedies(remedies: &[Remedy]) -> String {
+    if remedies.is_empty() {
+        return "  No single upgrade shortens the period enough to be listed.".to_owned();
+    }
+    let format_remedy = |Remedy { change, period_seconds }: &Remedy| {
+        format!("  With {change}: {}", format_duration(Duration::from_secs_f64(*period_seconds)))
+    };
+    remedies.iter().map(format_remedy).collect::<Vec<_>>().join("\n")
 }

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use clap::Args;
 use serde::Serialize;
+use serde_json::json;
 use shardfold_aggregator::Budget;
 use shardfold_config::{format_duration, format_size, parse_duration, parse_rate, parse_size};
 use shardfold_core::error::{Error, ErrorCode, Result};
@@ -20,9 +21,9 @@ use shardfold_core::model::choose_slice_count;
 use shardfold_simulator::predict::{Costs, Hardware, Prediction, Scenario, count_simulated_blocks};
 use shardfold_simulator::values::{Distribution, MODEL_SITE};
 
-use self::advice::{Remedy, find_bottleneck, find_remedies};
+use self::advice::{Remedy, find_remedies, format_remedies, predict_bottleneck};
 use self::compression::measure_wire_fraction;
-use self::deployment::{COSTS, Deployment, choose_speedup};
+use self::deployment::{COSTS, Deployment, SimulationProgress, choose_speedup};
 use self::timeline::build_sample_printer;
 use super::arguments::ABSENCE_CUTOFF_MARGIN;
 use super::bound::Capacity;
@@ -79,13 +80,13 @@ pub struct PlanArguments {
     #[arg(long, value_name = "RATE", default_value = "2GB/s", value_parser = parse_rate)]
     disk_rate: u64,
     /// How many small reads and writes each aggregator's disk completes in a second
-    #[arg(long, value_name = "COUNT", default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, value_name = "COUNT", default_value_t = 100_000, value_parser = clap::value_parser!(u32).range(1..))]
     disk_iops: u32,
     /// What one aggregator core receives and folds, without the costs of each block and of the disk
     #[arg(long, value_name = "RATE", default_value = "850MB/s", value_parser = parse_rate)]
     thread_rate: u64,
     /// The fraction of blocks that lose a packet while an aggregator's link is congested
-    #[arg(long, value_name = "FRACTION", default_value_t = 0.07, value_parser = parse_fraction)]
+    #[arg(long, value_name = "FRACTION", default_value_t = 0.03, value_parser = parse_fraction)]
     congestion_loss: f64,
     /// Each aggregator's link rate varies at random by up to this fraction
     #[arg(long, value_name = "FRACTION", default_value_t = 0.0, value_parser = parse_fraction)]
@@ -139,6 +140,8 @@ struct PeriodForecast {
     /// The longest training time that fits `--period`. `None` if the transfers alone take longer.
     max_training_seconds: Option<f64>,
     closes_in_time: bool,
+    #[serde(skip)]
+    commit_seconds: Option<f64>,
     /// Fastest first. Empty if the period fits.
     remedies: Vec<Remedy>,
 }
@@ -238,17 +241,17 @@ impl PlanArguments {
         })
     }
 
-    /// Returns the cause of the round's time above its lower bound, or else the resource that sets that bound.
-    fn name_bottleneck(&self, deployment: &Deployment, round: &Prediction, bound_seconds: f64) -> &'static str {
-        let (size, max_seconds) =
-            (self.update_size, bound_seconds * deployment.upload_wire_fraction * NEAR_BOUND_RATIO);
-        let is_slow = round.round_seconds.is_none_or(|seconds| seconds > max_seconds);
+    /// Returns the round and the cause of its time above `bound_seconds`, or else the resource that sets that bound.
+    fn explain_round(&self, deployment: &Deployment, bound_seconds: f64) -> (Prediction, &'static str) {
+        let size = self.update_size;
         let uplink_seconds = Capacity::default().compute_round_bound(&deployment.scenario.sites, size, size);
         let resource = if uplink_seconds >= Some(bound_seconds) { "site uplinks" } else { "aggregator ingress" };
-        is_slow.then(|| find_bottleneck(deployment, round)).flatten().unwrap_or(resource)
+        let (round, cause) =
+            predict_bottleneck(deployment, bound_seconds * deployment.upload_wire_fraction * NEAR_BOUND_RATIO);
+        (round, cause.unwrap_or(resource))
     }
 
-    fn build_forecast(&self, mut deployment: Deployment, output: Output) -> Forecast {
+    fn build_forecast(&self, deployment: &mut Deployment, output: Output) -> Forecast {
         let (Scenario { sites, hardware, .. }, size) = (&deployment.scenario, self.update_size);
         let capacity = Capacity {
             total_ingress: Some(add_rates(&hardware.ingress_rates)),
@@ -261,22 +264,21 @@ impl PlanArguments {
         ]
         .map(|bound| bound.expect("the rates are known"));
         deployment.scenario.max_seconds += lower_bound_seconds.max(period_lower_bound_seconds) * MAX_BOUND_RATIO;
-        let deployment = &deployment;
+        let deployment = &*deployment;
         let simulate_round = |scenario: Scenario| match self.timeline {
             Some(interval) => deployment.simulate_timeline(&scenario, interval, build_sample_printer(output)),
             None => deployment.simulate_round(&scenario),
         };
-        let predict_round = || {
-            let round = deployment.simulate_round(&deployment.build_round());
-            (Some(self.name_bottleneck(deployment, &round, lower_bound_seconds)), round)
-        };
-        let predict_period = || {
-            let commit_seconds = simulate_round(deployment.build_period()).round_seconds;
-            Some(self.build_period_forecast(deployment, commit_seconds, period_lower_bound_seconds))
-        };
-        let ((bottleneck, round), period) = match self.round_only {
-            true => ((None, simulate_round(deployment.build_round())), None),
-            false => rayon::join(predict_round, predict_period),
+        let (round, bottleneck, period) = match self.round_only {
+            true => (simulate_round(deployment.build_round()), None, None),
+            // The period runs outside rayon's pool, so that it never queues behind the bottleneck's simulations.
+            false => std::thread::scope(|scope| {
+                let explanation = scope.spawn(|| self.explain_round(deployment, lower_bound_seconds));
+                let commit_seconds = simulate_round(deployment.build_period()).round_seconds;
+                let period = self.build_period_forecast(deployment, commit_seconds, period_lower_bound_seconds);
+                let (round, bottleneck) = explanation.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+                (round, Some(bottleneck), Some(period))
+            }),
         };
         let lower_bound_ratio = round.round_seconds.map(|seconds| seconds / lower_bound_seconds);
         Forecast { round, lower_bound_seconds, lower_bound_ratio, bottleneck, period }
@@ -316,10 +318,8 @@ impl PlanArguments {
                 .filter(|seconds| seconds.max(download_seconds) <= max_seconds)
                 .map(|seconds| max_seconds - get_serial_seconds(seconds)),
             closes_in_time,
-            remedies: match closes_in_time {
-                true => Vec::new(),
-                false => find_remedies(deployment, commit_seconds.unwrap_or(f64::INFINITY)),
-            },
+            commit_seconds,
+            remedies: Vec::new(),
         }
     }
 
@@ -367,30 +367,48 @@ impl PlanArguments {
             format_size(period.egress_bytes_per_day),
             format_duration(self.get_period()),
         );
-        for Remedy { change, period_seconds } in &period.remedies {
-            let _ = write!(text, "\n  With {change}: {}", format_seconds(*period_seconds));
-        }
         text
     }
 }
 
-/// The simulations run off the runtime's threads, so that a signal ends the command.
-pub async fn run_plan(arguments: PlanArguments, context: &Context) -> CommandResult {
-    let (output, deployment) = (context.output, arguments.build_deployment()?);
-    let (progress, has_timeline) = (deployment.progress.clone(), arguments.timeline.is_some());
-    let planning = tokio::task::spawn_blocking(move || {
-        let forecast = arguments.build_forecast(deployment, output);
-        (arguments.format_forecast(&forecast), forecast)
-    });
+/// Runs `simulate` off the runtime's threads, so that a signal ends the command. Shows `progress` if it is given.
+async fn run_simulations<T: Send + 'static>(
+    output: Output,
+    progress: Option<&SimulationProgress>,
+    simulate: impl FnOnce() -> T + Send + 'static,
+) -> Result<T> {
+    let task = tokio::task::spawn_blocking(simulate);
     let display = ProgressDisplay { output, event_interval: PROGRESS_EVENT_INTERVAL, event_key: "bytes_folded" };
-    let take_sample = || ProgressSample {
+    let take_sample = |progress: &SimulationProgress| ProgressSample {
         label: "simulating",
         done_bytes: progress.folded_bytes.load(Ordering::Relaxed),
         total_bytes: progress.total_bytes.load(Ordering::Relaxed),
     };
-    let outcome = if has_timeline { planning.await } else { display.show_during(planning, take_sample).await };
-    let (text, forecast) =
-        outcome.map_err(|error| Error::new(ErrorCode::Unavailable, format!("the simulation failed: {error}")))?;
+    let outcome = match progress {
+        Some(progress) => display.show_during(task, || take_sample(progress)).await,
+        None => task.await,
+    };
+    outcome.map_err(|error| Error::new(ErrorCode::Unavailable, format!("the simulation failed: {error}")))
+}
+
+/// Prints the prediction before it simulates the remedies, which take about as long again.
+pub async fn run_plan(arguments: PlanArguments, context: &Context) -> CommandResult {
+    let (output, mut deployment) = (context.output, arguments.build_deployment()?);
+    let progress = arguments.timeline.is_none().then(|| deployment.progress.clone());
+    let predict = move || {
+        let forecast = arguments.build_forecast(&mut deployment, output);
+        (arguments.format_forecast(&forecast), forecast, deployment)
+    };
+    let (mut text, mut forecast, deployment) = run_simulations(output, progress.as_deref(), predict).await?;
+    let mut event = json!(forecast);
+    if let Some(period) = forecast.period.as_mut().filter(|period| !period.closes_in_time) {
+        event["event"] = json!("prediction");
+        output.print_result(&event, text);
+        let commit_seconds = period.commit_seconds.unwrap_or(f64::INFINITY);
+        period.remedies =
+            run_simulations(output, progress.as_deref(), move || find_remedies(&deployment, commit_seconds)).await?;
+        text = format_remedies(&period.remedies);
+    }
     output.print_result(&forecast, text);
     Ok(())
 }
