@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::intake::Intake;
 use super::scheduler::Scheduler;
+use super::sites::Request;
 use super::snapshot::Snapshot;
 use super::{Context, Load, Slices, TICK_INTERVAL};
 use crate::ids::{SiteId, SliceIndex};
@@ -104,7 +105,12 @@ impl ProgressMeter {
                 intake.streams.iter().map(|stream| stream.count_needed_blocks(fold.rows.clone())).sum();
             (slice, (1.0 - missing_count as f32 / (member_count.max(1) * fold.rows.len()) as f32).max(0.0))
         };
+        let connected_sites = context.sites.states.iter().filter(|state| state.is_connected());
+        let requested_count = (connected_sites.flat_map(|state| &state.requests))
+            .map(|(request, _)| if let Request::Blocks(rows) = request { rows.len() } else { 0 })
+            .sum();
         RoundProgress {
+            requested_bytes: count_bytes(context, snapshot, requested_count),
             share_bytes: context.share_bytes,
             remaining_bytes: count_bytes(context, snapshot, snapshot.sites.iter().map(|site| site.unsent_count).sum()),
             passes: passes.collect(),

@@ -94,6 +94,8 @@ pub struct RoundProgress {
     pub share_bytes: u64,
     /// The input bytes that are still to be received, over all offered sites.
     pub remaining_bytes: u64,
+    /// The part of `remaining_bytes` for which connected sites hold credit.
+    pub requested_bytes: u64,
     pub passes: Vec<PassProgress>,
     /// The folded fraction of the offered sites' bytes, for each owned slice.
     pub slices: Vec<(SliceIndex, f32)>,

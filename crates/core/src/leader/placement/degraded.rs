@@ -34,11 +34,13 @@ impl Backlog {
     fn new(aggregator: &Aggregator, rate: f64) -> Self {
         let progress = aggregator.get_active_progress();
         let bytes = progress.map_or(0.0, count_unreceived_bytes);
+        // Requested blocks still occupy the link after their slice has moved.
+        let movable_bytes = (bytes - progress.map_or(0.0, |progress| progress.requested_bytes as f64)).max(0.0);
         let slices = progress.map_or(&[][..], |progress| &progress.slices);
         let total_fraction: f32 = slices.iter().map(|(_, done_fraction)| 1.0 - done_fraction).sum();
         let mut movable_slices: Vec<_> = (slices.iter())
             .filter(|(slice, done_fraction)| *done_fraction < 1.0 && aggregator.slices.binary_search(slice).is_ok())
-            .map(|&(slice, done_fraction)| (slice, bytes * f64::from((1.0 - done_fraction) / total_fraction)))
+            .map(|&(slice, done_fraction)| (slice, movable_bytes * f64::from((1.0 - done_fraction) / total_fraction)))
             .collect();
         movable_slices.sort_by(|left, right| left.1.total_cmp(&right.1));
         Self { bytes, rate, movable_slices }
@@ -136,8 +138,10 @@ pub(super) fn plan_load_shedding(
             let seconds = backlogs[position].get_seconds(restart_bytes);
             // Equal loads drift apart and together again, so between them only an idle aggregator takes a slice.
             let get_load = |position: usize| shares.entries[position].owned_count as f64 / backlogs[position].rate;
-            let is_less_loaded =
-                backlogs[position].bytes == 0.0 || get_load(position) * (1.0 + NOISE_FRACTION) < get_load(donor);
+            let is_less_loaded = degraded_owners.contains(&shares.entries[donor].index)
+                && !degraded_owners.contains(&shares.entries[position].index)
+                || backlogs[position].bytes == 0.0
+                || get_load(position) * (1.0 + NOISE_FRACTION) < get_load(donor);
             (is_less_loaded
                 && shares.count_replica_slots(position, 1) >= Some(replica_count)
                 && seconds < backlogs[donor].get_seconds(0.0))
