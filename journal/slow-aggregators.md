@@ -162,6 +162,10 @@ The ratio for 70% to 170% is 1.08 to 1.14 over three seeds. If only the degraded
 
 With four aggregators under `tc` at 10, 10, 10 and 4 Mbit/s, two rounds took 34.4 and 30.0 s, and 34.6 and 30.1 s with the fourth design (one run each).
 
+**Requested blocks.** A slow aggregator's credit can be several seconds of its link, and those blocks arrive even after a move. The plan counts them as
+the donor's, and a degraded owner may give slices to any healthy one. With four simulated aggregators, one at 0.19, 0.20 or 0.21 of the others' rate, the two changes
+together took the round from 1.30, 1.23 and 1.16 times its bound to 1.11, 1.11 and 1.12.
+
 **Limit.** An aggregator whose own scheduler holds it at a steady low rate looks like slow hardware.
 
 **Silent owners.** The estimator of report gaps and the allowance for each site are gone. The timeout is 2 s, or 15 s once most reports have been late

@@ -65,3 +65,12 @@ took the link, and the distant ones finished alone.
 **Open:** the target is 1.15. The start takes about 3 s, and the last segment runs alone for up to 5 s at 60% of the link. A window holds 0.35 s, so
 one retransmission at 250 ms stops its 18 sites. Paced credit is the best lead. It was not kept, because it needs the link's rate before the first
 round has measured it.
+
+## A queue is not distance
+
+Eight sites shared one 40 Mbit/s link to four aggregators. Those that connected after its queue had filled measured up to 180 ms and opened
+stripes. About 100 flows then overflowed the queue of 100 packets, some stayed in retransmission backoff, and 2 of 12 rounds dropped a healthy site as slow.
+With the lowest round trip of any connection to the same host, no site opened stripes, and none of 24 rounds dropped one.
+
+**Limit.** This needs an earlier connection to that host, such as one to a coordinator behind the same gateway. Sites that are really distant still open
+stripes on a full link.

@@ -63,7 +63,9 @@ impl Client {
         max_rate: Option<u64>,
     ) -> io::Result<Result<StripedStream>> {
         let (mut reader, mut writer) = self.connect_aggregator(endpoint).await?;
-        let round_trip = writer.get_round_trip()?;
+        // A new connection's own round trip includes the queue of a full link, which stripes would overflow.
+        let queued_round_trip = writer.get_round_trip()?;
+        let round_trip = self.tls.get_lowest_round_trip(&endpoint.address).unwrap_or(queued_round_trip);
         let (is_distant, target_count) = (round_trip >= MIN_STRIPED_ROUND_TRIP, target_count.max(1));
         // On an unlimited local network the CPU is the limit, and a relay only adds work.
         let group = self.ranks.as_ref().filter(|_| is_distant || max_rate.is_some());
@@ -88,7 +90,7 @@ impl Client {
             (0..granted_count).for_each(|_| writer.add_stripe(self.clone().dial_stripe(endpoint.clone(), stream)));
             return Ok(Ok(StripedStream { reader, writer, is_relayed: false }));
         };
-        let relays = group.dial_relays(endpoint, stream, granted_count, sharing_count, round_trip).await;
+        let relays = group.dial_relays(endpoint, stream, granted_count, sharing_count, queued_round_trip).await;
         let is_relayed = !relays.is_empty();
         relays.into_iter().for_each(|relay| writer.add_stripe(async { Ok(relay) }));
         Ok(Ok(StripedStream { reader, writer, is_relayed }))

@@ -1,16 +1,17 @@
 //! TLS 1.3 connections between identities of one cluster.
 
+use std::collections::HashMap;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rustls::pki_types::ServerName;
 use rustls::{ClientConnection, ServerConfig, ServerConnection};
 use shardfold_config::Credentials;
 use shardfold_core::error::{Error, ErrorCode, Result};
-use shardfold_core::gateway::split_address;
+use shardfold_core::gateway::{get_host, split_address};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::NodeName;
 use socket2::{SockRef, TcpKeepalive};
@@ -126,6 +127,11 @@ impl TlsContext {
         Some(self.dialer.find_proxy(split_address(address).1).ok()??.format_address())
     }
 
+    /// Returns the lowest round trip of all connections that any clone has dialed to the host of `address`.
+    pub fn get_lowest_round_trip(&self, address: &str) -> Option<Duration> {
+        self.dialer.lowest_round_trips.lock().get(get_host(split_address(address).1)).copied()
+    }
+
     pub fn get_identity(&self) -> &Identity {
         &self.identity
     }
@@ -158,12 +164,20 @@ pub(crate) struct Dialer {
     proxy_settings: Option<Arc<ProxySettings>>,
     pub uses_private_addresses: bool,
     class: TrafficClass,
+    /// By host.
+    lowest_round_trips: Arc<Mutex<HashMap<String, Duration>>>,
 }
 
 impl Dialer {
     fn new(configs: ClientConfigs, uses_private_addresses: bool, class: TrafficClass) -> Self {
         let proxy_settings = ProxySettings::read_environment().map(Arc::new);
-        Self { configs: Arc::new(RwLock::new(configs)), proxy_settings, uses_private_addresses, class }
+        Self {
+            configs: Arc::new(RwLock::new(configs)),
+            proxy_settings,
+            uses_private_addresses,
+            class,
+            lowest_round_trips: Arc::default(),
+        }
     }
 
     pub fn new_anonymous(ca_certificate: &str) -> Result<Self> {
@@ -202,6 +216,10 @@ impl Dialer {
         })
         .await
         .map_err(decode_busy_reply)?;
+        let round_trip = connection.get_round_trip()?;
+        (self.lowest_round_trips.lock().entry(get_host(address).into()))
+            .and_modify(|lowest| *lowest = round_trip.min(*lowest))
+            .or_insert(round_trip);
         match (expected_identity, connection.get_peer_identity()) {
             (Some(expected), Some(actual)) if expected != *actual => {
                 Err(io::Error::new(io::ErrorKind::InvalidData, format!("the peer is {actual}, expected {expected}")))
