@@ -232,17 +232,14 @@ mod tests {
     }
 
     #[test]
-    fn fit_the_documented_counts_of_connected_and_sending_sites() {
-        for (memory_limit, site_count, sender_count) in
-            [(256_000_000, 2000, 2000), (8_000_000_000, 10_000, 8000), (10_000_000_000, 10_000, 10_000)]
-        {
+    fn let_every_site_hold_credit_at_once() {
+        for (memory_limit, site_count) in [(256_000_000, 2000), (8_000_000_000, 10_000)] {
             let block_bytes = VectorSpec::new(&build_layout(), 1, memory_limit, false).block_lane_count as usize * 4;
             let budget = Budget::new(memory_limit, 8, block_bytes).unwrap();
             assert!(
-                budget.upload_connection_limit >= site_count && budget.block_count > site_count + 100,
+                budget.upload_connection_limit >= site_count && budget.transit_block_count > site_count + 100,
                 "{budget:?}"
             );
-            assert!(budget.transit_block_count > sender_count + 100, "{budget:?}");
         }
     }
 
