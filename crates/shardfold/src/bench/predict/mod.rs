@@ -40,7 +40,7 @@ const MAX_BOUND_RATIO: f64 = 12.0;
 /// Above this multiple of the lower bound, something other than a link is the bottleneck.
 const NEAR_BOUND_RATIO: f64 = 1.15;
 /// The most blocks that a simulated aggregator receives, which takes a few minutes.
-const MAX_BLOCK_COUNT: u64 = 30_000_000;
+const MAX_BLOCK_COUNT: u64 = 60_000_000;
 const DEFAULT_PERIOD: Duration = Duration::from_secs(20 * 60);
 const DAY_SECONDS: f64 = 86_400.0;
 const PROGRESS_EVENT_INTERVAL: Duration = Duration::from_secs(1);
