@@ -65,12 +65,8 @@ pub async fn run_ticks(node: Arc<Node>) {
         let ingress_bytes = node.uploads.ingress_bytes.swap(0, Ordering::Relaxed);
         let link_rate = node.downloads.estimate_capacity();
         let threads = &node.uploads.threads;
-        let load = Load {
-            ingress_bytes,
-            link_rate,
-            is_cpu_saturated: threads.is_saturated(1.0),
-            is_cpu_busy: threads.is_saturated(2.0),
-        };
+        let load =
+            Load { ingress_bytes, link_rate, is_cpu_saturated: threads.is_saturated(), is_cpu_busy: threads.is_busy() };
         let current = update_state(&node, |state| {
             let fold = &mut state.round.as_mut()?.fold;
             fold.handle_tick(node.uploads.get_time(), load);

@@ -122,10 +122,15 @@ impl UploadThreads {
         task
     }
 
-    /// Returns whether `work_factor` times the work for each byte would limit the ingress rate.
-    pub fn is_saturated(&self, work_factor: f64) -> bool {
+    /// Returns whether the CPU limits the ingress rate.
+    pub fn is_saturated(&self) -> bool {
+        self.0.state.lock().utilization > TARGET_UTILIZATION
+    }
+
+    /// Returns whether twice the work for each byte would, or would take the cores from other processes.
+    pub fn is_busy(&self) -> bool {
         let state = self.0.state.lock();
-        work_factor * state.utilization > TARGET_UTILIZATION || state.is_contended
+        2.0 * state.utilization > TARGET_UTILIZATION || state.is_contended
     }
 
     /// Returns the mean over all threads, active or not. It includes the time for which they waited for a core.
