@@ -52,7 +52,7 @@ A CPU-bound round of 1,800 sites took 27 to 57 s while it logged inputs against 
 ## What failed
 
 - **Counting a thread that waits for a core as saturated.** On machines that were about 70% busy, that turned the spool off, and the `production-slow` period
-  rose from 221 s to over 257 s. Such a wait now only prevents logging against dropouts, until the first drop.
+  rose from 221 s to 294 s. Such a wait now only prevents logging against dropouts, until the first drop.
 - **Raising the sender rate's estimate while the ingress is full**, to admit fewer sites: 204 s against 211 s in one real run that also had a faster start, but 4 to 19% slower in every simulated workload.
 - **Three times the window for the first 80 sites:** no gain on `production-fast`, and 4% slower on `production-slow`.
 - **A sender limit that doubles after each shortfall**, and one that drains the ingress to measure the sender rate. Both admitted too many sites, whose windows
