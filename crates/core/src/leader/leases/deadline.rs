@@ -101,8 +101,11 @@ impl Review<'_> {
             observations.iter().find(|o| get_overrun_ms(o.wait) >= Some(overtime_ms))
         {
             let excused_ms = outage_ms + REPLY_TIMEOUT.as_millis() as u64;
+            // A site that was not found slow at the end of its allowance is not blamed after an overtime.
             let is_clearly_slow = |wait: &SiteWait| {
-                !is_delay_common && wait.owed_ms > CONTENDED_SLOW_FACTOR * wait.median_ms + excused_ms
+                overtime_ms == 0
+                    && !is_delay_common
+                    && wait.owed_ms > CONTENDED_SLOW_FACTOR * wait.median_ms + excused_ms
             };
             // A slow uplink delays every aggregator, whereas a slow link of the cluster may delay only one.
             let slow_count = observations.iter().filter(|observation| is_clearly_slow(observation.wait)).count();
