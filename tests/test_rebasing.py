@@ -16,6 +16,13 @@ LATER_SITE_COUNT = SITE_COUNT - PASS_SIZE
 LOST_SITE = 2
 
 
+@pytest.fixture(autouse=True)
+def limit_threads(monkeypatch):
+    """With a thread for each core in each submit, parallel tests can reach the kernel's `pid_max`."""
+    for name in ("TOKIO_WORKER_THREADS", "RAYON_NUM_THREADS"):
+        monkeypatch.setenv(name, "2")
+
+
 def build_workload(directory, heavy_site_count):
     """Weights that differ by 1%. The first `heavy_site_count` sites each outweigh all later ones."""
     workload = Workload(directory, range(1, SITE_COUNT + 1), ELEMENT_COUNT)
