@@ -161,14 +161,6 @@ impl Geometry {
         (lanes.end - lanes.start).div_ceil(u64::from(self.block_lane_count)) as u32
     }
 
-    /// Returns the most blocks of any slice.
-    pub fn get_max_block_count(&self) -> u32 {
-        // The last of evenly divided slices is never shorter than the others.
-        let [first, second] =
-            [self.vector_end.0, self.slice_count].map(|end| self.get_block_count(SliceIndex(end - 1)));
-        first.max(second)
-    }
-
     /// Blocks count from the start of their slice, and the last one may be short.
     pub fn get_block_lanes(&self, slice: SliceIndex, block_index: u32) -> Range<u64> {
         let lanes = self.get_slice_lanes(slice);
