@@ -51,6 +51,9 @@ A CPU-bound round of 1,800 sites took 27 to 57 s while it logged inputs against 
 
 ## What failed
 
+- **Evicting whole sites from a full log.** Every file has entries of all senders, so nearly all inputs went before one file was free. The newest file now goes first.
+- **The simulator's single queue for a site's uplink.** With larger windows a handshake waited behind other connections' unsent blocks, and a scenario dropped a healthy site.
+  The model now lets a handshake pass them. No test of real processes checks that assumption.
 - **Counting a thread that waits for a core as saturated.** On machines that were about 70% busy, that turned the spool off, and the `production-slow` period
   rose from 221 s to 294 s. Such a wait now only prevents logging against dropouts, until the first drop.
 - **Raising the sender rate's estimate while the ingress is full**, to admit fewer sites: 204 s against 211 s in one real run that also had a faster start, but 4 to 19% slower in every simulated workload.

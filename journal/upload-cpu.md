@@ -19,7 +19,7 @@ On an idle Zen 3. Several variants ran at once, each on its own cores but on one
 |---|---|---|---|
 | 0.1.0 | 31, 30, 31 | | |
 | Streams with the vector addition | 53, 41, 44 | 32, 30, 31 | |
-| Waiting for a core counts as saturation | 43, 40, 40 | 33, 31, 31 | Kept, and part of the rows below |
+| Waiting for a core counts as saturation | 43, 40, 40 | 33, 31, 31 | Part of the rows below, and [later narrowed](streams.md#what-failed) |
 | Always counted as saturated | 40, 38, 37 | 34, 31, 32 | The most that the signal can gain |
 | Sites write 256 KiB, not 128 | 42, 44, 44 | 32, 32, 32 | Dropped |
 | Four inputs in each pass over the totals | 45, 43, 40 | 34, 32, 33 | Dropped |
@@ -41,7 +41,7 @@ a busy Zen 5, aggregators took 10.9 to 12.1 CPU-seconds against 10.8 to 12.6, an
 
 ## Result
 
-With a scheduler that also sheds senders and keeps no summaries while the CPU is busy. Alternating runs on a Zen 3, in seconds:
+With a scheduler that also sheds senders and keeps no summaries while the CPU is busy and no site has dropped. Alternating runs on a Zen 3, in seconds:
 
 | Workload | 0.1.0 | Now | Aggregator CPU, 0.1.0 | Now |
 |---|---|---|---|---|
