@@ -33,6 +33,13 @@ impl RateLimiter {
         }))
     }
 
+    /// Makes `is_limit_reached` false until a request has waited. That suits a sender, which checks before each chunk.
+    /// A receiver decides for all the credit that it grants before the first byte arrives.
+    pub fn assume_limit_unreached(self) -> Self {
+        self.0.iter().for_each(|schedule| schedule.undelayed_bytes.store(u64::MAX / 2, Ordering::Relaxed));
+        self
+    }
+
     pub fn get_rate(&self) -> Option<u64> {
         self.0.as_ref().map(|schedule| schedule.bytes_per_second)
     }

@@ -71,7 +71,7 @@ pub(super) async fn run_session(
         options: options.clone(),
         governor: CpuGovernor::default(),
         reference: OnceCell::new(),
-        limiter: RateLimiter::new(options.max_rate),
+        limiter: RateLimiter::new(options.max_rate).assume_limit_unreached(),
         handshake_permits: Semaphore::new(MAX_HANDSHAKE_COUNT),
         target_count: AtomicUsize::new(0),
         bytes_sent: AtomicU64::new(0),

@@ -42,3 +42,13 @@ async fn report_the_limit_as_reached_only_while_it_delays_requests() {
         assert_eq!(limiter.is_limit_reached(), expected, "interval_ms={interval_ms}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn report_a_senders_limit_as_unreached_until_the_first_delay() {
+    let limiter = RateLimiter::new(Some(1_000_000)).assume_limit_unreached();
+    tokio::time::advance(Duration::from_secs(1)).await;
+    for expected in [false, true] {
+        limiter.acquire(20_000).await;
+        assert_eq!(limiter.is_limit_reached(), expected);
+    }
+}
