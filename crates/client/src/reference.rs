@@ -24,6 +24,7 @@ use crate::fetch::RoundResult;
 use crate::files::{FLAT_TENSOR_NAME, TensorSet};
 use crate::model::open_tensors;
 use crate::parallel::run_blocking;
+use crate::pooled_buffer::PooledBuffer;
 use crate::source::{RangeSource, Update};
 use crate::submit::SubmitOptions;
 
@@ -31,10 +32,6 @@ use crate::submit::SubmitOptions;
 const MIN_RECORDED_BYTES: u64 = 1 << 20;
 /// After this many consecutive blocks that the reference did not help, as with deltas, it is read for one in so many.
 const PROBE_BLOCK_COUNT: u32 = 16;
-
-thread_local! {
-    static SPARE_BLOCK: std::cell::Cell<Vec<u8>> = const { std::cell::Cell::new(Vec::new()) };
-}
 
 #[derive(Serialize, Deserialize)]
 struct FetchRecord {
@@ -166,14 +163,12 @@ impl UploadEncoder {
         let checksum = used_reference.map(compute_reference_checksum);
         let is_miss = reference.is_some() || !is_due;
         self.miss_count = if checksum.is_some() { 0 } else { self.miss_count.wrapping_add(is_miss.into()) };
-        reference.into_iter().for_each(|buffer| SPARE_BLOCK.set(buffer));
         (codec, checksum)
     }
 
-    async fn read_reference(&self, offset: u64, length: usize) -> Option<Vec<u8>> {
+    async fn read_reference(&self, offset: u64, length: usize) -> Option<PooledBuffer> {
         let source = self.source.as_ref().filter(|_| self.wait_budget.permits_wait())?;
-        let mut buffer = SPARE_BLOCK.take();
-        buffer.resize(length, 0);
+        let mut buffer = PooledBuffer::new(length);
         if source.try_read_range(offset, &mut buffer).ok()? {
             return Some(buffer);
         }

@@ -22,6 +22,7 @@ use super::decoding::choose_format;
 use super::receiver::{ReceivedPiece, Receiver};
 use super::slices::{HolderIndex, Piece};
 use super::transfer::{Transfer, get_key};
+use crate::client::choose_chunk_bytes;
 use crate::parallel::unwrap_join;
 
 const MAX_CONNECTION_COUNT: u64 = 16;
@@ -156,6 +157,7 @@ impl CacheReader {
             let mut records = self.cache.get_records(&path.format_path(node), STALL_TIMEOUT).await?;
             for block in part_blocks.start..piece.blocks.start {
                 let length = BLOCK_BYTES.min(records.read_block_header(cipher, block).await?.length as usize);
+                self.transfer.limiter.acquire(length as u64).await;
                 self.read_payload(&mut records, cipher, block, &mut vec![0; length]).await?;
             }
             Ok(records)
@@ -164,17 +166,22 @@ impl CacheReader {
             Some(Ok(records)) => records,
             outcome => return Ok(outcome.and_then(io::Result::err)),
         };
+        let max_piece_bytes = u64::from(receiver.get_max_piece_length()) * BLOCK_BYTES as u64;
+        let piece_length = choose_chunk_bytes(&self.transfer.limiter, max_piece_bytes).div_ceil(BLOCK_BYTES as u64);
         while !piece.blocks.is_empty() {
-            let end = piece.blocks.end.min(piece.blocks.start + receiver.get_max_piece_length());
+            let end = piece.blocks.end.min(piece.blocks.start + piece_length as u32);
             let blocks = std::mem::replace(&mut piece.blocks.start, end)..end;
             let mut received = receiver.start_piece(Piece { blocks, ..*piece });
-            let receiving = self.receive_piece(&mut records, cipher, receiver, &mut received);
+            let mut wire_bytes = 0;
+            let receiving = self.receive_piece(&mut records, cipher, receiver, &mut received, &mut wire_bytes);
             let outcome = self.cancellation.run_until_cancelled(receiving).await;
             // The rest of a part with an undecodable block is requested again as a whole, in another encoding.
             let intact_count = received.hashes.iter().take_while(|hash| hash.is_some()).count();
             received.hashes.truncate(intact_count);
             piece.blocks.start = received.piece.blocks.start + intact_count as u32;
             receiver.write_piece(received, *holder).await?;
+            // During a wait within the piece, its buffer would leave the core's cache.
+            self.cancellation.run_until_cancelled(self.transfer.limiter.acquire(wire_bytes)).await;
             if piece.blocks.start < end {
                 return Ok(outcome.and_then(io::Result::err));
             }
@@ -188,10 +195,12 @@ impl CacheReader {
         cipher: &ObjectCipher,
         receiver: &mut Receiver,
         received: &mut ReceivedPiece,
+        wire_bytes: &mut u64,
     ) -> io::Result<()> {
         while let Some(block) = received.get_next_block() {
             let header = records.read_block_header(cipher, block).await?;
             self.read_payload(records, cipher, block, receiver.start_block(received, header)?).await?;
+            *wire_bytes += u64::from(header.length);
             receiver.finish_block(received, header).await;
         }
         Ok(())
@@ -204,7 +213,6 @@ impl CacheReader {
         block: u32,
         payload: &mut [u8],
     ) -> io::Result<()> {
-        self.transfer.limiter.acquire(payload.len() as u64).await;
         records.read_block_payload(cipher, block, payload).await?;
         self.transfer.progress.add_cache_bytes(payload.len() as u64);
         Ok(())

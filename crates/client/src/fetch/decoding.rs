@@ -13,6 +13,7 @@ use shardfold_core::protocol::download::Compression;
 use shardfold_transport::CpuGovernor;
 
 use crate::parallel::run_blocking;
+use crate::pooled_buffer::PooledBuffer;
 use crate::source::RangeSource;
 
 pub(super) struct Decoding {
@@ -75,13 +76,16 @@ impl Decoding {
         }
     }
 
-    /// Returns `buffer` with the reference's bytes, or an empty one if they cannot be read.
-    pub async fn read_reference(&self, range: Range<u64>, mut buffer: Vec<u8>) -> Vec<u8> {
-        let Some((source, _)) = self.reference.clone() else { return Vec::new() };
-        buffer.resize(get_length(&range), 0);
-        if source.try_read_range(range.start, &mut buffer).unwrap_or(false) {
-            return buffer;
-        }
+    /// Returns the reference's bytes if they can be read without waiting for a device.
+    pub fn try_read_reference(&self, range: Range<u64>) -> Option<PooledBuffer> {
+        let ((source, _), mut buffer) = (self.reference.as_ref()?, PooledBuffer::new(get_length(&range)));
+        source.try_read_range(range.start, &mut buffer).ok()?.then_some(buffer)
+    }
+
+    /// Returns the reference's bytes, or none if they cannot be read.
+    pub async fn read_reference(&self, range: Range<u64>) -> PooledBuffer {
+        let Some((source, _)) = self.reference.clone() else { return PooledBuffer::default() };
+        let mut buffer = PooledBuffer::new(get_length(&range));
         run_blocking(move || source.read_range(range.start, &mut buffer).map(|()| buffer)).await.unwrap_or_default()
     }
 }

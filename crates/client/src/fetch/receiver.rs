@@ -14,24 +14,34 @@ use super::slices::{HolderIndex, Piece};
 use super::transfer::Transfer;
 use crate::page_buffer::PageBuffer;
 use crate::parallel::unwrap_join;
+use crate::pooled_buffer::PooledBuffer;
 
 /// A piece is at most this many blocks, which stay in a core's cache until they are written.
 const MAX_PIECE_BLOCK_COUNT: u32 = CHUNK_BLOCK_COUNT;
 /// A write to a device is larger, because it costs a thread switch.
 const MAX_BLOCKING_PIECE_BLOCK_COUNT: u32 = 32;
 
+enum PieceBuffer {
+    /// For a blocking sink, which may use direct I/O.
+    Pages(PageBuffer),
+    Pooled(PooledBuffer),
+}
+
 /// The first blocks of a piece. It owns their hashes, so no other piece can claim them.
 pub(super) struct ReceivedPiece {
     pub piece: Piece,
     /// `None` is a block that could not be decoded.
     pub hashes: Vec<Option<BlockHash>>,
-    buffer: PageBuffer,
+    buffer: PieceBuffer,
     length: usize,
 }
 
 impl ReceivedPiece {
     pub fn get_bytes_mut(&mut self) -> &mut [u8] {
-        self.buffer.get_bytes_mut(self.length)
+        match &mut self.buffer {
+            PieceBuffer::Pages(pages) => pages.get_bytes_mut(self.length),
+            PieceBuffer::Pooled(bytes) => bytes,
+        }
     }
 
     /// Returns `None` once every block has arrived.
@@ -56,19 +66,19 @@ impl ReceivedPiece {
 
 pub(super) struct Receiver {
     transfer: Arc<Transfer>,
-    spare_buffer: PageBuffer,
-    encoded: Vec<u8>,
-    reference: Vec<u8>,
-    /// The block of the current piece at which `reference` starts.
-    reference_block: Option<u32>,
+    /// The buffer of the last finished blocking write.
+    spare_buffer: Option<PieceBuffer>,
+    encoded: PooledBuffer,
+    /// A block index, and the reference from there to the end of the current piece.
+    prefetched_reference: Option<(u32, PooledBuffer)>,
     /// A blocking write overlaps with the receipt of the next piece.
-    pending_write: Option<JoinHandle<Result<PageBuffer>>>,
+    pending_write: Option<JoinHandle<Result<PieceBuffer>>>,
 }
 
 impl Receiver {
     pub fn new(transfer: Arc<Transfer>) -> Self {
-        let (spare_buffer, encoded, reference) = Default::default();
-        Self { transfer, spare_buffer, encoded, reference, reference_block: None, pending_write: None }
+        let (spare_buffer, encoded, prefetched_reference, pending_write) = Default::default();
+        Self { transfer, spare_buffer, encoded, prefetched_reference, pending_write }
     }
 
     pub fn get_max_piece_length(&self) -> u32 {
@@ -77,8 +87,13 @@ impl Receiver {
 
     pub fn start_piece(&mut self, piece: Piece) -> ReceivedPiece {
         let length = get_length(&self.transfer.locate_blocks(piece.slice, piece.blocks.clone()));
-        self.reference_block = None;
-        ReceivedPiece { piece, hashes: Vec::new(), buffer: std::mem::take(&mut self.spare_buffer), length }
+        self.prefetched_reference = None;
+        let buffer = if self.transfer.sink.is_blocking() {
+            self.spare_buffer.take().unwrap_or(PieceBuffer::Pages(PageBuffer::default()))
+        } else {
+            PieceBuffer::Pooled(PooledBuffer::new(length))
+        };
+        ReceivedPiece { piece, hashes: Vec::new(), buffer, length }
     }
 
     /// Returns the buffer for the payload of the next block. The caller fills it, and then calls `finish_block`.
@@ -91,7 +106,7 @@ impl Receiver {
         match header.codec {
             Codec::Raw if length == bytes.len() => Ok(bytes),
             codec if codec != Codec::Raw && length < bytes.len() => {
-                self.encoded.resize(length, 0);
+                self.encoded = PooledBuffer::new(length);
                 Ok(&mut self.encoded)
             }
             _ => {
@@ -107,15 +122,20 @@ impl Receiver {
         let (bytes, mut is_decoded) = (received.get_next_bytes_mut(), true);
         if header.codec != Codec::Raw {
             let has_reference = matches!(header.codec, Codec::Difference(_));
-            if has_reference && self.reference_block.is_none() {
-                let range = transfer.locate_blocks(slice, block..blocks.end);
-                self.reference = transfer.decoding.read_reference(range, std::mem::take(&mut self.reference)).await;
-                self.reference_block = Some(block);
+            let mut reference_block = None;
+            if has_reference && self.prefetched_reference.is_none() {
+                reference_block = transfer.decoding.try_read_reference(transfer.locate_blocks(slice, block..block + 1));
+                if reference_block.is_none() {
+                    // A read from a device costs a thread switch, so it covers the rest of the piece.
+                    let range = transfer.locate_blocks(slice, block..blocks.end);
+                    self.prefetched_reference = Some((block, transfer.decoding.read_reference(range).await));
+                }
             }
-            let reference = (self.reference_block.filter(|_| has_reference))
-                .and_then(|first| self.reference.chunks(BLOCK_BYTES).nth((block - first) as usize))
+            let prefetched_block = (self.prefetched_reference.as_ref().filter(|_| has_reference))
+                .and_then(|(first, bytes)| bytes.chunks(BLOCK_BYTES).nth((block - first) as usize));
+            let reference = (reference_block.as_deref().or(prefetched_block))
                 .filter(|reference| compute_reference_checksum(reference) == header.reference);
-            is_decoded = decode_block(header.codec, &self.encoded, reference, bytes).is_ok();
+            is_decoded = decode_block(header.codec, &std::mem::take(&mut self.encoded), reference, bytes).is_ok();
             transfer.decoding.record_block(slice, has_reference, is_decoded);
         }
         let hash = is_decoded.then(|| hash_block(block, bytes, transfer.count_slice_bytes(slice)));
@@ -130,14 +150,14 @@ impl Receiver {
             self.wait_for_write().await?;
             self.pending_write = Some(spawn_blocking(write_blocks));
         } else {
-            self.spare_buffer = write_blocks()?;
+            write_blocks()?;
         }
         Ok(())
     }
 
     pub async fn wait_for_write(&mut self) -> Result<()> {
         if let Some(write) = self.pending_write.take() {
-            self.spare_buffer = unwrap_join(write.await)?;
+            self.spare_buffer = Some(unwrap_join(write.await)?);
         }
         Ok(())
     }

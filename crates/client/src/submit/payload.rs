@@ -16,6 +16,7 @@ use shardfold_transport::{FrameWriter, LinkMeter, RateLimiter};
 use super::session::Session;
 use crate::client::choose_chunk_bytes;
 use crate::parallel::run_blocking;
+use crate::pooled_buffer::PooledBuffer;
 use crate::reference::UploadEncoder;
 
 /// A connection holds this much plaintext while it sends, and none while it is idle.
@@ -170,8 +171,8 @@ impl<'a> PayloadSender<'a> {
         Ok(())
     }
 
-    async fn read_range(&mut self, range: Range<u64>) -> ConnectionResult<Vec<u8>> {
-        let (source, mut buffer) = (&self.session.update.source, vec![0; get_length(&range)]);
+    async fn read_range(&mut self, range: Range<u64>) -> ConnectionResult<PooledBuffer> {
+        let (source, mut buffer) = (&self.session.update.source, PooledBuffer::new(get_length(&range)));
         if source.try_read_range(range.start, &mut buffer).map_err(Disconnect::Fatal)? {
             return Ok(buffer);
         }
