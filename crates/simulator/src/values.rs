@@ -108,7 +108,7 @@ impl ValueGenerator {
     }
 }
 
-#[multiversion::multiversion(targets("x86_64+avx2"))]
+#[multiversion::multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
 fn combine_terms(
     distribution: Distribution,
     terms: [&[f32]; 3],

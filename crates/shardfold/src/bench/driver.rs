@@ -128,6 +128,7 @@ impl<'a> Driver<'a> {
             distribution: workload.distribution,
             is_checksum_timed: is_period && !self.arguments.rounds.untimed_checksum,
             is_uncompressed,
+            has_caches: self.arguments.local.cache_count > 0,
             kept_result_bytes: keeps_results.then_some(self.result_bytes),
         };
         self.show_phase("preparing", self.pool.prepare_sites(&preparation, &own_plans)).await?;

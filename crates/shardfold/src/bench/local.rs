@@ -53,7 +53,7 @@ pub struct LocalArguments {
     aggregator_cores: Option<CoreList>,
     /// Serve the downloads through this many nginx caches
     #[arg(long = "caches", value_name = "COUNT", default_value_t = 0, conflicts_with = "site_profiles")]
-    cache_count: u8,
+    pub cache_count: u8,
     /// Run the caches on these cores
     #[arg(long, value_name = "LIST", value_parser = parse_core_list, requires = "cache_count")]
     cache_cores: Option<CoreList>,

@@ -18,10 +18,19 @@ use tokio::time::Instant;
 
 use super::kept_result::KeptResult;
 use super::synthetic::SyntheticSource;
+use super::worker::Preparation;
 
 /// The sites of a process take turns, so that those which start first also offer first.
 static CHECKSUM_PERMITS: LazyLock<Semaphore> =
     LazyLock::new(|| Semaphore::new(tokio::runtime::Handle::current().metrics().num_workers() + 1));
+
+/// More wire bytes per second than one thread decrypts, decodes and verifies.
+const DOWNLOAD_RATE_PER_THREAD: u32 = 1_000_000_000;
+/// One permit for each byte per second of the downloads from caches, which serve all readers at once. Downloads beyond
+/// the process's CPU capacity would all end late and together, whereas real sites have cores of their own.
+static DOWNLOAD_RATE_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
+    Semaphore::new(tokio::runtime::Handle::current().metrics().num_workers() * DOWNLOAD_RATE_PER_THREAD as usize)
+});
 
 /// What a site does before its offer when a whole period is timed.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -86,6 +95,7 @@ pub struct SyntheticSite {
     profile: Profile,
     pub client: Client,
     is_uncompressed: bool,
+    has_caches: bool,
     pub references: Option<References>,
     source: Arc<FaultySource>,
     update: OnceCell<PreparedUpdate>,
@@ -135,13 +145,24 @@ impl SyntheticSite {
         profile: Profile,
         client: Client,
         source: SyntheticSource,
-        is_uncompressed: bool,
+        preparation: &Preparation,
         references: Option<References>,
     ) -> Self {
         let progress: [Progress; 2] = Default::default();
         let (fault, round_end) = (Mutex::new(plan.fault), OnceLock::new());
         let source = Arc::new(FaultySource { source, progress: progress[0].clone(), fault, round_end });
-        Self { plan, profile, client, is_uncompressed, references, source, update: OnceCell::new(), progress }
+        let Preparation { is_uncompressed, has_caches, .. } = *preparation;
+        Self {
+            plan,
+            profile,
+            client,
+            is_uncompressed,
+            has_caches,
+            references,
+            source,
+            update: OnceCell::new(),
+            progress,
+        }
     }
 
     pub fn measure_upload(&self) -> Traffic {
@@ -158,6 +179,8 @@ impl SyntheticSite {
     }
 
     pub async fn download_result(&self, round: RoundId) -> Result<Traffic> {
+        let rate = self.plan.uplink.filter(|_| self.has_caches).unwrap_or(0).min(DOWNLOAD_RATE_PER_THREAD.into());
+        let _permits = DOWNLOAD_RATE_PERMITS.acquire_many(rate as u32).await;
         let result = self.client.find_result(RoundSelector::Exactly(round)).await?;
         let (reference, sink): (_, Arc<dyn RangeSink>) = match self.references.clone() {
             Some(References { previous, base }) => (Some(previous), base),

@@ -74,6 +74,7 @@ pub struct Preparation {
     /// Whether the sites checksum their updates in the round, instead of now.
     pub is_checksum_timed: bool,
     pub is_uncompressed: bool,
+    pub has_caches: bool,
     /// The size of the result, if the sites keep it as a reference.
     pub kept_result_bytes: Option<u64>,
 }
@@ -166,7 +167,7 @@ async fn prepare_sites(
                 None => generator.build_update(preparation.data_seed, MODEL_SITE),
             };
             let references = base.map(|base| References { previous, base });
-            let site = SyntheticSite::new(plan, profile, client, source, preparation.is_uncompressed, references);
+            let site = SyntheticSite::new(plan, profile, client, source, &preparation, references);
             if !preparation.is_checksum_timed {
                 site.prepare_update().await?;
             }
