@@ -7,6 +7,7 @@
 use std::io;
 use std::sync::{Arc, Once};
 use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::select_all;
@@ -16,7 +17,7 @@ use tokio::task::JoinSet;
 use tokio::task::coop::unconstrained;
 
 use crate::frame::{FrameReader, FrameWriter};
-use crate::socket::{grow_receive_buffer, wait_until_writable};
+use crate::socket::{grow_receive_buffer, read_tcp_info, wait_until_writable};
 use crate::stream::StreamReader;
 
 const HEADER_BYTES: usize = size_of::<u64>() + size_of::<u32>();
@@ -25,6 +26,11 @@ const SEGMENT_BYTES: usize = 32 << 10;
 const UNSENT_BYTES: u32 = 4 << 10;
 /// The kernel sizes a receive buffer by the reads, which wait for the slowest stripe. The credit bounds what all hold.
 const RECEIVE_BYTES: u32 = 3 << 20;
+/// With a congestion window of fewer packets, a flow cannot slow down further except by retransmission timeouts.
+const MIN_WINDOW_PACKET_COUNT: u32 = 4;
+/// A round trip of this many times the lowest one includes a queue.
+const QUEUED_ROUND_TRIP_FACTOR: f64 = 1.125;
+const CONGESTION_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct StripeWriter {
     offset: u64,
@@ -43,25 +49,47 @@ async fn send_segments(
     mut arrivals: mpsc::UnboundedReceiver<FrameWriter>,
 ) -> io::Result<()> {
     let (mut stripes, mut pending) = (Vec::<FrameWriter>::new(), None::<Vec<u8>>);
+    let (mut active_count, mut sampled_at) = (usize::MAX, Instant::now());
     loop {
+        if sampled_at.elapsed() >= CONGESTION_SAMPLE_INTERVAL {
+            let samples = stripes.iter().map(|stripe| read_tcp_info(stripe.get_socket()));
+            active_count = limit_active_stripes(&samples.collect::<io::Result<Vec<_>>>().unwrap_or_default());
+            sampled_at = Instant::now();
+        }
         let has_segment = pending.is_some();
+        let candidate_count = if has_segment { active_count } else { 0 };
         tokio::select! {
             biased;
             Some(stripe) = arrivals.recv() => stripes.push(stripe),
             segment = segments.recv(), if !has_segment => pending = Some(segment.ok_or(io::ErrorKind::BrokenPipe)?),
-            index = flush_stripes(&mut stripes, has_segment), if !stripes.is_empty() => {
+            index = flush_stripes(&mut stripes, candidate_count), if !stripes.is_empty() => {
                 stripes[index?].start_payload(&pending.take().unwrap_or_default())?;
             }
         }
     }
 }
 
-/// Finishes the stripes' writes. With `has_segment`, it returns the index of the first that has room. Cancel safe.
-async fn flush_stripes(stripes: &mut [FrameWriter], has_segment: bool) -> io::Result<usize> {
-    let flushes = stripes.iter_mut().map(|stripe| {
+/// Returns how many leading stripes may take segments. A minimal window behind a queue shows that the link has too many
+/// flows, so the stripes after that one pause. Random loss also shrinks windows, but builds no queue.
+fn limit_active_stripes(samples: &[libc::tcp_info]) -> usize {
+    let lowest_round_trip = samples.iter().map(|info| info.tcpi_min_rtt).min().unwrap_or(0);
+    let is_congested = |info: &libc::tcp_info| {
+        info.tcpi_snd_cwnd < MIN_WINDOW_PACKET_COUNT
+            && f64::from(info.tcpi_rtt) > QUEUED_ROUND_TRIP_FACTOR * f64::from(lowest_round_trip)
+    };
+    samples.iter().position(is_congested).map_or(usize::MAX, |index| index + 1)
+}
+
+/// Finishes the stripes' writes, and returns the first index below `candidate_count` that has room. Cancel safe.
+async fn flush_stripes(stripes: &mut [FrameWriter], candidate_count: usize) -> io::Result<usize> {
+    let flushes = stripes.iter_mut().enumerate().map(|(index, stripe)| {
         Box::pin(async move {
             stripe.flush().await?;
-            if has_segment { wait_until_writable(stripe.get_socket()).await } else { std::future::pending().await }
+            if index < candidate_count {
+                wait_until_writable(stripe.get_socket()).await
+            } else {
+                std::future::pending().await
+            }
         })
     });
     // A flush that yielded to other tasks would count as a full stripe.
@@ -211,5 +239,28 @@ impl StripeReader {
             }
         }
         Ok(None)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_sample((packet_count, round_trip_ms): (u32, u32)) -> libc::tcp_info {
+        // SAFETY: `tcp_info` consists of integers.
+        let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+        (info.tcpi_snd_cwnd, info.tcpi_rtt, info.tcpi_min_rtt) = (packet_count, 1000 * round_trip_ms, 40_000);
+        info
+    }
+
+    #[test]
+    fn pause_stripes_only_after_a_minimal_window_behind_a_queue() {
+        for (samples, expected) in [
+            ([(9, 70), (2, 70), (2, 70)], 2),
+            ([(2, 41), (2, 41), (2, 41)], usize::MAX),
+            ([(90, 70), (90, 70), (90, 70)], usize::MAX),
+        ] {
+            assert_eq!(limit_active_stripes(&samples.map(build_sample)), expected, "samples={samples:?}");
+        }
     }
 }
