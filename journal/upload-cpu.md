@@ -59,6 +59,32 @@ per GB. The untuned TLS sink took 0.70 to 0.97 on that machine.
 **Open.** No large item is left in the profile of 150 sites. Of an aggregator's time, the copy from the read buffer into blocks is 4%, the
 allocator 4%, and finding a block's row 2%. Sites spend a quarter of theirs in soft interrupts and wake-ups, perhaps for BBR's pacing; that was not confirmed.
 
+## Inputs come from memory
+
+A row waits for its slowest site, so its inputs have left the caches when they are added. One core of a Zen 5 adds 16 such inputs at these GB/s (two runs):
+
+| Inputs in each pass | 16 KiB blocks | 128 KiB blocks | 4 KiB tiles of those, as for a summary |
+|---|---|---|---|
+| 1 | 9, 10 | 18, 20 | 10, 14 |
+| 1, with software prefetch | 11, 11 | 23, 23 | 17, 17 |
+| 4 (kept) | 21, 22 | 28, 28 | 25, 27 |
+| 16 | 22, 22 | 23, 26 | 25, 25 |
+
+The earlier trial of four inputs was judged by whole runs, whose noise exceeds the gain. The cells below are therefore the CPU-seconds of the affected
+functions in `perf` profiles, one run each, on a shared machine where unchanged functions vary by 15%. The workload is `production-rate` at half its
+aggregator rates, with 600 x 144 MB and both aggregators on 4 cores. They take 150 to 165 CPU-seconds in all.
+
+| Change | Before | After | |
+|---|---|---|---|
+| Four inputs in each pass, which also writes a summary's terms and sums | 13.8 | 8.9 | Kept. 3.1 to 1.8 with 150 x 200 MB |
+| Trajectories of 32 lanes in registers, not of a tile in five arrays, and aligned scratch memory | 5.1 | 1.1 | Kept. The second run also wrote a fifth less to its disk |
+| Decrypting each record straight into its block | 9.8 to decrypt, 4.6 to copy | 14.0 to decrypt | Dropped. The cost seems to be the write to uncached memory, not the copy |
+| Grants of up to 1 MiB, not 256 KiB | 8.1 in `sendto`, 1.9 in page faults | 4.9 and 4.3 | Dropped. Longer rounds, which amortize the page faults, were not tried |
+
+The period stayed at 59 to 63 s, with 2.4 to 2.8 of the 4 cores busy. 150 x 200 MB on 4 shared cores showed no gain beyond the noise either:
+10.8 s before and 11.0 after, against 7.6 to 8.9 in 0.1.0. What remains is spread widely: `sendfile` takes 19 s, `recvfrom` 17, decryption 10, decoding and
+its reference 10 to 15, and checksums 5. The allocator's hottest functions take about 3 s and futexes 4, so neither was replaced.
+
 ## When to compress
 
 | Rule | Outcome |

@@ -4,6 +4,7 @@
 //! rounded once to nearest even. Lanes are independent, so vector instructions do not change any bit.
 
 use std::ops::Range;
+use std::slice::ChunksMut;
 
 use crate::geometry::{Geometry, RoundKind, Run};
 use crate::half_float::{narrow_to_bf16, narrow_to_f16, widen_bf16, widen_f16};
@@ -15,6 +16,9 @@ pub const MAX_WEIGHT: u64 = 1 << 40;
 const MAX_PRODUCT_BITS: i32 = (127 + 100) << 23;
 /// The number of independent sums of squares, which lets their loop vectorize.
 const ACCUMULATOR_COUNT: usize = 64;
+/// How many inputs one pass over the totals adds. Inputs have usually left the caches, and a core reads several streams
+/// from memory twice as fast as one. journal/upload-cpu.md has the measurements.
+const STREAM_COUNT: usize = 4;
 
 /// A site's weight, and the largest `|weight * value|` that its update may have.
 #[derive(Clone, Copy, Debug)]
@@ -52,15 +56,33 @@ pub fn add_update(
     weighting: Weighting,
     is_first: bool,
 ) -> Result<(), InvalidLane> {
+    add_updates(geometry, lanes, totals, &[(input, weighting)], is_first, None).map_err(|(_, lane)| lane)
+}
+
+/// Like `add_update` for each of `inputs` in order. `is_first` refers to the first one, and an error has an input's index.
+/// `terms` gets each input's weighted values, as consecutive rows of the length of `totals`, with 0 in copied lanes.
+pub(crate) fn add_updates(
+    geometry: &Geometry,
+    lanes: Range<u64>,
+    totals: &mut [f32],
+    inputs: &[(&[u8], Weighting)],
+    is_first: bool,
+    mut terms: Option<&mut [f32]>,
+) -> Result<(), (usize, InvalidLane)> {
+    let stride = totals.len();
     for run in geometry.iterate_runs(lanes.clone()) {
         let totals = &mut totals[run.lane_offset as usize..][..run.lane_count as usize];
-        let input = get_run_input(&run, input);
+        let terms = terms.as_mut().map(|terms| terms[run.lane_offset as usize..].chunks_mut(stride));
         if is_copied(geometry, &run) {
-            if is_first {
-                copy_input(totals, input, run.lane_type.get_byte_width() as usize);
+            terms.into_iter().flatten().for_each(|terms| terms[..totals.len()].fill(0.0));
+            if is_first && let Some((input, _)) = inputs.first() {
+                copy_input(totals, get_run_input(&run, input), run.lane_type.get_byte_width() as usize);
             }
-        } else if !add_run(run.lane_type, totals, input, weighting) {
-            return Err(find_invalid_lane(&run, lanes.start, input, weighting));
+        } else if !add_runs(run.lane_type, totals, inputs, run.input_offset as usize, terms) {
+            let invalid = inputs.iter().enumerate().find_map(|(index, &(input, weighting))| {
+                Some((index, find_invalid_lane(&run, lanes.start, get_run_input(&run, input), weighting)?))
+            });
+            return Err(invalid.expect("an input has an invalid lane"));
         }
     }
     Ok(())
@@ -78,7 +100,7 @@ pub fn validate_update(
         let input = get_run_input(&run, input);
         let run_statistics = measure_run(run.lane_type, input);
         if weighting.compute_margin(weighting.weight * run_statistics.max_magnitude) < 0 {
-            return Err(find_invalid_lane(&run, lanes.start, input, weighting));
+            return Err(find_invalid_lane(&run, lanes.start, input, weighting).expect("the run has an invalid lane"));
         }
         statistics = statistics.merge_statistics(run_statistics);
     }
@@ -118,10 +140,10 @@ fn get_run_input<'a>(run: &Run, input: &'a [u8]) -> &'a [u8] {
     &input[run.input_offset as usize..][..(run.lane_count * run.lane_type.get_byte_width()) as usize]
 }
 
-fn find_invalid_lane(run: &Run, first_lane: u64, input: &[u8], weighting: Weighting) -> InvalidLane {
-    let is_invalid = |lane: &[u8]| !add_run(run.lane_type, &mut [0.0], lane, weighting);
-    let index = input.chunks(run.lane_type.get_byte_width() as usize).position(is_invalid);
-    InvalidLane(first_lane + run.lane_offset + index.expect("the run has an invalid lane") as u64)
+fn find_invalid_lane(run: &Run, first_lane: u64, input: &[u8], weighting: Weighting) -> Option<InvalidLane> {
+    let is_invalid = |lane: &[u8]| !add_runs(run.lane_type, &mut [0.0], &[(lane, weighting)], 0, None);
+    let index = input.chunks(run.lane_type.get_byte_width() as usize).position(is_invalid)?;
+    Some(InvalidLane(first_lane + run.lane_offset + index as u64))
 }
 
 /// Divides `totals` by `total_weight` and writes the result's bytes for `lanes` to the start of `output`.
@@ -168,25 +190,85 @@ fn encode_lanes<const WIDTH: usize>(totals: &[f32], output: &mut [u8], encode: i
     }
 }
 
-/// Returns whether every weighted value is valid.
+/// Adds the lanes at byte `offset` of each input, and writes them to the start of the input's row of `terms`. Returns
+/// whether every weighted value is valid.
 #[multiversion::multiversion(targets("x86_64+avx512f+avx512bw+avx512vl", "x86_64+avx2"))]
-pub(crate) fn add_run(lane_type: LaneType, totals: &mut [f32], input: &[u8], weighting: Weighting) -> bool {
-    let halves = input.as_chunks().0.iter().map(|&bytes| u16::from_le_bytes(bytes));
+pub(crate) fn add_runs(
+    lane_type: LaneType,
+    totals: &mut [f32],
+    inputs: &[(&[u8], Weighting)],
+    offset: usize,
+    terms: Option<ChunksMut<f32>>,
+) -> bool {
     match lane_type {
-        LaneType::BF16 => add_values(totals, halves.map(widen_bf16), weighting),
-        LaneType::F16 => add_values(totals, halves.map(widen_f16), weighting),
-        _ => add_values(totals, input.as_chunks().0.iter().map(|&bytes| f32::from_le_bytes(bytes)), weighting),
+        LaneType::BF16 => add_lanes(totals, inputs, offset, terms, |bytes| widen_bf16(u16::from_le_bytes(bytes))),
+        LaneType::F16 => add_lanes(totals, inputs, offset, terms, |bytes| widen_f16(u16::from_le_bytes(bytes))),
+        _ => add_lanes(totals, inputs, offset, terms, f32::from_le_bytes),
     }
 }
 
 #[inline(always)]
+fn add_lanes<const WIDTH: usize>(
+    totals: &mut [f32],
+    inputs: &[(&[u8], Weighting)],
+    offset: usize,
+    mut terms: Option<ChunksMut<f32>>,
+    decode: impl Fn([u8; WIDTH]) -> f32 + Copy,
+) -> bool {
+    let (groups, remainder) = inputs.as_chunks::<STREAM_COUNT>();
+    let mut is_valid = true;
+    for group in groups {
+        is_valid &= add_streams(totals, group, offset, &mut terms, decode);
+    }
+    for input in remainder {
+        is_valid &= add_streams(totals, &[*input], offset, &mut terms, decode);
+    }
+    is_valid
+}
+
+/// Adds all of `inputs` in one pass over `totals`.
+#[inline(always)]
 #[deny(clippy::arithmetic_side_effects)]
-fn add_values(totals: &mut [f32], values: impl Iterator<Item = f32>, weighting: Weighting) -> bool {
+fn add_streams<const WIDTH: usize, const COUNT: usize>(
+    totals: &mut [f32],
+    inputs: &[(&[u8], Weighting); COUNT],
+    offset: usize,
+    terms: &mut Option<ChunksMut<f32>>,
+    decode: impl Fn([u8; WIDTH]) -> f32,
+) -> bool {
+    let lane_count = totals.len();
+    let mut streams = [(&[][..], inputs[0].1); COUNT];
+    for (stream, (input, weighting)) in streams.iter_mut().zip(inputs) {
+        *stream = (&input[offset..].as_chunks().0[..lane_count], *weighting);
+    }
+    let Some(terms) = terms else { return add_values(totals, streams, decode, |_, _, _| ()) };
+    let mut rows: [&mut [f32]; COUNT] = std::array::from_fn(|_| Default::default());
+    for row in &mut rows {
+        *row = &mut terms.next().expect("each input has a row")[..lane_count];
+    }
+    add_values(totals, streams, decode, |index, lane, product| rows[index][lane] = product)
+}
+
+#[inline(always)]
+#[deny(clippy::arithmetic_side_effects)]
+#[expect(clippy::needless_range_loop, reason = "one index for slices of equal length needs no bounds checks")]
+fn add_values<const WIDTH: usize, const COUNT: usize>(
+    totals: &mut [f32],
+    streams: [(&[[u8; WIDTH]], Weighting); COUNT],
+    decode: impl Fn([u8; WIDTH]) -> f32,
+    mut write_term: impl FnMut(usize, usize, f32),
+) -> bool {
     let mut margin_signs = 0;
-    for (total, value) in totals.iter_mut().zip(values) {
-        let product = weighting.weight * value;
-        margin_signs |= weighting.compute_margin(product);
-        *total += product;
+    for lane in 0..totals.len() {
+        let mut total = totals[lane];
+        for index in 0..COUNT {
+            let (input, weighting) = streams[index];
+            let product = weighting.weight * decode(input[lane]);
+            margin_signs |= weighting.compute_margin(product);
+            total += product;
+            write_term(index, lane, product);
+        }
+        totals[lane] = total;
     }
     margin_signs >= 0
 }
@@ -217,6 +299,12 @@ mod tests {
         for (max_magnitude, expected) in [(3.0, Ok(())), (2.999, Err(InvalidLane(200)))] {
             let weighting = Weighting::new(7, Some(max_magnitude));
             assert_eq!(add_update(&geometry, 0..400, &mut [0.0; 400], &input, weighting, true), expected);
+        }
+        for invalid_index in 0..=STREAM_COUNT {
+            let mut inputs = [(&input[..], Weighting::new(7, None)); STREAM_COUNT + 1];
+            inputs[invalid_index].1 = Weighting::new(7, Some(2.999));
+            let result = add_updates(&geometry, 0..400, &mut [0.0; 400], &inputs, true, None);
+            assert_eq!(result, Err((invalid_index, InvalidLane(200))));
         }
         input[8..12].copy_from_slice(&f32::NAN.to_le_bytes());
         assert_eq!(validate_update(&geometry, 0..400, &input, 7), Err(InvalidLane(2)));

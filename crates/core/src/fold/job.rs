@@ -10,7 +10,7 @@ use super::memory::Reservation;
 use super::passes::Segment;
 use super::rows::Row;
 use super::sites::{LaneRequest, SiteState};
-use crate::arithmetic::{InvalidLane, Weighting, add_update, write_mean};
+use crate::arithmetic::{InvalidLane, Weighting, add_updates, write_mean};
 use crate::digest::SliceChecksum;
 use crate::geometry::{Geometry, get_length};
 use crate::ids::SiteId;
@@ -236,6 +236,10 @@ impl<B: BlockBuffer> FoldJob<B> {
         FoldOutcome { row: self.row, address: self.address, summary, step, memory }
     }
 
+    fn list_inputs(&self) -> Result<Vec<(&[u8], Weighting)>, BadInput> {
+        self.inputs.iter().map(|input| Ok((input.get_bytes()?, input.weighting))).collect()
+    }
+
     fn compute_summary(
         &self,
         geometry: &Geometry,
@@ -247,8 +251,7 @@ impl<B: BlockBuffer> FoldJob<B> {
         let lane_count = get_length(&lanes);
         let mut buffers = [4 * lane_count, lane_count].map(|length| (allocate(length), length));
         let [words, exponents] = buffers.each_mut().map(|(buffer, _)| buffer.get_bytes_mut());
-        let inputs = self.inputs.iter().map(|input| Ok((input.get_bytes()?, input.weighting)));
-        let inputs = inputs.collect::<Result<Vec<_>, _>>()?;
+        let inputs = self.list_inputs()?;
         let mut summarize = |estimate_upstream: &mut UpstreamEstimator| {
             summarize_inputs(
                 geometry,
@@ -326,11 +329,9 @@ impl<B: BlockBuffer> FoldJob<B> {
         let detail = match operation {
             Operation::Add(segment) => {
                 let starts = sample_lanes(totals).into_iter();
-                for (index, input) in self.inputs.iter().enumerate() {
-                    let (bytes, is_first) = (input.get_bytes().map_err(Failure::Input)?, has_lowest_site && index == 0);
-                    add_update(geometry, lanes.clone(), totals, bytes, input.weighting, is_first)
-                        .map_err(|lane| Failure::Input(input.reject_lane(lane)))?;
-                }
+                let inputs = self.list_inputs().map_err(Failure::Input)?;
+                add_updates(geometry, lanes, totals, &inputs, has_lowest_site, None)
+                    .map_err(|(index, lane)| Failure::Input(self.inputs[index].reject_lane(lane)))?;
                 record_totals(totals, &segment);
                 let masked_fraction = compute_crossing_fraction(starts, sample_lanes(totals).into_iter());
                 let inputs = self.inputs.iter().zip(input_checksums);

@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use super::lane::{Float32, Format, LaneSummary};
 use super::mask::{self, LaneMask};
-use super::summarize::{TILE_LANE_COUNT, add_terms, select_word, summarize_terms};
-use crate::arithmetic::{Weighting, add_run};
+use super::summarize::{TILE_LANE_COUNT, add_terms, borrow_scratch, select_word, summarize_terms};
+use crate::arithmetic::{Weighting, add_runs};
 use crate::geometry::Geometry;
+use crate::layout::LaneType;
 
 /// The lanes of a summary that need their inputs, and what those inputs must summarize to.
 #[derive(Debug)]
@@ -79,37 +80,39 @@ impl MaskedSummary {
         totals: &mut [f32],
         inputs: &[(Vec<u8>, Weighting)],
     ) -> bool {
-        let tile_lane_count = TILE_LANE_COUNT.min(self.exponents.len());
-        let (mut scratch, mut new_exponents) = (vec![0.0; (inputs.len() + 7) * tile_lane_count], [0; TILE_LANE_COUNT]);
+        let inputs: Vec<_> = inputs.iter().map(|(packed, weighting)| (&packed[..], *weighting)).collect();
+        let mut new_exponents = [0; TILE_LANE_COUNT];
         let (mut words, mut lane_offset, mut byte_offset, mut is_valid) = (vec![0; self.exponents.len()], 0, 0, true);
         for &(lane, summary) in &self.deferred {
             let (bits, is_exact) = summary.rebase::<Float32>(totals[lane as usize].to_bits());
             (totals[lane as usize], is_valid) = (f32::from_bits(bits), is_valid && is_exact);
         }
         self.mask.visit_runs(geometry, lanes, |run, selected| {
+            if run.lane_type == LaneType::Byte {
+                // Copied lanes are summarized as unchanged, so only a corrupt summary masks one.
+                is_valid &= selected.is_empty();
+                return;
+            }
             for selected in selected.chunks(TILE_LANE_COUNT) {
                 let lane_count = selected.len();
-                let (terms, scratch) = scratch.split_at_mut(inputs.len() * lane_count);
-                let (sums, scratch) = scratch.split_at_mut(lane_count);
-                let (values, scratch) = scratch.split_at_mut(lane_count);
-                terms.fill(0.0);
-                for (terms, (packed, weighting)) in terms.chunks_mut(lane_count).zip(inputs) {
-                    is_valid &= add_run(run.lane_type, terms, &packed[byte_offset..], *weighting);
-                }
-                values.iter_mut().zip(selected).for_each(|(value, &lane)| *value = totals[lane as usize]);
-                add_terms(terms, values);
-                values.iter().zip(selected).for_each(|(value, &lane)| totals[lane as usize] = *value);
+                borrow_scratch((inputs.len() + 2) * lane_count, |scratch| {
+                    let (terms, scratch) = scratch.split_at_mut(inputs.len() * lane_count);
+                    let (sums, values) = scratch.split_at_mut(lane_count);
+                    sums.fill(0.0);
+                    is_valid &= add_runs(run.lane_type, sums, &inputs, byte_offset, Some(terms.chunks_mut(lane_count)));
+                    values.iter_mut().zip(selected).for_each(|(value, &lane)| *value = totals[lane as usize]);
+                    add_terms(terms, values);
+                    values.iter().zip(selected).for_each(|(value, &lane)| totals[lane as usize] = *value);
 
-                let (words, exponents) = (&mut words[lane_offset..][..lane_count], &self.exponents[lane_offset..]);
-                for (guess, &exponent) in values.iter_mut().zip(exponents) {
-                    *guess = f32::from_bits(u32::from(exponent) << Float32::FRACTION_BITS);
-                }
-                sums.fill(0.0);
-                add_terms(terms, sums);
-                summarize_terms(terms, sums, values, bytemuck::cast_slice_mut(scratch), words, &mut new_exponents);
-                for ((word, &exponent), &sum) in words.iter_mut().zip(exponents).zip(&*sums) {
-                    *word = select_word(*word, exponent, sum);
-                }
+                    let (words, exponents) = (&mut words[lane_offset..][..lane_count], &self.exponents[lane_offset..]);
+                    for (guess, &exponent) in values.iter_mut().zip(exponents) {
+                        *guess = f32::from_bits(u32::from(exponent) << Float32::FRACTION_BITS);
+                    }
+                    summarize_terms(terms, sums, values, words, &mut new_exponents);
+                    for ((word, &exponent), &sum) in words.iter_mut().zip(exponents).zip(&*sums) {
+                        *word = select_word(*word, exponent, sum);
+                    }
+                });
                 (lane_offset, byte_offset) =
                     (lane_offset + lane_count, byte_offset + lane_count * mask::get_width(&run));
             }

@@ -23,16 +23,18 @@ impl LaneMask {
         self.0.len()
     }
 
-    pub(super) fn list_lanes(&self) -> Vec<u32> {
-        let mut selected = Vec::new();
-        for (first_lane, bytes) in (0..).step_by(64).zip(self.0.chunks(8)) {
-            let mut word = bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
-            while word != 0 {
-                selected.push(first_lane | word.trailing_zeros());
-                word &= word - 1;
-            }
+    /// Returns the bits of the lanes from `64 * index` on.
+    #[inline(always)]
+    fn get_word(&self, index: usize) -> u64 {
+        let bytes = self.0.get(8 * index..).unwrap_or_default();
+        match bytes.first_chunk() {
+            Some(bytes) => u64::from_le_bytes(*bytes),
+            None => bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
         }
-        selected
+    }
+
+    pub(super) fn list_lanes(&self) -> Vec<u32> {
+        list_set_bits(self)
     }
 
     /// Calls `visit` with each run of `lanes` and its selected lanes, which count from the start of `lanes`.
@@ -47,9 +49,8 @@ impl LaneMask {
 
     /// Returns the length of `pack_lanes`'s result.
     pub fn count_packed_bytes(&self, geometry: &Geometry, lanes: Range<u64>) -> usize {
-        let mut byte_count = 0;
-        self.visit_runs(geometry, lanes, |run, selected| byte_count += selected.len() * get_width(&run));
-        byte_count
+        let count_lanes = |run: &Run| count_set_bits(self, run.lane_offset..run.lane_offset + run.lane_count);
+        geometry.iterate_runs(lanes).map(|run| count_lanes(&run) * get_width(&run)).sum()
     }
 
     /// Concatenates the selected lanes of `input`, which holds all of `lanes`.
@@ -62,6 +63,41 @@ impl LaneMask {
         });
         packed
     }
+}
+
+#[multiversion::multiversion(targets("x86_64+popcnt"))]
+fn count_set_bits(mask: &LaneMask, lanes: Range<u64>) -> usize {
+    let Range { start, end } = lanes;
+    let count_lower_bits = |lane: u64| (mask.get_word(lane as usize / 64) & !(u64::MAX << (lane % 64))).count_ones();
+    let mut count = count_lower_bits(end);
+    for index in start / 64..end / 64 {
+        count += mask.get_word(index as usize).count_ones();
+    }
+    (count - count_lower_bits(start)) as usize
+}
+
+/// Writes several entries for each loop iteration, since a loop over a word's set bits ends with a mispredicted branch.
+/// The next word overwrites the surplus.
+#[multiversion::multiversion(targets("x86_64+popcnt+bmi1"))]
+fn list_set_bits(mask: &LaneMask) -> Vec<u32> {
+    const BATCH_LENGTH: usize = 8;
+    let (mut selected, mut end) = (vec![0; count_set_bits(mask, 0..8 * mask.0.len() as u64) + BATCH_LENGTH], 0);
+    for index in 0..mask.0.len().div_ceil(8) {
+        let (mut word, mut start, first_lane) = (mask.get_word(index), end, 64 * index as u32);
+        end += word.count_ones() as usize;
+        loop {
+            for lane in &mut selected[start..][..BATCH_LENGTH] {
+                *lane = first_lane | word.trailing_zeros();
+                word &= word.wrapping_sub(1);
+            }
+            if word == 0 {
+                break;
+            }
+            start += BATCH_LENGTH;
+        }
+    }
+    selected.truncate(end);
+    selected
 }
 
 pub(super) fn get_width(run: &Run) -> usize {

@@ -1,13 +1,32 @@
 //! Computes the summary of a segment's block.
 
+use std::cell::RefCell;
 use std::ops::Range;
 
 use super::lane::{Float32, LaneSummary, Trajectory, UNUSABLE_EXPONENT};
-use crate::arithmetic::{InvalidLane, Weighting, add_update};
+use crate::arithmetic::{InvalidLane, Weighting, add_updates};
 use crate::geometry::{Geometry, get_length};
 
 /// The terms of this many lanes of every input stay in the L2 cache.
 pub(super) const TILE_LANE_COUNT: usize = 1024;
+/// The trajectories of this many lanes stay in vector registers.
+const REGISTER_LANE_COUNT: usize = 32;
+const CACHE_LINE_BYTES: usize = 64;
+
+thread_local! {
+    static SCRATCH: RefCell<Vec<f32>> = const { RefCell::new(Vec::new()) };
+}
+
+/// Lends `length` values of any content. They start on a cache line, so that no vector access of a whole tile spans two.
+pub(super) fn borrow_scratch<T>(length: usize, use_scratch: impl FnOnce(&mut [f32]) -> T) -> T {
+    SCRATCH.with_borrow_mut(|scratch| {
+        let padded_length = scratch.len().max(length + CACHE_LINE_BYTES / size_of::<f32>());
+        scratch.reserve_exact(padded_length - scratch.len());
+        scratch.resize(padded_length, 0.0);
+        let offset = scratch.as_ptr().addr().wrapping_neg() % CACHE_LINE_BYTES / size_of::<f32>();
+        use_scratch(&mut scratch[offset..][..length])
+    })
+}
 
 /// Writes the summary of `inputs`, which are (bytes, weighting) pairs in fold order. Copied lanes count as unchanged, so
 /// the round's lowest site must not be among them.
@@ -22,29 +41,25 @@ pub fn summarize_inputs(
     words: &mut [u32],
     exponents: &mut [u8],
 ) -> Result<(), (usize, InvalidLane)> {
-    let tile_lane_count = TILE_LANE_COUNT.min(words.len());
-    let mut scratch = vec![0.0; (inputs.len() + 7) * tile_lane_count];
-    let mut input_offset = 0;
+    let mut inputs = inputs.to_vec();
     for (index, (words, exponents)) in
         words.chunks_mut(TILE_LANE_COUNT).zip(exponents.chunks_mut(TILE_LANE_COUNT)).enumerate()
     {
         let (offset, lane_count) = (index * TILE_LANE_COUNT, words.len());
         let tile = lanes.start + offset as u64..lanes.start + (offset + lane_count) as u64;
-        let (terms, scratch) = scratch.split_at_mut(inputs.len() * lane_count);
-        for (index, (terms, (bytes, weighting))) in terms.chunks_mut(lane_count).zip(inputs).enumerate() {
-            terms.fill(0.0);
-            add_update(geometry, tile.clone(), terms, &bytes[input_offset..], *weighting, false)
-                .map_err(|lane| (index, lane))?;
-        }
-        input_offset += get_length(&geometry.get_input_range(tile));
-        let (sums, scratch) = scratch.split_at_mut(lane_count);
-        let (upstream, scratch) = scratch.split_at_mut(lane_count);
-        sums.fill(0.0);
-        add_terms(terms, sums);
-        estimate_upstream(offset, terms, sums, upstream);
-        // The midpoint's binade is the likeliest to hold the whole trajectory.
-        upstream.iter_mut().zip(&*sums).for_each(|(upstream, sum)| *upstream += 0.5 * sum);
-        summarize_terms(terms, sums, upstream, bytemuck::cast_slice_mut(scratch), words, exponents);
+        borrow_scratch((inputs.len() + 2) * lane_count, |scratch| {
+            let (terms, scratch) = scratch.split_at_mut(inputs.len() * lane_count);
+            let (sums, upstream) = scratch.split_at_mut(lane_count);
+            sums.fill(0.0);
+            add_updates(geometry, tile.clone(), sums, &inputs, false, Some(terms))?;
+            estimate_upstream(offset, terms, sums, upstream);
+            // The midpoint's binade is the likeliest to hold the whole trajectory.
+            upstream.iter_mut().zip(&*sums).for_each(|(upstream, sum)| *upstream += 0.5 * sum);
+            summarize_terms(terms, sums, upstream, words, exponents);
+            Ok(())
+        })?;
+        let tile_bytes = get_length(&geometry.get_input_range(tile));
+        inputs.iter_mut().for_each(|(bytes, _)| *bytes = &bytes[tile_bytes..]);
     }
     Ok(())
 }
@@ -59,23 +74,35 @@ pub(super) fn add_terms(terms: &[f32], sums: &mut [f32]) {
 }
 
 /// A lane that cannot be rebased gets the sum of its terms as its word, against which its resent inputs are checked.
-/// `scratch` holds the lanes' trajectories field by field, so that the loops vectorize.
 #[multiversion::multiversion(targets("x86_64+avx512f+avx512bw+avx512vl", "x86_64+avx2"))]
-pub(super) fn summarize_terms(
+pub(super) fn summarize_terms(terms: &[f32], sums: &[f32], guesses: &[f32], words: &mut [u32], exponents: &mut [u8]) {
+    let Some(last_start) = words.len().checked_sub(REGISTER_LANE_COUNT) else {
+        for start in 0..words.len() {
+            summarize_lanes::<1>(start, terms, sums, guesses, words, exponents);
+        }
+        return;
+    };
+    // The last range overlaps the one before it.
+    for start in (0..words.len()).step_by(REGISTER_LANE_COUNT) {
+        summarize_lanes::<REGISTER_LANE_COUNT>(start.min(last_start), terms, sums, guesses, words, exponents);
+    }
+}
+
+/// Summarizes `COUNT` lanes from `start` on. Their trajectories are held field by field, so that the loops vectorize.
+#[inline(always)]
+fn summarize_lanes<const COUNT: usize>(
+    start: usize,
     terms: &[f32],
     sums: &[f32],
     guesses: &[f32],
-    scratch: &mut [u32],
     words: &mut [u32],
     exponents: &mut [u8],
 ) {
-    let lane_count = words.len();
-    let (sums, guesses, exponents) = (&sums[..lane_count], &guesses[..lane_count], &mut exponents[..lane_count]);
-    let (even, scratch) = scratch.split_at_mut(lane_count);
-    let (odd, scratch) = scratch.split_at_mut(lane_count);
-    let (minimum, scratch) = scratch.split_at_mut(lane_count);
-    let (maximum, scratch) = scratch.split_at_mut(lane_count);
-    let term_bits = &mut scratch[..lane_count];
+    let rows = terms.chunks_exact(words.len());
+    let (sums, guesses) = (&sums[start..][..COUNT], &guesses[start..][..COUNT]);
+    let (words, exponents) = (&mut words[start..][..COUNT], &mut exponents[start..][..COUNT]);
+    let (mut even, mut odd, mut minimum, mut maximum, mut term_bits) =
+        ([0; COUNT], [0; COUNT], [0; COUNT], [0; COUNT], [0; COUNT]);
     macro_rules! trajectory_at {
         ($lane:ident $($assignment:tt)*) => {
             Trajectory {
@@ -87,16 +114,17 @@ pub(super) fn summarize_terms(
             } $($assignment)*
         };
     }
-    for lane in 0..lane_count {
+    for lane in 0..COUNT {
         trajectory_at!(lane = Trajectory::start::<Float32>(guesses[lane].to_bits()));
     }
-    for terms in terms.chunks_exact(lane_count) {
-        for lane in 0..lane_count {
+    for row in rows {
+        let terms = &row[start..][..COUNT];
+        for lane in 0..COUNT {
             let next = trajectory_at!(lane).add_term::<Float32>(terms[lane].to_bits());
             trajectory_at!(lane = next);
         }
     }
-    for lane in 0..lane_count {
+    for lane in 0..COUNT {
         let LaneSummary { word, exponent } = trajectory_at!(lane).summarize::<Float32>();
         (words[lane], exponents[lane]) = (select_word(word, exponent, sums[lane]), exponent);
     }

@@ -181,3 +181,19 @@ fn mask_few_lanes_of_weights_and_none_of_zeros() {
     assert!(check_rebase(&upstream, &estimate, &updates) < 0.04);
     assert_eq!(check_rebase(&vec![0.0; base.len()], &estimate, &[(encode_update(|_| -0.0), 5)]), 0.0);
 }
+
+#[test]
+fn refuse_a_corrupt_summary_that_masks_a_copied_lane() {
+    let (geometry, update, weighting) = (build_geometry(), encode_update(|_| 0.0), Weighting::new(1, None));
+    let (lanes, lane_count) = (0..geometry.lane_count, geometry.lane_count as usize);
+    let (mut words, mut exponents, mut totals) = (vec![0; lane_count], vec![0; lane_count], vec![0.0; lane_count]);
+    let estimate_upstream = |_, _: &[f32], _: &[f32], upstream: &mut [f32]| upstream.fill(0.0);
+    summarize_inputs(&geometry, lanes.clone(), &[(&update, weighting)], estimate_upstream, &mut words, &mut exponents)
+        .unwrap();
+    let copied_run = geometry.iterate_runs(lanes.clone()).find(|run| run.lane_type == LaneType::Byte).unwrap();
+    exponents[copied_run.lane_offset as usize] ^= 1;
+    let masked = rebase_summaries(&mut totals, &[(&words, &exponents, 1)]).remove(0);
+    let packed = masked.mask.pack_lanes(&geometry, lanes.clone(), &update);
+    assert_eq!(packed.len(), 1);
+    assert!(!masked.add_packed_lanes(&geometry, lanes, &mut totals, &[(packed, weighting)]));
+}
