@@ -42,3 +42,11 @@ sites have mostly died waits for the deadline and the overtime.
 
 Two sites of 1,800 could exclude an aggregator for the rest of a round, after 3 to 192 s by three factors. It now takes a quarter of the sites, for the
 site timeout unless the aggregator is idle. Exclusions expire, which replaces the exchange of one excluded aggregator for another.
+
+## Healthy sites that were dropped
+
+| Symptom | Cause | Change |
+|---|---|---|
+| `dropped_slow` in seeds 2860 and 16668 | All aggregators' links became 10 times slower, and the median still came from the sites that had finished before | The median of the current sites applies if it is higher. It needs three, so two slow sites that remain alone are still slow |
+| `dropped_slow` in seed 10680 | Without an overtime, a site that had never connected was compared with the median | Such a site gets `dropped_overtime` |
+| `dropped_silent` on saturated links | With overdue heartbeats, 2 s of silence at one aggregator sufficed, even while payloads arrived at others. This was found in the code, and not confirmed from those runs' logs | A payload that an aggregator reports restarts the timeout |

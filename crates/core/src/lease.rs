@@ -156,13 +156,18 @@ impl LeaseTable {
         time.is_some_and(|time| self.now - time <= REPLY_TIMEOUT)
     }
 
-    /// Returns the seconds for each byte of the median site, finished ones included. Of two, the faster counts.
+    /// Returns the seconds for each byte of the median site. Of two, the faster counts. Sites that have disconnected may
+    /// have sent over faster links, so the median of three or more current sites applies if it is higher.
     fn compute_median_cost(&self, get_time: fn(&Lease) -> Duration) -> Option<f64> {
-        let senders = self.leases.values().filter(|lease| lease.delivered_bytes > 0);
-        let mut values: Vec<f64> =
-            senders.map(|lease| get_time(lease).as_secs_f64() / lease.delivered_bytes as f64).collect();
-        let index = values.len().checked_sub(1)? / 2;
-        Some(*values.select_nth_unstable_by(index, f64::total_cmp).1)
+        let find_median = |leases: &mut dyn Iterator<Item = &Lease>, min_count: usize| {
+            let senders = leases.filter(|lease| lease.delivered_bytes > 0);
+            let mut costs: Vec<f64> =
+                senders.map(|lease| get_time(lease).as_secs_f64() / lease.delivered_bytes as f64).collect();
+            let index = (costs.len() >= min_count).then(|| (costs.len() - 1) / 2)?;
+            Some(*costs.select_nth_unstable_by(index, f64::total_cmp).1)
+        };
+        let current_cost = find_median(&mut self.demands.iter().map(|demand| &self.leases[&demand.site]), 3);
+        Some(find_median(&mut self.leases.values(), 1)?.max(current_cost.unwrap_or(0.0)))
     }
 
     fn list_waits(&self) -> Vec<SiteWait> {
@@ -290,6 +295,17 @@ mod tests {
         run_for(&mut table, 20_000, &[Some(1), Some(100), Some(100)], LeaseTick { is_throttled: true, ..TICK });
         let waits = table.build_report().waits;
         assert!(matches!(waits[..], [SiteWait { site: SiteId(0), owed_ms: 19_500.., .. }]), "{waits:?}");
+    }
+
+    #[test]
+    fn compare_with_the_current_sites_after_the_links_slow_down() {
+        for (current_count, is_slow) in [(2, true), (3, false)] {
+            let mut table = LeaseTable::default();
+            run_for(&mut table, 2000, &[vec![None; 3], vec![Some(100); 5]].concat(), TICK);
+            run_for(&mut table, 20_000, &vec![Some(10); current_count], TICK);
+            let waits = table.build_report().waits;
+            assert!(waits.len() == current_count && waits.iter().all(|wait| wait.is_slow() == is_slow), "{waits:?}");
+        }
     }
 
     #[test]

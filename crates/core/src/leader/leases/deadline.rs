@@ -22,8 +22,13 @@ enum Violation {
 }
 
 impl SiteWait {
-    pub(super) fn is_slow(&self) -> bool {
+    pub(crate) fn is_slow(&self) -> bool {
         self.owed_ms > self.median_ms.saturating_mul(SLOW_FACTOR)
+    }
+
+    /// A site that has never held credit on a connection may be waiting for its targets or for a handshake.
+    fn has_measured_rate(&self) -> bool {
+        self.recent_rate < u64::MAX
     }
 
     fn is_recent_rate_low(&self) -> bool {
@@ -105,6 +110,7 @@ impl Review<'_> {
             let is_clearly_slow = |wait: &SiteWait| {
                 overtime_ms == 0
                     && !is_delay_common
+                    && wait.has_measured_rate()
                     && wait.owed_ms > CONTENDED_SLOW_FACTOR * wait.median_ms + excused_ms
             };
             // A slow uplink delays every aggregator, whereas a slow link of the cluster may delay only one.

@@ -52,15 +52,17 @@ type DropCause = (ErrorCode, String);
 struct SiteRecord {
     /// `None` until the site has found this leader.
     heartbeat_at: Option<u64>,
-    /// When `bytes_sent` last changed.
+    /// When `bytes_sent` or an entry of `delivered_bytes` last changed.
     progressed_at: u64,
     bytes_sent: u64,
+    /// Each aggregator's last `SiteWait::sent_bytes` since the heartbeat became overdue.
+    delivered_bytes: BTreeMap<AggregatorIndex, u64>,
     reachable_count: u32,
     /// The lowest `SiteReport::min_upload_ms`: a restart with a lower limit does not undo what was sent before it.
     min_upload_ms: Option<u64>,
     /// Since when it has reported each aggregator as unreachable.
     unreachable_since: BTreeMap<AggregatorIndex, u64>,
-    /// The time since its next heartbeat was due, as far as it counts toward the timeout.
+    /// The time since its next heartbeat was due or its last payload arrived, as far as it counts toward the timeout.
     absent_ms: u64,
     /// The same for the time without progress while an aggregator waits for it.
     silent_ms: u64,
@@ -162,6 +164,7 @@ impl SiteMonitor {
         record.unreachable_since =
             indexes.map(|index| (index, *record.unreachable_since.get(&index).unwrap_or(&now))).collect();
         (record.heartbeat_at, record.absent_ms) = (Some(now), 0);
+        record.delivered_bytes.clear();
     }
 
     /// Returns the `count` sites that delayed the round longest.

@@ -25,6 +25,14 @@ impl Limits {
 }
 
 impl SiteRecord {
+    /// A payload restarts the timeouts as a heartbeat does: a site's own uploads can starve its connection to the leader.
+    fn record_delivery(&mut self, &Observation { aggregator, wait, .. }: &Observation, now: u64) {
+        if self.delivered_bytes.insert(aggregator, wait.sent_bytes).is_some_and(|previous| previous < wait.sent_bytes) {
+            self.absent_ms = self.absent_ms.min(wait.silent_ms);
+            self.progressed_at = self.progressed_at.max(now.saturating_sub(wait.silent_ms));
+        }
+    }
+
     pub(super) fn is_suspect(&self) -> bool {
         u128::from(self.silent_ms) >= REPLY_TIMEOUT.as_millis()
     }
@@ -102,6 +110,7 @@ impl Review<'_> {
         // While the leader holds a site's poll, no heartbeat is due.
         if record.heartbeat_at.is_none_or(|at| self.clock.get_now() - at > self.limits.poll_ms) {
             record.absent_ms += elapsed_ms / cluster_factor;
+            observations.iter().for_each(|observation| record.record_delivery(observation, self.clock.get_now()));
         }
         let compute_silence_ms = |observation: &Observation| {
             let factor = cluster_factor.max(self.compute_aggregator_factor(observation.report));

@@ -91,6 +91,21 @@ fn keep_an_absent_site_while_hundreds_of_others_wait_for_their_handshakes() {
 }
 
 #[test]
+fn keep_a_site_without_heartbeats_until_its_payloads_stop() {
+    let mut harness = start_harness();
+    harness.replace_leader();
+    harness.run_scripted(132, |harness, elapsed_ms| {
+        assert!(elapsed_ms > 129_000 || harness.list_drops().is_empty(), "{elapsed_ms} ms");
+        harness.send_heartbeats([1, 3]);
+        let payload_count = elapsed_ms.min(100_000) / 4000;
+        harness.set_silence(0, &[2], elapsed_ms);
+        harness.set_silence(1, &[2], elapsed_ms - 4000 * payload_count);
+        harness.scripts[1].progress.leases.waits[0].sent_bytes = payload_count;
+    });
+    assert_eq!(harness.list_drops(), [(2, ErrorCode::DroppedSilent)]);
+}
+
+#[test]
 fn keep_site_without_heartbeat_that_nobody_waits_for() {
     let mut harness = start_harness();
     harness.run_for(100_000);
