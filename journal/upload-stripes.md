@@ -72,5 +72,27 @@ Eight sites shared one 40 Mbit/s link to four aggregators. Those that connected 
 stripes. About 100 flows then overflowed the queue of 100 packets, some stayed in retransmission backoff, and 2 of 12 rounds dropped a healthy site as slow.
 With the lowest round trip of any connection to the same host, no site opened stripes, and none of 24 rounds dropped one.
 
-**Limit.** This needs an earlier connection to that host, such as one to a coordinator behind the same gateway. Sites that are really distant still open
-stripes on a full link.
+**Limit.** This needs an earlier connection to that host, such as one to a coordinator behind the same gateway.
+
+## Distant sites on a full link
+
+Sites that are really distant still open stripes. In `bench/shared_link.py`, up to 256 flows share 40 Mbit/s and a queue of 100 packets, which is less than
+their minimal windows. Now the stripes after one with a window under 4 packets and a round trip 12.5% above the lowest take no segment.
+Each figure is one run. No site was dropped in either version.
+
+| Round trip | Dropped packets, before | After | Over the bound, before | After |
+|---|---|---|---|---|
+| 10 ms | 18% | 11% | 1.06 | 1.07 |
+| 20 ms, site timeout of 5 s | 16% | 11% | 1.08 | 1.07 |
+| 40 ms | 19% | 9% | 1.10 | 1.07 |
+| 200 ms | 9% | 6% | 1.11 | 1.12 |
+
+With random loss, a submit took 6.9 s before and 6.7 s after at 0.1%, 11.9 and 10.1 s at 1%, and 10.2 to 11.2 and 10.1 to 12.2 s at 5%.
+
+**Open:** the queue still overflows. Each stream keeps at least one flow, and resumes all its stripes once the congested one recovers.
+
+## 10 Gbit/s for a minute
+
+On 6 shared cores, 8 GB at 250 ms went up in 12.1 to 20.3 s over six runs, and the two fastest held about 8 Gbit/s of payload for 6 s. The download took 12.1 to 13.5 s.
+One run of 0.2.0 took 16.1 and 13.5 s. In a profile, allocating the stored copies' pages in tmpfs took 27% of the CPU time, and the delay device's system calls 17%.
+The test needs more cores and 150 GB of fast storage, so nothing was changed for it.
