@@ -167,10 +167,6 @@ impl<B> Log<B> {
         self.get_runs(key, start).iter().map(|run| run.get_rows())
     }
 
-    pub fn count_entries(&self, key: LogKey) -> usize {
-        self.get_runs(key, 0).iter().map(|run| run.positions.len()).sum()
-    }
-
     pub fn find_entry(&self, key: LogKey, row: Row) -> Option<LogAddress> {
         let run = self.get_runs(key, row).first().filter(|run| run.first_row <= row)?;
         Some(self.get_address(run.positions[(row - run.first_row) as usize]))

@@ -9,7 +9,6 @@ use super::intake::Intake;
 use super::job::{BlockBuffer, Summary};
 use super::log::{Log, LogKey};
 use super::memory::{Memory, Quota, SUMMARY_BLOCK_COUNT};
-use super::passes::SEGMENT_SITE_COUNT;
 use super::progress::ProgressMeter;
 use super::scheduler::{History, Scheduler};
 use super::snapshot::{Snapshot, take_snapshot};
@@ -293,9 +292,9 @@ impl<B: Clone> RoundFold<B> {
             sites.states.iter_mut().for_each(|state| state.unrequested_start = 0);
             *is_rewind_due = true;
         }
-        let maskable = chain.segments.iter().filter(|segment| segment.is_maskable);
-        let segment_count = maskable.count() + chain.undecided_count / SEGMENT_SITE_COUNT;
-        let summary_count = if limits.spool_policy == SpoolPolicy::All { 0 } else { segment_count };
+        let summarized =
+            chain.segments.iter().filter(|segment| segment.is_maskable && limits.spool_policy != SpoolPolicy::All);
+        let summary_count = summarized.count();
         // A fifth more is for the summaries of segments that lose a site.
         let summary_bytes = (summary_count * (SUMMARY_LANE_BYTES + 1)) as u64 * self.lane_count;
         let input_limit = if limits.spool_policy == SpoolPolicy::None { 0 } else { limits.spool_limit_bytes };
@@ -356,9 +355,7 @@ impl<B: Clone> RoundFold<B> {
         let state = &mut context.sites.states[index];
         match payload {
             Payload::Block(buffer, checksum) => {
-                let Some((row, is_resent)) = state.take_block_request(address, &context.rows, context.now) else {
-                    return false;
-                };
+                let Some((row, is_resent)) = state.take_block_request(address, &context.rows) else { return false };
                 let length = buffer.get_bytes().len();
                 progress.record_payload(site, length as u64, is_resent);
                 intake.deliver_block(context, &self.admission.grants, (index, row), (buffer, length, checksum));

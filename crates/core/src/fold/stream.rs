@@ -27,8 +27,6 @@ pub(super) struct Stream<B> {
     /// The rows of the running jobs that only summarize.
     pub summarizing_rows: Vec<Row>,
     pub is_refill_due: bool,
-    /// All rows, while the segment is expected to lose a site and so to start again.
-    resent_rows: Option<RowSet>,
     /// The first of `needed_rows`.
     rows: VecDeque<InputRow<B>>,
     /// For each site, how many leading `rows` are *claimed*: its block is in memory, in the log or requested.
@@ -71,7 +69,6 @@ impl<B: Clone> Stream<B> {
             needed_rows: RowSet::default(),
             summarizing_rows: Vec::new(),
             is_refill_due: false,
-            resent_rows: None,
             rows: VecDeque::new(),
             claimed_counts: vec![0; segment.sites.len()],
             memory: context.memory.buffers.reserve_blocks(0),
@@ -194,16 +191,6 @@ impl<B: Clone> Stream<B> {
         !is_starved
     }
 
-    pub fn set_resent_rows(&mut self, context: &mut Context<B>, sites: Range<usize>, rows: Option<RowSet>) {
-        if std::mem::replace(&mut self.resent_rows, rows) != self.resent_rows {
-            context.sites.states[sites].iter_mut().for_each(|state| state.unrequested_start = 0);
-        }
-    }
-
-    pub fn get_prefetched_rows(&self) -> &RowSet {
-        self.resent_rows.as_ref().unwrap_or(&self.needed_rows)
-    }
-
     /// Returns the first needed row that is neither in memory, in the log nor requested from the site.
     pub fn find_unrequested_row(
         &self,
@@ -211,11 +198,9 @@ impl<B: Clone> Stream<B> {
         (position, site_index): (usize, usize),
     ) -> Option<Row> {
         let state = &mut context.sites.states[site_index];
-        if self.resent_rows.is_none() {
-            state.unrequested_start = state.unrequested_start.max(self.get_claimed_end(position));
-        }
+        state.unrequested_start = state.unrequested_start.max(self.get_claimed_end(position));
         loop {
-            let row = self.get_prefetched_rows().find_row(state.unrequested_start)?;
+            let row = self.needed_rows.find_row(state.unrequested_start)?;
             if !state.is_requested(row) && state.find_logged_block(&context.log, row).is_none() {
                 return Some(row);
             }

@@ -4,16 +4,14 @@
 //! docs/scheduling.md states the rules, and journal/streams.md what each gains.
 
 mod rates;
-mod spool;
 mod windows;
 
 use std::time::Duration;
 
 pub(super) use self::rates::SiteMeter;
 use self::rates::{RateMeter, Rates, Sample};
-use self::spool::divide_log;
 use self::windows::{Windows, count_blocks_in_flight, size_windows};
-use super::snapshot::{PassStatus, SegmentStatus, SiteStatus, Snapshot};
+use super::snapshot::{PassStatus, SegmentStatus, Snapshot};
 use super::{Context, Limits, Load};
 use crate::settings::SpoolPolicy;
 
@@ -64,8 +62,6 @@ pub(super) struct SegmentGrant {
     pub spills_inputs: bool,
     /// Its logged inputs give their space to segments that are still sending.
     pub discards_inputs: bool,
-    /// Its sites also log the rows that it has already taken, in case a stalled site is dropped.
-    pub expects_resend: bool,
 }
 
 #[derive(Default)]
@@ -74,8 +70,6 @@ pub(super) struct Grants {
     pub rebasing_passes: Vec<bool>,
     pub segments: Vec<SegmentGrant>,
     pub windows: Vec<Windows>,
-    /// For each site, whether the log takes more of its inputs.
-    pub logging_sites: Vec<bool>,
     /// The transit memory for masked lanes.
     pub lane_block_count: usize,
     pub keeps_estimates: bool,
@@ -113,8 +107,6 @@ pub(super) struct Scheduler {
     /// This round's drops over the updates received in it.
     drop_rate: f64,
     is_cpu_busy: bool,
-    /// The time that the ingress needs for one site's share.
-    share_seconds: f64,
     is_long_round: bool,
     now: Duration,
     first_offer_at: Duration,
@@ -140,7 +132,6 @@ impl Scheduler {
             history,
             drop_rate: 0.0,
             is_cpu_busy: false,
-            share_seconds: 0.0,
             is_long_round: false,
             now,
             first_offer_at: now,
@@ -190,19 +181,12 @@ impl Scheduler {
             ingress_bytes: load.ingress_bytes as f64,
             sender_bytes: self.median_pace * share_bytes * seconds,
             saturated_seconds: if load.is_cpu_saturated { seconds } else { 0.0 },
-            disk_seconds: if context.log.get_queue_fraction() >= 0.5 || !context.memory.log_reads.has_spare_capacity(1)
-            {
-                seconds
-            } else {
-                0.0
-            },
             limited_seconds: if self.is_limited && !is_resource_bound { seconds } else { 0.0 },
         };
         self.meter.assume_capacity(load.link_rate.min(self.limits.max_ingress.unwrap_or(u64::MAX) as f64));
         self.meter.handle_tick(tick, self.usual_silence);
         let update_count = (uploaded_bytes as f64 / share_bytes).max(DROP_RATE_UPDATE_COUNT.min(member_count)).max(1.0);
         self.drop_rate = self.dropped_count as f64 / update_count;
-        self.share_seconds = share_bytes / self.meter.rates.capacity.max(1.0);
         self.is_long_round =
             (1.0..member_count * share_bytes / LONG_ROUND_SECONDS).contains(&self.meter.rates.capacity);
         self.is_cpu_busy = (load.is_cpu_busy && self.dropped_count == 0) || self.meter.is_cpu_bound();
@@ -228,9 +212,6 @@ impl Scheduler {
         let unsent_count: usize = snapshot.sites.iter().map(|site| site.unsent_count).sum();
         let urgent_count =
             URGENT_TIME_FRACTION * unsent_count as f64 / self.meter.get_saturating_count(self.member_count);
-        let urgent_sites = self.find_urgent_sites(snapshot, unsent_count);
-        let shares = divide_log(snapshot).into_iter().zip(&urgent_sites);
-        grants.logging_sites = shares.map(|(is_below_share, &is_urgent)| is_below_share || is_urgent).collect();
         let mut modes = Vec::new();
         for (pass, assessment) in snapshot.passes.iter().zip(&assessments) {
             // A resend after its last row would end after all other work.
@@ -246,19 +227,7 @@ impl Scheduler {
         let is_draining = self.meter.is_draining();
         let is_urgent =
             assessments.iter().map(|assessment| !is_draining && assessment.unsent_count as f64 >= urgent_count);
-        let (mut senders, block_count) = self.admit_passes(snapshot, &modes, is_urgent, &mut grants);
-
-        let mut used_count: f64 = senders.iter().map(|&index| count_blocks_in_flight(&snapshot.sites[index])).sum();
-        let transit_count = self.limits.transit_block_count;
-        grants.lane_block_count = transit_count.saturating_sub(2 * used_count as usize).max(transit_count.div_ceil(3));
-        for index in self.list_prefetching_sites(snapshot, &modes, &urgent_sites, &grants) {
-            if used_count + (senders.len() as f64) < block_count {
-                grants.windows[index].prefetch_count = 1;
-                used_count += count_blocks_in_flight(&snapshot.sites[index]);
-                senders.push(index);
-            }
-        }
-        size_windows(&mut grants.windows, &snapshot.sites, &senders, block_count, self.limits.batch_block_count);
+        self.grant_windows(snapshot, &modes, is_urgent, &mut grants);
         grants
     }
 
@@ -339,10 +308,6 @@ impl Scheduler {
             || (pass.expects_offers && !(has_cheap_summaries && segment.is_decided));
         SegmentGrant {
             runs_ahead: mode == Mode::Ahead,
-            expects_resend: mode == Mode::Blocked
-                && has_no_slack
-                && self.is_long_round
-                && self.is_stalled(snapshot, segment),
             keeps_summaries,
             keeps_inputs: (keeps_inputs && !self.is_disk_slow()) || self.limits.spool_policy == SpoolPolicy::All,
             spills_inputs: matches!(mode, Mode::Spooling | Mode::Blocked) && !self.is_disk_slow(),
@@ -353,14 +318,13 @@ impl Scheduler {
     }
 
     /// Admits the first pass, the urgent ones, and then the others in ID order up to the sender limit.
-    /// Returns their sending sites, and the memory for all windows in blocks.
-    fn admit_passes(
+    fn grant_windows(
         &mut self,
         snapshot: &Snapshot,
         modes: &[Mode],
         is_urgent: impl Iterator<Item = bool>,
         grants: &mut Grants,
-    ) -> (Vec<usize>, f64) {
+    ) {
         let is_streaming = |index: usize| matches!(modes[index], Mode::Following | Mode::Ahead);
         let waiting = (0..modes.len()).filter(|&index| !is_streaming(index));
         let waiting_count: usize = waiting.map(|index| snapshot.segments[index].buffered_block_count).sum();
@@ -395,10 +359,8 @@ impl Scheduler {
                 let (first_sender, is_waiting) = (senders.len(), mode == Mode::Following && segment.lead_row_count > 0);
                 for site_index in segment.sites.clone() {
                     let site = &snapshot.sites[site_index];
-                    let (is_sender, is_spooling) = (
-                        is_streaming(index) && site.is_sender,
-                        mode == Mode::Spooling && site.can_prefetch && grants.logging_sites[site_index],
-                    );
+                    let (is_sender, is_spooling) =
+                        (is_streaming(index) && site.is_sender, mode == Mode::Spooling && site.can_prefetch);
                     grants.windows[site_index] =
                         Windows { row_count: is_streaming(index).into(), prefetch_count: is_spooling.into() };
                     senders.extend((is_sender || is_spooling).then_some(site_index));
@@ -414,45 +376,32 @@ impl Scheduler {
         rates.sort_by(f64::total_cmp);
         self.median_pace = rates.get(rates.len() / 2).map_or(0.0, |rate| rate / snapshot.row_count as f64);
 
-        (senders, block_count)
-    }
-
-    /// Returns the sites that may send into the log out of turn. Only urgent ones do so without spare capacity.
-    fn list_prefetching_sites(
-        &self,
-        snapshot: &Snapshot,
-        modes: &[Mode],
-        urgent_sites: &[bool],
-        grants: &Grants,
-    ) -> Vec<usize> {
         // Summaries make better use of a slow disk than inputs do.
         let needs_disk = snapshot.segments.iter().any(|segment| segment.masked_fraction < CHEAP_MASKED_FRACTION);
-        let has_spare_capacity = !(self.is_limited || (needs_disk && self.is_disk_slow()));
-        let can_log = snapshot.has_input_space && !self.meter.is_cpu_bound();
-        let list_sites = |selected_modes: &[Mode]| -> Vec<usize> {
-            let segments = (0..modes.len()).filter(|&index| can_log && selected_modes.contains(&modes[index]));
-            let sites = segments.flat_map(|index| snapshot.segments[index].sites.clone());
-            let sites = sites.filter(|&index| snapshot.sites[index].can_prefetch && grants.logging_sites[index]);
-            sites.filter(|&index| has_spare_capacity || urgent_sites[index]).collect()
-        };
-        let mut leading_sites = list_sites(&[Mode::Following, Mode::Ahead]);
-        leading_sites.retain(|&index| !snapshot.sites[index].is_sender);
-        leading_sites.sort_by_key(|&index| get_remaining_seconds(&snapshot.sites[index]).to_bits());
-        leading_sites.drain(..(self.meter.waiting_fraction * leading_sites.len() as f64) as usize);
-        [list_sites(&[Mode::Blocked]), leading_sites].concat()
+        let mut used_count: f64 = senders.iter().map(|&index| count_blocks_in_flight(&snapshot.sites[index])).sum();
+        let transit_count = self.limits.transit_block_count;
+        grants.lane_block_count = transit_count.saturating_sub(2 * used_count as usize).max(transit_count.div_ceil(3));
+        let has_disk_capacity = snapshot.has_input_space && !(needs_disk && self.is_disk_slow());
+        if has_disk_capacity && !self.is_limited && !self.meter.is_cpu_bound() {
+            let list_sites = |is_selected: &dyn Fn(usize) -> bool| -> Vec<usize> {
+                let segments = (0..modes.len()).filter(|&index| is_selected(index));
+                let sites = segments.flat_map(|index| snapshot.segments[index].sites.clone());
+                sites.filter(|&index| snapshot.sites[index].can_prefetch).collect()
+            };
+            let mut leading_sites = list_sites(&is_streaming);
+            leading_sites.retain(|&index| !snapshot.sites[index].is_sender);
+            leading_sites.sort_by_key(|&index| snapshot.sites[index].unsent_count);
+            leading_sites.drain(..(self.meter.waiting_fraction * leading_sites.len() as f64) as usize);
+            for index in [list_sites(&|index| modes[index] == Mode::Blocked), leading_sites].concat() {
+                if used_count + (senders.len() as f64) < block_count {
+                    grants.windows[index].prefetch_count = 1;
+                    used_count += count_blocks_in_flight(&snapshot.sites[index]);
+                    senders.push(index);
+                }
+            }
+        }
+        size_windows(&mut grants.windows, &snapshot.sites, &senders, block_count, self.limits.batch_block_count);
     }
-
-    /// A site is urgent if its own link needs nearly as long as the slowest site's, and as the ingress needs for all blocks.
-    fn find_urgent_sites(&self, snapshot: &Snapshot, unsent_count: usize) -> Vec<bool> {
-        let share_count = unsent_count as f64 / snapshot.row_count.max(1) as f64 + snapshot.undecided_count as f64;
-        let durations = snapshot.sites.iter().map(get_remaining_seconds);
-        let round_seconds = durations.clone().fold(share_count * self.share_seconds, f64::max);
-        durations.map(|seconds| seconds > URGENT_TIME_FRACTION * round_seconds).collect()
-    }
-}
-
-fn get_remaining_seconds(site: &SiteStatus) -> f64 {
-    site.unsent_count as f64 * site.block_seconds.unwrap_or(0.0)
 }
 
 fn is_summary_useful(segment: &SegmentStatus) -> bool {

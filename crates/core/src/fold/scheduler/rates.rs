@@ -20,7 +20,6 @@ const PREFETCH_UTILIZATION: f64 = 0.88;
 const MAX_TRANSIENT_PRESSURE: f64 = 2.0;
 /// An interval lasts this long, plus 4 times the usual silence of a site.
 const MIN_INTERVAL: Duration = Duration::from_millis(300);
-const MIN_TIMED_BLOCK_COUNT: u32 = 8;
 
 /// In bytes per second.
 #[derive(Clone, Copy, Debug, Default)]
@@ -44,8 +43,6 @@ pub struct Sample {
     pub limited_seconds: f64,
     /// The time in which the CPU did.
     pub saturated_seconds: f64,
-    /// The time in which the disk did.
-    pub disk_seconds: f64,
 }
 
 #[derive(Default)]
@@ -57,7 +54,7 @@ pub struct RateMeter {
     sender_rate: f64,
     interval: Sample,
     has_shortfall: bool,
-    /// Of the sites that are ahead of their segments, the fraction that waits so that slower ones get the ingress and the disk.
+    /// Of the sites that are ahead of their segments, the fraction that waits so that slower ones get the ingress.
     pub waiting_fraction: f64,
     /// The sender limit over the count that fills the ingress.
     gain: f64,
@@ -72,22 +69,10 @@ pub struct RateMeter {
 pub struct SiteMeter {
     pub rate: f64,
     pub credit: f64,
-    block_count: u32,
-    /// The time in which its link, and not its credit or its round trip, kept a block from arriving.
-    busy_duration: Duration,
-    received_at: Duration,
 }
 
 impl SiteMeter {
-    /// Returns the time that its link needs for a block. The value is too low for a link that is rarely full.
-    pub fn get_block_seconds(&self) -> Option<f64> {
-        (self.block_count >= MIN_TIMED_BLOCK_COUNT).then(|| (self.busy_duration / self.block_count).as_secs_f64())
-    }
-
-    /// An unlimited link would have delivered the block at `due_at`.
-    pub fn record_block(&mut self, due_at: Duration, now: Duration) {
-        self.busy_duration += now.saturating_sub(due_at.max(std::mem::replace(&mut self.received_at, now)));
-        self.block_count += 1;
+    pub fn record_block(&mut self) {
         self.rate += 1.0 / MIN_INTERVAL.as_secs_f64();
     }
 
@@ -140,7 +125,6 @@ impl RateMeter {
         interval.ingress_bytes += tick.ingress_bytes;
         interval.sender_bytes += tick.sender_bytes;
         interval.saturated_seconds += tick.saturated_seconds;
-        interval.disk_seconds += tick.disk_seconds;
         interval.limited_seconds += tick.limited_seconds;
         if interval.seconds >= (MIN_INTERVAL + 4 * usual_silence).as_secs_f64() {
             let interval = std::mem::take(interval);
@@ -159,8 +143,7 @@ impl RateMeter {
         self.peak_rate = self.peak_rate.max(rate.min(previous_rate));
         rates.capacity = rates.capacity.max(rate.min(previous_rate));
         let has_spare_capacity = GROWTH_FACTOR * rate.max(previous_rate) < rates.capacity;
-        let is_disk_saturated = 2.0 * interval.disk_seconds > interval.seconds;
-        let excess = if is_disk_saturated { 1.0 } else { rate / rates.capacity.max(1.0) } - PREFETCH_UTILIZATION;
+        let excess = rate / rates.capacity.max(1.0) - PREFETCH_UTILIZATION;
         if !is_growing {
             self.waiting_fraction = (self.waiting_fraction + excess).clamp(0.0, 1.0);
         }
@@ -203,7 +186,7 @@ mod tests {
                     ingress_bytes: bytes,
                     sender_bytes: bytes / sender_count,
                     limited_seconds: 0.05,
-                    ..Sample::default()
+                    saturated_seconds: 0.0,
                 };
                 meter.handle_tick(tick, Duration::ZERO);
             }
