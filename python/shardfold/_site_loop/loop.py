@@ -8,6 +8,7 @@ from itertools import chain
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self, TypeAlias, Union
 
+from shardfold._arguments import Rate, convert_weight
 from shardfold._progress import ProgressOption
 from shardfold._sharding import Shards, find_group, select_shards
 from shardfold._site_loop.downloader import Base, Downloader
@@ -24,7 +25,7 @@ from shardfold._site_loop.uploader import Uploader, decline_round
 from shardfold._site_loop.worker import WAIT_TIMEOUT_SECONDS, Cancelled, Worker, logger
 from shardfold._tensors import FilePath, Tensors
 from shardfold._ties import check_ties
-from shardfold.client import Client, Rate, _convert_weight
+from shardfold.client import Client
 from shardfold.errors import AbortedError, LayoutMismatchError, build_argument_error
 from shardfold.views import ModelDescription, Receipt, UpdateKind
 
@@ -147,7 +148,7 @@ class SiteLoop:
         """
         if self._iteration is None or self._base is None:
             raise build_argument_error("call SiteLoop.submit at most once in each iteration")
-        weight, *other_weights = self._worker.run_on_all_ranks("submit", lambda: _convert_weight(weight))
+        weight, *other_weights = self._worker.run_on_all_ranks("submit", lambda: convert_weight(weight))
         if set(other_weights) - {weight}:
             message = (
                 f"the ranks passed the weights {[weight, *other_weights]}; pass the site's on every rank"

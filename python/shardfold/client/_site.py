@@ -1,18 +1,25 @@
-"""The calls of sites and operators."""
+"""The calls of a site: uploads, downloads, rounds and receipts."""
 
 import json
 import math
 import os
-from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextlib import AbstractContextManager, nullcontext, suppress
+from collections.abc import Callable, Mapping
+from contextlib import AbstractContextManager, nullcontext
 from copy import copy
 from functools import partial
 from itertools import chain
-from operator import index
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal, Self, TypeAlias, TypeVar, cast
+from typing import TYPE_CHECKING, Any, Literal, Self, TypeVar, cast
 
 from shardfold import _native
+from shardfold._arguments import (
+    Duration,
+    Rate,
+    convert_weight,
+    encode_arguments,
+    format_duration,
+    format_rate,
+)
 from shardfold._exchange import Exchange
 from shardfold._progress import PollCallback, ProgressOption, build_timeout_check, report_progress
 from shardfold._ranks import Collective, RankArguments
@@ -32,23 +39,15 @@ from shardfold._tensors import (
 )
 from shardfold._ties import check_ties, index_specs
 from shardfold.errors import AbortedError, LayoutMismatchError, build_argument_error
-from shardfold.optimizer import Optimizer
 from shardfold.views import (
-    ActionRecord,
-    ClusterStatus,
-    Explanation,
     Inclusion,
     ModelDescription,
-    NodeStatus,
     Receipt,
-    RoundRecord,
     RoundSummary,
     RoundView,
     SignedReceipt,
-    SiteInfo,
     TensorSpec,
     UpdateKind,
-    Verification,
 )
 
 if TYPE_CHECKING:
@@ -56,41 +55,7 @@ if TYPE_CHECKING:
     from numpy.typing import NDArray
     from torch.distributed import ProcessGroup
 
-Duration: TypeAlias = float | str
-"""Seconds, or text such as "5m"."""
-Rate: TypeAlias = float | str
-"""Bytes per second, or text such as "100MB/s"."""
 TensorType = TypeVar("TensorType", bound=Tensor)
-
-
-def _encode_arguments(arguments: object) -> str:
-    def convert_integer(value: Any) -> int:
-        try:
-            return index(value)  # NumPy and PyTorch integers.
-        except TypeError:
-            raise build_argument_error(f"argument {value!r} is not an integer") from None
-
-    return json.dumps(arguments, default=convert_integer)
-
-
-def _convert_weight(weight: Any) -> int:
-    if isinstance(weight, float) and weight.is_integer():
-        weight = int(weight)
-    with suppress(TypeError):
-        if 1 <= index(weight) <= 2**40:
-            return index(weight)
-    raise build_argument_error(
-        f"weight={weight!r}; expected an integer from 1 to 2^40, such as the count of training examples. "
-        "The mean is divided by the sum of the weights, so only their ratios matter"
-    )
-
-
-def _format_duration(duration: Duration | None) -> str | None:
-    return duration if duration is None or isinstance(duration, str) else f"{duration * 1000:.0f}ms"
-
-
-def _format_rate(rate: Rate | None) -> str | None:
-    return rate if rate is None or isinstance(rate, str) else f"{rate:.0f}B/s"
 
 
 class Client:
@@ -116,7 +81,7 @@ class Client:
         self.profile = Path(profile).absolute()
         self.compression = compression
         self.cache = cache
-        self._connect_timeout = _format_duration(connect_timeout)
+        self._connect_timeout = format_duration(connect_timeout)
         self._native_client: _native.Client | None = None
         self._channel = "call"
         self._check_cancellation: Callable[[], None] | None = None
@@ -178,7 +143,7 @@ class Client:
 
     def _call(self, name: str, timeout: float | None = None, /, **arguments: object) -> Any:
         check_timeout = self._add_cancellation(build_timeout_check(timeout, f"result of {name}"))
-        return json.loads(self._get_native().call(_encode_arguments({name: arguments}), check_timeout))
+        return json.loads(self._get_native().call(encode_arguments({name: arguments}), check_timeout))
 
     def _convert_reference(
         self, reference: Update | None, round: int | None
@@ -206,8 +171,8 @@ class Client:
         **options: Any,
     ) -> Receipt:
         def encode_options() -> str:
-            return _encode_arguments(
-                {**options, "weight": _convert_weight(weight), "is_uncompressed": not self.compression}
+            return encode_arguments(
+                {**options, "weight": convert_weight(weight), "is_uncompressed": not self.compression}
             )
 
         def view_tensors(tensors: Tensors) -> HostTensors:
@@ -273,7 +238,7 @@ class Client:
             base=base,
             updates=updates,
             reference=reference,
-            max_rate=_format_rate(max_rate),
+            max_rate=format_rate(max_rate),
             until=until,
         )
 
@@ -286,7 +251,7 @@ class Client:
             {"Exactly": round} if round is not None else "Latest" if after is None else {"After": after}
         )
         check_timeout = self._add_cancellation(build_timeout_check(timeout, "committed round"))
-        return self._get_native().find_result(_encode_arguments(selector), check_timeout)
+        return self._get_native().find_result(encode_arguments(selector), check_timeout)
 
     def _find_common_result(
         self, collective: Collective | None, round: int | None, after: int | None, timeout: float | None
@@ -315,8 +280,8 @@ class Client:
         reference: Update | None = None,
     ) -> int:
         source = self._convert_reference(reference, result.round)
-        options = _encode_arguments(
-            {"max_rate": _format_rate(max_rate), "is_uncompressed": not self.compression, "cache": self.cache}
+        options = encode_arguments(
+            {"max_rate": format_rate(max_rate), "is_uncompressed": not self.compression, "cache": self.cache}
         )
         with report_progress(progress, f"fetch round {result.round}") as on_poll:
             self._get_native().download(result, target, source, options, self._add_cancellation(on_poll))
@@ -379,7 +344,7 @@ class Client:
         tied, names = dict(sorted((tied or {}).items())), list(name_tensors(target))
         if collective := self._start_collective(target, group):
             arguments = {"round": round, "after": after, "skip_frozen": skip_frozen, "tied": tied}
-            collective.check_equal_arguments("download", lambda: _encode_arguments(arguments))
+            collective.check_equal_arguments("download", lambda: encode_arguments(arguments))
             if tied:
                 names = list(chain(*collective.exchange.gather_results("the name exchange", names.copy)))
         result = self._find_common_result(collective, round, after, timeout)
@@ -495,212 +460,3 @@ class Client:
         source = None if update is None else convert_update(update)
         statement = self._get_native().verify_receipt(json.dumps(receipt), source)
         return cast(Inclusion, json.loads(statement))
-
-
-class Operator(Client):
-    """An operator's connection. It can also fetch. An option that is None has the command's default."""
-
-    def publish(
-        self,
-        model: Update,
-        *,
-        new_layout: bool = False,
-        freeze: str | Iterable[str] = (),
-        copy: str | Iterable[str] = (),
-        slices: int | None = None,
-        rank_count: int | None = None,
-        max_rate: Rate | None = None,
-        progress: ProgressOption = None,
-        group: "ProcessGroup | None" = None,
-    ) -> Receipt:
-        """Commits `model`, bit for bit, as the next round. It can be collective, as `submit` can.
-
-        With `new_layout`, its tensors are the cluster's model from this round on. The names or globs in
-        `freeze` and `copy` imply that. `slices` changes the slice count. A new layout from the rank files of
-        `torch.distributed.checkpoint` needs `rank_count`, the world size that saved them.
-        """
-        change = {
-            "is_new_layout": new_layout,
-            "freeze_globs": [freeze] if isinstance(freeze, str) else list(freeze),
-            "copy_globs": [copy] if isinstance(copy, str) else list(copy),
-            "slice_count": slices,
-            "rank_count": rank_count,
-        }
-        return self._upload(
-            model,
-            group,
-            progress,
-            "publish",
-            change=change,
-            max_rate=_format_rate(max_rate),
-            until="committed",
-        )
-
-    def open_round(
-        self,
-        sites: Iterable[int] | None = None,
-        *,
-        cutoff: Duration | None = None,
-        deadline: Duration | None = None,
-        max_overtime: Duration | None = None,
-        min_sites: int = 2,
-        base: int | None = None,
-        optimizer: Optimizer | Literal["none"] | None = None,
-        updates: UpdateKind | None = None,
-        max_staleness: int = 0,
-    ) -> RoundView:
-        """Opens the next round for `sites`, or for all. `cutoff` and `deadline` count from the opening.
-
-        `max_overtime` limits how much longer than until the deadline any upload may take.
-
-        After a round with an optimizer, name one or "none". After a round of deltas, state `updates`. A round
-        of deltas also accepts updates that were trained from up to `max_staleness` commits before `base`.
-        """
-        options = _build_round_options(
-            sites,
-            cutoff,
-            deadline,
-            max_overtime,
-            min_sites,
-            _build_step_options(optimizer, updates, max_staleness),
-        )
-        return cast(RoundView, self._call("open_round", options=options, base=base))
-
-    def roll_back(self, round: int) -> RoundView:
-        """Commits the result and the optimizer state of `round` again, as the next round."""
-        return self.wait_for_round(self._call("roll_back", round=round)["round"])
-
-    def _change_round(self, round: int, change: str) -> RoundView:
-        return cast(RoundView, self._call("change_round", round=round, change=change))
-
-    def cut_off_round(self, round: int) -> RoundView:
-        """Refuses further offers to `round`."""
-        return self._change_round(round, "Cutoff")
-
-    def abort_round(self, round: int) -> RoundView:
-        return self._change_round(round, "Abort")
-
-    def pin_round(self, round: int) -> RoundView:
-        """Exempts `round` from `keep_rounds`."""
-        return self._change_round(round, "Pin")
-
-    def unpin_round(self, round: int) -> RoundView:
-        return self._change_round(round, "Unpin")
-
-    def delete_round(self, round: int) -> RoundView:
-        return self._change_round(round, "Delete")
-
-    def hide_round(self, round: int) -> RoundView:
-        """Lets only operators download the result of `round`. Call it before the sites submit."""
-        return self._change_round(round, "HideFromSites")
-
-    def explain_round(self, round: int) -> Explanation:
-        """Says what `round` is waiting for, or what it waited for longest."""
-        return cast(Explanation, self._call("explain_round", round=round))
-
-    def verify_round(self, round: int, updates: Mapping[int, Update]) -> Verification:
-        """Replays the reference over each accepted site's update. A difference raises `ShardfoldError`."""
-        sources = {site: convert_update(update) for site, update in updates.items()}
-        return cast(Verification, json.loads(self._get_native().verify(round, sources)))
-
-    def set_schedule(
-        self,
-        every: Duration,
-        sites: Iterable[int] | None = None,
-        *,
-        cutoff: Duration | None = None,
-        deadline: Duration | None = None,
-        max_overtime: Duration | None = None,
-        min_sites: int = 2,
-        base: Literal["latest"] | None = None,
-        optimizer: Optimizer | Literal["none"] | None = None,
-        updates: UpdateKind | None = None,
-        max_staleness: int = 0,
-    ) -> None:
-        """Opens a round at most once in `every`. `base="latest"` bases each on the latest committed round."""
-        if base not in ("latest", None):
-            raise build_argument_error(f"base={base!r}; expected 'latest' or None")
-        options = _build_round_options(
-            sites,
-            cutoff,
-            deadline,
-            max_overtime,
-            min_sites,
-            _build_step_options(optimizer, updates, max_staleness),
-        )
-        self._call("set_schedule", every=_format_duration(every), options=options, is_base_latest=bool(base))
-
-    def clear_schedule(self) -> None:
-        self._call("clear_schedule")
-
-    def iterate_round_records(self, after: int = 0) -> Iterator[RoundRecord]:
-        """Yields the permanent record of each ended round above `after`."""
-        while page := self._call("list_round_records", after=after):
-            after = page[-1]["round"]
-            yield from page
-
-    def iterate_actions(self, after: int = 0) -> Iterator[ActionRecord]:
-        """Yields the permanent record of each operator action whose version is above `after`."""
-        while page := self._call("list_actions", after=after):
-            after = page[-1]["version"]
-            yield from page
-
-    def get_status(self) -> ClusterStatus:
-        return cast(ClusterStatus, self._call("get_status"))
-
-    def list_sites(self) -> list[SiteInfo]:
-        return cast(list[SiteInfo], self._call("list_sites"))
-
-    def set_max_weight(self, site: int, max_weight: int | None) -> None:
-        """Limits the weight that `site` can offer. None removes the limit."""
-        self._call("set_max_weight", site=site, max_weight=max_weight)
-
-    def set_max_norm(self, limit: float | None) -> None:
-        """Refuses each offer whose L2 norm is above `limit`. None removes the limit."""
-        self._call("set_update_limit", statistic="norm", limit=limit and float(limit))
-
-    def set_max_magnitude(self, limit: float | None) -> None:
-        """Refuses each offer with a value whose magnitude is above `limit`. None removes the limit."""
-        self._call("set_update_limit", statistic="max_magnitude", limit=limit and float(limit))
-
-    def revoke_site(self, site: int) -> None:
-        self._call("revoke_site", site=site)
-
-    def list_nodes(self) -> list[NodeStatus]:
-        return cast(list[NodeStatus], self._call("list_nodes"))
-
-    def drain_node(self, node: str) -> None:
-        self._call("drain_node", node=node)
-
-    def remove_node(self, node: str, *, force: bool = False) -> None:
-        """Removes `node`. Without `force`, it is refused while the node has the last copy of a sum."""
-        self._call("remove_node", node=node, force=force)
-
-
-def _build_step_options(
-    optimizer: Optimizer | str | None, updates: UpdateKind | None, max_staleness: int
-) -> dict[str, object]:
-    options: dict[str, object] = {"optimizer": optimizer}
-    if isinstance(optimizer, Optimizer):
-        if updates and optimizer.updates not in (None, updates):
-            raise build_argument_error(f"updates={updates!r}, but the optimizer has {optimizer.updates!r}")
-        options, updates = {"optimizer": optimizer.name, **vars(optimizer)}, updates or optimizer.updates
-    return {**options, "updates": updates, "max_staleness": max_staleness}
-
-
-def _build_round_options(
-    sites: Iterable[int] | None,
-    cutoff: Duration | None,
-    deadline: Duration | None,
-    max_overtime: Duration | None,
-    min_sites: int,
-    step_options: dict[str, object],
-) -> dict[str, object]:
-    return {
-        "sites": None if sites is None else list(sites),
-        "cutoff": _format_duration(cutoff),
-        "deadline": _format_duration(deadline),
-        "max_overtime": _format_duration(max_overtime),
-        "min_sites": min_sites,
-        "optimizer": step_options,
-    }
