@@ -164,7 +164,7 @@ def test_cache_works_while_a_holder_is_down_or_restarted(cluster, cache, fetch_r
     assert fetch_round(2) == 1
 
 
-def test_origin_refuses_strangers_and_the_paths_of_a_revoked_site(cluster, cache, fetch_round):
+def test_origin_refuses_unknown_paths_and_the_paths_of_a_revoked_site(cluster, cache, fetch_round):
     fetch_round(1)
     path = wait_until(cache.list_requested_paths, "a logged request")[0]
     _, node, _, *fields = path.split("/")

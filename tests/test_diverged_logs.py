@@ -72,10 +72,10 @@ def test_round_is_not_recovered_with_the_frozen_tensors_of_another_log(start_clu
 
 
 def test_lost_revocations_cover_what_their_subjects_obtained_meanwhile(cluster):
-    former, leaked, honest, later = (
-        add_operator(cluster, name) for name in ("former", "leaked", "honest", "later")
+    former, leaked, unrelated, later = (
+        add_operator(cluster, name) for name in ("former", "leaked", "unrelated", "later")
     )
-    stolen = copy_file(cluster, leaked)
+    leaked_copy = copy_file(cluster, leaked)
     with lose_changes(cluster) as period:
         cluster.run_command("operator", "revoke", "former").expect_success()
         for profile in (leaked, later):
@@ -83,15 +83,15 @@ def test_lost_revocations_cover_what_their_subjects_obtained_meanwhile(cluster):
         for _ in range(2):
             cluster.run_command("site", "revoke", 4).expect_success()
             cluster.run_command("site", "add", 4).expect_success()
-    for profile in (former, stolen, honest):
+    for profile in (former, leaked_copy, unrelated):
         cluster.run_command("renew", profile=profile).expect_success()
     added = add_operator(cluster, "added", profile=former)
     cluster.run_command("operator", "revoke", "later").expect_success()
     cluster.run_command("site", "revoke", 4).expect_success()
 
     period.recover_with_current_nodes()
-    for profile in (former, stolen, added, later, cluster.get_profile(4)):
+    for profile in (former, leaked_copy, added, later, cluster.get_profile(4)):
         expect_refusal(cluster, profile)
-    for profile in (honest, add_operator(cluster, "former")):
+    for profile in (unrelated, add_operator(cluster, "former")):
         cluster.run_command("round", "list", profile=profile).expect_success()
     expect_refusal(cluster, former)

@@ -157,9 +157,9 @@ class _Checker:
         if outcome.state == "committed":
             for site in outcome.accepted:
                 if not self.list_possible_updates(outcome.round, site):
-                    told = [submit for submit in submits if submit.site == site]
+                    site_submits = [submit for submit in submits if submit.site == site]
                     yield Violation(
-                        "P3", f"round {outcome.round} accepted site {site}, which was told {told}"
+                        "P3", f"round {outcome.round} accepted site {site}, whose submits were {site_submits}"
                     )
 
     def list_possible_updates(self, round_number: int, site: int) -> set[tuple[int, int]]:
@@ -176,11 +176,11 @@ class _Checker:
         """A site that first submits after the cutoff is refused as `late`."""
         submits = self.select_records(Submit, round=outcome.round)
         for cutoff in self.select_records(Cutoff, round=outcome.round):
-            punctual = {submit.site for submit in submits if not self.is_before(cutoff.end, submit.start)}
+            early_sites = {submit.site for submit in submits if not self.is_before(cutoff.end, submit.start)}
             for submit in submits:
                 is_late = submit.exit_code == EXIT_REFUSED and submit.message.startswith("late")
                 is_refused = is_late or submit.exit_code == EXIT_ABORTED or self.was_killed(submit)
-                if submit.site not in punctual and (submit.site in outcome.accepted or not is_refused):
+                if submit.site not in early_sites and (submit.site in outcome.accepted or not is_refused):
                     yield Violation("P4", f"{submit} started after {cutoff} and was not refused")
 
     def check_output(self, opened: Open, outcome: Observation) -> Iterator[Violation]:
@@ -340,7 +340,7 @@ class _Checker:
         observations = self.select_records(Observation, round=outcome.round)
         # A submission that overlaps the cutoff may fall on either side of it. One that is killed before its
         # first byte may not have offered.
-        punctual_sites = healthy_sites & {
+        on_time_sites = healthy_sites & {
             submit.site
             for submit in submits
             if (
@@ -350,9 +350,9 @@ class _Checker:
             or any(submit.site in shown.offered for shown in observations)
         }
         if outcome.state == "committed":
-            for site in sorted(punctual_sites - set(outcome.accepted)):
+            for site in sorted(on_time_sites - set(outcome.accepted)):
                 yield Violation("availability", f"healthy site {site} was dropped: {outcome}")
-        elif len(punctual_sites) >= opened.min_sites and not self.select_records(Abort, round=outcome.round):
+        elif len(on_time_sites) >= opened.min_sites and not self.select_records(Abort, round=outcome.round):
             yield Violation("availability", f"round {outcome.round} aborted: {outcome}")
         for submit in submits:
             is_answer = submit.exit_code in (0, EXIT_REFUSED, EXIT_ABORTED)

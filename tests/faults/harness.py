@@ -25,7 +25,7 @@ from tests.faults.history import (
 from tests.faults.machine_faults import BASIC_KINDS, FAILURE_KINDS, PARTIAL_RESTORE, FaultInjector, FaultPlan
 from tests.faults.recorder import Recorder
 from tests.faults.sites import (
-    PUNCTUAL_WEIGHTS,
+    ON_TIME_WEIGHTS,
     RoundEvents,
     SitePlan,
     choose_site_plans,
@@ -208,7 +208,7 @@ class _Harness:
         pauses_leader = (
             not is_basic
             and generator.random() < LEADER_PAUSE_PROBABILITY
-            and self.injector.spares_coordinators(fault)
+            and self.injector.affects_only_aggregators(fault)
         )
         pause_delay_seconds = generator.uniform(0, 2 * self.options.upload_seconds)
         is_cutoff_timed = not is_basic and generator.random() < TIMED_CUTOFF_PROBABILITY
@@ -326,15 +326,19 @@ class _Harness:
     def cut_off_after_offers(
         self, round_number: int, sites: dict[SitePlan, threading.Thread], events: RoundEvents
     ) -> None:
-        punctual = {plan.site: thread for plan, thread in sites.items() if plan.behaviour in PUNCTUAL_WEIGHTS}
+        on_time_sites = {
+            plan.site: thread for plan, thread in sites.items() if plan.behaviour in ON_TIME_WEIGHTS
+        }
 
         def list_missing_sites() -> list[int]:
             offered = self.recorder.show_round(round_number).offered
-            return [site for site, thread in punctual.items() if site not in offered and thread.is_alive()]
+            return [
+                site for site, thread in on_time_sites.items() if site not in offered and thread.is_alive()
+            ]
 
         wait_until(list_missing_sites, "offers", lambda missing_sites: not missing_sites)
         events.cutoff_starting.set()
-        if len(punctual) < len(sites):
+        if len(on_time_sites) < len(sites):
             self.recorder.cut_off_round(round_number)
 
     def run_fault(self, fault: FaultPlan, events: RoundEvents) -> None:

@@ -281,7 +281,7 @@ class FaultInjector:
         """Waits until the cluster has recovered, and records the fault."""
         try:
             self._restart_exited_nodes(plan)
-            # A planted bug may keep the copy count low for good.
+            # A planted bug may keep the copy count low permanently.
             if not self.has_planted_bug():
                 self.cluster.wait_until_healthy()
             if self._corrupt_node and not self._flipped_bits:
@@ -293,7 +293,7 @@ class FaultInjector:
     def has_planted_bug(self) -> bool:
         return "bug-" in self.cluster.environment.get("FAILPOINTS", "")
 
-    def spares_coordinators(self, plan: FaultPlan) -> bool:
+    def affects_only_aggregators(self, plan: FaultPlan) -> bool:
         return all(node.startswith("aggregator") for node in self._list_affected_nodes(plan))
 
     def pause_leader(self, delay_seconds: float) -> None:

@@ -14,8 +14,8 @@ from tests.support.disks import flip_bit
 from tests.support.workload import WIRE_FRACTION
 
 # The cutoff waits for the offer of a site with one of these behaviours.
-PUNCTUAL_WEIGHTS = {"healthy": 50, "until-accepted": 8, "restart": 8, "pause": 6, "conflict": 4, "corrupt": 1}
-_BEHAVIOUR_WEIGHTS = {**PUNCTUAL_WEIGHTS, "die": 2, "freeze": 1, "absent": 2, "late": 3, "at-cutoff": 3}
+ON_TIME_WEIGHTS = {"healthy": 50, "until-accepted": 8, "restart": 8, "pause": 6, "conflict": 4, "corrupt": 1}
+_BEHAVIOUR_WEIGHTS = {**ON_TIME_WEIGHTS, "die": 2, "freeze": 1, "absent": 2, "late": 3, "at-cutoff": 3}
 HEALTHY_SITE_COUNT = 3
 
 

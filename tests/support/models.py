@@ -13,7 +13,7 @@ INDEX_NAME = "model.safetensors.index.json"
 
 
 def generate_model(seed: int) -> Tensors:
-    """Returns every supported dtype, with odd sizes, a scalar, an empty tensor and awkward names."""
+    """Returns every supported dtype, with odd sizes, a scalar, an empty tensor and unusual names."""
     generator = np.random.default_rng(seed)
     return {
         "layer.10.weight": generate_vector([seed, 0], 301 * 67).reshape(301, 67),

@@ -1,4 +1,4 @@
-"""Crowds of synthetic sites that read and upload at once, and what they cost the cluster."""
+"""Many synthetic sites that download and upload concurrently, and the cluster resources that they use."""
 
 import re
 import subprocess

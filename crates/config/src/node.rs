@@ -53,7 +53,7 @@ pub struct AggregatorConfig {
     /// Limits received payload, from sites and other aggregators together, in bytes per second.
     #[serde_as(as = "Option<ByteRate>")]
     pub max_ingress: Option<u64>,
-    /// Limits sent payload, in bytes per second.
+    /// Limits sent wire bytes per second.
     #[serde_as(as = "Option<ByteRate>")]
     pub max_egress: Option<u64>,
     /// `None` is one for each available core.

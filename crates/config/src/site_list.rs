@@ -8,7 +8,7 @@ use shardfold_core::ids::SiteId;
 /// The most IDs that one list may contain.
 pub const MAX_SITE_COUNT: u64 = 100_000;
 
-/// Recognizes the items around the comma of `1-1,800` or `1-10,000`, which nobody writes for two IDs.
+/// Recognizes the items around the comma of `1-1,800` or `1-10,000`, where it is a thousands separator.
 fn is_thousands_separator(&(left, right): &(&str, &str)) -> bool {
     let (first, last) = left.trim().rsplit_once('-').unwrap_or(("", left.trim()));
     right.bytes().take_while(u8::is_ascii_digit).count() == 3

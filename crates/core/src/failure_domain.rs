@@ -7,7 +7,7 @@ pub fn get_failure_domain(spec: &NodeSpec) -> &str {
     &spec.failure_domain
 }
 
-/// Returns whether the loss of one failure domain spares at least one of the two nodes.
+/// Returns whether at least one of the two nodes remains after the loss of any one failure domain.
 pub fn are_independent(first: &NodeSpec, second: &NodeSpec) -> bool {
     fail::fail_point!("bug-one-copy", |_| true);
     get_failure_domain(first) != get_failure_domain(second)

@@ -138,7 +138,7 @@ pub enum Request {
     RemoveNode { node: NodeName, force: bool },
     /// Replies `Nodes`.
     ListNodes,
-    /// Replies `Status`. A coordinator that knows no leader answers for itself.
+    /// Replies `Status`. A coordinator that knows no leader replies with its local state.
     GetStatus,
     /// Ends a suspension, or the wait for aggregators after a restart. Replies `Pending`, and finally `Done`.
     Recover(RecoveryOptions),
