@@ -95,3 +95,9 @@ its reference 10 to 15, and checksums 5. The allocator's hottest functions take 
 
 With the unreached `--uplink 200MB/s`, the wire now carries 0.99 of the payload. Against `--no-compression`, the round takes 1.00, 0.89 and 0.73 times as
 long with the aggregators on 4 cores, and 1.03, 1.16 and 1.16 with the sites on 2. The second loss is as before, and its cause was not isolated.
+
+## `production-rate` on an overloaded host
+
+At `38ebac5`, seed 1 with direct downloads took 324 s (26.4 minutes) at 2.31 CPU-seconds per GB, while its virtual CPUs waited 2,123 CPU-seconds for the host.
+The runs in docs/performance.md waited 47, 2 and 185. A time limit ended two more runs, unverified: seed 2 had reached its verification after 256 s,
+and a run with caches had sent 83% of its bytes after 198 s.
