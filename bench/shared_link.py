@@ -1,6 +1,6 @@
 """Times the uploads of distant sites that share one link with a short queue. Run it inside a private network:
 
-    shardfold bench-link -- python bench/shared_link.py --round-trip 100ms
+    shardfold bench-link -- python -m bench.shared_link --round-trip 100ms
 
 docs/network.md has the figures.
 """
@@ -12,11 +12,12 @@ import sys
 import tempfile
 import time
 from pathlib import Path
+from typing import Any
 
-from network_speed import RELEASE_BINARY, time_command, write_update
+from bench.network_speed import RELEASE_BINARY, time_command, write_update
 
 
-def read_json(*command: str) -> list[dict]:
+def read_json(*command: str) -> Any:
     return json.loads(subprocess.check_output(command))
 
 
@@ -31,9 +32,11 @@ def submit_updates(arguments: argparse.Namespace, directory: Path) -> dict[str, 
     ]:
         subprocess.run(command.split(), check=True)
     started_at = time.monotonic()
-    command = [arguments.binary, "submit", directory / "update.f32", "--round", "1", "--profile"]
+    submit_command = [arguments.binary, "submit", directory / "update.f32", "--round", "1", "--profile"]
     profiles = (directory / "cluster/sites").glob("*.toml")
-    submits = [subprocess.Popen([*command, profile], stdout=subprocess.DEVNULL) for profile in profiles]
+    submits = [
+        subprocess.Popen([*submit_command, profile], stdout=subprocess.DEVNULL) for profile in profiles
+    ]
     failed_count = sum(submit.wait() != 0 for submit in submits)
     bound_seconds = arguments.sites * arguments.megabytes * 8 / arguments.megabits_per_second
     queue = read_json("tc", "-json", "-statistics", "qdisc", "show", "dev", device)[0]
@@ -81,7 +84,18 @@ def main() -> None:
                 arguments.packet_loss,
             ]
             subprocess.run(
-                [binary, *link, "--", sys.executable, *sys.argv, "--submit-from", directory], check=True
+                [
+                    binary,
+                    *link,
+                    "--",
+                    sys.executable,
+                    "-m",
+                    "bench.shared_link",
+                    *sys.argv[1:],
+                    "--submit-from",
+                    directory,
+                ],
+                check=True,
             )
         finally:
             time_command(binary, "local", "stop", cluster)
