@@ -66,7 +66,7 @@ after 2.1 to 2.2 s when it was paused (ten runs each, on a loaded machine). A sl
 
 ## Long runs of the fault harness
 
-The four commands are in [docs/promises.md](../docs/fault-harness.md).
+The four commands are in [docs/fault-harness.md](../docs/fault-harness.md).
 At commit `218099d`, built without LTO, these runs have no violation, and neither has their repetition with each seed raised by
 1,000. With 15 clusters at once on 10 shared cores, each set of four takes 14 minutes. Both sets together:
 
