@@ -63,3 +63,24 @@ noisy Zen 3, as medians of three alternating runs:
 
 It wins where links are the limit. Where CPU is, these runs cannot show that it stays within 3%, so halving remains. Both start by compressing
 every block, and take a rate limit for a slow link even if the limit is never reached. That is probably the loss in the rows with `--uplink 200MB/s`.
+
+## A wavelet tree instead of zstd
+
+zstd's Huffman stage was half of a difference's decoding and 60% of its encoding, and it handles one symbol at a time. The same code's bits can be
+ordered by tree node instead: a branch is a bitmap, decoding merges its children's symbols, and AVX-512 merges 64 with two instructions. AVX2 and NEON merge 8 with
+one shuffle. The tree comes from a sample, with one escape leaf for rare symbols. The fields now have 16 lanes. No library with this layout was known, and `shardfold/3` was unreleased.
+
+Normal weights with a change of 0.35%, on one shared core of a Zen 5, whose speed varies by 30% between runs. Cells are the ratio, and GB/s to encode and to decode:
+
+| 128 KiB blocks | zstd | Tree, 8 lanes | Tree, 16 lanes | The same with the AVX2 kernels |
+|---|---|---|---|---|
+| Difference | 0.578, 2.6, 4.1 | 0.578, 5.2, 5.9 | 0.578, 6.5, 6.5 | 0.578, 4.3, 5.2 |
+| Planes | 0.835, 3.0, 7.1 | 0.835, 7.5, 14.9 | The same code | 0.835, 5.6, 9.9 |
+| Deltas | 0.611, 2.4, 3.4 | 0.615, 3.2, 4.2 | 0.616, 3.8, 4.4 | 0.616, 2.2, 3.1 |
+| BF16 difference, mostly unchanged | 0.083, 0.9, 2.0 | 0.047, 2.3, 3.0 | 0.047, 2.7, 3.5 | 0.047, 2.1, 3.0 |
+| Difference, 16 KiB blocks | 0.581, 1.6, 2.6 | 0.581, 3.2, 5.0 | 0.582, 3.3, 5.3 | 0.582, 3.0, 4.8 |
+
+- **A dominant symbol** costs less than a bit, because a skewed root's bitmap is itself a stream. That is the fourth row's ratio.
+- **Deltas lose** 0.005, or 0.01 in 16 KiB blocks: they have over 100 leaves of about 3 bytes each. Their trees are also deep, so AVX2 gains nothing for them.
+- **Scalar kernels** were 2 to 6 times slower than zstd, so the portable ones are written around a byte shuffle, which is NEON's on AArch64. There they were tested under QEMU, and not timed.
+- The AVX2 column still has AVX-512 in the loops around the kernels.

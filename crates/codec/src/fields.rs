@@ -3,6 +3,7 @@
 
 use crate::bit_stack::{BitReader, BitStack, LANE_COUNT};
 use crate::entropy::{append_stream, take_stream};
+use crate::instruction_set::InstructionSet;
 use crate::{DecodeError, append_prefixed_bytes, take_prefixed_bytes};
 
 /// How many values go through each vectorized loop at a time.
@@ -61,14 +62,14 @@ pub(crate) fn encode_values<const WIDTH: usize, M: Model>(
     output: &mut Vec<u8>,
 ) {
     let (values, reference) = (values.as_chunks::<WIDTH>().0, reference.as_chunks().0);
-    let symbols = &mut scratch[..values.len()];
+    let (symbols, instructions) = (&mut scratch[..values.len()], InstructionSet::detect_fastest());
     let (mut batch, mut stack, mut words) = (EMPTY_BATCH, BitStack::default(), [[0; 4]; BATCH_VALUE_COUNT]);
     append_prefixed_bytes(output, |output| {
         // The last batch comes first, so the widths beyond its values are still 0.
         for (index, symbols) in symbols.chunks_mut(BATCH_VALUE_COUNT).enumerate().rev() {
             let start = index * BATCH_VALUE_COUNT;
             split_values(model, &values[start..], &reference[start..], symbols, &mut batch);
-            let word_count = stack.push_fields(&batch.fields, &batch.widths, &mut words);
+            let word_count = stack.push_fields(instructions, &batch.fields, &batch.widths, &mut words);
             output.extend_from_slice(words[..word_count].as_flattened());
         }
         stack.append_trailer(output);
@@ -85,7 +86,7 @@ pub(crate) fn decode_values<const WIDTH: usize, M: Model>(
     scratch: &mut [u8],
     values: &mut [u8],
 ) -> Result<(), DecodeError> {
-    let values = values.as_chunks_mut::<WIDTH>().0;
+    let (values, instructions) = (values.as_chunks_mut::<WIDTH>().0, InstructionSet::detect_fastest());
     let (mut batch, mut reader) = (EMPTY_BATCH, BitReader::new(take_prefixed_bytes(encoded)?)?);
     let symbols = take_stream(encoded, &mut scratch[..values.len()])?;
     let mut references = reference.as_chunks::<WIDTH>().0.chunks(BATCH_VALUE_COUNT);
@@ -96,7 +97,7 @@ pub(crate) fn decode_values<const WIDTH: usize, M: Model>(
             *width = model.get_field_width(symbol.into(), load_value(base));
         }
         widths[symbols.len()..].fill(0);
-        reader.pop_fields(&batch.widths, &mut batch.fields)?;
+        reader.pop_fields(instructions, &batch.widths, &mut batch.fields)?;
         let inputs =
             symbols.iter().zip(reference).zip(batch.fields.as_flattened().iter().zip(batch.widths.as_flattened()));
         for (((&symbol, &base), (&field, &width)), value) in inputs.zip(values) {

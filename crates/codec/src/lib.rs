@@ -1,12 +1,15 @@
 //! Lossless compression of independent blocks of floats. journal/codecs.md compares the codecs.
 //!
 //! Any bytes round-trip under any `Format`; a wrong format only costs ratio. Decoding writes to the caller's buffer and
-//! to a thread's scratch buffer of the same size, so no input makes it allocate more.
+//! to a thread's scratch buffers of about twice that size, so no input makes it allocate more.
 
 mod bit_stack;
 mod difference;
 mod entropy;
 mod fields;
+mod huffman;
+mod instruction_set;
+mod partition;
 mod planes;
 #[cfg(test)]
 mod tests;
@@ -19,8 +22,6 @@ use serde::{Deserialize, Serialize};
 use crate::difference::Difference;
 use crate::trimmed::Trimmed;
 
-/// A bound on the entropy coder's state in each thread that encodes or decodes, besides one block of scratch space.
-pub const THREAD_STATE_BYTES: usize = 512 << 10;
 /// About this many values of a block choose its codec.
 const SAMPLE_COUNT: usize = 64;
 

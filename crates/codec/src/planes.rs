@@ -1,8 +1,8 @@
 //! Byte planes: the exponent bytes of floats compress, and the others are stored as they are.
 
-use crate::entropy::{append_stream, take_stream};
+use crate::entropy::{RAW_TAG, append_stream, take_stream};
 use crate::fields::load_value;
-use crate::{DecodeError, Format, append_prefixed_bytes};
+use crate::{DecodeError, Format};
 
 const SAMPLE_COUNT: usize = 512;
 
@@ -19,11 +19,10 @@ fn encode_planes<const WIDTH: usize>(values: &[u8], scratch: &mut [u8], output: 
             extract_plane(values, byte_index, scratch);
             append_stream(&scratch[..values.len()], output);
         } else {
-            append_prefixed_bytes(output, |output| {
-                let start = output.len();
-                output.resize(start + values.len(), 0);
-                extract_plane(values, byte_index, &mut output[start..]);
-            });
+            output.push(RAW_TAG);
+            let start = output.len();
+            output.resize(start + values.len(), 0);
+            extract_plane(values, byte_index, &mut output[start..]);
         }
     }
 }
