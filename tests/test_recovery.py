@@ -152,27 +152,27 @@ def test_recovery_keeps_a_new_model_and_optimizer_state(start_cluster, tmp_path)
     cluster.wait_until_healthy()
 
 
-def test_late_witnesses_suspend_a_log_that_has_grown_past_theirs(cluster, workload, other_workload):
+def test_late_aggregators_suspend_a_log_that_has_grown_past_theirs(cluster, workload, other_workload):
     """Two aggregators miss rounds 1 and 2, and the operator goes on without the two that have them."""
-    stale, witnesses = cluster.list_nodes("aggregator")[:2], cluster.list_nodes("aggregator")[2:]
+    stale, other_nodes = cluster.list_nodes("aggregator")[:2], cluster.list_nodes("aggregator")[2:]
     snapshots = save_coordinators(cluster)
     cluster.kill_nodes(*stale)
     for _ in range(2):
         workload.run_round(cluster)
     cluster.run_command("site", "revoke", 4).expect_success()
-    cluster.kill_nodes(*witnesses)
+    cluster.kill_nodes(*other_nodes)
     results = list_results(cluster)
     restore_coordinators(cluster, snapshots)
     cluster.spawn_nodes(stale)
-    wait_for_warning(cluster, f"start {', '.join(witnesses)}, or")
-    cluster.run_command("recover").expect_error(EXIT_REFUSED, *witnesses, "--skip-silent")
+    wait_for_warning(cluster, f"start {', '.join(other_nodes)}, or")
+    cluster.run_command("recover").expect_error(EXIT_REFUSED, *other_nodes, "--skip-silent")
     expect_unavailable(cluster, "round", "open")
 
     cluster.run_command("recover", "--skip-silent").expect_success()
     assert other_workload.run_round(cluster) == 1
     for count in range(100, 160):
         cluster.run_command("settings", "set", keep_rounds=count).expect_success()
-    cluster.spawn_nodes(witnesses)
+    cluster.spawn_nodes(other_nodes)
     wait_for_warning(cluster, "suspended")
     expect_unavailable(cluster, "round", "open")
     wait_until(
@@ -193,26 +193,26 @@ def test_late_witnesses_suspend_a_log_that_has_grown_past_theirs(cluster, worklo
 
 def test_majority_that_missed_the_lost_period_does_not_confirm_a_restore(start_cluster, workload):
     cluster = start_cluster(workload.model_path, workload.sites, aggregators=5)
-    stale, witnesses = cluster.list_nodes("aggregator")[:3], cluster.list_nodes("aggregator")[3:]
+    stale, other_nodes = cluster.list_nodes("aggregator")[:3], cluster.list_nodes("aggregator")[3:]
     workload.run_round(cluster)
     cluster.kill_nodes(*stale)
     snapshots = save_coordinators(cluster)
     assert workload.run_round(cluster) == 2
-    cluster.kill_nodes(*witnesses)
+    cluster.kill_nodes(*other_nodes)
     restore_coordinators(cluster, snapshots)
     cluster.spawn_nodes(stale)
-    wait_for_warning(cluster, f"start {', '.join(witnesses)}, or")
+    wait_for_warning(cluster, f"start {', '.join(other_nodes)}, or")
     # This is twice the time after which a quorum is enough.
     cluster.run_command("round", "open", leader_timeout="4s").expect_error(EXIT_UNAVAILABLE)
 
-    cluster.spawn_nodes(witnesses)
+    cluster.spawn_nodes(other_nodes)
     recover_after_all_reports(cluster)
     workload.check_output(cluster.fetch_round(2))
     assert workload.run_round(cluster) == 3
 
 
 def test_round_that_silent_aggregators_may_have_committed_is_not_called_aborted(cluster, workload):
-    stale, witnesses = cluster.list_nodes("aggregator")[:2], cluster.list_nodes("aggregator")[2:]
+    stale, other_nodes = cluster.list_nodes("aggregator")[:2], cluster.list_nodes("aggregator")[2:]
     snapshots = save_coordinators(cluster)
     cluster.run_command("round", "abort", cluster.open_round()).expect_success()
     assert cluster.open_round() == 2
@@ -222,10 +222,10 @@ def test_round_that_silent_aggregators_may_have_committed_is_not_called_aborted(
         wait_until(head_path.read_bytes, f"round 2 on {node}", lambda head: b"last_round\x02" in head)
     cluster.kill_nodes(*stale)
     workload.check_commit(cluster, 2, workload.start_submits(cluster, 2))
-    for node in witnesses:
+    for node in other_nodes:
         head_path = cluster.get_data_directory(node) / "metadata/head"
         wait_until(head_path.read_bytes, f"commit on {node}", lambda head: b"round_ended\xc3" in head)
-    cluster.kill_nodes(*witnesses)
+    cluster.kill_nodes(*other_nodes)
     restore_coordinators(cluster, snapshots)
     cluster.spawn_nodes(stale)
     wait_for_warning(cluster, "suspended")
@@ -234,7 +234,7 @@ def test_round_that_silent_aggregators_may_have_committed_is_not_called_aborted(
     cluster.run_command("round", "wait", 2).expect_error(EXIT_REFUSED, "outcome of round 2 is unknown")
     assert list_round_states(cluster) == {1: "aborted"}
 
-    cluster.spawn_nodes(witnesses)
+    cluster.spawn_nodes(other_nodes)
     recover_after_all_reports(cluster)
     workload.check_output(cluster.fetch_round(2))
     assert workload.run_round(cluster) == 3

@@ -1,4 +1,4 @@
-//! An aggregator's clocks: for how long each site has owed it requested bytes, and for how long it has been silent.
+//! An aggregator's clocks: for how long it has waited for each site's requested bytes, and each site's silence.
 //!
 //! They last for the round, so neither a site's restart nor a change of leader resets them. `leader::leases` compares
 //! them with the deadline and the site timeout.
@@ -30,14 +30,14 @@ pub struct Demand {
     pub site: SiteId,
     pub is_connected: bool,
     /// It has held credit for longer than a round trip, or lacks a connection that is needed now.
-    pub is_owing: bool,
+    pub is_awaited: bool,
     /// The bytes that the aggregator still needs from it, whether requested or not.
     pub remaining_bytes: u64,
 }
 
 impl Demand {
     fn is_sender(&self) -> bool {
-        self.is_connected && self.is_owing
+        self.is_connected && self.is_awaited
     }
 }
 
@@ -76,13 +76,13 @@ impl RecentRate {
 struct Lease {
     responded_at: Option<Duration>,
     silent_time: Duration,
-    owed_time: Duration,
-    /// `owed_time`, with each moment divided among the sites that owed bytes then.
+    wait_time: Duration,
+    /// `wait_time`, with each moment divided among the sites that were awaited then.
     shared_time: Duration,
     delivered_bytes: u64,
     /// `LeaseTick::share_bytes` when the site was first needed. All further bytes are resends.
     share_bytes: u64,
-    /// Over the time for which it was connected and owed bytes.
+    /// Over the time for which it was connected and awaited.
     recent_rate: RecentRate,
 }
 
@@ -126,13 +126,13 @@ impl LeaseTable {
         self.total_rate.advance_time(tick.elapsed);
         let sender_count = demands.iter().filter(|demand| demand.is_sender()).count();
         let mean_rate = self.total_rate.compute_rate(0) / sender_count as f64;
-        let owing_count = demands.iter().filter(|demand| demand.is_owing).count();
+        let awaited_count = demands.iter().filter(|demand| demand.is_awaited).count();
         for demand in &demands {
             let lease = self.leases.entry(demand.site).or_default();
             if lease.share_bytes == 0 {
                 lease.share_bytes = tick.share_bytes;
             }
-            if !demand.is_owing {
+            if !demand.is_awaited {
                 lease.silent_time = Duration::ZERO;
                 continue;
             }
@@ -145,8 +145,8 @@ impl LeaseTable {
                 && demand.is_connected
                 && 2.0 * lease.recent_rate.compute_rate(self.max_payload_bytes) >= mean_rate;
             if !is_throttled {
-                lease.owed_time += tick.elapsed;
-                lease.shared_time += tick.elapsed / owing_count as u32;
+                lease.wait_time += tick.elapsed;
+                lease.shared_time += tick.elapsed / awaited_count as u32;
             }
         }
         self.demands = demands;
@@ -172,29 +172,29 @@ impl LeaseTable {
 
     fn list_waits(&self) -> Vec<SiteWait> {
         let median_costs =
-            self.compute_median_cost(|lease| lease.owed_time).zip(self.compute_median_cost(|lease| lease.shared_time));
+            self.compute_median_cost(|lease| lease.wait_time).zip(self.compute_median_cost(|lease| lease.shared_time));
         let build_wait = |&Demand { site, is_connected, remaining_bytes, .. }: &Demand| {
             let lease = &self.leases[&site];
-            let (owed_ms, total_bytes) = (lease.owed_time.as_millis() as u64, lease.delivered_bytes + remaining_bytes);
+            let (wait_ms, total_bytes) = (lease.wait_time.as_millis() as u64, lease.delivered_bytes + remaining_bytes);
             let sent_bytes = lease.delivered_bytes + self.max_payload_bytes;
             // On a full link, a site takes longer in proportion to the number that send at the same time.
-            let concurrency = lease.owed_time.div_duration_f64(lease.shared_time);
-            let median_cost = median_costs.map(|(owed_cost, shared_cost)| owed_cost.max(shared_cost * concurrency));
+            let concurrency = lease.wait_time.div_duration_f64(lease.shared_time);
+            let median_cost = median_costs.map(|(wait_cost, shared_cost)| wait_cost.max(shared_cost * concurrency));
             SiteWait {
                 site,
                 is_connected,
                 silent_ms: lease.silent_time.as_millis() as u64,
-                owed_ms,
-                median_ms: median_cost.map_or(owed_ms, |cost| (1000.0 * cost * sent_bytes as f64).round() as u64),
+                wait_ms,
+                median_ms: median_cost.map_or(wait_ms, |cost| (1000.0 * cost * sent_bytes as f64).round() as u64),
                 sent_bytes,
                 remaining_bytes: total_bytes.saturating_sub(sent_bytes),
                 recent_rate: lease.recent_rate.compute_rate(0) as u64,
                 resend_fraction: total_bytes.saturating_sub(lease.share_bytes) as f32 / lease.share_bytes.max(1) as f32,
             }
         };
-        let waits = self.demands.iter().filter(|demand| demand.is_owing).map(build_wait);
+        let waits = self.demands.iter().filter(|demand| demand.is_awaited).map(build_wait);
         let (mut listed, mut senders): (Vec<_>, Vec<_>) = waits
-            .filter(|wait| wait.silent_ms.max(wait.owed_ms) >= MIN_REPORTED_WAIT_MS)
+            .filter(|wait| wait.silent_ms.max(wait.wait_ms) >= MIN_REPORTED_WAIT_MS)
             .partition(|wait| wait.silent_ms >= MIN_REPORTED_WAIT_MS);
         if senders.len() > 2 * REPORTED_SITE_COUNT {
             let (_, _, others) = senders
@@ -218,7 +218,7 @@ impl LeaseTable {
         LeaseReport {
             expected_count: self.demands.len() as u32,
             responsive_count: responsive_count as u32,
-            owing_count: count_demands(&|demand| demand.is_owing) as u32,
+            awaited_count: count_demands(&|demand| demand.is_awaited) as u32,
             incomplete_bytes: count_demands(&Demand::is_sender) as u64 * self.max_payload_bytes,
             is_receiving: self.is_recent(self.received_at),
             is_congested: self.is_recent(self.received_at) && !are_others_served,
@@ -230,7 +230,7 @@ impl LeaseTable {
 impl SiteWait {
     /// Returns how much longer the site has taken than the median site.
     pub(crate) fn get_lag_ms(&self) -> u64 {
-        self.owed_ms.saturating_sub(self.median_ms)
+        self.wait_ms.saturating_sub(self.median_ms)
     }
 }
 
@@ -257,7 +257,7 @@ mod tests {
             }
             let build_demand = |(site, bytes): (SiteId, &Option<u64>)| {
                 let remaining_bytes = tick.share_bytes - table.leases.get(&site).map_or(0, |l| l.delivered_bytes);
-                Demand { site, is_connected: true, is_owing: bytes.is_some(), remaining_bytes }
+                Demand { site, is_connected: true, is_awaited: bytes.is_some(), remaining_bytes }
             };
             table.advance_time(LeaseTick { ingress_bytes, ..tick }, sites().map(build_demand).collect());
         }
@@ -278,15 +278,15 @@ mod tests {
     }
 
     #[test]
-    fn run_the_clock_across_disconnections_and_only_while_bytes_are_owed() {
+    fn run_the_clock_across_disconnections_and_only_while_bytes_are_outstanding() {
         let mut table = LeaseTable::default();
         run_for(&mut table, 2000, &[Some(10), Some(100), Some(100)], TICK);
-        let demand = Demand { site: SiteId(0), is_connected: false, is_owing: true, remaining_bytes: 1 };
+        let demand = Demand { site: SiteId(0), is_connected: false, is_awaited: true, remaining_bytes: 1 };
         (0..60).for_each(|_| table.advance_time(TICK, vec![demand]));
         run_for(&mut table, 60_000, &[None; 3], TICK);
         run_for(&mut table, 1000, &[Some(10), None, None], TICK);
         let wait = table.build_report().waits[0];
-        assert_eq!((wait.owed_ms, wait.silent_ms, wait.median_ms), (6000, 50, 350));
+        assert_eq!((wait.wait_ms, wait.silent_ms, wait.median_ms), (6000, 50, 350));
     }
 
     #[test]
@@ -294,7 +294,7 @@ mod tests {
         let mut table = LeaseTable::default();
         run_for(&mut table, 20_000, &[Some(1), Some(100), Some(100)], LeaseTick { is_throttled: true, ..TICK });
         let waits = table.build_report().waits;
-        assert!(matches!(waits[..], [SiteWait { site: SiteId(0), owed_ms: 19_500.., .. }]), "{waits:?}");
+        assert!(matches!(waits[..], [SiteWait { site: SiteId(0), wait_ms: 19_500.., .. }]), "{waits:?}");
     }
 
     #[test]

@@ -3,10 +3,10 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use shardfold_core::cluster::{ClusterState, Command, FeatureVersion, Recovery, TimelineCommand, Witnesses};
+use shardfold_core::cluster::{ClusterState, Command, FeatureVersion, PositionReports, Recovery, TimelineCommand};
 use shardfold_core::error::Result;
 use shardfold_core::ids::{NodeName, RoundId, TimelineId, Version};
-use shardfold_core::protocol::metadata::{Position, Witness};
+use shardfold_core::protocol::metadata::{Position, PositionReport};
 
 /// What one running aggregator has seen.
 pub(crate) struct Mirror {
@@ -16,8 +16,8 @@ pub(crate) struct Mirror {
 }
 
 impl Mirror {
-    pub fn build_witness(&self) -> Witness {
-        Witness {
+    pub fn build_position_report(&self) -> PositionReport {
+        PositionReport {
             stored: self.stored.as_ref().map(|state| state.build_metadata_head(self.node.clone())),
             assigned: self.assigned,
         }
@@ -39,12 +39,12 @@ pub(crate) fn recover_state(
     let apply_command = |state: &mut ClusterState, command| -> Result<()> {
         state.apply(Version(state.get_version().0 + 1), now_ms, Command::Timeline(command)).map(drop)
     };
-    let mut witnesses = Witnesses::default();
+    let mut reports = PositionReports::default();
     for mirror in mirrors {
-        let (node, witness) = (mirror.node.clone(), Box::new(mirror.build_witness()));
-        witnesses.record_witness(&node, &witness);
-        if state.is_behind(&witness) {
-            apply_command(state, TimelineCommand::Suspend { node, witness }).expect("a suspension applies");
+        let (node, report) = (mirror.node.clone(), Box::new(mirror.build_position_report()));
+        reports.record_report(&node, &report);
+        if state.is_behind(&report) {
+            apply_command(state, TimelineCommand::Suspend { node, report }).expect("a suspension applies");
         }
     }
     if state.get_suspension().is_none() {
@@ -52,7 +52,7 @@ pub(crate) fn recover_state(
         return None;
     }
     let mut outcome = RecoveryOutcome { source: None, discarded_rounds: Vec::new() };
-    let source = witnesses.list_later_heads(state).into_iter().next().map(|(node, head)| {
+    let source = reports.list_later_heads(state).into_iter().next().map(|(node, head)| {
         let stored = mirrors.iter().find(|mirror| mirror.node == node).and_then(|mirror| mirror.stored.clone());
         let stored = outcome.source.insert(stored.expect("the aggregator has a head"));
         let configuration = stored.build_configuration();
@@ -71,7 +71,7 @@ pub(crate) fn recover_state(
         (head, configuration)
     });
     let later_configuration = source.as_ref().map(|(_, configuration)| configuration);
-    let has_silent_aggregator = !witnesses.list_silent_aggregators(state, later_configuration).is_empty();
+    let has_silent_aggregator = !reports.list_silent_aggregators(state, later_configuration).is_empty();
     let recovery = Recovery {
         timeline,
         source,

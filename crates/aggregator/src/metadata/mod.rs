@@ -13,7 +13,7 @@ use shardfold_core::error::{Error, ErrorCode};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{RoundId, RoundSet, TimelineId};
 use shardfold_core::protocol::control::{Request, Response};
-use shardfold_core::protocol::metadata::{MIRRORED_RECORD_COUNT, MetadataHead, MetadataPart, Position, Witness};
+use shardfold_core::protocol::metadata::{MIRRORED_RECORD_COUNT, MetadataHead, MetadataPart, Position, PositionReport};
 use shardfold_transport::FrameWriter;
 use tokio::io::AsyncReadExt;
 use tokio::sync::watch;
@@ -54,7 +54,7 @@ pub async fn mirror_metadata(node: Arc<Node>, timelines: watch::Sender<TimelineI
         mirror.run_blocking(MetadataFiles::open_directory).await.context("cannot read metadata/")?;
     mirror.node.tls.retire_cas(mirror.head.as_ref().map_or(0, |head| head.retired_ca_count))?;
     loop {
-        let (node, request) = (mirror.node.clone(), Request::PollMetadata(Box::new(mirror.build_witness())));
+        let (node, request) = (mirror.node.clone(), Request::PollMetadata(Box::new(mirror.build_position_report())));
         let response = tokio::select! {
             response = call_leader(&node.control, &request) => response?,
             never = mirror.reconcile_records() => match never {},
@@ -81,9 +81,9 @@ fn select_newest(numbers: &RoundSet, count: usize) -> RoundSet {
 }
 
 impl Mirror {
-    fn build_witness(&self) -> Witness {
+    fn build_position_report(&self) -> PositionReport {
         let state = self.node.state.lock();
-        Witness {
+        PositionReport {
             stored: self.head.clone(),
             assigned: Position { timeline: state.timeline, version: state.cursor.version },
         }

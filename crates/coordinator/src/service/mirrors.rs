@@ -10,7 +10,7 @@ use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::Version;
 use shardfold_core::protocol::control::{LONG_POLL_MS, Request, Response};
-use shardfold_core::protocol::metadata::{MetadataChunk, MetadataPart, Position, Witness};
+use shardfold_core::protocol::metadata::{MetadataChunk, MetadataPart, Position, PositionReport};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -36,19 +36,18 @@ struct CachedPart {
     record: Arc<[u8]>,
 }
 
-/// Suspends the cluster if `witness` has seen entries that the log lacks.
-pub async fn check_witness(replica: &Replica, node: &str, witness: &Witness) -> Result<()> {
+/// Suspends the cluster if `report` names entries that the log lacks.
+pub async fn check_position_report(replica: &Replica, node: &str, report: &PositionReport) -> Result<()> {
     let is_suspect = {
         let state = replica.storage.machine.read_state();
         if state.get_revocations().is_revoked(&Identity::Aggregator(node.into())) {
             return Err(build_identity_error(node));
         }
-        state.get_suspension().is_none() && state.is_behind(witness)
+        state.get_suspension().is_none() && state.is_behind(report)
     };
     // A deposed leader is behind too, but cannot commit.
     if is_suspect {
-        propose_command(replica, TimelineCommand::Suspend { node: node.into(), witness: witness.clone().into() })
-            .await?;
+        propose_command(replica, TimelineCommand::Suspend { node: node.into(), report: report.clone().into() }).await?;
     }
     Ok(())
 }
@@ -68,7 +67,7 @@ impl Mirrors {
     /// Returns `None` for a request that is not about the metadata.
     pub async fn handle_request(&self, replica: &Replica, node: &str, request: &Request) -> Option<Response> {
         let result = match request {
-            Request::PollMetadata(witness) => self.handle_poll(replica, node, witness).await,
+            Request::PollMetadata(report) => self.handle_poll(replica, node, report).await,
             &Request::ReadMetadata { part, position, offset } => self.read_chunk(replica, node, part, position, offset),
             _ => return None,
         };
@@ -96,14 +95,14 @@ impl Mirrors {
         self.stored_version.send_if_modified(|stored| std::mem::replace(stored, version.max(*stored)) < version);
     }
 
-    async fn handle_poll(&self, replica: &Replica, node: &str, witness: &Witness) -> Result<Response> {
-        check_witness(replica, node, witness).await?;
+    async fn handle_poll(&self, replica: &Replica, node: &str, report: &PositionReport) -> Result<Response> {
+        check_position_report(replica, node, report).await?;
         let machine = &replica.storage.machine;
         let mut changes = machine.watch_head();
         let current = machine.read_state().get_head_position();
-        if let Some(stored) = witness.stored.as_ref().filter(|head| head.position.timeline == current.timeline) {
+        if let Some(stored) = report.stored.as_ref().filter(|head| head.position.timeline == current.timeline) {
             self.raise_stored_version(stored.position.version.min(current.version));
-            if stored.position == current && witness.assigned.timeline == current.timeline {
+            if stored.position == current && report.assigned.timeline == current.timeline {
                 let _ = timeout(Duration::from_millis(LONG_POLL_MS), changes.changed()).await;
             }
         }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
-use shardfold_core::cluster::{Command, Configuration, FeatureVersion, Recovery, TimelineCommand, Witnesses};
+use shardfold_core::cluster::{Command, Configuration, FeatureVersion, PositionReports, Recovery, TimelineCommand};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{NodeName, RoundId, TimelineId};
@@ -45,12 +45,12 @@ impl Sources<'_> {
 
 pub async fn recover_state(
     replica: Arc<Replica>,
-    witnesses: Witnesses,
+    reports: PositionReports,
     caller: Identity,
     options: RecoveryOptions,
 ) -> Result<()> {
     let machine = &replica.storage.machine;
-    let mut sources = Sources { replica: &replica, heads: witnesses.list_later_heads(&machine.read_state()).into() };
+    let mut sources = Sources { replica: &replica, heads: reports.list_later_heads(&machine.read_state()).into() };
     let mut source = None;
     if let Some((_, latest)) = sources.heads.front().cloned() {
         let read = sources.read_part(MetadataPart::Configuration, |head| head.configuration == latest.configuration);
@@ -61,7 +61,7 @@ pub async fn recover_state(
         source = Some((latest, configuration));
     }
     let later_configuration = source.as_ref().map(|(_, configuration)| configuration);
-    let silent_names = format_names(&witnesses.list_silent_aggregators(&machine.read_state(), later_configuration));
+    let silent_names = format_names(&reports.list_silent_aggregators(&machine.read_state(), later_configuration));
     if !silent_names.is_empty() && !options.skip_silent {
         let message = format!(
             "these aggregators have not reported, and may have seen later rounds: {silent_names}; start them, or pass \

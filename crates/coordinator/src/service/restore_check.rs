@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use shardfold_core::cluster::{Command, TimelineCommand, Witnesses};
+use shardfold_core::cluster::{Command, PositionReports, TimelineCommand};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{RoundId, TimelineId};
@@ -18,7 +18,7 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::mirrors::check_witness;
+use super::mirrors::check_position_report;
 use super::recovery::recover_state;
 use crate::consensus::Replica;
 use crate::types::{Proposal, Raft};
@@ -31,7 +31,7 @@ const LISTED_NAME_COUNT: usize = 8;
 pub struct RestoreCheck {
     replica: Arc<Replica>,
     started_at: Instant,
-    witnesses: watch::Sender<Witnesses>,
+    reports: watch::Sender<PositionReports>,
     recovery: Mutex<Option<AbortOnDropHandle<Result<()>>>>,
 }
 
@@ -72,14 +72,14 @@ impl RestoreCheck {
     }
 
     pub fn new(replica: Arc<Replica>) -> Self {
-        Self { replica, started_at: Instant::now(), witnesses: Default::default(), recovery: Mutex::default() }
+        Self { replica, started_at: Instant::now(), reports: Default::default(), recovery: Mutex::default() }
     }
 
     /// Returns when a new timeline has begun, or this coordinator is no longer the leader.
     pub async fn run_until_decided(&self, raft: &Raft) {
         let machine = &self.replica.storage.machine;
         let timeline = machine.read_state().get_head_position().timeline;
-        let (mut witnesses, mut logged_error) = (self.witnesses.subscribe(), None);
+        let (mut reports, mut logged_error) = (self.reports.subscribe(), None);
         while raft.is_leader() {
             if self.is_confirmed() {
                 let _ = propose_command(&self.replica, TimelineCommand::Begin(TimelineId(rand::random()))).await;
@@ -92,14 +92,14 @@ impl RestoreCheck {
             {
                 tracing::warn!("{error}");
             }
-            let _ = timeout(REVIEW_INTERVAL, witnesses.changed()).await;
+            let _ = timeout(REVIEW_INTERVAL, reports.changed()).await;
         }
     }
 
     fn is_confirmed(&self) -> bool {
-        let (state, witnesses) = (self.replica.storage.machine.read_state(), self.witnesses.borrow());
-        let has_quorum = self.started_at.elapsed() > GRACE_PERIOD && witnesses.has_quorum(&state);
-        state.get_suspension().is_none() && (has_quorum || witnesses.list_silent_aggregators(&state, None).is_empty())
+        let (state, reports) = (self.replica.storage.machine.read_state(), self.reports.borrow());
+        let has_quorum = self.started_at.elapsed() > GRACE_PERIOD && reports.has_quorum(&state);
+        state.get_suspension().is_none() && (has_quorum || reports.list_silent_aggregators(&state, None).is_empty())
     }
 
     /// Returns why no request is answered, and the remedy.
@@ -109,7 +109,7 @@ impl RestoreCheck {
             let message = format!(
                 "the coordinators have restarted, and answer once the aggregators confirm that their disks are not old \
                  copies; start {}, or run `shardfold recover --skip-silent` if those are lost",
-                format_names(&self.witnesses.borrow().list_silent_aggregators(&state, None))
+                format_names(&self.reports.borrow().list_silent_aggregators(&state, None))
             );
             Error::new(ErrorCode::Unavailable, message)
         })
@@ -117,10 +117,10 @@ impl RestoreCheck {
 
     pub async fn handle_request(&self, identity: Option<&Identity>, request: &Request) -> Result<Response> {
         match (identity, request) {
-            (Some(Identity::Aggregator(node)), Request::PollMetadata(witness)) => {
+            (Some(Identity::Aggregator(node)), Request::PollMetadata(report)) => {
                 let mut changes = self.replica.storage.machine.watch_head();
-                check_witness(&self.replica, node, witness).await?;
-                self.witnesses.send_modify(|witnesses| witnesses.record_witness(node, witness));
+                check_position_report(&self.replica, node, report).await?;
+                self.reports.send_modify(|reports| reports.record_report(node, report));
                 let _ = timeout(Duration::from_millis(LONG_POLL_MS), changes.changed()).await;
                 Ok(Response::Pending)
             }
@@ -150,13 +150,8 @@ impl RestoreCheck {
         tokio::time::sleep_until((self.started_at + GRACE_PERIOD).into()).await;
         let mut recovery = self.recovery.lock().await;
         let start_task = || {
-            let witnesses = self.witnesses.borrow().clone();
-            AbortOnDropHandle::new(tokio::spawn(recover_state(
-                self.replica.clone(),
-                witnesses,
-                caller.clone(),
-                options,
-            )))
+            let reports = self.reports.borrow().clone();
+            AbortOnDropHandle::new(tokio::spawn(recover_state(self.replica.clone(), reports, caller.clone(), options)))
         };
         let result = recovery.get_or_insert_with(start_task).await;
         *recovery = None;

@@ -14,16 +14,17 @@ use crate::error::{Error, ErrorCode, Result};
 use crate::ids::{Incarnation, NodeName, RoundId, TimelineId, UnixMillis, Version};
 use crate::model::Model;
 use crate::protocol::archive::ArchiveChange;
-use crate::protocol::metadata::{MetadataHead, Position, Witness};
+use crate::protocol::metadata::{MetadataHead, Position, PositionReport};
 use crate::protocol::records::ActionRecord;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum TimelineCommand {
     Begin(TimelineId),
-    /// Refuses every other kind of command from now on, if `witness` has seen entries that this log lacks.
+    /// Refuses every other kind of command from now on, if `report` names entries that this log lacks.
     Suspend {
         node: NodeName,
-        witness: Box<Witness>,
+        #[serde(rename = "witness")]
+        report: Box<PositionReport>,
     },
     /// Found only in logs of version 0.2.0, whose rounds name no model.
     ImportRound(Arc<Round>),
@@ -149,10 +150,10 @@ impl ClusterState {
         Position { timeline: self.timelines.current, version: self.version }
     }
 
-    pub fn is_behind(&self, witness: &Witness) -> bool {
-        let is_recovered = self.timelines.ends.get(&witness.assigned.timeline).is_some_and(|end| end.is_recovered);
-        witness.stored.as_ref().is_some_and(|head| !self.has_reached(head.position))
-            || !is_recovered && !self.has_reached(witness.assigned)
+    pub fn is_behind(&self, report: &PositionReport) -> bool {
+        let is_recovered = self.timelines.ends.get(&report.assigned.timeline).is_some_and(|end| end.is_recovered);
+        report.stored.as_ref().is_some_and(|head| !self.has_reached(head.position))
+            || !is_recovered && !self.has_reached(report.assigned)
     }
 
     /// `previous_version` is the state's version before this entry.
@@ -163,11 +164,11 @@ impl ClusterState {
                 self.end_timeline(previous_version);
                 self.begin_timeline(timeline);
             }
-            (TimelineCommand::Suspend { node, witness }, None) => {
-                // First, because the witness cannot have seen this entry, but may have seen another of its version.
+            (TimelineCommand::Suspend { node, report }, None) => {
+                // First, because the aggregator cannot have seen this entry, but may have seen another of its version.
                 self.end_timeline(previous_version);
-                if self.is_behind(&witness) {
-                    self.timelines.suspension = Some(self.build_suspension_error(&node, &witness));
+                if self.is_behind(&report) {
+                    self.timelines.suspension = Some(self.build_suspension_error(&node, &report));
                     self.timelines.suspended_head = self.is_upgraded().then(|| self.get_head_position());
                     self.timelines.mark_head_changed(self.version);
                 } else {
@@ -184,8 +185,8 @@ impl ClusterState {
         Ok(())
     }
 
-    fn build_suspension_error(&self, node: &str, witness: &Witness) -> Error {
-        let seen_round = witness.stored.as_ref().map_or(self.last_round, |head| head.last_round);
+    fn build_suspension_error(&self, node: &str, report: &PositionReport) -> Error {
+        let seen_round = report.stored.as_ref().map_or(self.last_round, |head| head.last_round);
         let message = format!(
             "the cluster is suspended, because the coordinators (last round {}) were restored from a copy that lacks \
              what {node} has seen (last round {seen_round}); start them on their latest disks, or run `shardfold \
@@ -202,7 +203,7 @@ impl ClusterState {
             .insert(self.timelines.current, TimelineEnd { version, last_ended_round, is_recovered: false });
     }
 
-    /// No aggregator gets an assignment until it has shown its witness and registered on the new timeline.
+    /// No aggregator gets an assignment until it has reported its position and registered on the new timeline.
     pub(super) fn begin_timeline(&mut self, timeline: TimelineId) {
         self.timelines.current = timeline;
         (self.timelines.head_changed_at, self.timelines.configuration_changed_at) = (self.version, self.version);

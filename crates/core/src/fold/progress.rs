@@ -59,7 +59,7 @@ impl ProgressMeter {
         let (demands, limit) = (list_demands(context, snapshot), context.limits.max_ingress);
         let assumed_capacity = limit.map_or(MIN_ASSUMED_CAPACITY, |limit| MIN_ASSUMED_CAPACITY.min(limit as f64));
         let is_busy = meter.rate >= BUSY_FRACTION * meter.peak_rate.max(assumed_capacity);
-        let is_any_owing = demands.iter().any(|demand| demand.is_owing);
+        let is_any_awaited = demands.iter().any(|demand| demand.is_awaited);
         let is_throttled =
             load.is_cpu_saturated || limit.is_some_and(|limit| meter.rate >= BUSY_FRACTION * limit as f64);
         let tick =
@@ -70,13 +70,13 @@ impl ProgressMeter {
         let (memory, times) = (&context.memory, &mut self.times);
         let bucket = match () {
             () if std::mem::take(&mut self.resend_balance) > 0 => &mut times.resend_ms,
-            () if is_busy && is_any_owing => &mut times.network_ms,
+            () if is_busy && is_any_awaited => &mut times.network_ms,
             () if context.log.get_queue_fraction() >= 1.0 || (is_disk_busy && memory.sum_rows.is_exhausted) => {
                 &mut times.disk_ms
             }
             // While all credit is within its round trip, no link has a queue, and only more credit would raise the rate.
-            () if memory.buffers.is_exhausted || (has_credit && !is_any_owing) => &mut times.credit_ms,
-            () if is_any_owing => &mut times.site_ms,
+            () if memory.buffers.is_exhausted || (has_credit && !is_any_awaited) => &mut times.credit_ms,
+            () if is_any_awaited => &mut times.site_ms,
             () if is_disk_busy => &mut times.disk_ms,
             () => &mut times.idle_ms,
         };
@@ -144,12 +144,17 @@ fn list_demands<B>(context: &Context<B>, snapshot: &Snapshot) -> Vec<Demand> {
             // A summary's rebase needs the site's masked lanes.
             let is_needed = unsent_count + segment.lead_row_count > 0;
             let lacks_connection = !state.is_connected() && pass.is_runnable && pass.are_sites_targeted && is_needed;
-            // A site outside `target_sites` is told to disconnect, so it does not owe the credit that it still holds.
-            let is_owing = snapshot.target_sites.as_ref().is_some_and(|sites| sites.contains(&state.id))
+            // A site outside `target_sites` is told to disconnect, so the credit that it still holds is not awaited.
+            let is_awaited = snapshot.target_sites.as_ref().is_some_and(|sites| sites.contains(&state.id))
                 && (lacks_connection || state.requests.front().is_some_and(is_overdue));
-            if state.is_connected() || is_owing {
+            if state.is_connected() || is_awaited {
                 let remaining_bytes = count_bytes(context, snapshot, unsent_count);
-                demands.push(Demand { site: state.id, is_connected: state.is_connected(), is_owing, remaining_bytes });
+                demands.push(Demand {
+                    site: state.id,
+                    is_connected: state.is_connected(),
+                    is_awaited,
+                    remaining_bytes,
+                });
             }
         }
     }

@@ -12,7 +12,7 @@ use super::archive::{ArchiveChange, ArchiveDestination};
 use super::assignment::{Assignment, AssignmentCursor};
 use super::download::DownloadReport;
 use super::metadata::{
-    BackupCursor, BackupRecord, MetadataChunk, MetadataHead, MetadataPart, Position, RecoveryOptions, Witness,
+    BackupCursor, BackupRecord, MetadataChunk, MetadataHead, MetadataPart, Position, PositionReport, RecoveryOptions,
 };
 use super::records::{ActionRecord, RoundRecord, SignedReceipt};
 use super::report::{AggregatorReport, SiteReport};
@@ -147,7 +147,7 @@ pub enum Request {
 
     // Aggregators.
     /// Replies `MetadataHead`, or `Pending` while the leader has not begun a timeline.
-    PollMetadata(Box<Witness>),
+    PollMetadata(Box<PositionReport>),
     /// Reads a part as of `position` or later. Replies `MetadataChunk`.
     ReadMetadata { part: MetadataPart, position: Position, offset: usize },
     /// Asks a follower of `leader` for the leader's reply to `request`. Any other coordinator replies `NotLeader`.
@@ -233,7 +233,7 @@ pub struct RoundOptions {
     pub sites: Option<Vec<SiteId>>,
     pub cutoff_ms: u64,
     pub deadline_ms: u64,
-    /// For how long a site may owe bytes beyond the time from its offer to the deadline. `None` is the default.
+    /// For how long aggregators wait for a site beyond the time from its offer to the deadline. `None` is the default.
     #[serde(default)]
     pub max_overtime_ms: Option<u64>,
     pub min_sites: u32,

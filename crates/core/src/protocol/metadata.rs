@@ -93,7 +93,7 @@ pub struct MetadataChunk {
 
 /// The latest states that one aggregator has seen.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Witness {
+pub struct PositionReport {
     pub stored: Option<MetadataHead>,
     /// The assignment that this process has applied.
     pub assigned: Position,

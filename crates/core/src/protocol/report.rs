@@ -127,19 +127,19 @@ pub struct LeaseReport {
     pub expected_count: u32,
     /// Those of them that have recently sent a payload or a pong.
     pub responsive_count: u32,
-    /// Those of them that owe requested bytes or a connection.
-    pub owing_count: u32,
+    /// Those of them whose requested bytes or connection are outstanding.
+    pub awaited_count: u32,
     /// The most bytes that can have arrived in incomplete payloads.
     pub incomplete_bytes: u64,
     /// Bytes of sites or copies have recently arrived.
     pub is_receiving: bool,
     /// They complete no payload, or most connected sites do not respond, so a silent site's bytes may be in a queue.
     pub is_congested: bool,
-    /// Of the owing sites: the silent ones, the slowest, and some others in rotation.
+    /// Of the awaited sites: the silent ones, the slowest, and some others in rotation.
     pub waits: Vec<SiteWait>,
 }
 
-/// Durations count only while the aggregator runs and the site owes it requested bytes or a connection.
+/// Durations count only while the aggregator runs and waits for the site's requested bytes or connection.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SiteWait {
     pub site: SiteId,
@@ -147,8 +147,8 @@ pub struct SiteWait {
     /// The time since the site's last payload.
     pub silent_ms: u64,
     /// The time in this round, except while the aggregator's own limit delayed the site.
-    pub owed_ms: u64,
-    /// The median site's `owed_ms` for as many bytes, among at least as many senders.
+    pub wait_ms: u64,
+    /// The median site's `wait_ms` for as many bytes, among at least as many senders.
     pub median_ms: u64,
     /// The delivered bytes, and one payload that may be nearly complete.
     pub sent_bytes: u64,

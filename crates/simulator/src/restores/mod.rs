@@ -127,7 +127,7 @@ impl Cluster {
             if let Some(outcome) = recover_state(&mut self.state, &self.running, timeline, self.now_ms) {
                 self.check_recovered_rounds(outcome);
             }
-            if !self.running.iter().any(|mirror| self.state.is_behind(&mirror.build_witness())) {
+            if !self.running.iter().any(|mirror| self.state.is_behind(&mirror.build_position_report())) {
                 break;
             }
         }

@@ -1,4 +1,4 @@
-//! The deadline: a limit on the time for which a site may owe requested bytes, whatever the cause.
+//! The deadline: a limit on the time for which an aggregator waits for a site's requested bytes, whatever the cause.
 //!
 //! The rule has no state. The clocks are the aggregators', and the allowances follow from the log.
 
@@ -10,7 +10,7 @@ use crate::ids::SiteId;
 use crate::lease::REPLY_TIMEOUT;
 use crate::protocol::report::SiteWait;
 
-/// A site is slow if it has owed its bytes for more than this many times the median site's time.
+/// A site is slow if its `wait_ms` is more than this many times the median site's.
 const SLOW_FACTOR: u64 = 2;
 /// While other sites still send, unequal credit on a full link can explain up to this factor.
 const CONTENDED_SLOW_FACTOR: u64 = 4;
@@ -23,7 +23,7 @@ enum Violation {
 
 impl SiteWait {
     pub(crate) fn is_slow(&self) -> bool {
-        self.owed_ms > self.median_ms.saturating_mul(SLOW_FACTOR)
+        self.wait_ms > self.median_ms.saturating_mul(SLOW_FACTOR)
     }
 
     /// A site that has never held credit on a connection may be waiting for its targets or for a handshake.
@@ -39,12 +39,12 @@ impl SiteWait {
         (allowance_ms as f64 * (1.0 + f64::from(self.resend_fraction))) as u64
     }
 
-    /// Returns `owed_ms` at the end of the upload. It assumes the higher of the recent and the mean rate, and leaves a
+    /// Returns `wait_ms` at the end of the upload. It assumes the higher of the recent and the mean rate, and leaves a
     /// pause of `pause_ms` out of the mean.
-    fn predict_owed_ms(&self, pause_ms: u64) -> u64 {
-        let mean_rate = 1000.0 * self.sent_bytes.max(1) as f64 / self.owed_ms.saturating_sub(pause_ms) as f64;
+    fn predict_wait_ms(&self, pause_ms: u64) -> u64 {
+        let mean_rate = 1000.0 * self.sent_bytes.max(1) as f64 / self.wait_ms.saturating_sub(pause_ms) as f64;
         let remaining_ms = 1000.0 * self.remaining_bytes as f64 / mean_rate.max(self.recent_rate as f64);
-        self.owed_ms.saturating_add(remaining_ms as u64)
+        self.wait_ms.saturating_add(remaining_ms as u64)
     }
 }
 
@@ -73,7 +73,7 @@ impl Review<'_> {
             provisional.contains_key(&wait.site) || records.get(&wait.site).is_some_and(SiteRecord::is_suspect)
         };
         let mut reports = iterate_current_reports(self.aggregators, self.clock.get_now()).map(|(_, p)| &p.leases);
-        if reports.all(|report| report.waits.iter().filter(is_late).count() >= report.owing_count as usize) {
+        if reports.all(|report| report.waits.iter().filter(is_late).count() >= report.awaited_count as usize) {
             definite.append(&mut provisional);
         }
         definite
@@ -88,8 +88,8 @@ impl Review<'_> {
         }
         let allowance_ms = self.limits.deadline_at_ms.saturating_sub(self.round.get_offer_time(site));
         let describe_allowance = || format!("it had {allowance_ms} ms from its offer to the deadline");
-        let describe_slow_site = |SiteWait { owed_ms, median_ms, .. }: &SiteWait| {
-            let comparison = format!("it took {owed_ms} ms for bytes that the median site sent in {median_ms} ms");
+        let describe_slow_site = |SiteWait { wait_ms, median_ms, .. }: &SiteWait| {
+            let comparison = format!("it took {wait_ms} ms for bytes that the median site sent in {median_ms} ms");
             (ErrorCode::DroppedSlow, format!("it is too slow to finish: {comparison}, and {}", describe_allowance()))
         };
 
@@ -101,7 +101,7 @@ impl Review<'_> {
         }
         let planned_at_ms = self.round.opened_at_ms.saturating_add(self.round.planned_deadline_ms);
         let outage_ms = self.limits.deadline_at_ms.saturating_sub(planned_at_ms);
-        let get_overrun_ms = |wait: &SiteWait| wait.owed_ms.checked_sub(wait.extend_allowance_ms(allowance_ms));
+        let get_overrun_ms = |wait: &SiteWait| wait.wait_ms.checked_sub(wait.extend_allowance_ms(allowance_ms));
         if let Some(Observation { wait, .. }) =
             observations.iter().find(|o| get_overrun_ms(o.wait) >= Some(overtime_ms))
         {
@@ -111,7 +111,7 @@ impl Review<'_> {
                 overtime_ms == 0
                     && !is_delay_common
                     && wait.has_measured_rate()
-                    && wait.owed_ms > CONTENDED_SLOW_FACTOR * wait.median_ms + excused_ms
+                    && wait.wait_ms > CONTENDED_SLOW_FACTOR * wait.median_ms + excused_ms
             };
             // A slow uplink delays every aggregator, whereas a slow link of the cluster may delay only one.
             let slow_count = observations.iter().filter(|observation| is_clearly_slow(observation.wait)).count();
@@ -122,7 +122,7 @@ impl Review<'_> {
                 let cause = format!(
                     "its upload was unfinished after {} ms; {}, and max_overtime is {overtime_ms} ms. The limit \
                      may be the site's, the network's or the cluster's",
-                    wait.owed_ms,
+                    wait.wait_ms,
                     describe_allowance()
                 );
                 (ErrorCode::DroppedOvertime, cause)
@@ -136,7 +136,7 @@ impl Review<'_> {
         let is_far_behind = |wait: &SiteWait| wait.is_slow() && wait.get_lag_ms() > pause_ms;
         let has_overrun = |wait: &SiteWait| {
             is_far_behind(wait)
-                && wait.owed_ms > CONTENDED_SLOW_FACTOR * wait.median_ms
+                && wait.wait_ms > CONTENDED_SLOW_FACTOR * wait.median_ms
                 && get_overrun_ms(wait).is_some()
         };
         if let Some(wait) = find_majority(observations, has_overrun) {
@@ -145,7 +145,7 @@ impl Review<'_> {
         let will_overrun = |wait: &SiteWait| {
             is_far_behind(wait)
                 && wait.is_recent_rate_low()
-                && wait.predict_owed_ms(pause_ms) > wait.extend_allowance_ms(allowance_ms)
+                && wait.predict_wait_ms(pause_ms) > wait.extend_allowance_ms(allowance_ms)
         };
         let wait = find_majority(observations, |wait| wait.is_connected && !record.is_suspect() && will_overrun(wait))?;
         Some(Violation::Provisional(describe_slow_site(wait)))

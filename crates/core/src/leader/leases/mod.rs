@@ -242,7 +242,7 @@ impl SiteMonitor {
         for (_, aggregator) in aggregators.iterate_entries_mut() {
             let Some(RoundProgress { leases, .. }) = &aggregator.progress else { continue };
             let slow_count = leases.waits.iter().filter(|wait| self.slow_sites.contains(&wait.site)).count();
-            aggregator.rate_meter.is_waiting_for_slow_sites = 2 * slow_count >= leases.owing_count.max(1) as usize;
+            aggregator.rate_meter.is_waiting_for_slow_sites = 2 * slow_count >= leases.awaited_count.max(1) as usize;
         }
     }
 }

@@ -50,9 +50,9 @@ impl Uploads {
             for site in self.harness.fixture.get_round().iterate_uploading_sites().collect::<Vec<_>>() {
                 let (activity, remaining) =
                     (get_activity(site.0, self.second), &mut self.remaining_bytes[site.0 as usize - 1]);
-                let is_owing = *remaining > 0 && !matches!(activity, Activity::WithoutCredit);
+                let is_awaited = *remaining > 0 && !matches!(activity, Activity::WithoutCredit);
                 let is_connected = !matches!(activity, Activity::Disconnected);
-                if let (Activity::Sending(seconds), true) = (activity, is_owing) {
+                if let (Activity::Sending(seconds), true) = (activity, is_awaited) {
                     let byte_count = SHARE_BYTES.div_ceil(seconds).min(*remaining);
                     (*remaining, ingress_bytes) = (*remaining - byte_count, ingress_bytes + byte_count);
                     self.table.record_payload(site, byte_count);
@@ -61,7 +61,7 @@ impl Uploads {
                     self.table.record_pong(site);
                     self.harness.send_heartbeats([site.0]);
                 }
-                demands.push(Demand { site, is_connected, is_owing, remaining_bytes: *remaining });
+                demands.push(Demand { site, is_connected, is_awaited, remaining_bytes: *remaining });
             }
             let elapsed = Duration::from_secs(1);
             self.table.advance_time(

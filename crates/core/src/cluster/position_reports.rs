@@ -5,15 +5,15 @@ use std::collections::BTreeMap;
 use super::{ClusterState, Configuration, Node};
 use crate::failure_domain::has_independent_pair;
 use crate::ids::{NodeName, TimelineId, Version};
-use crate::protocol::metadata::{MetadataHead, Witness};
+use crate::protocol::metadata::{MetadataHead, PositionReport};
 use crate::settings::NodeSpec;
 
-/// The witnesses that one leader has received before it begins a timeline.
+/// The reports that one leader has received before it begins a timeline.
 ///
-/// Call order: pass each witness to `ClusterState::is_behind`, log `TimelineCommand::Suspend` if that holds, and then
-/// `record_witness`. Log `TimelineCommand::Begin` once nobody is silent, or after a grace period once `has_quorum`.
+/// Call order: pass each report to `ClusterState::is_behind`, log `TimelineCommand::Suspend` if that holds, and then
+/// `record_report`. Log `TimelineCommand::Begin` once nobody is silent, or after a grace period once `has_quorum`.
 #[derive(Clone, Default)]
-pub struct Witnesses(BTreeMap<NodeName, Option<MetadataHead>>);
+pub struct PositionReports(BTreeMap<NodeName, Option<MetadataHead>>);
 
 fn rank_head(head: &MetadataHead) -> (u64, Version) {
     (head.timeline_count, head.position.version)
@@ -29,12 +29,12 @@ impl ClusterState {
     }
 }
 
-impl Witnesses {
+impl PositionReports {
     /// A second process with the same name may have an older disk, so the later head stays.
-    pub fn record_witness(&mut self, node: &str, witness: &Witness) {
+    pub fn record_report(&mut self, node: &str, report: &PositionReport) {
         let known = self.0.entry(node.into()).or_default();
-        if witness.stored.as_ref().map(rank_head) > known.as_ref().map(rank_head) {
-            known.clone_from(&witness.stored);
+        if report.stored.as_ref().map(rank_head) > known.as_ref().map(rank_head) {
+            known.clone_from(&report.stored);
         }
     }
 
