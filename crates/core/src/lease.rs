@@ -28,6 +28,8 @@ pub(crate) fn are_others_responsive(responsive_count: usize, expected_count: usi
 #[derive(Clone, Copy, Debug)]
 pub struct Demand {
     pub site: SiteId,
+    /// Its position among the round's unaccepted members, in ID order.
+    pub member_index: usize,
     pub is_connected: bool,
     /// It has held credit for longer than a round trip, or lacks a connection that is needed now.
     pub is_awaited: bool,
@@ -212,12 +214,16 @@ impl LeaseTable {
 
     pub fn build_report(&self) -> LeaseReport {
         let count_demands = |predicate: &dyn Fn(&Demand) -> bool| self.demands.iter().filter(|d| predicate(d)).count();
-        let responsive_count = count_demands(&|demand| self.is_recent(self.leases[&demand.site].responded_at));
+        let is_responsive = |demand: &&Demand| self.is_recent(self.leases[&demand.site].responded_at);
+        let responsive: Vec<_> = self.demands.iter().filter(is_responsive).collect();
+        let runs = responsive.chunk_by(|left, right| left.member_index + 1 == right.member_index);
+        let responsive_count = responsive.len();
         let are_others_served = self.is_recent(self.delivered_at)
             && are_others_responsive(responsive_count, count_demands(&|demand| demand.is_connected));
         LeaseReport {
             expected_count: self.demands.len() as u32,
             responsive_count: responsive_count as u32,
+            responsive_ranges: runs.map(|run| (run[0].site, run[run.len() - 1].site)).collect(),
             awaited_count: count_demands(&|demand| demand.is_awaited) as u32,
             incomplete_bytes: count_demands(&Demand::is_sender) as u64 * self.max_payload_bytes,
             is_receiving: self.is_recent(self.received_at),
@@ -257,7 +263,13 @@ mod tests {
             }
             let build_demand = |(site, bytes): (SiteId, &Option<u64>)| {
                 let remaining_bytes = tick.share_bytes - table.leases.get(&site).map_or(0, |l| l.delivered_bytes);
-                Demand { site, is_connected: true, is_awaited: bytes.is_some(), remaining_bytes }
+                Demand {
+                    site,
+                    member_index: site.0 as usize,
+                    is_connected: true,
+                    is_awaited: bytes.is_some(),
+                    remaining_bytes,
+                }
             };
             table.advance_time(LeaseTick { ingress_bytes, ..tick }, sites().map(build_demand).collect());
         }
@@ -281,7 +293,8 @@ mod tests {
     fn run_the_clock_across_disconnections_and_only_while_bytes_are_outstanding() {
         let mut table = LeaseTable::default();
         run_for(&mut table, 2000, &[Some(10), Some(100), Some(100)], TICK);
-        let demand = Demand { site: SiteId(0), is_connected: false, is_awaited: true, remaining_bytes: 1 };
+        let demand =
+            Demand { site: SiteId(0), member_index: 0, is_connected: false, is_awaited: true, remaining_bytes: 1 };
         (0..60).for_each(|_| table.advance_time(TICK, vec![demand]));
         run_for(&mut table, 60_000, &[None; 3], TICK);
         run_for(&mut table, 1000, &[Some(10), None, None], TICK);
@@ -306,6 +319,13 @@ mod tests {
             let waits = table.build_report().waits;
             assert!(waits.len() == current_count && waits.iter().all(|wait| wait.is_slow() == is_slow), "{waits:?}");
         }
+    }
+
+    #[test]
+    fn report_the_ranges_of_the_sites_that_send_payloads_or_pongs() {
+        let mut table = LeaseTable::default();
+        run_for(&mut table, 3000, &[Some(10), None, Some(0), None, Some(0)], TICK);
+        assert_eq!(table.build_report().responsive_ranges, [(SiteId(0), SiteId(1)), (SiteId(3), SiteId(3))]);
     }
 
     #[test]

@@ -151,6 +151,7 @@ fn list_demands<B>(context: &Context<B>, snapshot: &Snapshot) -> Vec<Demand> {
                 let remaining_bytes = count_bytes(context, snapshot, unsent_count);
                 demands.push(Demand {
                     site: state.id,
+                    member_index: index,
                     is_connected: state.is_connected(),
                     is_awaited,
                     remaining_bytes,

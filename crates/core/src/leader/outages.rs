@@ -54,6 +54,7 @@ impl Leader {
         {
             live.deadline_at_ms = round.deadline_at_ms.saturating_add(live.deadline_at_ms.saturating_sub(previous_ms));
             live.sites.restart_timeouts(self.clock.get_now());
+            self.aggregators.expect_late_reports(self.clock.get_now());
         }
     }
 }

@@ -127,6 +127,8 @@ pub struct LeaseReport {
     pub expected_count: u32,
     /// Those of them that have recently sent a payload or a pong.
     pub responsive_count: u32,
+    /// The first and last site of each run of consecutive members among those, in ID order.
+    pub responsive_ranges: Vec<(SiteId, SiteId)>,
     /// Those of them whose requested bytes or connection are outstanding.
     pub awaited_count: u32,
     /// The most bytes that can have arrived in incomplete payloads.

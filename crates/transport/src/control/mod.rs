@@ -307,8 +307,8 @@ impl ControlClient {
                 result => return result,
             }
         }
-        let connecting = Box::pin(self.dialer.connect(address, ExpectedPeer::AnyCoordinator));
-        let connection = run_with_timeout(timeout, "the handshake", connecting).await?;
+        let connection =
+            run_with_timeout(timeout, "the handshake", Box::pin(self.connect_unless_denied(address))).await?;
         self.exchange_messages(address, connection.split(), &build_request(), next_request, timeout).await
     }
 

@@ -180,3 +180,36 @@ async fn retry_on_one_connection_during_an_election() {
     let client = ControlClient::new(build_context(&authority, SITE), vec![address]);
     assert_eq!(client.call(&Request::GetDirectory, Duration::from_secs(10)).await, Ok(Response::Done));
 }
+
+#[tokio::test]
+async fn abandon_a_handshake_once_another_coordinator_denies_the_leadership() {
+    let authority = CertificateAuthority::generate().unwrap();
+    let tls = build_context(&authority, Identity::Coordinator("c".into()));
+    let ((stopped_listener, stopped), (listener, successor)) = (bind_loopback(), bind_loopback());
+    // The successor is elected after the client's third dial to the stopped leader, whose timeout is 8 s.
+    let (dial_sender, dial_count) = tokio::sync::watch::channel(0);
+    tokio::spawn(async move {
+        let mut sockets = Vec::new();
+        while let Ok(socket) = stopped_listener.accept().await {
+            sockets.push(socket);
+            dial_sender.send_replace(sockets.len());
+        }
+    });
+    let (redirect, mut dials) = (build_redirect(&stopped, &stopped), dial_count.clone());
+    tokio::spawn(async move {
+        loop {
+            let respond = async {
+                let (mut reader, mut writer) = tls.accept(listener.accept().await?.0).await?.split();
+                reader.read_message::<Request>(1000).await?;
+                let is_elected = *dial_count.borrow() >= 3;
+                writer.send_message(if is_elected { &Response::Done } else { &redirect }).await
+            };
+            let _: io::Result<()> = respond.await;
+        }
+    });
+    let client = ControlClient::new(build_context(&authority, SITE), vec![stopped, successor]);
+    let call = tokio::spawn(async move { client.call(&Request::GetDirectory, RETRY_TIMEOUT).await });
+    dials.wait_for(|&count| count >= 3).await.unwrap();
+    let response = tokio::time::timeout(Duration::from_secs(7), call).await;
+    assert_eq!(response.expect("the client waited for the handshake's timeout").unwrap(), Ok(Response::Done));
+}

@@ -36,9 +36,19 @@ impl Aggregator {
 }
 
 impl Aggregators {
-    /// Every site of a live round dials a new leader at once, which delays the owners' reports.
+    /// After an outage, every site of a live round dials the leader at once, which delays the owners' reports.
     pub fn expect_late_reports(&mut self, now: u64) {
         self.iterate_entries_mut().for_each(|(_, entry)| entry.late_at = Some(now));
+    }
+
+    fn holds_for_most(&self, predicate: impl Fn(&Aggregator) -> bool) -> bool {
+        let is_running = |entry: &Aggregator| entry.liveness != Liveness::Down;
+        2 * self.count_matching(|entry| is_running(entry) && predicate(entry)) > self.count_matching(is_running)
+    }
+
+    /// Returns whether most aggregators' reports are or have recently been late. Sites' calls are then delayed too.
+    pub fn are_calls_delayed(&self, now: u64) -> bool {
+        self.holds_for_most(|entry| entry.is_report_late(now) || entry.was_recently_late(now))
     }
 
     pub fn update_liveness(&mut self, now: u64) {
@@ -47,11 +57,7 @@ impl Aggregators {
             if entry.liveness == Liveness::Down || !entry.is_report_overdue(now) {
                 continue;
             }
-            let count_running = |predicate: &dyn Fn(&Aggregator) -> bool| {
-                self.count_matching(|other| other.liveness != Liveness::Down && predicate(other))
-            };
-            let may_be_overloaded =
-                2 * count_running(&|other| other.was_recently_late(entry.reported_at)) > count_running(&|_| true);
+            let may_be_overloaded = self.holds_for_most(|other| other.was_recently_late(entry.reported_at));
             // Waiting for an aggregator without slices would save no work, and would delay the plans for copies.
             if may_be_overloaded
                 && silent_ms < OVERLOAD_TIMEOUT_MS

@@ -62,7 +62,9 @@ struct SiteRecord {
     min_upload_ms: Option<u64>,
     /// Since when it has reported each aggregator as unreachable.
     unreachable_since: BTreeMap<AggregatorIndex, u64>,
-    /// The time since its next heartbeat was due or its last payload arrived, as far as it counts toward the timeout.
+    /// Its heartbeat is overdue, but an aggregator receives its payloads or pongs.
+    is_responsive: bool,
+    /// The time since the leader or any aggregator last received from it, as far as it counts toward the timeout.
     absent_ms: u64,
     /// The same for the time without progress while an aggregator waits for it.
     silent_ms: u64,
@@ -85,6 +87,8 @@ struct Observation<'a> {
 struct Review<'a> {
     round: &'a Round,
     aggregators: &'a Aggregators,
+    /// Each current report's `responsive_ranges`.
+    responsive_ranges: Vec<&'a [(SiteId, SiteId)]>,
     limits: &'a Limits,
     clock: &'a Clock,
     observations: BTreeMap<SiteId, Vec<Observation<'a>>>,
@@ -163,7 +167,7 @@ impl SiteMonitor {
         let indexes = report.unreachable.iter().filter_map(|name| aggregators.find_index(name));
         record.unreachable_since =
             indexes.map(|index| (index, *record.unreachable_since.get(&index).unwrap_or(&now))).collect();
-        (record.heartbeat_at, record.absent_ms) = (Some(now), 0);
+        (record.heartbeat_at, record.absent_ms, record.is_responsive) = (Some(now), 0, false);
         record.delivered_bytes.clear();
     }
 
@@ -189,7 +193,10 @@ impl SiteMonitor {
         let suspected_aggregators =
             reachability::exclude_unreachable_aggregators(&self.records, aggregators, limits, clock.get_now());
         let observations = collect_observations(aggregators, clock.get_now());
-        let review = Review { round, aggregators, limits, clock, observations, suspected_aggregators };
+        let reports = iterate_current_reports(aggregators, clock.get_now());
+        let responsive_ranges = reports.map(|(_, progress)| &progress.leases.responsive_ranges[..]).collect();
+        let review =
+            Review { round, aggregators, responsive_ranges, limits, clock, observations, suspected_aggregators };
         self.advance_timeouts(&review);
         self.record_lags(&review);
 

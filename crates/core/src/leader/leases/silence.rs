@@ -1,4 +1,4 @@
-//! The site timeout: a site is dropped once its bytes or its heartbeats have stopped while an aggregator waits for it.
+//! The site timeout: a site is dropped once its bytes, or all its messages, have stopped while an aggregator waits for it.
 
 use std::collections::BTreeMap;
 
@@ -8,12 +8,11 @@ use crate::ids::SiteId;
 use crate::lease::{REPLY_TIMEOUT, are_others_responsive};
 use crate::protocol::report::{LeaseReport, MIN_REPORTED_WAIT_MS};
 
-/// The least `site_timeout` for a site without heartbeats. A healthy site loses a few seconds to each lost poll.
+/// The least `site_timeout` for a site from which no node receives. A healthy site loses a few seconds to each lost poll.
 const MIN_ABSENT_TIMEOUT_MS: u64 = 5000;
-/// The least one for a site whose heartbeat arrives, so that it can report an unreachable aggregator first, and for a
-/// site that has yet to find this leader.
+/// The least one for any other site, so that it can report an unreachable aggregator first.
 const MIN_PRESENT_TIMEOUT_MS: u64 = 10_000;
-/// The timeout is this many times longer while most sites are missing.
+/// The timeout is this many times longer while the cluster may be the cause of a silence.
 const COMMON_DELAY_FACTOR: usize = 4;
 /// Before the deadline, each this many missing sites beyond a few add one timeout, if that is longer.
 const SITES_PER_TIMEOUT: usize = 16;
@@ -25,7 +24,7 @@ impl Limits {
 }
 
 impl SiteRecord {
-    /// A payload restarts the timeouts as a heartbeat does: a site's own uploads can starve its connection to the leader.
+    /// Replaces the heartbeats' `bytes_sent`: a site's own uploads can starve its connection to the leader.
     fn record_delivery(&mut self, &Observation { aggregator, wait, .. }: &Observation, now: u64) {
         if self.delivered_bytes.insert(aggregator, wait.sent_bytes).is_some_and(|previous| previous < wait.sent_bytes) {
             self.absent_ms = self.absent_ms.min(wait.silent_ms);
@@ -45,9 +44,10 @@ impl SiteMonitor {
         let elapsed_ms = now - std::mem::replace(&mut self.reviewed_at, now);
         let cluster_factor = review.compute_cluster_factor(&self.records);
         self.is_delay_common = cluster_factor > 1;
+        let are_calls_delayed = review.aggregators.are_calls_delayed(now);
         for (&site, record) in &mut self.records {
             if can_accept {
-                review.advance_site_timeouts(record, review.get_observations(site), elapsed_ms, cluster_factor);
+                review.advance_site_timeouts(site, record, elapsed_ms, cluster_factor, are_calls_delayed);
             } else {
                 (record.absent_ms, record.silent_ms) = (0, 0);
             }
@@ -100,20 +100,34 @@ impl Review<'_> {
         if is_explained && record.is_present(self.limits, now) { 0 } else { silent_ms }
     }
 
+    fn is_site_responsive(&self, site: SiteId) -> bool {
+        self.responsive_ranges.iter().any(|ranges| {
+            ranges.get(ranges.partition_point(|&(_, last)| last < site)).is_some_and(|&(first, _)| first <= site)
+        })
+    }
+
     fn advance_site_timeouts(
         &self,
+        site: SiteId,
         record: &mut SiteRecord,
-        observations: &[Observation],
         elapsed_ms: u64,
-        cluster_factor: u64,
+        mut factor: u64,
+        are_calls_delayed: bool,
     ) {
+        let observations = self.get_observations(site);
         // While the leader holds a site's poll, no heartbeat is due.
         if record.heartbeat_at.is_none_or(|at| self.clock.get_now() - at > self.limits.poll_ms) {
-            record.absent_ms += elapsed_ms / cluster_factor;
+            record.is_responsive = self.is_site_responsive(site);
+            // Without the leader, a site can neither learn its targets nor report a failed path.
+            if are_calls_delayed || record.is_responsive && !record.is_present(self.limits, self.clock.get_now()) {
+                factor = factor.max(COMMON_DELAY_FACTOR as u64);
+            }
+            let max_absent_ms = if record.is_responsive { REPLY_TIMEOUT.as_millis() as u64 } else { u64::MAX };
+            record.absent_ms = max_absent_ms.min(record.absent_ms + elapsed_ms / factor);
             observations.iter().for_each(|observation| record.record_delivery(observation, self.clock.get_now()));
         }
         let compute_silence_ms = |observation: &Observation| {
-            let factor = cluster_factor.max(self.compute_aggregator_factor(observation.report));
+            let factor = factor.max(self.compute_aggregator_factor(observation.report));
             let counted_ms = (record.silent_ms + elapsed_ms / factor).max(MIN_REPORTED_WAIT_MS);
             self.compute_own_silence_ms(record, observation).min(counted_ms)
         };
@@ -122,9 +136,8 @@ impl Review<'_> {
 
     pub(super) fn find_timeout(&self, site: SiteId, record: &SiteRecord) -> Option<DropCause> {
         let timeout_ms = self.limits.site_timeout_ms;
-        let min_absent_ms = if record.heartbeat_at.is_some() { MIN_ABSENT_TIMEOUT_MS } else { MIN_PRESENT_TIMEOUT_MS };
         // The timeout of a site that failed before its turn has run since its last heartbeat.
-        let is_absent = record.absent_ms >= timeout_ms.max(min_absent_ms) && record.is_suspect();
+        let is_absent = record.absent_ms >= timeout_ms.max(MIN_ABSENT_TIMEOUT_MS) && record.is_suspect();
         if !is_absent && record.silent_ms < self.limits.get_timeout_ms() {
             return None;
         }
@@ -133,6 +146,9 @@ impl Review<'_> {
             Some(index) => {
                 let spec = &self.aggregators[index].spec;
                 (ErrorCode::DroppedUnreachable, format!("it cannot reach {} at {}", spec.name, spec.public_address))
+            }
+            None if record.is_responsive && !record.is_present(self.limits, self.clock.get_now()) => {
+                (ErrorCode::DroppedUnreachable, "it reaches aggregators, but not the leading coordinator".into())
             }
             None => (ErrorCode::DroppedSilent, format!("it sent nothing for site_timeout ({timeout_ms} ms)")),
         })

@@ -61,7 +61,13 @@ impl Uploads {
                     self.table.record_pong(site);
                     self.harness.send_heartbeats([site.0]);
                 }
-                demands.push(Demand { site, is_connected, is_awaited, remaining_bytes: *remaining });
+                demands.push(Demand {
+                    site,
+                    member_index: site.0 as usize,
+                    is_connected,
+                    is_awaited,
+                    remaining_bytes: *remaining,
+                });
             }
             let elapsed = Duration::from_secs(1);
             self.table.advance_time(

@@ -106,6 +106,30 @@ fn keep_a_site_without_heartbeats_until_its_payloads_stop() {
 }
 
 #[test]
+fn keep_a_site_without_heartbeats_longer_while_any_aggregator_receives_from_it() {
+    let mut harness = start_harness();
+    harness.scripts[1].progress.leases.responsive_ranges = vec![(SiteId(1), SiteId(3))];
+    harness.run_scripted(122, |harness, elapsed_ms| {
+        assert!(elapsed_ms > 110_000 || harness.list_drops().is_empty(), "{elapsed_ms} ms");
+        harness.send_heartbeats([1, 3]);
+        harness.set_silence(0, &[2], elapsed_ms);
+    });
+    assert_eq!(harness.list_drops(), [(2, ErrorCode::DroppedUnreachable)]);
+}
+
+#[test]
+fn keep_an_absent_site_longer_after_most_reports_were_late() {
+    let mut harness = start_harness();
+    harness.run_scripted(46, |harness, elapsed_ms| {
+        assert!(elapsed_ms > 40_000 || harness.list_drops().is_empty(), "{elapsed_ms} ms");
+        harness.scripts.iter_mut().for_each(|script| script.is_silent = elapsed_ms == 10_000);
+        harness.send_heartbeats([1, 3]);
+        harness.set_silence(0, &[2], elapsed_ms);
+    });
+    assert_eq!(harness.list_drops(), [(2, ErrorCode::DroppedSilent)]);
+}
+
+#[test]
 fn keep_site_without_heartbeat_that_nobody_waits_for() {
     let mut harness = start_harness();
     harness.run_for(100_000);
