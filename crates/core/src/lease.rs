@@ -226,6 +226,7 @@ impl LeaseTable {
             responsive_ranges: runs.map(|run| (run[0].site, run[run.len() - 1].site)).collect(),
             awaited_count: count_demands(&|demand| demand.is_awaited) as u32,
             incomplete_bytes: count_demands(&Demand::is_sender) as u64 * self.max_payload_bytes,
+            total_rate: if self.now.is_zero() { 0 } else { self.total_rate.compute_rate(0) as u64 },
             is_receiving: self.is_recent(self.received_at),
             is_congested: self.is_recent(self.received_at) && !are_others_served,
             waits: self.list_waits(),

@@ -51,6 +51,7 @@ pub(crate) struct Memory {
     pub ingress: Ingress,
     /// Since the engine's last tick.
     pub ingress_bytes: u64,
+    copied_bytes: u64,
     pub load: Load,
     pub disk_failing_until: u64,
     started_at: u64,
@@ -205,6 +206,7 @@ impl Simulation {
             sequence: memory.sequence,
             applied_version: memory.cursor.version,
             sums: changes,
+            copied_bytes: memory.copied_bytes,
             resources: Resources {
                 upload_connection_limit: self.config.limits.upload_connection_limit as u32,
                 disk_available_bytes: u64::MAX,
@@ -263,6 +265,7 @@ impl Simulation {
         let chunk_bytes = COPY_CHUNK_BLOCK_COUNT * self.config.block_lane_count as usize * 4;
         let byte_count = chunk_bytes.min(copy.bytes.len() - offset);
         self.pass_ingress(index, Flow::Copy(key), byte_count, move |simulation| {
+            simulation.aggregators[index].memory.copied_bytes += byte_count as u64;
             if offset + byte_count < copy.bytes.len() {
                 simulation.schedule_write(index, byte_count, |_| {});
                 simulation.receive_copy(index, key, copy, offset + byte_count);

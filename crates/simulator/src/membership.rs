@@ -74,6 +74,7 @@ impl Simulation {
             let added = backup.list_durable_sums().into_values().collect();
             let report = AggregatorReport {
                 object_secret: Default::default(),
+                copied_bytes: 0,
                 holder: Holder { node, disk: backup.id, incarnation },
                 sequence: 1,
                 applied_version: Version(incarnation.0),

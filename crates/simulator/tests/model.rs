@@ -193,6 +193,7 @@ impl State {
             };
             let report = AggregatorReport {
                 object_secret: Default::default(),
+                copied_bytes: 0,
                 holder: holder.clone(),
                 sequence: 1,
                 applied_version: *version,

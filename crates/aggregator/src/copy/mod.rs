@@ -93,6 +93,10 @@ impl Copies {
         self.egress.get_sent_bytes()
     }
 
+    pub fn get_received_bytes(&self) -> u64 {
+        self.buffers.received_bytes.load(Ordering::Relaxed)
+    }
+
     /// Returns the bytes of sealed copies that had arrived before their order.
     pub fn get_staged_bytes(&self) -> u64 {
         self.staged_bytes.load(Ordering::Relaxed)

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -44,11 +45,12 @@ impl From<ReceiveError> for io::Error {
 pub(super) struct ReceiveBuffers {
     pool: BufferPool,
     permits: Arc<Semaphore>,
+    pub received_bytes: Arc<AtomicU64>,
 }
 
 impl ReceiveBuffers {
     pub fn new(budget: &Budget, pool: BufferPool) -> Self {
-        Self { pool, permits: Arc::new(Semaphore::new(2 * budget.copy_count)) }
+        Self { pool, permits: Arc::new(Semaphore::new(2 * budget.copy_count)), received_bytes: Arc::default() }
     }
 
     /// Appends what `file` lacks. Each chunk is written while the next one arrives. `cancellation` ends the
@@ -87,6 +89,7 @@ impl ReceiveBuffers {
         while filled_count < length {
             let unfilled = &mut buffer.get_bytes_mut()[filled_count..];
             let byte_count = timeout(stall_timeout, receiver.receive_some(unfilled)).await??;
+            self.received_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
             sink.record_ingress(byte_count).await;
             filled_count += byte_count;
         }

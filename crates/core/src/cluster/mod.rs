@@ -44,6 +44,7 @@ pub use nodes::{Node, Registration, Shard};
 pub use position_reports::PositionReports;
 pub use recovery::{Configuration, Recovery};
 use retention::ColdRounds;
+pub(crate) use retention::MAX_HISTORY_ROUND_COUNT;
 pub use round::Round;
 use serde::{Deserialize, Serialize};
 pub use sites::Site;

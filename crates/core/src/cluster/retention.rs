@@ -17,7 +17,7 @@ use crate::protocol::metadata::RoundSets;
 use crate::protocol::view::{RoundState, RoundSummary};
 
 /// Aborted and deleted rounds become cold at whichever of these two limits comes first.
-pub(super) const MAX_HISTORY_ROUND_COUNT: usize = 128;
+pub(crate) const MAX_HISTORY_ROUND_COUNT: usize = 128;
 const MAX_HISTORY_SITE_COUNT: usize = 100_000;
 /// A batch of rounds has about this many slices and sites at most. Aggregators index a few batches at a time.
 const BATCH_SLICE_COUNT: usize = 1024;
@@ -205,7 +205,7 @@ impl ClusterState {
         }
     }
 
-    /// Returns how many kept rounds are evicted, checked or repaired at a time.
+    /// Returns how many kept rounds are evicted, checked, repaired or deleted at a time.
     pub(crate) fn get_batch_round_count(&self) -> usize {
         let round_count = (BATCH_SLICE_COUNT / self.shards.len().max(self.models.max_slice_count).max(1))
             .min(BATCH_SITE_COUNT / self.sites.len().max(1));

@@ -1,13 +1,11 @@
 //! How far each archive is behind, and what that costs.
 
-use super::explain::format_list;
 use crate::cluster::ClusterState;
 use crate::ids::{RoundId, UnixMillis};
 use crate::protocol::archive::{ArchiveDestination, ArchiveStatus};
 
 /// A longer lag causes a warning. `ShardfoldArchiveBehind` has the same threshold.
 const MAX_LAG_MS: u64 = 3_600_000;
-const REMEDY: &str = "run `archive URL --follow` and check its output, or end the wait with `archive URL --stop`";
 
 pub(super) fn list_archives(state: &ClusterState, now_ms: UnixMillis) -> Vec<ArchiveStatus> {
     state.archives.iter().map(|archive| build_archive_status(state, &archive.destination, now_ms)).collect()
@@ -35,16 +33,13 @@ pub(super) fn describe_archive_lag(archive: &ArchiveStatus) -> Option<String> {
     let round = archive.next_round.filter(|_| *retained_round_count > 0 || archive.lag_ms > MAX_LAG_MS)?;
     Some(format!(
         "the archive {destination} lacks round {round} (unarchived rounds: {unarchived_round_count}, kept beyond \
-         keep_rounds: {retained_round_count}); {REMEDY}"
+         keep_rounds: {retained_round_count}); run `archive URL --follow` and check its output, or end the wait with \
+         `archive URL --stop`"
     ))
 }
 
 /// Returns a cause and its remedy for the message about full disks, or an empty string.
 pub(super) fn describe_retained_rounds(state: &ClusterState) -> String {
     let archives = list_archives(state, 0).into_iter().filter(|archive| archive.retained_round_count > 0);
-    format_list(archives.map(|archive| archive.destination))
-        .map(|destinations| {
-            format!("old rounds are kept until they are archived to {destinations}: {REMEDY}; otherwise ")
-        })
-        .unwrap_or_default()
+    archives.filter_map(|archive| describe_archive_lag(&archive)).map(|text| text + "; otherwise ").collect()
 }

@@ -3,7 +3,9 @@
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::aggregators::{Aggregator, AggregatorIndex, Aggregators, SumCopy, get_key_range};
+use super::aggregators::{
+    Aggregator, AggregatorIndex, Aggregators, OVERLOAD_TIMEOUT_MS, PARTITION_TIMEOUT_MS, SumCopy, get_key_range,
+};
 use super::capacity::SliceCosts;
 use super::live::LiveState;
 use super::{Leader, TICK_INTERVAL_MS};
@@ -23,28 +25,20 @@ const MAX_CHECKPOINT_TRANSFER_COUNT: usize = 2048;
 /// A plan, and each assignment that carries it, costs time in proportion to the slices. Planning at most once per tick
 /// interval for each this many slices keeps the cost per second constant, and delays nothing with fewer.
 const SLICES_PER_PLAN_INTERVAL: u64 = 2048;
-/// A second destination is added after this long, plus `COPY_TIMEOUT_FACTOR` times the expected transfer time, in
-/// which neither the source nor the destination has completed any copy.
-const MIN_COPY_TIMEOUT_MS: u64 = 3000;
-const COPY_TIMEOUT_FACTOR: f64 = 4.0;
-/// The bytes per second assumed for aggregators without a measured rate.
-const MIN_COPY_RATE: f64 = 1e6;
-/// After this many timeouts the source, not the destinations, counts as unreachable.
-const UNREACHABLE_TIMEOUT_COUNT: usize = 3;
 
 /// The aggregators that are ordered to copy one sum.
 #[derive(Clone, Default)]
 struct Transfer {
     destinations: Vec<AggregatorIndex>,
-    ordered_at: u64,
+    /// When it was ordered, or its source or a destination last made progress with any copy.
+    progressed_at: u64,
+    /// The timeouts since then. Each adds or replaces a second destination.
     timeout_count: usize,
 }
 
 #[derive(Default)]
 pub(super) struct Replication {
     transfers: BTreeMap<SumKey, Transfer>,
-    /// When each aggregator last completed a copy, as its source or its destination.
-    copied_at: BTreeMap<AggregatorIndex, u64>,
     /// The slices of kept rounds that lack a copy, or may.
     pub repair_keys: BTreeSet<SumKey>,
     /// The sealed sums of the live round that lack a copy, or may. While one slice lags, many others have theirs.
@@ -90,7 +84,6 @@ struct Planner<'a> {
     ring: Vec<AggregatorIndex>,
     now: u64,
     previous: &'a BTreeMap<SumKey, Transfer>,
-    copied_at: &'a mut BTreeMap<AggregatorIndex, u64>,
     pending_keys: &'a mut BTreeSet<SumKey>,
     transfers: BTreeMap<SumKey, Transfer>,
     orders: BTreeMap<AggregatorIndex, Vec<CopyOrder>>,
@@ -125,26 +118,21 @@ impl Planner<'_> {
         let copies = aggregators.iterate_valid_copies(key, digest);
         let Some(source) = copies.clone().min_by_key(|copy| !aggregators[copy.holder].can_store()) else { return };
         if aggregators.is_replicated(key, digest) {
-            if self.previous.contains_key(&key) {
-                self.copied_at.extend(copies.map(|copy| (copy.holder, self.now)));
-            }
             return;
         }
         let mut transfer = self.previous.get(&key).cloned().unwrap_or_default();
         transfer.destinations.retain(|&destination| self.can_receive(destination, key, digest));
-        let is_overdue = transfer.destinations.last().is_some_and(|&destination| {
-            // An aggregator runs a few copies at a time, so an order may wait behind many others at either end.
-            let completions = [source.holder, destination].into_iter().filter_map(|index| self.copied_at.get(&index));
-            let progressed_at = completions.copied().fold(transfer.ordered_at, u64::max);
-            self.now - progressed_at >= self.get_timeout(source, destination) << transfer.timeout_count.min(4)
-        });
-        if is_overdue {
-            transfer.timeout_count += 1;
-            transfer.ordered_at = self.now;
-            // While bytes arrive, the copy may only be slow.
-            if transfer.timeout_count >= UNREACHABLE_TIMEOUT_COUNT && !aggregators.is_any_receiving() {
-                self.unreachable_sources.insert(source.holder);
-            }
+        // An aggregator runs a few copies at a time, so an order may wait behind many others at either end.
+        let mut ends = transfer.destinations.iter().chain([&source.holder]);
+        if transfer.destinations.is_empty() || ends.any(|&end| aggregators[end].copied_at > transfer.progressed_at) {
+            (transfer.progressed_at, transfer.timeout_count) = (self.now, 0);
+        }
+        let stalled_ms = self.now - transfer.progressed_at;
+        let is_overdue = stalled_ms >= PARTITION_TIMEOUT_MS << transfer.timeout_count;
+        transfer.timeout_count += usize::from(is_overdue);
+        // While sites' bytes arrive, the copy may be queued behind them.
+        if stalled_ms >= OVERLOAD_TIMEOUT_MS && !aggregators.is_any_receiving() {
+            self.unreachable_sources.insert(source.holder);
         }
         if is_overdue || transfer.destinations.is_empty() {
             let is_candidate = |index: AggregatorIndex| {
@@ -181,7 +169,6 @@ impl Planner<'_> {
                 // The first destination stays, because its transfer may only be slow.
                 transfer.destinations.truncate(1);
                 transfer.destinations.push(destination);
-                transfer.ordered_at = self.now;
             }
         }
         for &destination in &transfer.destinations {
@@ -190,14 +177,6 @@ impl Planner<'_> {
         if !transfer.destinations.is_empty() {
             self.transfers.insert(key, transfer);
         }
-    }
-
-    fn get_timeout(&self, source: SumCopy, destination: AggregatorIndex) -> u64 {
-        let get_rate = |index| self.aggregators[index].rate_meter.recent_rate;
-        let rate = get_rate(source.holder).max(get_rate(destination)).max(MIN_COPY_RATE);
-        let share_bytes =
-            source.byte_count as f64 * self.aggregators.owners.len().div_ceil(self.ring.len().max(1)) as f64;
-        MIN_COPY_TIMEOUT_MS + (COPY_TIMEOUT_FACTOR * 1000.0 * share_bytes / rate) as u64
     }
 
     fn get_owner(&self, slice: SliceIndex) -> Option<AggregatorIndex> {
@@ -311,7 +290,6 @@ impl Leader {
             ring: aggregators.build_ring(),
             now: self.clock.get_now(),
             previous: &replication.transfers,
-            copied_at: &mut replication.copied_at,
             pending_keys: &mut replication.pending_keys,
             transfers: BTreeMap::new(),
             orders: BTreeMap::new(),

@@ -10,8 +10,6 @@ use crate::identity::Identity;
 use crate::ids::{RoundId, SiteId};
 use crate::protocol::download::DownloadReport;
 
-/// How long a plan is reused. Making one visits all sites.
-const PLAN_LIFETIME_MS: u64 = 100;
 /// The shortest interval between two heartbeats that gives an upload rate.
 const MIN_UPLOAD_SAMPLE_MS: u64 = 900;
 /// About a third of the reader connections of an aggregator with 256 MB.
@@ -26,7 +24,8 @@ pub(super) struct DownloadOrder {
     /// How many results each identity has downloaded in this epoch.
     received_counts: HashMap<Identity, f32>,
     tickets: HashMap<SiteId, Ticket>,
-    expires_at: u64,
+    /// Planning visits all sites, so `tickets` are reused until the next review.
+    pub is_plan_current: bool,
 }
 
 #[derive(Default)]
@@ -82,13 +81,13 @@ fn list_groups(state: &ClusterState) -> Vec<Vec<SiteId>> {
 
 impl Leader {
     pub(super) fn issue_ticket(&mut self, state: &ClusterState, identity: &Identity) -> Ticket {
-        let (order, now) = (&mut self.download_order, self.clock.get_now());
+        let order = &mut self.download_order;
         let epoch = state.get_latest_kept_round().unwrap_or_default().max(order.epoch);
         if std::mem::replace(&mut order.epoch, epoch) != epoch {
             order.received_counts.clear();
             order.running_rate = None;
         }
-        if now >= order.expires_at {
+        if !std::mem::replace(&mut order.is_plan_current, true) {
             let groups = list_groups(state);
             let get_rates = |site| order.sites.get(site).map(|history| history.rates).unwrap_or_default();
             let rates: Vec<_> = groups.iter().map(|group| group.iter().map(get_rates).collect()).collect();
@@ -96,7 +95,6 @@ impl Leader {
             let egress = aggregators.filter_map(|(_, aggregator)| Some(aggregator.resources.as_ref()?.egress_capacity));
             let tickets = plan_downloads(&rates, egress.sum(), order.running_rate.map(|rate| rate as f64));
             order.tickets = groups.into_iter().flatten().zip(tickets).collect();
-            order.expires_at = now + PLAN_LIFETIME_MS;
         }
         let ticket = match identity {
             Identity::Site { site, .. } => order.tickets.get(site).copied().unwrap_or(Ticket::LAST),

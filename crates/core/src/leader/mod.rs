@@ -49,7 +49,7 @@ use retention::ReaderPins;
 pub use status::build_leaderless_status;
 pub use views::build_round_summary;
 
-use crate::cluster::{ClusterState, Command, Round};
+use crate::cluster::{ClusterState, Command, MAX_HISTORY_ROUND_COUNT, Round};
 use crate::identity::Identity;
 use crate::ids::{NodeName, RoundId, SiteId, UnixMillis, Version};
 use crate::protocol::control::{Response, RoundChange};
@@ -64,7 +64,6 @@ const REVIEW_INTERVAL_MS: u64 = 100;
 /// Changes of members and targets are published at most once per tick interval for each this many aggregators, which
 /// bounds the rate of replies in a large cluster and delays nothing in a smaller one.
 const AGGREGATORS_PER_PUBLISH_INTERVAL: u64 = 100;
-const KEPT_EXPLANATION_COUNT: usize = 128;
 
 /// What a long poll waits for.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -195,6 +194,7 @@ impl Leader {
         let is_review_due = now >= self.next_review_ms;
         if is_review_due {
             self.next_review_ms = now + REVIEW_INTERVAL_MS;
+            self.download_order.is_plan_current = false;
         }
         self.aggregators.update_liveness(now);
         let is_inventory_changed = self.aggregators.take_inventory_change();
@@ -292,7 +292,7 @@ impl Leader {
     fn finish_round(&mut self, state: &ClusterState) {
         if let Some(round) = self.live.as_ref().and_then(|live| state.get_round(live.round).ok()) {
             self.explanations.insert(round.shape.round, self.build_explanation(round));
-            if self.explanations.len() > KEPT_EXPLANATION_COUNT {
+            if self.explanations.len() > MAX_HISTORY_ROUND_COUNT {
                 self.explanations.pop_first();
             }
             self.changed_topics.extend(round.invited.iter().copied().map(Topic::Site));

@@ -12,8 +12,6 @@ use crate::identity::Identity;
 use crate::ids::{RoundId, RoundSet};
 use crate::protocol::control::{READER_PIN_MS, ReaderId};
 
-/// The most rounds that one log entry deletes.
-const MAX_EXPIRY_COUNT: usize = 1024;
 /// The most pins of one identity, which bounds the leader's memory. Each rank of a site has its own.
 const MAX_PINS_PER_IDENTITY: usize = 4096;
 
@@ -91,7 +89,7 @@ impl Leader {
 
     pub(super) fn propose_expiry(&mut self, state: &ClusterState) {
         let pinned = self.reader_pins.collect_pinned_rounds(self.clock.get_now());
-        let mut rounds = state.list_expirable_rounds(MAX_EXPIRY_COUNT, |id| !pinned.contains(id.0));
+        let mut rounds = state.list_expirable_rounds(state.get_batch_round_count(), |id| !pinned.contains(id.0));
         let lacks_space = std::mem::take(&mut self.reader_pins.is_opening_blocked) || self.is_round_waiting_for_space();
         if rounds.is_empty() && lacks_space && self.has_current_reports(state) {
             rounds = state.list_expirable_rounds(1, |_| true);

@@ -11,14 +11,13 @@ use super::aggregators::{Aggregator, Aggregators, Liveness};
 use crate::ids::SiteId;
 use crate::protocol::view::Endpoint;
 
-/// Stands in for the limit of an aggregator that has not reported to this leader. It holds one group.
-const DEFAULT_CONNECTION_LIMIT: usize = 32;
-
-fn compute_window(aggregator: &Aggregator, uploading_sites: &[SiteId]) -> Option<RangeInclusive<SiteId>> {
-    if aggregator.slices.is_empty() {
-        return None;
-    }
-    let limit = aggregator.resources.as_ref().map_or(DEFAULT_CONNECTION_LIMIT, |r| r.upload_connection_limit as usize);
+/// `default_limit` applies if the aggregator has not reported to this leader.
+fn compute_window(
+    aggregator: &Aggregator,
+    default_limit: Option<u32>,
+    uploading_sites: &[SiteId],
+) -> Option<RangeInclusive<SiteId>> {
+    let limit = aggregator.get_connection_limit().or(default_limit).filter(|_| !aggregator.slices.is_empty())? as usize;
     let Some(last_start) = uploading_sites.len().checked_sub(limit.max(1)) else {
         return Some(SiteId(0)..=SiteId(u64::MAX));
     };
@@ -36,9 +35,10 @@ pub(super) fn update_windows(
         uploading_sites.partition_point(|site| site < window.start())
             ..uploading_sites.partition_point(|site| site <= window.end())
     };
+    let default_limit = aggregators.iterate_entries().filter_map(|(_, entry)| entry.get_connection_limit()).min();
     let mut changed_ranges = Vec::new();
     for (_, aggregator) in aggregators.iterate_entries_mut() {
-        let window = compute_window(aggregator, uploading_sites);
+        let window = compute_window(aggregator, default_limit, uploading_sites);
         if window == aggregator.window {
             continue;
         }
@@ -58,6 +58,10 @@ pub(super) fn update_windows(
 }
 
 impl Aggregator {
+    fn get_connection_limit(&self) -> Option<u32> {
+        Some(self.resources.as_ref()?.upload_connection_limit)
+    }
+
     pub(super) fn get_endpoint(&self) -> Endpoint {
         Endpoint { node: self.spec.name.clone(), address: self.spec.public_address.clone() }
     }

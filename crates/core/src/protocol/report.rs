@@ -23,6 +23,8 @@ pub struct AggregatorReport {
     pub applied_version: Version,
     pub sums: SumChanges,
     pub resources: Resources,
+    /// The bytes of copies that this process has sent and received.
+    pub copied_bytes: u64,
     pub progress: Option<RoundProgress>,
     /// The root secret of this aggregator's objects.
     pub object_secret: Secret,
@@ -133,6 +135,8 @@ pub struct LeaseReport {
     pub awaited_count: u32,
     /// The most bytes that can have arrived in incomplete payloads.
     pub incomplete_bytes: u64,
+    /// The recent payload bytes per second of all sites.
+    pub total_rate: u64,
     /// Bytes of sites or copies have recently arrived.
     pub is_receiving: bool,
     /// They complete no payload, or most connected sites do not respond, so a silent site's bytes may be in a queue.

@@ -8,7 +8,9 @@ use crate::ids::SliceIndex;
 /// A punctual aggregator is down after this long without a report. A report is late after half of it.
 const REPORT_TIMEOUT_MS: u64 = 2000;
 /// The timeout for an aggregator that may only be overloaded, and for how long a late report suggests that.
-const OVERLOAD_TIMEOUT_MS: u64 = 15_000;
+pub(in crate::leader) const OVERLOAD_TIMEOUT_MS: u64 = 15_000;
+/// Where load cannot explain them, failures to reach an aggregator must only outlast a reconnection.
+pub(in crate::leader) const PARTITION_TIMEOUT_MS: u64 = 3000;
 
 impl Aggregator {
     pub fn is_report_late(&self, now: u64) -> bool {

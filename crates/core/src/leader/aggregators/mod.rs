@@ -7,6 +7,7 @@ mod speed;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut, RangeInclusive};
 
+pub(super) use self::liveness::{OVERLOAD_TIMEOUT_MS, PARTITION_TIMEOUT_MS};
 pub(super) use self::speed::{MIN_MEASUREMENT_MS, NOISE_FRACTION, RateMeter};
 use super::Topic;
 use super::placement::ReplicaPlan;
@@ -52,8 +53,10 @@ pub(super) struct Aggregator {
     pub applied_version: Version,
     pub resources: Option<Resources>,
     pub object_secret: Option<Secret>,
-    /// Payload bytes per second from sites.
-    pub site_ingress_rate: f64,
+    /// Its reported `copied_bytes` and number of sums,
+    copy_progress: (u64, usize),
+    /// and when either last changed.
+    pub copied_at: u64,
     /// Since when it has had no connection to this leader, after it had one.
     pub disconnected_at: Option<u64>,
     /// Its rate in the last round over the median aggregator's: exactly 1.0 unless it differs by more than noise.
@@ -100,7 +103,8 @@ impl Aggregator {
             applied_version: Version::default(),
             resources: None,
             object_secret: None,
-            site_ingress_rate: 0.0,
+            copy_progress: (0, 0),
+            copied_at: now,
             disconnected_at: None,
             speed: 1.0,
             progress: None,
@@ -151,6 +155,12 @@ impl Aggregator {
     /// Returns the progress of an aggregator that is folding now.
     pub fn get_active_progress(&self) -> Option<&RoundProgress> {
         self.progress.as_ref().filter(|_| self.can_own() && !self.slices.is_empty())
+    }
+
+    /// Returns the recent payload bytes per second from sites.
+    pub fn get_site_ingress_rate(&self) -> f64 {
+        let leases = self.progress.as_ref().map(|progress| &progress.leases);
+        leases.filter(|leases| self.is_up() && leases.is_receiving).map_or(0.0, |leases| leases.total_rate as f64)
     }
 
     /// An order that the aggregator has carried out needs no new assignment to end it.

@@ -6,9 +6,6 @@ use crate::ids::{RoundId, Version};
 use crate::protocol::assignment::HeldSum;
 use crate::protocol::report::{AggregatorReport, SumChanges};
 
-/// The time constant of the rates that `status` shows.
-const RATE_INTERVAL_MS: u64 = 2000;
-
 impl Aggregators {
     pub(super) fn clear_reports(&mut self, index: AggregatorIndex) {
         self.apply_sum_changes(index, &SumChanges { is_complete: true, ..SumChanges::default() });
@@ -39,15 +36,9 @@ impl Aggregators {
         }
         entry.has_complete_inventory = report.sums.is_complete || is_consecutive;
         entry.liveness = if entry.has_complete_inventory { Liveness::Up } else { Liveness::Unknown };
-        let elapsed_ms = now - entry.reported_at;
         (entry.sequence, entry.reported_at) = (Some(report.sequence), now);
         entry.object_secret = Some(report.object_secret);
-        let received_bytes = report.resources.received_bytes;
-        let previous_bytes =
-            entry.resources.replace(report.resources.clone()).map_or(received_bytes, |r| r.received_bytes);
-        let byte_count = received_bytes.saturating_sub(previous_bytes) as f64;
-        entry.site_ingress_rate = (entry.site_ingress_rate * RATE_INTERVAL_MS as f64 + 1000.0 * byte_count)
-            / (RATE_INTERVAL_MS + elapsed_ms) as f64;
+        entry.resources = Some(report.resources.clone());
         if let Some(progress) = report.progress.as_ref().filter(|progress| Some(progress.round) == live_round) {
             entry.first_needed_site = progress.first_needed_site.unwrap_or(entry.first_needed_site);
             let previous = entry.progress.replace(progress.clone()).unwrap_or_default();
@@ -61,7 +52,12 @@ impl Aggregators {
         if self[index].has_complete_inventory {
             self.apply_sum_changes(index, &report.sums);
         }
-        Ok(!self[index].has_complete_inventory)
+        let entry = &mut self[index];
+        let copy_progress = (report.copied_bytes, entry.sums.len());
+        if std::mem::replace(&mut entry.copy_progress, copy_progress) != copy_progress {
+            entry.copied_at = now;
+        }
+        Ok(!entry.has_complete_inventory)
     }
 
     fn apply_sum_changes(&mut self, index: AggregatorIndex, changes: &SumChanges) {

@@ -4,12 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{FEW_SITES_DIVISOR, Limits, SiteRecord};
 use crate::ids::SiteId;
-use crate::leader::aggregators::{Aggregator, AggregatorIndex, Aggregators};
+use crate::leader::aggregators::{Aggregator, AggregatorIndex, Aggregators, PARTITION_TIMEOUT_MS};
 use crate::lease::are_others_responsive;
 use crate::protocol::control::LONG_POLL_MS;
-
-/// Where load cannot explain them, failures to reach an aggregator must only outlast a reconnection.
-const PARTITION_TIMEOUT_MS: u64 = 3000;
 
 /// For how long each site and each peer has failed to reach one aggregator.
 #[derive(Default)]

@@ -90,6 +90,7 @@ impl Harness {
         self.sequence += 1;
         AggregatorReport {
             object_secret: Default::default(),
+            copied_bytes: 0,
             holder: self.fixture.get_holder(index),
             sequence: self.sequence,
             applied_version: script.applied_version.unwrap_or(state.version),

@@ -88,3 +88,18 @@ fn count_the_sites_that_can_still_offer_toward_the_progress() {
     assert_eq!(live.done_fraction, Some(0.25));
     assert!(live.findings[0].contains("an offer from site 4"));
 }
+
+#[test]
+fn give_no_estimate_from_the_decaying_rate_of_a_stall() {
+    let mut harness = Harness::new(2, 2, 1);
+    harness.start_round(None);
+    for (total_rate, is_receiving, expected) in
+        [(100, true, Some(5000)), (50, true, Some(10_000)), (1, false, None), (0, true, None)]
+    {
+        let progress = &mut harness.scripts[0].progress;
+        (progress.remaining_bytes, progress.leases.total_rate, progress.leases.is_receiving) =
+            (500, total_rate, is_receiving);
+        harness.run_for(REPORT_INTERVAL_MS);
+        assert_eq!(harness.get_status().live_round.unwrap().remaining_ms, expected);
+    }
+}
