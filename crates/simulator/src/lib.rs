@@ -39,8 +39,8 @@ pub use faults::{Damage, Fault};
 use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
 use shardfold_core::cluster::ClusterState;
-use shardfold_core::geometry::VectorSpec;
-use shardfold_core::ids::RoundId;
+use shardfold_core::geometry::{Geometry, RoundKind, VectorSpec};
+use shardfold_core::ids::{RoundId, SliceIndex};
 
 /// Counts of what happened, which show that a set of runs reaches the paths that it is meant to test.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -173,6 +173,22 @@ impl Simulation {
         self.history.get_last_round()
     }
 
+    /// Returns 300 s, unless one aggregator with one connection must receive the whole vector. With minimal memory, each
+    /// block then takes a round trip and both links in turn, which can be longer.
+    fn compute_progress_timeout(&self) -> u64 {
+        let Config { uplink_rates, ingress_rates, max_latency, limits, .. } = &self.config;
+        let geometry = Geometry::new(&self.vector, RoundKind::Average);
+        if limits.upload_connection_limit > 1 || geometry.slice_count > 1 {
+            return 300 * SECOND;
+        }
+        let byte_count = geometry.get_input_range(0..geometry.lane_count).end as usize;
+        let ingress_time = self.compute_transfer_time(byte_count, ingress_rates.iter().copied().min().unwrap_or(1));
+        let latency = 2 * max_latency * u64::from(geometry.get_block_count(SliceIndex(0)));
+        let site_times =
+            uplink_rates.iter().map(|&rate| self.compute_transfer_time(byte_count, rate) + ingress_time + latency);
+        site_times.sum::<u64>().max(300 * SECOND)
+    }
+
     /// Runs rounds under random faults, then stops the faults and requires a full recovery.
     pub fn run_with_faults(&mut self) {
         (0..self.config.history_round_count).for_each(|_| _ = self.run_round(300 * SECOND));
@@ -187,13 +203,13 @@ impl Simulation {
         self.is_faulty = false;
         self.run_for(faults::MAX_FAULT_DURATION);
         self.restore_drained_aggregators();
-        self.run_until("the last faulted round ends", 300 * SECOND, |simulation| {
+        self.run_until("the last faulted round ends", self.compute_progress_timeout(), |simulation| {
             simulation.get_state().get_live_round().is_none()
         });
         self.config.round_options.deadline_ms = Config::default().round_options.deadline_ms;
         self.config.round_options.max_overtime_ms = None;
         self.remove_update_limit();
-        let round = self.run_round(300 * SECOND);
+        let round = self.run_round(self.compute_progress_timeout());
         self.check_all_sites_accepted(round);
         self.run_until("every kept slice has two copies and no garbage is left", 120 * SECOND, Self::is_converged);
     }

@@ -1,6 +1,6 @@
 //! A model of the client: it offers, sends heartbeats, connects to its targets and answers their commands.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
 use rand::Rng;
@@ -45,6 +45,8 @@ struct Target {
 pub(crate) struct Site {
     pub submission: Option<Rc<Submission>>,
     pub uplink_busy_until: u64,
+    /// The unsent messages, each with the time at which it was queued.
+    pub uplink_queue: VecDeque<(u64, Connection, Message)>,
     pub bytes_sent: u64,
     targets: BTreeMap<usize, Target>,
 }

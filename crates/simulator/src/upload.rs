@@ -10,7 +10,7 @@ use shardfold_core::protocol::data::{PING_INTERVAL_MS, UploadCommand};
 use crate::Simulation;
 use crate::config::{get_site_id, get_site_index};
 use crate::disk::Buffer;
-use crate::events::{MILLISECOND, Process, SECOND, reserve_time};
+use crate::events::{MILLISECOND, Process, SECOND};
 use crate::ingress::Flow;
 
 const ADMISSION_TIMEOUT: u64 = SECOND;
@@ -42,20 +42,39 @@ impl Message {
 impl Simulation {
     /// The message passes the site's uplink, the network and the aggregator's ingress, each in order.
     pub(crate) fn send_to_aggregator(&mut self, connection: Connection, message: Message) {
-        let site = connection.site;
-        let byte_count = message.get_byte_count();
-        let duration = self.compute_transfer_time(byte_count, self.config.uplink_rates[site]);
-        let delay = match message {
-            // A new connection does not wait for the unsent blocks of the others.
-            Message::Connect => 0,
-            _ => reserve_time(&mut self.sites[site].uplink_busy_until, self.events.now, duration),
-        };
-        self.events.schedule(Process::Site(site), delay, move |simulation| {
-            simulation.sites[site].bytes_sent += byte_count as u64;
-            simulation.statistics.sent_bytes += byte_count as u64;
-            simulation.transmit_message(connection, message);
-            simulation.inject_planned_fault(site);
+        let (site, now) = (connection.site, self.events.now);
+        // A new connection does not wait for the unsent blocks of the others.
+        if matches!(message, Message::Connect) {
+            return self
+                .events
+                .schedule(Process::Site(site), 0, move |simulation| simulation.finish_sending(connection, message));
+        }
+        self.sites[site].uplink_queue.push_back((now, connection, message));
+        if self.sites[site].uplink_queue.len() == 1 {
+            self.send_next_message(site);
+        }
+    }
+
+    /// A message takes the rate that the uplink has when its turn comes.
+    fn send_next_message(&mut self, site: usize) {
+        let Some((queued_at, _, message)) = self.sites[site].uplink_queue.front() else { return };
+        let duration = self.compute_transfer_time(message.get_byte_count(), self.config.uplink_rates[site]);
+        let sent_at = self.sites[site].uplink_busy_until.max(*queued_at) + duration;
+        self.sites[site].uplink_busy_until = sent_at;
+        self.events.schedule(Process::Site(site), sent_at.saturating_sub(self.events.now), move |simulation| {
+            let (_, connection, message) =
+                simulation.sites[site].uplink_queue.pop_front().expect("a message is being sent");
+            simulation.send_next_message(site);
+            simulation.finish_sending(connection, message);
         });
+    }
+
+    fn finish_sending(&mut self, connection: Connection, message: Message) {
+        let byte_count = message.get_byte_count() as u64;
+        self.sites[connection.site].bytes_sent += byte_count;
+        self.statistics.sent_bytes += byte_count;
+        self.transmit_message(connection, message);
+        self.inject_planned_fault(connection.site);
     }
 
     /// Carries a message that has left its site.

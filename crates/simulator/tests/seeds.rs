@@ -66,6 +66,12 @@ fn keep_models_records_and_revocations_when_logs_diverge() {
     assert!(total.merged_log_count >= RESTORE_SEED_COUNT, "the seeds miss a path: {total:?}");
 }
 
+/// These have slow uplinks with long queues, or one connection on each aggregator.
+#[test]
+fn finish_the_rounds_of_the_slowest_seeds() {
+    [8707, 10_660, 10_905, 15_775, 18_842].into_par_iter().for_each(|seed| _ = run_seed(seed).unwrap());
+}
+
 #[test]
 fn repeat_a_run_exactly() {
     for seed in 0..20 {
