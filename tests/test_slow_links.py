@@ -1,5 +1,6 @@
 """A slow link of the cluster drops no site within the overtime, and a site's own drops only that site."""
 
+import re
 import signal
 import time
 
@@ -109,6 +110,34 @@ def test_sites_with_slow_uplinks_are_dropped(start_cluster, workload):
     for site in slow_sites:
         assert submits.pop(site).wait_for_exit().expect_error(EXIT_REFUSED)["error"] == "dropped_slow"
     workload.check_commit(cluster, round_number, submits)
+
+
+@pytest.mark.parametrize("spool_policy", ["adaptive", "none"])
+@pytest.mark.parametrize("max_overtime", [None, "5m"])
+def test_sites_that_share_a_slow_uplink_are_dropped_as_slow(
+    start_cluster, workload, spool_policy, max_overtime
+):
+    cluster = start_cluster(
+        workload.model_path, workload.sites, isolated=True, site_timeout="10s", spool_policy=spool_policy
+    )
+    slow_sites = [2, 5]
+    cluster.network.limit_shared_uplink([f"site-{site}" for site in slow_sites], 4)
+    round_number = cluster.open_round(cutoff="15s", deadline="15s", max_overtime=max_overtime)
+    submits = workload.start_submits(cluster, round_number)
+    for site in slow_sites:
+        error = submits.pop(site).wait_for_exit().expect_error(EXIT_REFUSED)
+        assert error["error"] == "dropped_slow", error
+    workload.check_commit(cluster, round_number, submits)
+
+
+def test_congested_aggregator_links_move_no_slice(start_cluster, tmp_path):
+    """The links of 0.6 Mbit/s need about a minute, and their queues delay reports and dials by seconds."""
+    workload = Workload(tmp_path / "updates", range(1, 9), element_count=400_000)
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, aggregators=3)
+    limit_ingress(cluster, cluster.list_nodes("aggregator"), 0.6)
+    round_number = cluster.open_round()
+    workload.check_commit(cluster, round_number, workload.start_submits(cluster, round_number))
+    assert not re.findall(r".*(?:moving slices|is excluded).*", read_coordinator_logs(cluster))
 
 
 def test_slow_uplink_of_the_only_uploading_site_is_found(start_cluster, workload):

@@ -103,6 +103,7 @@ async fn send_reports(node: &Arc<Node>, holder: &Holder) -> Result<Infallible> {
                 object_secret: node.downloads.get_root_secret(),
                 applied_version: state.cursor.version,
                 sums: state.index.take_changes(is_complete),
+                is_starved: node.uploads.threads.is_starved(),
                 copied_bytes: node.copies.get_sent_bytes() + node.copies.get_received_bytes(),
                 resources: describe_resources(node, state),
                 progress: state.round.as_ref().map(|round| round.fold.build_progress()),

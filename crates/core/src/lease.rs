@@ -78,6 +78,7 @@ impl RecentRate {
 struct Lease {
     responded_at: Option<Duration>,
     silent_time: Duration,
+    peak_silent_time: Duration,
     wait_time: Duration,
     /// `wait_time`, with each moment divided among the sites that were awaited then.
     shared_time: Duration,
@@ -139,6 +140,7 @@ impl LeaseTable {
                 continue;
             }
             lease.silent_time += tick.elapsed;
+            lease.peak_silent_time = lease.peak_silent_time.max(lease.silent_time);
             if demand.is_connected {
                 lease.recent_rate.advance_time(tick.elapsed);
             }
@@ -186,6 +188,7 @@ impl LeaseTable {
                 site,
                 is_connected,
                 silent_ms: lease.silent_time.as_millis() as u64,
+                peak_silent_ms: lease.peak_silent_time.as_millis() as u64,
                 wait_ms,
                 median_ms: median_cost.map_or(wait_ms, |cost| (1000.0 * cost * sent_bytes as f64).round() as u64),
                 sent_bytes,
@@ -225,7 +228,6 @@ impl LeaseTable {
             responsive_count: responsive_count as u32,
             responsive_ranges: runs.map(|run| (run[0].site, run[run.len() - 1].site)).collect(),
             awaited_count: count_demands(&|demand| demand.is_awaited) as u32,
-            incomplete_bytes: count_demands(&Demand::is_sender) as u64 * self.max_payload_bytes,
             total_rate: if self.now.is_zero() { 0 } else { self.total_rate.compute_rate(0) as u64 },
             is_receiving: self.is_recent(self.received_at),
             is_congested: self.is_recent(self.received_at) && !are_others_served,

@@ -206,6 +206,7 @@ impl Simulation {
             sequence: memory.sequence,
             applied_version: memory.cursor.version,
             sums: changes,
+            is_starved: false,
             copied_bytes: memory.copied_bytes,
             resources: Resources {
                 upload_connection_limit: self.config.limits.upload_connection_limit as u32,

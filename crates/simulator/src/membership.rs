@@ -75,6 +75,7 @@ impl Simulation {
             let report = AggregatorReport {
                 object_secret: Default::default(),
                 copied_bytes: 0,
+                is_starved: false,
                 holder: Holder { node, disk: backup.id, incarnation },
                 sequence: 1,
                 applied_version: Version(incarnation.0),

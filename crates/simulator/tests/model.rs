@@ -194,6 +194,7 @@ impl State {
             let report = AggregatorReport {
                 object_secret: Default::default(),
                 copied_bytes: 0,
+                is_starved: false,
                 holder: holder.clone(),
                 sequence: 1,
                 applied_version: *version,

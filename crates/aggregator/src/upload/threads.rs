@@ -51,6 +51,8 @@ struct State {
     utilization: f64,
     /// Other threads or processes leave thread 0 less CPU time than it needs, so more threads would not help.
     is_contended: bool,
+    /// The fraction of the last `UTILIZATION_INTERVAL` for which thread 0 waited for a core.
+    waiting_fraction: f64,
 }
 
 /// How long the current thread has run, and how long it has waited for a core.
@@ -91,6 +93,7 @@ impl UploadThreads {
                 interval_start: (Instant::now(), Duration::ZERO),
                 utilization: 0.0,
                 is_contended: false,
+                waiting_fraction: 0.0,
             }),
         });
         // Dropping a runtime after a failed spawn would panic in an asynchronous caller.
@@ -131,6 +134,11 @@ impl UploadThreads {
     pub fn is_busy(&self) -> bool {
         let state = self.0.state.lock();
         2.0 * state.utilization > TARGET_UTILIZATION || state.is_contended
+    }
+
+    /// Returns whether other processes, and not this one's speed, decide its rate.
+    pub fn is_starved(&self) -> bool {
+        self.0.state.lock().waiting_fraction > 1.0 - TARGET_UTILIZATION
     }
 
     /// Returns the mean over all threads, active or not. It includes the time for which they waited for a core.
@@ -179,7 +187,10 @@ impl Shared {
                 self.state.lock().record_batch(started_at, Instant::now());
                 if thread_index == 0 && started_at - sample.taken_at >= UTILIZATION_INTERVAL {
                     let previous = std::mem::replace(&mut sample, SchedulingSample::read_sample());
-                    self.state.lock().is_contended = sample.is_contended_since(&previous);
+                    let mut state = self.state.lock();
+                    state.is_contended = sample.is_contended_since(&previous);
+                    let waiting_time = sample.waiting_time.saturating_sub(previous.waiting_time);
+                    state.waiting_fraction = waiting_time.div_duration_f64(sample.taken_at - previous.taken_at);
                 }
             }
         }

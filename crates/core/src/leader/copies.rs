@@ -123,8 +123,9 @@ impl Planner<'_> {
         let mut transfer = self.previous.get(&key).cloned().unwrap_or_default();
         transfer.destinations.retain(|&destination| self.can_receive(destination, key, digest));
         // An aggregator runs a few copies at a time, so an order may wait behind many others at either end.
-        let mut ends = transfer.destinations.iter().chain([&source.holder]);
-        if transfer.destinations.is_empty() || ends.any(|&end| aggregators[end].copied_at > transfer.progressed_at) {
+        let has_progressed = |&end: &AggregatorIndex| aggregators[end].copied_at > transfer.progressed_at;
+        if transfer.destinations.is_empty() || transfer.destinations.iter().chain([&source.holder]).any(has_progressed)
+        {
             (transfer.progressed_at, transfer.timeout_count) = (self.now, 0);
         }
         let stalled_ms = self.now - transfer.progressed_at;

@@ -25,6 +25,8 @@ pub struct AggregatorReport {
     pub resources: Resources,
     /// The bytes of copies that this process has sent and received.
     pub copied_bytes: u64,
+    /// Its upload thread spends much of its time waiting for a core.
+    pub is_starved: bool,
     pub progress: Option<RoundProgress>,
     /// The root secret of this aggregator's objects.
     pub object_secret: Secret,
@@ -133,8 +135,6 @@ pub struct LeaseReport {
     pub responsive_ranges: Vec<(SiteId, SiteId)>,
     /// Those of them whose requested bytes or connection are outstanding.
     pub awaited_count: u32,
-    /// The most bytes that can have arrived in incomplete payloads.
-    pub incomplete_bytes: u64,
     /// The recent payload bytes per second of all sites.
     pub total_rate: u64,
     /// Bytes of sites or copies have recently arrived.
@@ -152,6 +152,8 @@ pub struct SiteWait {
     pub is_connected: bool,
     /// The time since the site's last payload.
     pub silent_ms: u64,
+    /// The highest `silent_ms` in this round.
+    pub peak_silent_ms: u64,
     /// The time in this round, except while the aggregator's own limit delayed the site.
     pub wait_ms: u64,
     /// The median site's `wait_ms` for as many bytes, among at least as many senders.

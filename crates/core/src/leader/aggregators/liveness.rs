@@ -1,6 +1,7 @@
 //! When a silent aggregator is down, and when it loses its slices.
 //!
-//! Silence means a failure while reports are otherwise punctual. Where most have been late, it may be overload.
+//! Silence means a failure while reports are otherwise punctual. Where most have been late or lack CPU time, it may
+//! be overload.
 
 use super::{Aggregator, AggregatorIndex, Aggregators, Liveness};
 use crate::ids::SliceIndex;
@@ -53,13 +54,18 @@ impl Aggregators {
         self.holds_for_most(|entry| entry.is_report_late(now) || entry.was_recently_late(now))
     }
 
+    pub fn are_most_starved(&self, now: u64) -> bool {
+        self.holds_for_most(|entry| entry.starved_at.is_some_and(|at| now <= at + OVERLOAD_TIMEOUT_MS))
+    }
+
     pub fn update_liveness(&mut self, now: u64) {
         for index in (0..self.entries.len()).map(AggregatorIndex) {
             let (entry, silent_ms) = (&self[index], now - self[index].reported_at);
             if entry.liveness == Liveness::Down || !entry.is_report_overdue(now) {
                 continue;
             }
-            let may_be_overloaded = self.holds_for_most(|other| other.was_recently_late(entry.reported_at));
+            let may_be_overloaded = self.holds_for_most(|other| other.was_recently_late(entry.reported_at))
+                || self.are_most_starved(entry.reported_at);
             // Waiting for an aggregator without slices would save no work, and would delay the plans for copies.
             if may_be_overloaded
                 && silent_ms < OVERLOAD_TIMEOUT_MS

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut, RangeInclusive};
 
 pub(super) use self::liveness::{OVERLOAD_TIMEOUT_MS, PARTITION_TIMEOUT_MS};
-pub(super) use self::speed::{MIN_MEASUREMENT_MS, NOISE_FRACTION, RateMeter};
+pub(super) use self::speed::{MIN_MEASUREMENT_MS, NOISE_FRACTION, RateMeter, Rates};
 use super::Topic;
 use super::placement::ReplicaPlan;
 use crate::chain::{SumKey, SumName};
@@ -46,6 +46,8 @@ pub(super) struct Aggregator {
     pub reported_at: u64,
     /// When it last sent a late report.
     late_at: Option<u64>,
+    /// When it last reported that it lacks CPU time.
+    starved_at: Option<u64>,
     sequence: Option<u64>,
     has_complete_inventory: bool,
     pub sums: BTreeSet<SumKey>,
@@ -96,6 +98,7 @@ impl Aggregator {
             responsive_since: now,
             reported_at: now,
             late_at: None,
+            starved_at: None,
             sequence: None,
             has_complete_inventory: false,
             sums: BTreeSet::new(),
@@ -359,7 +362,7 @@ impl Aggregators {
     }
 
     pub fn clear_round(&mut self) {
-        self.update_speeds();
+        self.update_speeds(None);
         self.replica_plan = ReplicaPlan::default();
         for entry in &mut self.entries {
             (entry.progress, entry.window) = (None, None);

@@ -34,6 +34,7 @@ impl Aggregators {
         if entry.sequence.is_some() && entry.is_report_late(now) {
             entry.late_at = Some(now);
         }
+        entry.starved_at = report.is_starved.then_some(now).or(entry.starved_at);
         entry.has_complete_inventory = report.sums.is_complete || is_consecutive;
         entry.liveness = if entry.has_complete_inventory { Liveness::Up } else { Liveness::Unknown };
         (entry.sequence, entry.reported_at) = (Some(report.sequence), now);

@@ -1,8 +1,8 @@
-//! Measures how fast each aggregator receives while it is saturated: while bytes arrive, and it is not just waiting for
-//! sites that are slow everywhere.
+//! Measures how fast each aggregator receives while it is saturated: while bytes arrive, and it waits neither for
+//! connections nor for sites that are slow everywhere.
 
 use super::{Aggregator, Aggregators};
-use crate::ids::SliceIndex;
+use crate::lease::REPLY_TIMEOUT;
 use crate::protocol::report::{RoundProgress, TimeBreakdown};
 
 /// The rates of a shorter time show only which aggregators were first to connect.
@@ -16,58 +16,60 @@ impl TimeBreakdown {
     }
 }
 
-/// An aggregator's bytes per second from sites in the live round.
 #[derive(Clone, Copy, Default)]
+struct Sample {
+    duration_ms: u64,
+    byte_count: u64,
+}
+
+/// In bytes per second.
+#[derive(Clone, Copy)]
+pub(in crate::leader) struct Rates {
+    /// The mean over the received bytes, in which the time spent on a few slow sites has no weight.
+    pub typical: f64,
+    pub peak: f64,
+}
+
+/// An aggregator's rates from sites since the round opened, or since slices last moved for speed.
+#[derive(Default)]
 pub(in crate::leader) struct RateMeter {
-    pub saturated_ms: u64,
-    received_bytes: u64,
-    /// Over about the last quarter of `saturated_ms`.
-    pub recent_rate: f64,
-    peak_rate: f64,
-    /// Its rate has cost it slices.
-    is_degraded: bool,
-    /// The mean of `recent_rate` over the received bytes, in which the time spent on a few slow sites has no weight.
-    typical_rate: f64,
+    samples: Vec<Sample>,
+    incomplete_sample: Sample,
     /// It had nothing to fold between its last two reports.
     pub is_idle: bool,
-    pub is_waiting_for_slow_sites: bool,
+    pub is_saturated: bool,
 }
 
 impl RateMeter {
     /// `previous` is the default before the first report of an incarnation.
     pub(super) fn record_progress(&mut self, previous: &RoundProgress, progress: &RoundProgress) {
         let busy_ms = progress.times.get_busy_ms().saturating_sub(previous.times.get_busy_ms());
-        let byte_count = progress.received_bytes.saturating_sub(previous.received_bytes);
         if progress.times != previous.times {
             self.is_idle = busy_ms == 0;
         }
-        if self.is_waiting_for_slow_sites || (byte_count == 0 && !progress.leases.is_receiving) {
-            return;
+        if self.is_saturated {
+            self.incomplete_sample.duration_ms += busy_ms;
+            self.incomplete_sample.byte_count += progress.received_bytes.saturating_sub(previous.received_bytes);
         }
-        self.saturated_ms += busy_ms;
-        self.received_bytes += byte_count;
-        let time_constant_ms = (self.saturated_ms / 4).max(busy_ms).max(1) as f64;
-        self.recent_rate += (1000.0 * byte_count as f64 - self.recent_rate * busy_ms as f64) / time_constant_ms;
-        self.typical_rate +=
-            (self.recent_rate - self.typical_rate) * byte_count as f64 / self.received_bytes.max(1) as f64;
-        self.peak_rate = self.peak_rate.max(self.get_recent_rate().unwrap_or(0.0));
+        if u128::from(self.incomplete_sample.duration_ms) >= REPLY_TIMEOUT.as_millis() {
+            self.samples.push(std::mem::take(&mut self.incomplete_sample));
+        }
     }
 
-    pub fn get_recent_rate(&self) -> Option<f64> {
-        (self.saturated_ms >= MIN_MEASUREMENT_MS && self.received_bytes > 0).then_some(self.recent_rate.max(1.0))
-    }
-
-    pub fn get_typical_rate(&self) -> Option<f64> {
-        self.get_recent_rate().and(Some(self.typical_rate))
-    }
-
-    /// Returns whether it has received at its peak rate throughout, which is then the hardware's.
-    pub fn is_steady(&self) -> bool {
-        self.get_mean_rate().is_some_and(|rate| rate.min(self.recent_rate) >= (1.0 - NOISE_FRACTION) * self.peak_rate)
-    }
-
-    pub fn get_mean_rate(&self) -> Option<f64> {
-        self.get_recent_rate().map(|_| 1000.0 * self.received_bytes as f64 / self.saturated_ms as f64)
+    /// Returns the rates over the last `duration_ms` of saturation, or over all of it, if it has lasted that long.
+    pub fn compute_rates(&self, duration_ms: Option<u64>) -> Option<Rates> {
+        let (mut total, mut weighted_sum, mut peak) = (Sample::default(), 0.0, 1.0f64);
+        let min_duration_ms = duration_ms.unwrap_or(0).max(MIN_MEASUREMENT_MS);
+        for &Sample { duration_ms: sample_ms, byte_count } in self.samples.iter().rev() {
+            if duration_ms.is_some() && total.duration_ms >= min_duration_ms {
+                break;
+            }
+            let rate = 1000.0 * byte_count as f64 / sample_ms as f64;
+            (weighted_sum, peak) = (weighted_sum + rate * byte_count as f64, peak.max(rate));
+            (total.duration_ms, total.byte_count) = (total.duration_ms + sample_ms, total.byte_count + byte_count);
+        }
+        let typical = (weighted_sum / total.byte_count as f64).max(1.0);
+        (total.duration_ms >= min_duration_ms).then_some(Rates { typical, peak })
     }
 }
 
@@ -109,32 +111,17 @@ impl Aggregators {
         }
     }
 
-    /// Discards the earlier rates of the owners of `slices`, so that the next round starts with their present speeds.
-    pub fn record_degradation(&mut self, slices: impl Iterator<Item = SliceIndex>) {
-        let typical_rate = self.compute_median(|meter, _| meter.get_typical_rate());
-        let Some((typical_rate, recent_rate)) =
-            typical_rate.zip(self.compute_median(|meter, _| meter.get_recent_rate()))
-        else {
-            return;
-        };
-        for owner in slices.filter_map(|slice| self.owners[slice.0 as usize]) {
-            let meter = &mut self.entries[owner.0].rate_meter;
-            meter.typical_rate = typical_rate * meter.recent_rate / recent_rate;
-            meter.is_degraded = true;
-        }
-    }
-
-    /// Sets the speeds for the next round from the rates of the one that has ended.
-    pub(super) fn update_speeds(&mut self) {
-        let median_rate = self.compute_median(|meter, _| meter.get_typical_rate());
-        let median_peak_rate = self.compute_median(|meter, _| Some(meter.peak_rate));
+    /// Sets the speeds for the next round from `RateMeter::compute_rates`, and starts a new measurement.
+    pub fn update_speeds(&mut self, duration_ms: Option<u64>) {
+        let median_rate = self.compute_median(|meter, _| Some(meter.compute_rates(duration_ms)?.typical));
+        let median_peak_rate = self.compute_median(|meter, _| Some(meter.compute_rates(duration_ms)?.peak));
         for (_, aggregator) in self.iterate_entries_mut() {
-            let meter = std::mem::take(&mut aggregator.rate_meter);
+            let rates = std::mem::take(&mut aggregator.rate_meter).compute_rates(duration_ms);
             let Some((median_rate, median_peak_rate)) = median_rate.zip(median_peak_rate) else { continue };
-            aggregator.set_speed(match meter.get_typical_rate() {
+            aggregator.set_speed(match rates {
                 // Rates that vary enough to overlap follow the sites, and not the hardware.
-                Some(rate) if !meter.is_degraded && rate <= median_peak_rate && meter.peak_rate >= median_rate => 1.0,
-                Some(rate) => rate / median_rate,
+                Some(rates) if rates.typical <= median_peak_rate && rates.peak >= median_rate => 1.0,
+                Some(rates) => rates.typical / median_rate,
                 // It gets a larger share to be measured with.
                 None => aggregator.speed.sqrt(),
             });

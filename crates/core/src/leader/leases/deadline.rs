@@ -1,6 +1,6 @@
 //! The deadline: a limit on the time for which an aggregator waits for a site's requested bytes, whatever the cause.
 //!
-//! The rule has no state. The clocks are the aggregators', and the allowances follow from the log.
+//! The clocks are the aggregators', and the allowances follow from the log.
 
 use std::collections::BTreeMap;
 
@@ -45,6 +45,14 @@ impl SiteWait {
         let mean_rate = 1000.0 * self.sent_bytes.max(1) as f64 / self.wait_ms.saturating_sub(pause_ms) as f64;
         let remaining_ms = 1000.0 * self.remaining_bytes as f64 / mean_rate.max(self.recent_rate as f64);
         self.wait_ms.saturating_add(remaining_ms as u64)
+    }
+}
+
+impl Observation<'_> {
+    /// Returns whether the aggregator receives far more than it would if all awaited sites had this one's rate.
+    pub(super) fn is_below_fair_share(&self) -> bool {
+        self.wait.recent_rate.saturating_mul(CONTENDED_SLOW_FACTOR * u64::from(self.report.awaited_count))
+            < self.report.total_rate
     }
 }
 
@@ -128,12 +136,21 @@ impl Review<'_> {
                 (ErrorCode::DroppedOvertime, cause)
             })));
         }
-        if is_delay_common || observations.iter().any(|o| self.is_aggregator_partitioned(record, o)) {
+        if is_delay_common || !record.is_slow || observations.iter().any(|o| self.is_aggregator_partitioned(record, o))
+        {
             return None;
         }
-        // Any site may pause for the site timeout, and may have been unable to connect during the outages.
-        let pause_ms = outage_ms.saturating_add(self.limits.get_timeout_ms());
-        let is_far_behind = |wait: &SiteWait| wait.is_slow() && wait.get_lag_ms() > pause_ms;
+        // Any site may pause for the site timeout, and may have been unable to connect during the outages. Without a spool,
+        // slow sites show their rates in turn, so past the deadline the later ones get only the pause that they did make.
+        let get_pause_ms = |wait: &SiteWait| {
+            let own_ms = if self.is_overdue_for_slow_sites {
+                wait.peak_silent_ms + REPLY_TIMEOUT.as_millis() as u64
+            } else {
+                u64::MAX
+            };
+            outage_ms.saturating_add(own_ms.min(self.limits.get_timeout_ms()))
+        };
+        let is_far_behind = |wait: &SiteWait| wait.is_slow() && wait.get_lag_ms() > get_pause_ms(wait);
         let has_overrun = |wait: &SiteWait| {
             is_far_behind(wait)
                 && wait.wait_ms > CONTENDED_SLOW_FACTOR * wait.median_ms
@@ -145,7 +162,7 @@ impl Review<'_> {
         let will_overrun = |wait: &SiteWait| {
             is_far_behind(wait)
                 && wait.is_recent_rate_low()
-                && wait.predict_wait_ms(pause_ms) > wait.extend_allowance_ms(allowance_ms)
+                && wait.predict_wait_ms(get_pause_ms(wait)) > wait.extend_allowance_ms(allowance_ms)
         };
         let wait = find_majority(observations, |wait| wait.is_connected && !record.is_suspect() && will_overrun(wait))?;
         Some(Violation::Provisional(describe_slow_site(wait)))

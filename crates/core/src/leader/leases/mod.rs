@@ -62,6 +62,8 @@ struct SiteRecord {
     min_upload_ms: Option<u64>,
     /// Since when it has reported each aggregator as unreachable.
     unreachable_since: BTreeMap<AggregatorIndex, u64>,
+    /// It has been slow in a way that the link of one aggregator cannot explain.
+    is_slow: bool,
     /// Its heartbeat is overdue, but an aggregator receives its payloads or pongs.
     is_responsive: bool,
     /// The time since the leader or any aggregator last received from it, as far as it counts toward the timeout.
@@ -94,6 +96,8 @@ struct Review<'a> {
     observations: BTreeMap<SiteId, Vec<Observation<'a>>>,
     /// The aggregators that will be excluded if they stay unreachable.
     suspected_aggregators: BTreeSet<AggregatorIndex>,
+    /// The deadline has passed, and a site has been dropped as slow.
+    is_overdue_for_slow_sites: bool,
 }
 
 impl<'a> Review<'a> {
@@ -131,8 +135,6 @@ pub(super) struct SiteMonitor {
     records: BTreeMap<SiteId, SiteRecord>,
     /// For how long each site has delayed the round.
     lag_ms: BTreeMap<SiteId, u64>,
-    /// The sites that most owners have found slow at the same time.
-    slow_sites: BTreeSet<SiteId>,
     /// The sites that delay a pass now.
     pub awaited_sites: Vec<SiteId>,
     /// So many sites are missing at once that the site timeout is prolonged.
@@ -195,8 +197,18 @@ impl SiteMonitor {
         let observations = collect_observations(aggregators, clock.get_now());
         let reports = iterate_current_reports(aggregators, clock.get_now());
         let responsive_ranges = reports.map(|(_, progress)| &progress.leases.responsive_ranges[..]).collect();
-        let review =
-            Review { round, aggregators, responsive_ranges, limits, clock, observations, suspected_aggregators };
+        let is_overdue_for_slow_sites = clock.get_wall_time() >= limits.deadline_at_ms
+            && round.refusals.values().any(|error| error.code == ErrorCode::DroppedSlow);
+        let review = Review {
+            is_overdue_for_slow_sites,
+            round,
+            aggregators,
+            responsive_ranges,
+            limits,
+            clock,
+            observations,
+            suspected_aggregators,
+        };
         self.advance_timeouts(&review);
         self.record_lags(&review);
 
@@ -220,7 +232,7 @@ impl SiteMonitor {
                 .log_messages
                 .push(format!("{error}; absent_ms={absent_ms} silent_ms={silent_ms} drop_count={count}"));
         }
-        self.mark_waiting_aggregators(aggregators);
+        self.mark_saturated_aggregators(aggregators, clock.get_now());
         let suspects = self.records.iter().filter(|(_, record)| record.is_suspect());
         SiteDecisions { suspects: suspects.map(|(&site, _)| site).collect(), drops }
     }
@@ -229,27 +241,30 @@ impl SiteMonitor {
         self.awaited_sites.clear();
         let owner_count = review.aggregators.iterate_meters().count();
         for (&site, observations) in &review.observations {
-            let Some(record) = self.records.get(&site) else { continue };
+            let Some(record) = self.records.get_mut(&site) else { continue };
             let waits = observations.iter().map(|observation| observation.wait);
-            let lag_ms = waits.clone().map(SiteWait::get_lag_ms).fold(record.silent_ms, u64::max);
+            let lag_ms = waits.map(SiteWait::get_lag_ms).fold(record.silent_ms, u64::max);
             if lag_ms >= MIN_REPORTED_WAIT_MS {
                 self.awaited_sites.push(site);
                 self.lag_ms.entry(site).and_modify(|longest| *longest = lag_ms.max(*longest)).or_insert(lag_ms);
             }
-            if 2 * waits.filter(|wait| wait.is_slow() && wait.get_lag_ms() >= REPLY_TIMEOUT.as_millis() as u64).count()
-                > owner_count
-            {
-                self.slow_sites.insert(site);
-            }
+            let is_slow =
+                |o: &&Observation| o.wait.is_slow() && o.wait.get_lag_ms() >= REPLY_TIMEOUT.as_millis() as u64;
+            let mut slow = observations.iter().filter(is_slow);
+            record.is_slow |= 2 * slow.clone().count() > owner_count || slow.any(Observation::is_below_fair_share);
         }
     }
 
-    /// The rate of an aggregator that waits mostly for slow sites says nothing about its speed.
-    fn mark_waiting_aggregators(&self, aggregators: &mut Aggregators) {
+    /// The rate of an aggregator that waits for a connection, or mostly for slow sites, says nothing about its speed.
+    fn mark_saturated_aggregators(&self, aggregators: &mut Aggregators, now: u64) {
+        let is_overloaded = aggregators.are_most_starved(now);
         for (_, aggregator) in aggregators.iterate_entries_mut() {
             let Some(RoundProgress { leases, .. }) = &aggregator.progress else { continue };
-            let slow_count = leases.waits.iter().filter(|wait| self.slow_sites.contains(&wait.site)).count();
-            aggregator.rate_meter.is_waiting_for_slow_sites = 2 * slow_count >= leases.awaited_count.max(1) as usize;
+            let is_slow = |wait: &&SiteWait| self.records.get(&wait.site).is_some_and(|record| record.is_slow);
+            aggregator.rate_meter.is_saturated = leases.is_receiving
+                && !is_overloaded
+                && leases.waits.iter().all(|wait| wait.is_connected)
+                && 2 * leases.waits.iter().filter(is_slow).count() < leases.awaited_count.max(1) as usize;
         }
     }
 }

@@ -7,11 +7,12 @@ mod storage_wait;
 
 use std::collections::BTreeMap;
 
+use self::degraded::{LoadShedding, plan_load_shedding};
 pub(super) use self::replica_plan::ReplicaPlan;
 pub(super) use self::shares::Shares;
 use self::shares::find_minimum;
 use self::storage_wait::StorageWait;
-use super::aggregators::{Aggregator, AggregatorIndex, Aggregators, Liveness, MIN_MEASUREMENT_MS};
+use super::aggregators::{Aggregator, AggregatorIndex, Aggregators, Liveness};
 use super::capacity::SliceCosts;
 use super::live::LiveState;
 use super::{Leader, ProposalId};
@@ -25,8 +26,6 @@ type Moves = Vec<(SliceIndex, AggregatorIndex)>;
 /// The state of placement in the live round.
 #[derive(Default)]
 pub(super) struct PlacementTimers {
-    next_shedding_at: u64,
-    shedding_count: u32,
     /// The disk space that a slice needs in the next round, while none is live.
     expected_costs: Option<SliceCosts>,
     /// No disk has space for a slice of a lost aggregator.
@@ -75,17 +74,16 @@ impl Leader {
         } else if live.is_none_or(|(_, round)| round.members.is_empty()) {
             let moves = plan_balance(&self.aggregators, &shares).unwrap_or_default();
             self.propose_planned_moves(state, moves, |owner| format!("its relative speed is {:.2}", owner.speed));
-        } else if let Some((live, round)) = live.filter(|_| now >= self.placement_timers.next_shedding_at)
-            && let Some((moves, gain_seconds)) = degraded::plan_load_shedding(&self.aggregators, shares, live, round)
+        } else if let Some((live, round)) = live
+            && let Some(LoadShedding { moves, gain_seconds, measured_ms }) =
+                plan_load_shedding(&self.aggregators, shares, live, round)
         {
-            // The rates must be measured again. The interval doubles, so that moves cannot keep a round from finishing.
-            self.placement_timers.next_shedding_at = now + (MIN_MEASUREMENT_MS << self.placement_timers.shedding_count);
-            self.placement_timers.shedding_count += 1;
-            self.aggregators.record_degradation(moves.iter().map(|(slice, _)| *slice));
             self.propose_planned_moves(state, moves, |owner| {
-                let rate = owner.rate_meter.get_recent_rate().unwrap_or_default();
+                let rate = owner.rate_meter.compute_rates(Some(measured_ms)).map_or(0.0, |rates| rates.peak);
                 format!("it receives only {rate:.0} bytes/s, and the moves should gain {gain_seconds:.1} s")
             });
+            // Further moves need a new measurement, so they cannot keep a round from finishing.
+            self.aggregators.update_speeds(Some(measured_ms));
         }
     }
 

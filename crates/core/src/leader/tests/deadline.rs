@@ -119,6 +119,32 @@ fn drop_sites_that_cannot_finish_once_only_they_remain() {
 }
 
 #[test]
+fn drop_slow_sites_that_send_in_turn_within_a_site_timeout_of_the_deadline() {
+    let mut uploads = Uploads::start_all();
+    for _ in 0..300 {
+        let slow_site = 2 + uploads.drops.len() as u64;
+        uploads.run_for(1, |site, second| match site {
+            2..=5 if site == slow_site && second > 170 => Activity::Sending(2000),
+            2..=5 => Activity::WithoutCredit,
+            _ => Activity::Sending(60),
+        });
+    }
+    let is_punctual = |&(second, _, code): &(u64, u64, ErrorCode)| second <= 230 && code == SLOW_DROP;
+    assert!(uploads.drops.len() == 4 && uploads.drops.iter().all(is_punctual), "{:?}", uploads.drops);
+}
+
+#[test]
+fn keep_a_site_that_pauses_after_a_slow_one_was_dropped() {
+    let drops = list_drops(|site, second| match (site, second) {
+        (2, 171..) => Activity::Sending(2000),
+        (3, 211..=230) => Activity::Disconnected,
+        (3, 231..) | (1 | 4.., _) => Activity::Sending(60),
+        _ => Activity::WithoutCredit,
+    });
+    assert!(matches!(drops[..], [(_, 2, SLOW_DROP)]), "{drops:?}");
+}
+
+#[test]
 fn keep_the_last_site_while_it_can_finish() {
     assert_eq!(list_drops(|site, _| Activity::Sending(if site == 2 { 195 } else { 10 })), []);
     let get_recovered_seconds = |second| if second < 55 { 2000 } else { 60 };

@@ -27,6 +27,7 @@ use crate::protocol::view::{ClusterStatus, SiteView};
 #[derive(Clone, Default)]
 struct Script {
     is_silent: bool,
+    is_starved: bool,
     /// `None` follows the state.
     applied_version: Option<Version>,
     sums: BTreeSet<SumKey>,
@@ -91,6 +92,7 @@ impl Harness {
         AggregatorReport {
             object_secret: Default::default(),
             copied_bytes: 0,
+            is_starved: script.is_starved,
             holder: self.fixture.get_holder(index),
             sequence: self.sequence,
             applied_version: script.applied_version.unwrap_or(state.version),

@@ -4,7 +4,7 @@ use super::*;
 use crate::cluster::ClusterState;
 use crate::cluster::tests::LANE_COUNT;
 use crate::geometry::{Geometry, RoundKind};
-use crate::protocol::report::SUM_FILE_OVERHEAD_BYTES;
+use crate::protocol::report::{SUM_FILE_OVERHEAD_BYTES, SiteWait};
 use crate::protocol::view::NodeState;
 
 #[test]
@@ -397,4 +397,30 @@ fn wait_for_a_late_aggregator_but_not_for_a_disconnected_one() {
     advance_timed_round(&mut harness, 2);
     assert_eq!(harness.count_slices(), [0, 0, 16, 16]);
     assert!(harness.has_logged(&format!("moving slices from {} because it is disconnected", get_name(1))));
+}
+
+#[test]
+fn move_nothing_while_most_aggregators_lack_cpu_time_or_the_slow_one_lacks_a_connection() {
+    for is_starved in [true, false] {
+        let mut harness = start_timed_round([0.4, 1.0, 1.0, 1.0]);
+        harness.scripts[1..].iter_mut().for_each(|script| script.is_starved = is_starved);
+        if !is_starved {
+            harness.scripts[0].progress.leases.waits = vec![SiteWait { site: SiteId(1), ..SiteWait::default() }];
+        }
+        advance_timed_round(&mut harness, 90);
+        harness.finish_pass(0);
+        assert!(!harness.has_logged("moving slices"), "is_starved={is_starved}");
+    }
+}
+
+#[test]
+fn wait_for_a_late_aggregator_while_most_lack_cpu_time_although_another_is_idle() {
+    let mut harness = start_timed_round([1.0; 4]);
+    harness.scripts.iter_mut().for_each(|script| script.is_starved = true);
+    harness.run_for(REPORT_INTERVAL_MS);
+    (harness.scripts[0].is_silent, harness.scripts[1].progress.remaining_bytes) = (true, 0);
+    harness.run_for(14_000);
+    assert_eq!(harness.count_slices(), [8; 4]);
+    harness.run_for(2000);
+    assert_eq!(harness.count_slices()[0], 0);
 }
