@@ -13,7 +13,6 @@ pub mod files;
 mod model;
 mod page_buffer;
 mod parallel;
-mod pooled_buffer;
 mod progress;
 mod ranks;
 mod records;

@@ -15,6 +15,7 @@ use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::RoundId;
 use shardfold_core::layout::Layout;
 use shardfold_core::model::Model;
+use shardfold_core::pooled_buffer::PooledBuffer;
 use shardfold_core::protocol::download::compute_reference_checksum;
 use shardfold_transport::DiskWaitBudget;
 
@@ -24,7 +25,6 @@ use crate::fetch::RoundResult;
 use crate::files::{FLAT_TENSOR_NAME, TensorSet};
 use crate::model::open_tensors;
 use crate::parallel::run_blocking;
-use crate::pooled_buffer::PooledBuffer;
 use crate::source::{RangeSource, Update};
 use crate::submit::SubmitOptions;
 

@@ -19,6 +19,7 @@ pub mod layout;
 pub mod leader;
 pub mod lease;
 pub mod model;
+pub mod pooled_buffer;
 pub mod protocol;
 pub mod rebase;
 pub mod settings;

@@ -9,11 +9,11 @@ use shardfold_codec::Format;
 use shardfold_core::chain::SumName;
 use shardfold_core::geometry::{Geometry, get_length};
 use shardfold_core::ids::SliceIndex;
+use shardfold_core::pooled_buffer::PooledBuffer;
 use shardfold_core::protocol::download::Compression;
 use shardfold_transport::CpuGovernor;
 
 use crate::parallel::run_blocking;
-use crate::pooled_buffer::PooledBuffer;
 use crate::source::RangeSource;
 
 pub(super) struct Decoding {

@@ -7,6 +7,7 @@ use shardfold_codec::{Codec, decode_block};
 use shardfold_core::download::tree::{BLOCK_BYTES, BlockHash, CHUNK_BLOCK_COUNT, hash_block};
 use shardfold_core::error::Result;
 use shardfold_core::geometry::get_length;
+use shardfold_core::pooled_buffer::PooledBuffer;
 use shardfold_core::protocol::download::{BlockHeader, compute_reference_checksum};
 use tokio::task::{JoinHandle, spawn_blocking};
 
@@ -14,7 +15,6 @@ use super::slices::{HolderIndex, Piece};
 use super::transfer::Transfer;
 use crate::page_buffer::PageBuffer;
 use crate::parallel::unwrap_join;
-use crate::pooled_buffer::PooledBuffer;
 
 /// A piece is at most this many blocks, which stay in a core's cache until they are written.
 const MAX_PIECE_BLOCK_COUNT: u32 = CHUNK_BLOCK_COUNT;

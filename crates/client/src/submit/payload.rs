@@ -9,6 +9,7 @@ use shardfold_core::digest::SliceChecksum;
 use shardfold_core::error::Error;
 use shardfold_core::geometry::get_length;
 use shardfold_core::ids::SliceIndex;
+use shardfold_core::pooled_buffer::PooledBuffer;
 use shardfold_core::protocol::data::{UploadCompression, UploadReply};
 use shardfold_core::rebase::LaneMask;
 use shardfold_transport::{FrameWriter, LinkMeter, RateLimiter};
@@ -16,7 +17,6 @@ use shardfold_transport::{FrameWriter, LinkMeter, RateLimiter};
 use super::session::Session;
 use crate::client::choose_chunk_bytes;
 use crate::parallel::run_blocking;
-use crate::pooled_buffer::PooledBuffer;
 use crate::reference::UploadEncoder;
 
 /// A connection holds this much plaintext while it sends, and none while it is idle.

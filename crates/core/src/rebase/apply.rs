@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use super::lane::{Float32, Format, LaneSummary};
 use super::mask::{self, LaneMask};
-use super::summarize::{TILE_LANE_COUNT, add_terms, borrow_scratch, select_word, summarize_terms};
+use super::summarize::{TILE_LANE_COUNT, add_terms, select_word, summarize_terms};
 use crate::arithmetic::{Weighting, add_runs};
 use crate::geometry::Geometry;
 use crate::layout::LaneType;
+use crate::pooled_buffer::PooledBuffer;
 
 /// The lanes of a summary that need their inputs, and what those inputs must summarize to.
 #[derive(Debug)]
@@ -95,24 +96,23 @@ impl MaskedSummary {
             }
             for selected in selected.chunks(TILE_LANE_COUNT) {
                 let lane_count = selected.len();
-                borrow_scratch((inputs.len() + 2) * lane_count, |scratch| {
-                    let (terms, scratch) = scratch.split_at_mut(inputs.len() * lane_count);
-                    let (sums, values) = scratch.split_at_mut(lane_count);
-                    sums.fill(0.0);
-                    is_valid &= add_runs(run.lane_type, sums, &inputs, byte_offset, Some(terms.chunks_mut(lane_count)));
-                    values.iter_mut().zip(selected).for_each(|(value, &lane)| *value = totals[lane as usize]);
-                    add_terms(terms, values);
-                    values.iter().zip(selected).for_each(|(value, &lane)| totals[lane as usize] = *value);
+                let mut scratch = PooledBuffer::new((inputs.len() + 2) * lane_count * size_of::<f32>());
+                let (terms, scratch) = scratch.get_floats_mut().split_at_mut(inputs.len() * lane_count);
+                let (sums, values) = scratch.split_at_mut(lane_count);
+                sums.fill(0.0);
+                is_valid &= add_runs(run.lane_type, sums, &inputs, byte_offset, Some(terms.chunks_mut(lane_count)));
+                values.iter_mut().zip(selected).for_each(|(value, &lane)| *value = totals[lane as usize]);
+                add_terms(terms, values);
+                values.iter().zip(selected).for_each(|(value, &lane)| totals[lane as usize] = *value);
 
-                    let (words, exponents) = (&mut words[lane_offset..][..lane_count], &self.exponents[lane_offset..]);
-                    for (guess, &exponent) in values.iter_mut().zip(exponents) {
-                        *guess = f32::from_bits(u32::from(exponent) << Float32::FRACTION_BITS);
-                    }
-                    summarize_terms(terms, sums, values, words, &mut new_exponents);
-                    for ((word, &exponent), &sum) in words.iter_mut().zip(exponents).zip(&*sums) {
-                        *word = select_word(*word, exponent, sum);
-                    }
-                });
+                let (words, exponents) = (&mut words[lane_offset..][..lane_count], &self.exponents[lane_offset..]);
+                for (guess, &exponent) in values.iter_mut().zip(exponents) {
+                    *guess = f32::from_bits(u32::from(exponent) << Float32::FRACTION_BITS);
+                }
+                summarize_terms(terms, sums, values, words, &mut new_exponents);
+                for ((word, &exponent), &sum) in words.iter_mut().zip(exponents).zip(&*sums) {
+                    *word = select_word(*word, exponent, sum);
+                }
                 (lane_offset, byte_offset) =
                     (lane_offset + lane_count, byte_offset + lane_count * mask::get_width(&run));
             }

@@ -1,32 +1,16 @@
 //! Computes the summary of a segment's block.
 
-use std::cell::RefCell;
 use std::ops::Range;
 
 use super::lane::{Float32, LaneSummary, Trajectory, UNUSABLE_EXPONENT};
 use crate::arithmetic::{InvalidLane, Weighting, add_updates};
 use crate::geometry::{Geometry, get_length};
+use crate::pooled_buffer::PooledBuffer;
 
 /// The terms of this many lanes of every input stay in the L2 cache.
 pub(super) const TILE_LANE_COUNT: usize = 1024;
 /// The trajectories of this many lanes stay in vector registers.
 const REGISTER_LANE_COUNT: usize = 32;
-const CACHE_LINE_BYTES: usize = 64;
-
-thread_local! {
-    static SCRATCH: RefCell<Vec<f32>> = const { RefCell::new(Vec::new()) };
-}
-
-/// Lends `length` values of any content. They start on a cache line, so that no vector access of a whole tile spans two.
-pub(super) fn borrow_scratch<T>(length: usize, use_scratch: impl FnOnce(&mut [f32]) -> T) -> T {
-    SCRATCH.with_borrow_mut(|scratch| {
-        let padded_length = scratch.len().max(length + CACHE_LINE_BYTES / size_of::<f32>());
-        scratch.reserve_exact(padded_length - scratch.len());
-        scratch.resize(padded_length, 0.0);
-        let offset = scratch.as_ptr().addr().wrapping_neg() % CACHE_LINE_BYTES / size_of::<f32>();
-        use_scratch(&mut scratch[offset..][..length])
-    })
-}
 
 /// Writes the summary of `inputs`, which are (bytes, weighting) pairs in fold order. Copied lanes count as unchanged, so
 /// the round's lowest site must not be among them.
@@ -47,17 +31,15 @@ pub fn summarize_inputs(
     {
         let (offset, lane_count) = (index * TILE_LANE_COUNT, words.len());
         let tile = lanes.start + offset as u64..lanes.start + (offset + lane_count) as u64;
-        borrow_scratch((inputs.len() + 2) * lane_count, |scratch| {
-            let (terms, scratch) = scratch.split_at_mut(inputs.len() * lane_count);
-            let (sums, upstream) = scratch.split_at_mut(lane_count);
-            sums.fill(0.0);
-            add_updates(geometry, tile.clone(), sums, &inputs, false, Some(terms))?;
-            estimate_upstream(offset, terms, sums, upstream);
-            // The midpoint's binade is the likeliest to hold the whole trajectory.
-            upstream.iter_mut().zip(&*sums).for_each(|(upstream, sum)| *upstream += 0.5 * sum);
-            summarize_terms(terms, sums, upstream, words, exponents);
-            Ok(())
-        })?;
+        let mut scratch = PooledBuffer::new((inputs.len() + 2) * lane_count * size_of::<f32>());
+        let (terms, scratch) = scratch.get_floats_mut().split_at_mut(inputs.len() * lane_count);
+        let (sums, upstream) = scratch.split_at_mut(lane_count);
+        sums.fill(0.0);
+        add_updates(geometry, tile.clone(), sums, &inputs, false, Some(terms))?;
+        estimate_upstream(offset, terms, sums, upstream);
+        // The midpoint's binade is the likeliest to hold the whole trajectory.
+        upstream.iter_mut().zip(&*sums).for_each(|(upstream, sum)| *upstream += 0.5 * sum);
+        summarize_terms(terms, sums, upstream, words, exponents);
         let tile_bytes = get_length(&geometry.get_input_range(tile));
         inputs.iter_mut().for_each(|(bytes, _)| *bytes = &bytes[tile_bytes..]);
     }

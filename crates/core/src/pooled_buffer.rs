@@ -22,7 +22,7 @@ unsafe impl bytemuck::Zeroable for CacheLine {}
 unsafe impl bytemuck::Pod for CacheLine {}
 
 #[derive(Default)]
-pub(crate) struct PooledBuffer {
+pub struct PooledBuffer {
     lines: Vec<CacheLine>,
     length: usize,
 }
@@ -35,6 +35,11 @@ impl PooledBuffer {
             pool.iter().rposition(|lines| lines.len() == line_count).map(|index| pool.remove(index))
         });
         Self { lines: pooled.unwrap_or_else(|| vec![CacheLine([0; _]); line_count]), length }
+    }
+
+    /// The length must be a multiple of 4.
+    pub fn get_floats_mut(&mut self) -> &mut [f32] {
+        bytemuck::cast_slice_mut(self)
     }
 }
 
