@@ -196,6 +196,7 @@ mod avx512 {
     use bytemuck::cast;
 
     use super::*;
+    use crate::instruction_set::load_to_register;
 
     #[target_feature(enable = "avx512vbmi2,popcnt")]
     pub fn push_fields(stack: &mut BitStack, fields: &[Lanes], widths: &[Lanes], words: &mut [Word]) -> usize {
@@ -224,7 +225,11 @@ mod avx512 {
             counts = _mm512_and_si512(_mm512_sub_epi32(counts, cast(widths)), _mm512_set1_epi32(31));
             unread_count = unread_count.checked_sub(is_short.count_ones() as usize).ok_or(UNDERFLOW)?;
             let packed: [Word; LANE_COUNT] = *words[unread_count..].first_chunk().ok_or(UNDERFLOW)?;
-            let low = _mm512_mask_blend_epi32(is_short, bits, _mm512_maskz_expand_epi32(is_short, cast(packed)));
+            let low = _mm512_mask_blend_epi32(
+                is_short,
+                bits,
+                _mm512_maskz_expand_epi32(is_short, load_to_register(cast(packed))),
+            );
             *fields = cast(_mm512_shrdv_epi32(low, _mm512_maskz_mov_epi32(is_short, bits), counts));
             bits = _mm512_andnot_si512(_mm512_sllv_epi32(_mm512_set1_epi32(-1), counts), low);
         }

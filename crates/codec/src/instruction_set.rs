@@ -37,6 +37,16 @@ impl InstructionSet {
     }
 }
 
+/// Keeps the compiler from folding a load into an expansion, whose memory form is slower on AMD processors.
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx512f")]
+#[inline]
+pub(crate) fn load_to_register(mut vector: std::arch::x86_64::__m512i) -> std::arch::x86_64::__m512i {
+    // SAFETY: it has no instruction.
+    unsafe { std::arch::asm!("/* {0} */", inout(zmm_reg) vector, options(pure, nomem, nostack, preserves_flags)) };
+    vector
+}
+
 /// Calls the function in the caller's module `portable`, `avx2` or `avx512`, which enables no features beyond its level's.
 macro_rules! dispatch {
     ($instructions:expr, $function:ident($($argument:expr),*)) => {

@@ -230,6 +230,7 @@ mod avx512 {
     use bytemuck::cast;
 
     use super::*;
+    use crate::instruction_set::load_to_register;
 
     #[target_feature(enable = "avx512vbmi2,popcnt")]
     pub fn mark_symbols(symbols: &[u8], set: &SymbolSet, words: &mut [u64]) -> usize {
@@ -255,8 +256,8 @@ mod avx512 {
     #[target_feature(enable = "avx512vbmi2,popcnt")]
     pub fn merge_symbols(words: &[u64], left: &[u8], right: &[u8], symbols: &mut [u8]) {
         merge_groups(words, left, right, symbols, |word, [left, right], group| {
-            let unmarked = _mm512_maskz_expand_epi8(!word, cast(*left));
-            *group = cast(_mm512_mask_expand_epi8(unmarked, word, cast(*right)));
+            let unmarked = _mm512_maskz_expand_epi8(!word, load_to_register(cast(*left)));
+            *group = cast(_mm512_mask_expand_epi8(unmarked, word, load_to_register(cast(*right))));
         })
     }
 }
