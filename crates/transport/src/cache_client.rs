@@ -11,7 +11,7 @@ use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use shardfold_core::error::{Error, ErrorCode, Result};
-use tokio::io::AsyncRead;
+use tokio::io::AsyncBufRead;
 use tokio::net::TcpStream;
 use tokio_util::io::StreamReader;
 use tower::util::BoxCloneSyncService;
@@ -74,7 +74,7 @@ impl CacheClient {
         &self,
         path: &str,
         stall_timeout: Duration,
-    ) -> io::Result<RecordReader<impl AsyncRead + Unpin + use<>>> {
+    ) -> io::Result<RecordReader<impl AsyncBufRead + Unpin + use<>>> {
         let uri = format!("{}{path}", self.url).parse().map_err(io::Error::other)?;
         let request = async { self.client.get(uri).await.map_err(|error| io::Error::other(format_causes(&error))) };
         let response = run_with_timeout(stall_timeout, "the request", request).await?;

@@ -102,22 +102,28 @@ impl GcmKey {
         .ok_or(Error::DecryptError)
     }
 
-    /// `output` is `TAG_BYTES` shorter than `sealed`, which may be overwritten.
+    /// `output` is `TAG_BYTES` shorter than `sealed`.
     pub fn decrypt_into(
         &self,
         nonce: [u8; NONCE_LEN],
         aad: &[u8],
-        sealed: &mut [u8],
+        sealed: &[u8],
         output: &mut [u8],
     ) -> Result<(), Error> {
+        let (ciphertext, tag) = sealed.split_at(output.len());
         match &self.0 {
             LibraryKey::AwsLc(key) => {
                 let (nonce, aad) = (aws_lc::Nonce::assume_unique_for_key(nonce), aws_lc::Aad::from(aad));
-                let (ciphertext, tag) = sealed.split_at(output.len());
-                key.open_separate_gather(nonce, aad, ciphertext, tag, output).map_err(|_| Error::DecryptError)
+                key.open_separate_gather(nonce, aad, ciphertext, tag, output).ok()
             }
-            LibraryKey::Ring(_) => self.decrypt_in_place(nonce, aad, sealed).map(|text| output.copy_from_slice(text)),
+            LibraryKey::Ring(key) => {
+                let (nonce, aad) = (ring_aead::Nonce::assume_unique_for_key(nonce), ring_aead::Aad::from(aad));
+                let tag = ring_aead::Tag::try_from(tag).map_err(|_| Error::DecryptError)?;
+                output.copy_from_slice(ciphertext);
+                key.open_in_place_separate_tag(nonce, aad, tag, output, 0..).ok().map(drop)
+            }
         }
+        .ok_or(Error::DecryptError)
     }
 }
 
@@ -135,7 +141,7 @@ mod tests {
             for (sender, receiver) in [(&aws_lc_key, &ring_key), (&ring_key, &aws_lc_key)] {
                 let (mut sealed, mut output) = (vec![0; expected.len() + TAG_BYTES], vec![0; expected.len()]);
                 sender.encrypt_into([1; 12], b"header", [&plaintext, &[23]], &mut sealed).unwrap();
-                receiver.decrypt_into([1; 12], b"header", &mut sealed.clone(), &mut output).unwrap();
+                receiver.decrypt_into([1; 12], b"header", &sealed, &mut output).unwrap();
                 assert_eq!(output, expected);
                 assert_eq!(receiver.decrypt_in_place([1; 12], b"header", &mut sealed).unwrap(), expected);
             }

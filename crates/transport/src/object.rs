@@ -5,7 +5,6 @@
 //! record. A holder inserts these records between those of a TLS session, and middleboxes still see valid framing.
 
 use std::io;
-use std::ops::Range;
 use std::time::Duration;
 
 use rustls::crypto::cipher::{NONCE_LEN, make_tls13_aad};
@@ -14,14 +13,15 @@ use shardfold_core::download::object::Secret;
 use shardfold_core::download::tree::BLOCK_BYTES;
 use shardfold_core::protocol::download::BlockHeader;
 use shardfold_core::protocol::hello::Hello;
-use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::io::{AsyncBufRead, AsyncBufReadExt, BufReader};
 use tokio::net::tcp::OwnedReadHalf;
 use tokio::time::timeout;
 
 use crate::frame::{FrameDecoder, FrameReader};
 use crate::gcm::{GcmKey, TAG_BYTES};
 use crate::record::{
-    HEADER_BYTES, MAX_PLAINTEXT_BYTES, RecordCipher, build_closed_error, convert_tls_error, read_record_length,
+    HEADER_BYTES, MAX_PLAINTEXT_BYTES, RecordCipher, build_closed_error, convert_tls_error, count_inner_bytes,
+    read_record_length,
 };
 
 const OVERHEAD_BYTES: usize = HEADER_BYTES + NONCE_LEN + TAG_BYTES;
@@ -70,9 +70,9 @@ impl ObjectCipher {
     }
 
     /// Fails unless the record is authentic and its plaintext fills `output`.
-    fn decrypt_record(&self, block: u32, index: u32, record: &mut [u8], output: &mut [u8]) -> io::Result<()> {
+    fn decrypt_record(&self, block: u32, index: u32, record: &[u8], output: &mut [u8]) -> io::Result<()> {
         let has_length = record.len() == output.len() + OVERHEAD_BYTES;
-        let parts = record[HEADER_BYTES..].split_first_chunk_mut().filter(|_| has_length);
+        let parts = record[HEADER_BYTES..].split_first_chunk().filter(|_| has_length);
         parts
             .and_then(|(nonce, ciphertext)| {
                 self.0.decrypt_into(*nonce, &build_aad(block, index), ciphertext, output).ok()
@@ -86,35 +86,47 @@ pub struct RecordReader<R> {
     input: R,
     /// How long `input` may deliver no byte.
     stall_timeout: Duration,
-    buffer: Vec<u8>,
-    consumed_count: usize,
+    /// The length of the last record, if that is still in the buffer of `input`.
+    borrowed_count: usize,
+    /// A copy of a record that spans several reads.
+    assembled: Vec<u8>,
 }
 
-impl<R: AsyncRead + Unpin> RecordReader<R> {
+/// Returns the length of the record that starts with `bytes`, or of its header while that is incomplete.
+fn count_needed_bytes(bytes: &[u8]) -> io::Result<usize> {
+    let length = bytes.first_chunk().map_or(HEADER_BYTES, read_record_length);
+    if length > MAX_PLAINTEXT_BYTES + OVERHEAD_BYTES {
+        return Err(build_data_error(format!("a record has length={length}")));
+    }
+    Ok(length)
+}
+
+impl<R: AsyncBufRead + Unpin> RecordReader<R> {
     pub fn new(input: R, stall_timeout: Duration) -> Self {
-        Self { input, stall_timeout, buffer: Vec::with_capacity(READ_BUFFER_BYTES), consumed_count: 0 }
+        Self { input, stall_timeout, borrowed_count: 0, assembled: Vec::new() }
     }
 
-    /// Returns the range of the next `byte_count` bytes in the buffer.
-    async fn fill_buffer(&mut self, byte_count: usize) -> io::Result<Range<usize>> {
-        while self.buffer.len() < self.consumed_count + byte_count {
-            self.buffer.drain(..std::mem::take(&mut self.consumed_count));
-            if timeout(self.stall_timeout, self.input.read_buf(&mut self.buffer)).await?? == 0 {
+    async fn read_record(&mut self) -> io::Result<&[u8]> {
+        self.input.consume(std::mem::take(&mut self.borrowed_count));
+        self.assembled.clear();
+        while let missing_count @ 1.. = count_needed_bytes(&self.assembled)? - self.assembled.len() {
+            let bytes = timeout(self.stall_timeout, self.input.fill_buf()).await??;
+            if bytes.is_empty() {
                 return Err(build_closed_error());
             }
+            if self.assembled.is_empty()
+                && let length = count_needed_bytes(bytes)?
+                && length <= bytes.len()
+            {
+                self.borrowed_count = length;
+                // The buffer is not empty, so this reads nothing.
+                return Ok(&self.input.fill_buf().await?[..length]);
+            }
+            let byte_count = missing_count.min(bytes.len());
+            self.assembled.extend_from_slice(&bytes[..byte_count]);
+            self.input.consume(byte_count);
         }
-        Ok(self.consumed_count..self.consumed_count + byte_count)
-    }
-
-    async fn read_record(&mut self) -> io::Result<&mut [u8]> {
-        let header = self.fill_buffer(HEADER_BYTES).await?;
-        let length = read_record_length(self.buffer[header].try_into().expect("the range has a header's length"));
-        if length > MAX_PLAINTEXT_BYTES + OVERHEAD_BYTES {
-            return Err(build_data_error(format!("a record has length={length}")));
-        }
-        let record = self.fill_buffer(length).await?;
-        self.consumed_count = record.end;
-        Ok(&mut self.buffer[record])
+        Ok(&self.assembled)
     }
 
     pub async fn read_block_header(&mut self, cipher: &ObjectCipher, block: u32) -> io::Result<BlockHeader> {
@@ -141,7 +153,7 @@ impl<R: AsyncRead + Unpin> RecordReader<R> {
 /// The receiving half of a download connection. Unlike `FrameReader` it decrypts no record ahead, because a message
 /// can announce the records of an object.
 pub struct DownloadReader {
-    pub records: RecordReader<OwnedReadHalf>,
+    pub records: RecordReader<BufReader<OwnedReadHalf>>,
     session: RecordCipher,
     /// The unread plaintext of the session's last record.
     surplus: Vec<u8>,
@@ -154,7 +166,8 @@ impl DownloadReader {
     pub fn new(reader: FrameReader, stall_timeout: Duration) -> Self {
         let (socket, session) = reader.into_stream().into_parts();
         let (surplus, decoder, has_hello) = Default::default();
-        Self { records: RecordReader::new(socket, stall_timeout), session, surplus, decoder, has_hello }
+        let records = RecordReader::new(BufReader::with_capacity(READ_BUFFER_BYTES, socket), stall_timeout);
+        Self { records, session, surplus, decoder, has_hello }
     }
 
     pub async fn read_message<T: DeserializeOwned>(&mut self, max_bytes: usize) -> io::Result<T> {
@@ -176,15 +189,24 @@ impl DownloadReader {
     }
 
     /// Fills `payload` with the session's plaintext.
-    pub async fn read_payload(&mut self, payload: &mut [u8]) -> io::Result<()> {
-        let mut filled_count = self.surplus.len().min(payload.len());
-        payload[..filled_count].copy_from_slice(self.surplus.drain(..filled_count).as_slice());
-        while filled_count < payload.len() {
-            let record = self.records.read_record().await?;
-            let (byte_count, surplus) =
-                self.session.decrypt_record(record, &mut payload[filled_count..]).map_err(convert_tls_error)?;
-            filled_count += byte_count;
-            self.surplus.extend_from_slice(surplus);
+    pub async fn read_payload(&mut self, mut payload: &mut [u8]) -> io::Result<()> {
+        while !payload.is_empty() {
+            if self.surplus.is_empty() {
+                let record = self.records.read_record().await?;
+                let inner_length = count_inner_bytes(record).map_err(convert_tls_error)?;
+                if inner_length <= payload.len() {
+                    let byte_count = self.session.decrypt_record_into(record, payload).map_err(convert_tls_error)?;
+                    payload = &mut payload[byte_count..];
+                    continue;
+                }
+                self.surplus.resize(inner_length, 0);
+                let decrypted = self.session.decrypt_record_into(record, &mut self.surplus);
+                self.surplus.truncate(*decrypted.as_ref().unwrap_or(&0));
+                decrypted.map_err(convert_tls_error)?;
+            }
+            let (head, rest) = payload.split_at_mut(self.surplus.len().min(payload.len()));
+            head.copy_from_slice(self.surplus.drain(..head.len()).as_slice());
+            payload = rest;
         }
         Ok(())
     }
@@ -197,7 +219,15 @@ mod tests {
     use super::*;
 
     async fn decrypt_block(records: &[u8], key: Secret, block: u32) -> io::Result<(BlockHeader, Vec<u8>)> {
-        let (mut reader, cipher) = (RecordReader::new(records, Duration::from_secs(60)), ObjectCipher::new(key));
+        decrypt_block_from(records, key, block).await
+    }
+
+    async fn decrypt_block_from(
+        input: impl AsyncBufRead + Unpin,
+        key: Secret,
+        block: u32,
+    ) -> io::Result<(BlockHeader, Vec<u8>)> {
+        let (mut reader, cipher) = (RecordReader::new(input, Duration::from_secs(60)), ObjectCipher::new(key));
         let header = reader.read_block_header(&cipher, block).await?;
         let mut payload = vec![0; header.length as usize];
         reader.read_block_payload(&cipher, block, &mut payload).await.map(|()| (header, payload))
@@ -215,7 +245,10 @@ mod tests {
                 records[..length].to_vec()
             });
             assert_ne!(records, repeated);
-            assert_eq!(decrypt_block(&records, key, 5).await.unwrap(), (header, payload));
+            for read_bytes in [1, 3, 7, 1000, 20_000, records.len()] {
+                let input = BufReader::with_capacity(read_bytes, &records[..]);
+                assert_eq!(decrypt_block_from(input, key, 5).await.unwrap(), (header, payload.clone()));
+            }
             assert!(decrypt_block(&records, key, 6).await.is_err());
             assert!(decrypt_block(&records, Secret([2; 32]), 5).await.is_err());
             assert!(decrypt_block(&records[..records.len() - 1], key, 5).await.is_err());

@@ -92,18 +92,28 @@ impl RecordCipher {
     /// Decrypts a whole record. Returns how many plaintext bytes went to `output`, and those that did not fit.
     /// The rest of `output` may be overwritten.
     pub fn decrypt_record<'a>(&mut self, record: &'a mut [u8], output: &mut [u8]) -> Result<(usize, &'a [u8]), Error> {
-        let (header, body) = record.split_at_mut(HEADER_BYTES);
-        let inner_length = body.len().checked_sub(TAG_BYTES).ok_or(Error::DecryptError)?;
-        let nonce = self.take_nonce()?;
-        if let Some(inner) = output.get_mut(..inner_length) {
-            self.key.decrypt_into(nonce, header, body, inner)?;
-            return Ok((parse_inner_plaintext(inner)?.len(), &[]));
+        if output.len() >= count_inner_bytes(record)? {
+            return Ok((self.decrypt_record_into(record, output)?, &[]));
         }
+        let ((header, body), nonce) = (record.split_at_mut(HEADER_BYTES), self.take_nonce()?);
         let plaintext = parse_inner_plaintext(self.key.decrypt_in_place(nonce, header, body)?)?;
         let (head, surplus) = plaintext.split_at(plaintext.len().min(output.len()));
         output[..head.len()].copy_from_slice(head);
         Ok((head.len(), surplus))
     }
+
+    /// Decrypts a whole record into `output`, which has at least `count_inner_bytes`. Returns the plaintext's length.
+    pub fn decrypt_record_into(&mut self, record: &[u8], output: &mut [u8]) -> Result<usize, Error> {
+        let (inner, (header, body)) = (&mut output[..count_inner_bytes(record)?], record.split_at(HEADER_BYTES));
+        let nonce = self.take_nonce()?;
+        self.key.decrypt_into(nonce, header, body, inner)?;
+        Ok(parse_inner_plaintext(inner)?.len())
+    }
+}
+
+/// Returns the length of a record's plaintext with its content type and padding.
+pub fn count_inner_bytes(record: &[u8]) -> Result<usize, Error> {
+    record.len().checked_sub(HEADER_BYTES + TAG_BYTES).ok_or(Error::DecryptError)
 }
 
 /// Strips the padding and the content type. The protocol has no session tickets or key updates.

@@ -13,7 +13,7 @@ use shardfold_core::error::Result;
 use shardfold_core::ids::SliceIndex;
 use shardfold_transport::cache_client::CacheClient;
 use shardfold_transport::object::{ObjectCipher, RecordReader};
-use tokio::io::AsyncRead;
+use tokio::io::AsyncBufRead;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
@@ -171,7 +171,7 @@ impl CacheReader {
         while !piece.blocks.is_empty() {
             let end = piece.blocks.end.min(piece.blocks.start + piece_length as u32);
             let blocks = std::mem::replace(&mut piece.blocks.start, end)..end;
-            let mut received = receiver.start_piece(Piece { blocks, ..*piece });
+            let mut received = receiver.start_piece(Piece { blocks, ..*piece }, *holder);
             let mut wire_bytes = 0;
             let receiving = self.receive_piece(&mut records, cipher, receiver, &mut received, &mut wire_bytes);
             let outcome = self.cancellation.run_until_cancelled(receiving).await;
@@ -179,8 +179,7 @@ impl CacheReader {
             let intact_count = received.hashes.iter().take_while(|hash| hash.is_some()).count();
             received.hashes.truncate(intact_count);
             piece.blocks.start = received.piece.blocks.start + intact_count as u32;
-            receiver.write_piece(received, *holder).await?;
-            // During a wait within the piece, its buffer would leave the core's cache.
+            receiver.write_piece(received).await?;
             self.cancellation.run_until_cancelled(self.transfer.limiter.acquire(wire_bytes)).await;
             if piece.blocks.start < end {
                 return Ok(outcome.and_then(io::Result::err));
@@ -191,7 +190,7 @@ impl CacheReader {
 
     async fn receive_piece(
         &self,
-        records: &mut RecordReader<impl AsyncRead + Unpin>,
+        records: &mut RecordReader<impl AsyncBufRead + Unpin>,
         cipher: &ObjectCipher,
         receiver: &mut Receiver,
         received: &mut ReceivedPiece,
@@ -208,7 +207,7 @@ impl CacheReader {
 
     async fn read_payload(
         &self,
-        records: &mut RecordReader<impl AsyncRead + Unpin>,
+        records: &mut RecordReader<impl AsyncBufRead + Unpin>,
         cipher: &ObjectCipher,
         block: u32,
         payload: &mut [u8],

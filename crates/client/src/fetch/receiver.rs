@@ -1,6 +1,7 @@
 //! Decodes, hashes and writes the blocks of one connection, piece by piece.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use shardfold_codec::{Codec, decode_block};
@@ -16,42 +17,38 @@ use super::transfer::Transfer;
 use crate::page_buffer::PageBuffer;
 use crate::parallel::unwrap_join;
 
-/// A piece is at most this many blocks, which stay in a core's cache until they are written.
 const MAX_PIECE_BLOCK_COUNT: u32 = CHUNK_BLOCK_COUNT;
 /// A write to a device is larger, because it costs a thread switch.
 const MAX_BLOCKING_PIECE_BLOCK_COUNT: u32 = 32;
-
-enum PieceBuffer {
-    /// For a blocking sink, which may use direct I/O.
-    Pages(PageBuffer),
-    Pooled(PooledBuffer),
-}
 
 /// The first blocks of a piece. It owns their hashes, so no other piece can claim them.
 pub(super) struct ReceivedPiece {
     pub piece: Piece,
     /// `None` is a block that could not be decoded.
     pub hashes: Vec<Option<BlockHash>>,
-    buffer: PieceBuffer,
+    /// It is blamed if the blocks are wrong.
+    holder: HolderIndex,
+    /// The whole piece, for a blocking sink. Any other sink gets each block while that is in the core's cache.
+    pages: Option<PageBuffer>,
     length: usize,
+    /// The first error of those writes.
+    write_result: Result<()>,
 }
 
 impl ReceivedPiece {
-    pub fn get_bytes_mut(&mut self) -> &mut [u8] {
-        match &mut self.buffer {
-            PieceBuffer::Pages(pages) => pages.get_bytes_mut(self.length),
-            PieceBuffer::Pooled(bytes) => bytes,
-        }
-    }
-
     /// Returns `None` once every block has arrived.
     pub fn get_next_block(&self) -> Option<u32> {
         self.piece.blocks.clone().nth(self.hashes.len())
     }
 
-    fn get_next_bytes_mut(&mut self) -> &mut [u8] {
-        let index = self.hashes.len();
-        self.get_bytes_mut().chunks_mut(BLOCK_BYTES).nth(index).expect("the piece has a next block")
+    fn locate_next_block(&self) -> Range<usize> {
+        let start = self.hashes.len() * BLOCK_BYTES;
+        start..self.length.min(start + BLOCK_BYTES)
+    }
+
+    fn get_next_pages_mut(&mut self) -> Option<&mut [u8]> {
+        let range = self.locate_next_block();
+        self.pages.as_mut().map(|pages| &mut pages.get_bytes_mut(self.length)[range])
     }
 
     /// Returns the parts of the piece that must be requested again.
@@ -67,33 +64,30 @@ impl ReceivedPiece {
 pub(super) struct Receiver {
     transfer: Arc<Transfer>,
     /// The buffer of the last finished blocking write.
-    spare_buffer: Option<PieceBuffer>,
-    encoded: PooledBuffer,
+    spare_pages: Option<PageBuffer>,
+    /// The current block's payload, unless that is read straight into the piece's pages.
+    payload: PooledBuffer,
     /// A block index, and the reference from there to the end of the current piece.
     prefetched_reference: Option<(u32, PooledBuffer)>,
     /// A blocking write overlaps with the receipt of the next piece.
-    pending_write: Option<JoinHandle<Result<PieceBuffer>>>,
+    pending_write: Option<JoinHandle<Result<PageBuffer>>>,
 }
 
 impl Receiver {
     pub fn new(transfer: Arc<Transfer>) -> Self {
-        let (spare_buffer, encoded, prefetched_reference, pending_write) = Default::default();
-        Self { transfer, spare_buffer, encoded, prefetched_reference, pending_write }
+        let (spare_pages, payload, prefetched_reference, pending_write) = Default::default();
+        Self { transfer, spare_pages, payload, prefetched_reference, pending_write }
     }
 
     pub fn get_max_piece_length(&self) -> u32 {
         if self.transfer.sink.is_blocking() { MAX_BLOCKING_PIECE_BLOCK_COUNT } else { MAX_PIECE_BLOCK_COUNT }
     }
 
-    pub fn start_piece(&mut self, piece: Piece) -> ReceivedPiece {
+    pub fn start_piece(&mut self, piece: Piece, holder: HolderIndex) -> ReceivedPiece {
         let length = get_length(&self.transfer.locate_blocks(piece.slice, piece.blocks.clone()));
         self.prefetched_reference = None;
-        let buffer = if self.transfer.sink.is_blocking() {
-            self.spare_buffer.take().unwrap_or(PieceBuffer::Pages(PageBuffer::default()))
-        } else {
-            PieceBuffer::Pooled(PooledBuffer::new(length))
-        };
-        ReceivedPiece { piece, hashes: Vec::new(), buffer, length }
+        let pages = self.transfer.sink.is_blocking().then(|| self.spare_pages.take().unwrap_or_default());
+        ReceivedPiece { piece, hashes: Vec::new(), holder, pages, length, write_result: Ok(()) }
     }
 
     /// Returns the buffer for the payload of the next block. The caller fills it, and then calls `finish_block`.
@@ -102,62 +96,68 @@ impl Receiver {
         received: &'a mut ReceivedPiece,
         header: BlockHeader,
     ) -> io::Result<&'a mut [u8]> {
-        let (bytes, length) = (received.get_next_bytes_mut(), header.length as usize);
-        match header.codec {
-            Codec::Raw if length == bytes.len() => Ok(bytes),
-            codec if codec != Codec::Raw && length < bytes.len() => {
-                self.encoded = PooledBuffer::new(length);
-                Ok(&mut self.encoded)
-            }
-            _ => {
-                let message = format!("a block has length={length}, expected {}", bytes.len());
-                Err(io::Error::new(io::ErrorKind::InvalidData, message))
-            }
+        let (block_bytes, length) = (received.locate_next_block().len(), header.length as usize);
+        let is_raw = header.codec == Codec::Raw;
+        if length > block_bytes || is_raw != (length == block_bytes) {
+            let message = format!("a block has length={length}, expected {block_bytes}");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
+        if is_raw && let Some(bytes) = received.get_next_pages_mut() {
+            return Ok(bytes);
+        }
+        self.payload = PooledBuffer::new(length);
+        Ok(&mut self.payload)
     }
 
     pub async fn finish_block(&mut self, received: &mut ReceivedPiece, header: BlockHeader) {
-        let (transfer, Piece { slice, blocks, .. }) = (&*self.transfer, received.piece.clone());
+        let (transfer, Piece { slice, blocks, attempt }) = (&*self.transfer, received.piece.clone());
         let block = blocks.start + received.hashes.len() as u32;
-        let (bytes, mut is_decoded) = (received.get_next_bytes_mut(), true);
-        if header.codec != Codec::Raw {
-            let has_reference = matches!(header.codec, Codec::Difference(_));
-            let mut reference_block = None;
-            if has_reference && self.prefetched_reference.is_none() {
-                reference_block = transfer.decoding.try_read_reference(transfer.locate_blocks(slice, block..block + 1));
-                if reference_block.is_none() {
-                    // A read from a device costs a thread switch, so it covers the rest of the piece.
-                    let range = transfer.locate_blocks(slice, block..blocks.end);
-                    self.prefetched_reference = Some((block, transfer.decoding.read_reference(range).await));
-                }
+        let (has_reference, mut reference_block) = (matches!(header.codec, Codec::Difference(_)), None);
+        if has_reference && self.prefetched_reference.is_none() {
+            reference_block = transfer.decoding.try_read_reference(transfer.locate_blocks(slice, block..block + 1));
+            if reference_block.is_none() {
+                // A read from a device costs a thread switch, so it covers the rest of the piece.
+                let range = transfer.locate_blocks(slice, block..blocks.end);
+                self.prefetched_reference = Some((block, transfer.decoding.read_reference(range).await));
             }
+        }
+        let (mut buffer, mut encoded) = (std::mem::take(&mut self.payload), None);
+        if header.codec != Codec::Raw {
+            let output_bytes = if received.pages.is_some() { 0 } else { received.locate_next_block().len() };
+            encoded = Some(std::mem::replace(&mut buffer, PooledBuffer::new(output_bytes)));
+        }
+        let bytes = received.get_next_pages_mut().unwrap_or(&mut buffer);
+        let is_decoded = encoded.is_none_or(|encoded| {
             let prefetched_block = (self.prefetched_reference.as_ref().filter(|_| has_reference))
                 .and_then(|(first, bytes)| bytes.chunks(BLOCK_BYTES).nth((block - first) as usize));
             let reference = (reference_block.as_deref().or(prefetched_block))
                 .filter(|reference| compute_reference_checksum(reference) == header.reference);
-            is_decoded = decode_block(header.codec, &std::mem::take(&mut self.encoded), reference, bytes).is_ok();
+            let is_decoded = decode_block(header.codec, &encoded, reference, bytes).is_ok();
             transfer.decoding.record_block(slice, has_reference, is_decoded);
-        }
+            is_decoded
+        });
         let hash = is_decoded.then(|| hash_block(block, bytes, transfer.count_slice_bytes(slice)));
         received.hashes.push(hash);
+        if received.pages.is_none() && received.write_result.is_ok() {
+            let piece = Piece { slice, blocks: block..block + 1, attempt };
+            received.write_result = transfer.write_blocks(received.holder, &piece, &[hash], &buffer);
+        }
     }
 
-    /// Writes the blocks that have arrived. `holder` is blamed if they are wrong.
-    pub async fn write_piece(&mut self, mut received: ReceivedPiece, holder: HolderIndex) -> Result<()> {
-        let transfer = self.transfer.clone();
-        let write_blocks = move || transfer.write_blocks(holder, &mut received).map(|()| received.buffer);
-        if self.transfer.sink.is_blocking() {
-            self.wait_for_write().await?;
-            self.pending_write = Some(spawn_blocking(write_blocks));
-        } else {
-            write_blocks()?;
-        }
+    /// Writes the blocks that have arrived, or reports how their writes ended.
+    pub async fn write_piece(&mut self, received: ReceivedPiece) -> Result<()> {
+        let ReceivedPiece { piece, hashes, holder, pages, length, write_result } = received;
+        let (Some(mut pages), transfer) = (pages, self.transfer.clone()) else { return write_result };
+        self.wait_for_write().await?;
+        let write_blocks =
+            move || transfer.write_blocks(holder, &piece, &hashes, pages.get_bytes_mut(length)).map(|()| pages);
+        self.pending_write = Some(spawn_blocking(write_blocks));
         Ok(())
     }
 
     pub async fn wait_for_write(&mut self) -> Result<()> {
         if let Some(write) = self.pending_write.take() {
-            self.spare_buffer = Some(unwrap_join(write.await)?);
+            self.spare_pages = Some(unwrap_join(write.await)?);
         }
         Ok(())
     }

@@ -117,7 +117,7 @@ impl Stream {
         }
         self.send_requests(&mut channel, 0).await?;
         while let Some(piece) = self.requested.front().cloned() {
-            let (slice, mut received) = (piece.slice, self.receiver.start_piece(piece));
+            let (slice, mut received) = (piece.slice, self.receiver.start_piece(piece, self.holder));
             let outcome = cancellation.run_until_cancelled(self.receive_piece(&mut channel, &mut received)).await;
             if matches!(&outcome, Some(Err(StreamError::Network(error))) if error.kind() == io::ErrorKind::InvalidData)
                 && channel.is_reading_object()
@@ -244,6 +244,6 @@ impl Stream {
             scheduler.finish_request(self.id, received.list_missing_pieces().into_iter());
             scheduler.expect_block(self.id, false);
         }
-        self.receiver.write_piece(received, self.holder).await
+        self.receiver.write_piece(received).await
     }
 }

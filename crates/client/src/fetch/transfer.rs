@@ -9,7 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shardfold_core::chain::SumKey;
 use shardfold_core::download::order::{Priority, Ticket};
-use shardfold_core::download::tree::locate_blocks;
+use shardfold_core::download::tree::{BlockHash, locate_blocks};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::geometry::{Geometry, get_length};
 use shardfold_core::ids::SliceIndex;
@@ -26,7 +26,6 @@ use super::caches::{list_caches, read_caches};
 use super::decoding::{Decoding, choose_format};
 use super::holders::STALL_TIMEOUT;
 use super::rate::{PeakRate, RecentBytes};
-use super::receiver::ReceivedPiece;
 use super::scheduler::Scheduler;
 use super::slices::{HolderIndex, Piece, Verdict};
 use super::stream::run_stream;
@@ -280,14 +279,20 @@ impl Transfer {
         }
     }
 
-    /// Writes the blocks that arrived intact, and verifies the slice if they complete it.
-    pub fn write_blocks(&self, holder: HolderIndex, received: &mut ReceivedPiece) -> Result<()> {
-        let Piece { slice, blocks, attempt } = received.piece.clone();
-        let runs = self.scheduler.lock().slices.claim_blocks(&received.piece, holder, &received.hashes);
+    /// Writes the first blocks of `piece` that have a hash, and verifies the slice if they complete it.
+    pub fn write_blocks(
+        &self,
+        holder: HolderIndex,
+        piece: &Piece,
+        hashes: &[Option<BlockHash>],
+        bytes: &[u8],
+    ) -> Result<()> {
+        let Piece { slice, blocks, attempt } = piece.clone();
+        let runs = self.scheduler.lock().slices.claim_blocks(piece, holder, hashes);
         let piece_offset = self.locate_blocks(slice, blocks).start;
         for run in runs {
             let range = self.locate_blocks(slice, run.clone());
-            let bytes = &received.get_bytes_mut()[(range.start - piece_offset) as usize..][..get_length(&range)];
+            let bytes = &bytes[(range.start - piece_offset) as usize..][..get_length(&range)];
             self.sink.write_range(range.start, bytes)?;
             self.progress.add_transferred_bytes(bytes.len() as u64);
             self.written_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
