@@ -23,6 +23,8 @@ use crate::reference::UploadEncoder;
 pub(super) const CHUNK_BYTES: u64 = 128 << 10;
 /// A chunk with its frame and record overhead. One write for each wakes the aggregator half as often as the default.
 const WRITE_BYTES: usize = CHUNK_BYTES as usize + 1024;
+/// A larger payload is written from its own buffer, because its copy would cost more than its system call.
+const MAX_QUEUED_BYTES: usize = 64 << 10;
 
 /// Why a connection ended.
 pub(super) enum Disconnect {
@@ -48,13 +50,15 @@ pub(super) struct PayloadSender<'a> {
     limiter: &'a RateLimiter,
     /// The payload that the writer has queued, and the rate limit has yet to count.
     queued_bytes: u64,
+    /// What the rate limit has counted ahead of the payload.
+    prepaid_bytes: u64,
     link: LinkMeter,
 }
 
 impl<'a> PayloadSender<'a> {
     pub fn new(session: &'a Session, limiter: &'a RateLimiter, writer: &'a mut FrameWriter) -> Self {
         writer.set_write_bytes(WRITE_BYTES);
-        Self { writer, session, limiter, queued_bytes: 0, link: LinkMeter::default() }
+        Self { writer, session, limiter, queued_bytes: 0, prepaid_bytes: 0, link: LinkMeter::default() }
     }
 
     pub fn is_compression_due(&self, compression: UploadCompression) -> bool {
@@ -75,9 +79,19 @@ impl<'a> PayloadSender<'a> {
 
     async fn acquire_rate(&mut self, byte_count: usize) {
         let byte_count = std::mem::take(&mut self.queued_bytes) + byte_count as u64;
-        if byte_count > 0 {
-            self.limiter.acquire(byte_count).await;
+        let unpaid_bytes = byte_count.saturating_sub(self.prepaid_bytes);
+        self.prepaid_bytes = self.prepaid_bytes.saturating_sub(byte_count);
+        if unpaid_bytes > 0 {
+            self.limiter.acquire(unpaid_bytes).await;
         }
+    }
+
+    /// Waits for the rate of bytes that are yet to be encoded, so that no buffer leaves the core's cache during a wait.
+    /// What their encoding saves remains for the next bytes.
+    async fn prepay_rate(&mut self, byte_count: u64) {
+        let byte_count = byte_count.min(choose_chunk_bytes(self.limiter, CHUNK_BYTES));
+        self.acquire_rate(byte_count as usize).await;
+        self.prepaid_bytes += byte_count;
     }
 
     pub async fn flush_replies(&mut self) -> io::Result<()> {
@@ -114,7 +128,9 @@ impl<'a> PayloadSender<'a> {
         blocks: Range<u32>,
     ) -> ConnectionResult<()> {
         let (geometry, mut encoded) = (&self.session.update.geometry, Vec::new());
-        let buffer = self.read_range(self.get_input_range(slice, blocks.clone())).await?;
+        let range = self.get_input_range(slice, blocks.clone());
+        self.prepay_rate(range.end - range.start).await;
+        let buffer = self.read_range(range).await?;
         let mut unsent = &buffer[..];
         for block in blocks {
             let lanes = geometry.get_block_lanes(slice, block);
@@ -155,7 +171,7 @@ impl<'a> PayloadSender<'a> {
         let (mut sent_count, count_payload) = (0, |wire_count| (wire_count * payload_bytes / bytes.len()) as u64);
         let chunk_bytes = choose_chunk_bytes(self.limiter, CHUNK_BYTES);
         for chunk in bytes.chunks(chunk_bytes as usize) {
-            let is_queued = self.queued_bytes + (chunk.len() as u64) < chunk_bytes;
+            let is_queued = chunk.len() <= MAX_QUEUED_BYTES && self.queued_bytes + (chunk.len() as u64) < chunk_bytes;
             if is_queued {
                 self.queued_bytes += chunk.len() as u64;
                 self.writer.queue_payload(chunk);
