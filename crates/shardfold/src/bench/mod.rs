@@ -14,6 +14,7 @@ mod predict;
 mod reference;
 mod report;
 mod site;
+mod site_runtimes;
 mod synthetic;
 mod usage;
 mod worker;

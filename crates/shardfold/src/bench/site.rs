@@ -17,20 +17,19 @@ use tokio::sync::{OnceCell, Semaphore, oneshot};
 use tokio::time::Instant;
 
 use super::kept_result::KeptResult;
+use super::site_runtimes::count_site_threads;
 use super::synthetic::SyntheticSource;
 use super::worker::Preparation;
 
 /// The sites of a process take turns, so that those which start first also offer first.
-static CHECKSUM_PERMITS: LazyLock<Semaphore> =
-    LazyLock::new(|| Semaphore::new(tokio::runtime::Handle::current().metrics().num_workers() + 1));
+static CHECKSUM_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(count_site_threads() + 1));
 
 /// More wire bytes per second than one thread decrypts, decodes and verifies.
 const DOWNLOAD_RATE_PER_THREAD: u32 = 1_000_000_000;
 /// One permit for each byte per second of the downloads from caches, which serve all readers at once. Downloads beyond
 /// the process's CPU capacity would all end late and together, whereas real sites have cores of their own.
-static DOWNLOAD_RATE_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
-    Semaphore::new(tokio::runtime::Handle::current().metrics().num_workers() * DOWNLOAD_RATE_PER_THREAD as usize)
-});
+static DOWNLOAD_RATE_PERMITS: LazyLock<Semaphore> =
+    LazyLock::new(|| Semaphore::new(count_site_threads() * DOWNLOAD_RATE_PER_THREAD as usize));
 
 /// What a site does before its offer when a whole period is timed.
 #[derive(Clone, Copy, Serialize, Deserialize)]

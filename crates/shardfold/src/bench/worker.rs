@@ -22,11 +22,11 @@ use shardfold_core::ids::{RoundId, SiteId};
 use shardfold_simulator::values::{Distribution, MODEL_SITE};
 use shardfold_simulator::workload::{SiteFault, SitePlan};
 use tokio::io::{AsyncBufReadExt, BufReader};
-use tokio_util::task::AbortOnDropHandle;
 
 use super::kept_result::KeptResult;
 use super::network::Link;
-use super::site::{Period, References, SiteResult, SyntheticSite, Traffic, build_site_error};
+use super::site::{Period, References, SiteResult, SyntheticSite, Traffic};
+use super::site_runtimes::{run_site_task, start_runtimes};
 use super::synthetic::UpdateGenerator;
 use crate::output::{CommandResult, print_json};
 
@@ -106,6 +106,7 @@ struct Worker {
 }
 
 pub async fn run_worker() -> CommandResult {
+    start_runtimes()?;
     let worker = Arc::new(Worker::default());
     let mut lines = BufReader::new(tokio::io::stdin()).lines();
     while let Ok(Some(line)) = lines.next_line().await {
@@ -121,11 +122,6 @@ pub fn load_site_profile(profile_directory: &Path, site: SiteId) -> Result<Profi
     Profile::load(&profile_directory.join(format!("{site}.toml")))
 }
 
-/// Runs `work` as its own task, so that sites use all of the runtime's threads.
-async fn run_task<T: Send + 'static>(work: impl Future<Output = Result<T>> + Send + 'static) -> Result<T> {
-    AbortOnDropHandle::new(tokio::spawn(work)).await.map_err(build_site_error)?
-}
-
 impl Worker {
     async fn handle_request(&self, request: WorkerRequest) -> Result<Value> {
         let sites = self.sites.lock().clone();
@@ -138,8 +134,9 @@ impl Worker {
             WorkerRequest::Upload(round, period) => json!(upload_updates(&sites, round, period).await?),
             WorkerRequest::GetSentBytes => json!(measure_uploads(&sites).payload_bytes),
             WorkerRequest::Download(round) => {
-                let downloads =
-                    sites.iter().cloned().map(|site| run_task(async move { site.download_result(round).await }));
+                let downloads = sites.iter().cloned().enumerate().map(|(index, site)| {
+                    run_site_task(index, sites.len(), async move { site.download_result(round).await })
+                });
                 json!(try_join_all(downloads).await?.into_iter().sum::<Traffic>())
             }
         })
@@ -153,10 +150,11 @@ async fn prepare_sites(
 ) -> Result<Vec<Arc<SyntheticSite>>> {
     let previous_sites: BTreeMap<_, _> = previous_sites.iter().map(|site| (site.plan.site, site.clone())).collect();
     let base = preparation.kept_result_bytes.map(|byte_count| Arc::new(KeptResult::new(byte_count)));
-    let prepare_site = |plan: SitePlan| {
+    let site_count = plans.len();
+    let prepare_site = |(index, plan): (usize, SitePlan)| {
         let base = base.clone();
         let (previous, preparation) = (previous_sites.get(&plan.site).cloned(), preparation.clone());
-        run_task(async move {
+        run_site_task(index, site_count, async move {
             let profile = load_site_profile(&preparation.profile_directory, plan.site)?;
             let last_references = previous.as_ref().and_then(|site| site.references.clone());
             let client = previous.map_or_else(|| Client::new(&profile), |site| Ok(site.client.clone()))?;
@@ -174,7 +172,7 @@ async fn prepare_sites(
             Ok(Arc::new(site))
         })
     };
-    futures::stream::iter(plans).map(prepare_site).buffer_unordered(PREPARATION_CONCURRENCY).try_collect().await
+    futures::stream::iter(plans).enumerate().map(prepare_site).buffered(PREPARATION_CONCURRENCY).try_collect().await
 }
 
 fn measure_uploads(sites: &[Arc<SyntheticSite>]) -> Traffic {
@@ -182,8 +180,9 @@ fn measure_uploads(sites: &[Arc<SyntheticSite>]) -> Traffic {
 }
 
 async fn upload_updates(sites: &[Arc<SyntheticSite>], round: RoundId, period: Option<Period>) -> Result<UploadResult> {
-    let present_sites = sites.iter().filter(|site| site.plan.fault != Some(SiteFault::Absent));
-    let uploads = present_sites.map(|site| run_task(site.clone().run_round(round, period)));
+    let present_sites = sites.iter().enumerate().filter(|(_, site)| site.plan.fault != Some(SiteFault::Absent));
+    let uploads =
+        present_sites.map(|(index, site)| run_site_task(index, sites.len(), site.clone().run_round(round, period)));
     let mut uploads = std::pin::pin!(try_join_all(uploads));
     let (mut sent_bytes, mut last_byte_at) = (0, SystemTime::now());
     loop {
