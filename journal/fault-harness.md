@@ -51,7 +51,7 @@ that uses only what a user sees, and that was written from the promises without 
 ## A backtrace exceeds the memory cap
 
 Basic seed 6 failed P5 once: the aggregator that a failpoint crashed peaked at 260 MB of 256, and the others at 42 to 44 MB. The run had `RUST_BACKTRACE=1`.
-The same panic alone peaks at 260 MB with that setting and at 29 MB without it, in one run each. The servers' panic hook calls the default hook, which resolves
+The same panic alone peaks at 260 MB with that setting and at 29 MB without it, in one run each. The servers' panic hook called the default hook, which resolves
 the backtrace from the binary's debug information.
 
-**Open.** The hook in `commands/server.rs` could print only the message and the location, at the cost of the backtrace.
+The hook now prints only the thread, the location and the message. A core dump still has the stack.

@@ -27,6 +27,18 @@ def test_aggregator_fails_at_a_durable_step(start_cluster, workload, name, actio
     workload.check_output(cluster.fetch_round(round_number))
 
 
+def test_panic_resolves_no_backtrace(start_cluster, workload):
+    """The symbols of a backtrace would take more memory than the default limit."""
+    cluster = start_cluster(workload.model_path, workload.sites, binary=FAILPOINTS_BINARY)
+    cluster.environment["RUST_BACKTRACE"] = "1"
+    restart_with_failpoint(cluster, "aggregator-1", "aggregator-fsync=panic")
+    workload.run_round(cluster)
+    log = cluster.get_data_directory("aggregator-1").with_name("log").read_text()
+    assert "panicked at" in log
+    assert "failpoint aggregator-fsync panic" in log
+    assert "stack backtrace" not in log
+
+
 @pytest.mark.parametrize("name", ["coordinator-before-accept", "coordinator-after-accept"])
 @pytest.mark.parametrize("pass_size", [1, None], ids=["checkpoint", "commit"])
 def test_leader_crashes_around_an_acceptance(start_cluster, workload, name, pass_size):

@@ -72,10 +72,11 @@ fn initialize_logging(is_json: bool) {
 }
 
 /// A panic in one task leaves shared state unknown, so the node restarts from its durable state instead.
+///
+/// The hook prints no backtrace, whatever `RUST_BACKTRACE` is: resolving its symbols would exceed the memory limit.
 fn abort_on_panic() {
-    let print_panic = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |information| {
-        print_panic(information);
+    std::panic::set_hook(Box::new(|information| {
+        eprintln!("thread '{}' {information}", std::thread::current().name().unwrap_or("<unnamed>"));
         std::process::abort();
     }));
 }
