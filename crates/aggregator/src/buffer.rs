@@ -12,13 +12,15 @@ pub use shardfold_transport::pages::{HUGE_PAGE_BYTES, PAGE_BYTES};
 pub struct BufferPool {
     capacity: usize,
     slab_bytes: usize,
-    free: Arc<Mutex<Vec<&'static mut [u8]>>>,
+    free: &'static FreeList,
 }
+
+type FreeList = Mutex<Vec<&'static mut [u8]>>;
 
 pub struct Buffer {
     pages: &'static mut [u8],
     length: usize,
-    pool: BufferPool,
+    free: &'static FreeList,
 }
 
 /// A buffer that rows and disk operations share.
@@ -28,7 +30,7 @@ pub struct Block(Arc<Buffer>);
 impl BufferPool {
     /// `capacity` is a power of two of at least one page. The pool grows by `slab_bytes`, or by one buffer if that is more.
     pub fn new(capacity: usize, slab_bytes: usize) -> Self {
-        Self { capacity, slab_bytes: slab_bytes.max(capacity), free: Arc::default() }
+        Self { capacity, slab_bytes: slab_bytes.max(capacity), free: Box::leak(Box::default()) }
     }
 
     /// The buffer has the content of its last use.
@@ -40,7 +42,7 @@ impl BufferPool {
             let slab = Box::leak(Box::new(allocate_pages(self.slab_bytes, huge_byte_count)));
             free.extend(slab.chunks_exact_mut(self.capacity));
         }
-        Buffer { pages: free.pop().expect("a slab holds at least one buffer"), length, pool: self.clone() }
+        Buffer { pages: free.pop().expect("a slab holds at least one buffer"), length, free: self.free }
     }
 }
 
@@ -71,7 +73,7 @@ impl Buffer {
 
 impl Drop for Buffer {
     fn drop(&mut self) {
-        self.pool.free.lock().push(std::mem::take(&mut self.pages));
+        self.free.lock().push(std::mem::take(&mut self.pages));
     }
 }
 
