@@ -58,8 +58,10 @@ pub struct RateMeter {
     pub waiting_fraction: f64,
     /// The sender limit over the count that fills the ingress.
     gain: f64,
-    /// It is 0 until the first shortfall, because a full ingress may hide a much higher sender rate.
+    /// It is 0 while the sender rate is being measured, which lasts until the next shortfall.
     min_gain: f64,
+    /// This round's intervals with a full ingress.
+    full_interval_count: u32,
     /// It rises by 1 in each interval in which the CPU is saturated, and falls slowly.
     cpu_pressure: f64,
 }
@@ -165,6 +167,11 @@ impl RateMeter {
             rates.sender_rate =
                 sender_rate.min(previous_sender_rate).clamp(factor * rates.sender_rate, rates.sender_rate);
         } else if !has_spare_capacity && !is_growing && rates.sender_rate.min(sender_rate) > 0.0 {
+            // A full ingress hides the sender rate, which a stall may have lowered. It is measured after 1, 4, 16... intervals.
+            self.full_interval_count += 1;
+            if self.full_interval_count.is_power_of_two() && self.full_interval_count.ilog2().is_multiple_of(2) {
+                self.min_gain = 0.0;
+            }
             self.gain = (self.gain / GROWTH_FACTOR).max(self.min_gain).max(MIN_SENDER_GAIN.recip());
         }
     }
