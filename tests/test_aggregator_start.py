@@ -1,5 +1,7 @@
 """What a restarted aggregator may claim and serve before it has checked its disk and heard from a leader."""
 
+from pathlib import Path
+
 from tests.support.command import EXIT_UNAVAILABLE, FAILPOINTS_BINARY, wait_until
 from tests.support.connections import create_tls_context, exchange_messages, get_node_address, open_connection
 from tests.support.disks import flip_bit
@@ -54,3 +56,17 @@ def test_aggregator_without_an_assignment_admits_no_revoked_site(cluster, worklo
     recover_after_all_reports(cluster)
     wait_until(lambda: "Ok" in probe_aggregator(1), "first assignment")
     assert probe_aggregator(4)["Err"]["code"] == "unauthorized"
+
+
+def test_blocking_threads_share_allocator_arenas(start_cluster, workload):
+    """Each of glibc's arenas keeps freed memory, and all but the first start at a multiple of 64 MiB."""
+    cluster = start_cluster(
+        workload.model_path, workload.sites, aggregators=2, slices=64, memory_limit="64MB"
+    )
+    workload.check_output(cluster.fetch_round(workload.run_round(cluster)))
+    process_directory = Path(f"/proc/{cluster.get_pid('aggregator-0')}")
+    mappings = [line.split() for line in (process_directory / "maps").read_text().splitlines()]
+    starts = [int(fields[0].split("-")[0], 16) for fields in mappings if fields[1] == "rw-p"]
+    arena_count = 1 + sum(start % (64 << 20) == 0 for start in starts)
+    # One more mapping may be aligned by chance.
+    assert arena_count <= 7 < len(list((process_directory / "task").iterdir()))

@@ -26,6 +26,7 @@ use std::sync::Arc;
 use anyhow::Context;
 pub use budget::{BLOCKING_THREAD_LIMIT, Budget, MIN_MEMORY_LIMIT, choose_thread_count, reserve_host_memory};
 use futures::future::BoxFuture;
+pub use resources::limit_allocator_arenas;
 use shardfold_config::AggregatorConfig;
 use shardfold_transport::ca_chain::CaChain;
 use shardfold_transport::renewal::Renewer;

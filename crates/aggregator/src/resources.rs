@@ -78,3 +78,14 @@ pub fn release_code_pages() -> io::Result<()> {
     }
     Ok(())
 }
+
+/// Gives an arena to each worker and upload thread, and two more to the other threads. By default glibc creates one for
+/// each blocking thread too, and each keeps its freed memory. The call must precede the runtime's threads.
+#[cfg_attr(not(target_env = "gnu"), expect(unused_variables))]
+pub fn limit_allocator_arenas(thread_count: usize) {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: the call takes no pointer.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 2 * thread_count as i32 + 2);
+    }
+}
