@@ -224,9 +224,9 @@ impl Scheduler {
             }
         }
         grants.keeps_estimates = grants.segments.iter().any(|grant| grant.runs_ahead || grant.keeps_summaries);
-        let is_draining = self.meter.is_draining();
+        let urgency_factor = self.meter.get_urgency_factor();
         let is_urgent =
-            assessments.iter().map(|assessment| !is_draining && assessment.unsent_count as f64 >= urgent_count);
+            assessments.iter().map(|assessment| urgency_factor * assessment.unsent_count as f64 > urgent_count);
         self.grant_windows(snapshot, &modes, is_urgent, &mut grants);
         grants
     }

@@ -110,9 +110,9 @@ impl RateMeter {
         self.cpu_pressure > MAX_TRANSIENT_PRESSURE
     }
 
-    /// Returns whether the sender limit is falling until the ingress or the CPU has spare capacity.
-    pub fn is_draining(&self) -> bool {
-        self.gain < 1.0 || self.is_cpu_bound()
+    /// Returns the factor on a pass's urgency. Urgent passes must not keep the sender limit from reaching spare capacity.
+    pub fn get_urgency_factor(&self) -> f64 {
+        if self.is_cpu_bound() { 0.0 } else { self.gain.min(1.0) }
     }
 
     /// A saturated CPU lowers the limit toward `efficient_count`, because larger windows cost less for each byte.
@@ -181,22 +181,36 @@ impl RateMeter {
 mod tests {
     use super::*;
 
+    /// The ingress takes 1e7 bytes per second.
+    fn run_ticks(meter: &mut RateMeter, sender_rate: f64, tick_count: u32) {
+        for _ in 0..tick_count {
+            let sender_count = meter.get_sender_limit(1000, 1.0).ceil();
+            let bytes = (sender_count * sender_rate).min(1e7) * 0.05;
+            let tick = Sample {
+                seconds: 0.05,
+                ingress_bytes: bytes,
+                sender_bytes: bytes / sender_count,
+                limited_seconds: 0.05,
+                saturated_seconds: 0.0,
+            };
+            meter.handle_tick(tick, Duration::ZERO);
+        }
+    }
+
+    #[test]
+    fn recover_from_a_stall_that_lowered_the_sender_rate() {
+        let mut meter = RateMeter::new(Rates { capacity: 1e7, sender_rate: 1e5, assumed_capacity: 0.0 });
+        run_ticks(&mut meter, 1e4, 60);
+        assert!(meter.get_saturating_count(1000) > 500.0);
+        run_ticks(&mut meter, 1e5, 400);
+        assert!((90.0..=110.0).contains(&meter.get_saturating_count(1000)), "{:?}", meter.rates);
+    }
+
     #[test]
     fn find_the_senders_that_fill_the_ingress() {
         for sender_rate in [0.0, 1e4, 1e5, 1e6] {
             let mut meter = RateMeter::new(Rates { capacity: 1e7, sender_rate, assumed_capacity: 0.0 });
-            for _ in 0..400 {
-                let sender_count = meter.get_sender_limit(1000, 1.0).ceil();
-                let bytes = (sender_count * 1e5).min(1e7) * 0.05;
-                let tick = Sample {
-                    seconds: 0.05,
-                    ingress_bytes: bytes,
-                    sender_bytes: bytes / sender_count,
-                    limited_seconds: 0.05,
-                    saturated_seconds: 0.0,
-                };
-                meter.handle_tick(tick, Duration::ZERO);
-            }
+            run_ticks(&mut meter, 1e5, 400);
             // 100 senders fill the ingress. A limit that does so shows no shortfall, and is not corrected.
             let limit = (MIN_SENDER_GAIN * meter.get_saturating_count(1000)).round();
             assert!((100.0..=150.0).contains(&limit), "sender_rate={sender_rate} limit={limit}");
