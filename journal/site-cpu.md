@@ -43,3 +43,50 @@ An aggregator's limit still starts as reached, because its first credit precedes
 | Now, with `--no-compression` | 2.22 (2.02 to 2.28) | 1 |
 
 The 16% of [upload-cpu.md](upload-cpu.md#when-to-compress) did not recur on this processor: e82c839 lost 2 and 4% to its own `--no-compression` in two pairs of runs.
+
+## A faster codec, fewer copies, and a thread for each site
+
+The runs below shared a Zen 5 with other benchmarks, which changed its speed by up to a factor of 2. A profile's samples over those of BLAKE3, whose work is constant,
+vary less. The workload is `production-rate`'s uplinks with 120 x 128 MB and no faults. The sites had 4 cores, and 2 aggregators and 3 caches shared 2.
+Those were saturated, so 97% of the upload was raw, and they decide the period.
+
+| Version, three alternating runs | Sites' CPU-seconds per GB | Over BLAKE3 | Last download ends, seconds | Period, seconds |
+|---|---|---|---|---|
+| 6a3d681 | 2.78, 2.55, 2.76 | 7.5, 7.4, 7.3 | 10.2, 9.7, 10.9 | 25.6, 25.4, 23.3 |
+| 9471ef3 | 2.29, 2.44, 2.13 | 6.1, 6.2, 6.0 | 8.3, 9.2, 8.1 | 16.1, 22.9, 19.7 |
+
+- **[The codec](codecs.md#a-wavelet-tree-instead-of-zstd)**, and these changes in the client, together gave 6.6 to 7.1. They were not timed singly.
+  - Records are decrypted from the input's own buffer, which was the "not tried" above.
+  - A sink in memory gets each block at once, instead of a piece of 8.
+  - An upload waits for its rate limit before it encodes, so no buffer is held during the wait.
+- **In the benchmark only**, each site stays on one thread: 6.7, 7.1 and 6.6 fell to 6.2, 6.4 and 5.8. It gains nothing in a round of raw uploads.
+- **What is left:** the kernel 37%, BLAKE3 16%, AES-GCM 10%, the codec 8% and generating values 7%. About a third of the kernel's part is loopback's soft interrupts, timers and wake-ups.
+
+One site with 503 MB on 3 cores gains less, because its cores sleep between blocks. These are CPU-seconds per GB, as medians of three alternating runs:
+
+| | 6a3d681 | 9471ef3 |
+|---|---|---|
+| `submit` of a file, and from Python | 1.41, 1.24 | 1.41, 1.33 |
+| The same at 200 MB/s with a reference | 5.44, 2.13 | 4.02, 1.93 |
+| `fetch` to a file, and `fetch_into` | 1.69, 0.84 | 1.75, 0.79 |
+| The same at 50 MB/s with a reference | 3.61, 3.02 | 3.95, 2.95 |
+
+Further pairs had an unlimited `submit` about 7% higher. It compressed more of its blocks, and with `--no-compression` both builds took 1.33 to 1.36.
+The file's reference was on a shared disk, and that `submit` then took 5% longer. With the reference in the page cache it took 1.98 and 2.00 s, at 3.1 and 3.0 CPU-seconds per GB.
+
+## Raw uploads against 0.1.0
+
+The sites' user-space profile is that of 0.1.0. The difference is in the kernel: BBR has no `fq` on loopback, so it paces with a timer, which is expensive in a virtual machine.
+Timers, soft interrupts and wake-ups take 17% of the sites' time, against 11%. Rounds of 64 x 200 MB on 4 shared cores, three to eight alternating runs each:
+
+| Tried | Outcome |
+|---|---|
+| Writes of 64 KiB, not 128 | Sites 0.645 against 0.699 CPU-seconds per GB, but aggregators 0.845 against 0.764, and the round 5.2 against 5.1 s. Dropped |
+| Writes of 32 or 256 KiB | Like 64 and 128 KiB. Dropped |
+| Yielding after each write, so that a connection's packets are further apart | Sites 0.99 to 1.07. Dropped |
+| A vector loop instead of `memcpy` for the synthetic values | No change |
+| Reno instead of BBR | Rounds 14% shorter with 150 sites, in 0.1.0 too. A special case for loopback would only improve benchmarks |
+| `--site-processes 4` | 4.5 against 5.3 s, while 0.1.0 stays at 3.9. Four threads of one process gain nothing, so the likely cause is the larger CPU share of four sessions. Not made the default |
+| An HTTP read buffer of 128 KiB, for downloads | No gain |
+
+**Open:** at 14949a5, 150 x 700 MB on 4 cores takes 39.6, 37.4 and 36.8 s, and 0.1.0 takes 31.3, 29.5 and 30.1. The aggregators take 0.74 against 0.57 CPU-seconds per GB.

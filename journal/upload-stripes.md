@@ -90,6 +90,8 @@ Each figure is one run. No site was dropped in either version.
 With random loss, a submit took 6.9 s before and 6.7 s after at 0.1%, 11.9 and 10.1 s at 1%, and 10.2 to 11.2 and 10.1 to 12.2 s at 5%.
 
 **Open:** the queue still overflows. Each stream keeps at least one flow, and resumes all its stripes once the congested one recovers.
+Resuming one stripe for each 100 ms or 4 round trips, also with the congested stripe paused, was tried in one run each. Drops fell only from 7.5% to about 6% at 40 ms,
+and from 5.9% to between 4.3 and 5.0% at 200 ms. The rounds took 1.14 to 1.26 times their bound against 1.15 and 1.17, so none was kept.
 
 ## 10 Gbit/s for a minute
 
