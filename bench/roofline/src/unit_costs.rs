@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
-use shardfold_core::arithmetic::{Weighting, add_update, validate_update, write_mean};
+use shardfold_core::arithmetic::{Weighting, add_updates, validate_update, write_mean};
 use shardfold_core::digest::{Digest, SliceChecksum};
 use shardfold_core::geometry::{Geometry, RoundKind, VectorSpec};
 use shardfold_core::layout::{LaneType, Segment};
@@ -64,7 +64,7 @@ pub fn measure_unit_costs(directory: &Path) -> anyhow::Result<Value> {
         let geometry = build_geometry(lane_type);
         let input = &input[..(LANE_COUNT * lane_type.get_byte_width()) as usize];
         let add = || {
-            add_update(&geometry, 0..LANE_COUNT, totals, input, Weighting::new(3, None), false)
+            add_updates(&geometry, 0..LANE_COUNT, totals, &[(input, Weighting::new(3, None))], false, None)
                 .expect("the input is valid")
         };
         rates[format!("add_{name}")] = measure_rate(input.len(), add).into();

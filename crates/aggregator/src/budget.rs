@@ -40,7 +40,7 @@ pub const STEP_LANE_COUNT: usize = 64 << 10;
 const STEP_BYTES: u64 = (STEP_LANE_COUNT * StepBuffers::MAX_BYTES_PER_LANE) as u64;
 
 /// The program's code, the round's metadata and allocator slack.
-const BASE_BYTES: u64 = 16 * MIB;
+const PROGRAM_BYTES: u64 = 16 * MIB;
 /// The stacks, TLS buffers and allocator arenas of one worker and one upload thread.
 const THREAD_BYTES: u64 = MIB;
 /// An upload connection's ciphers, task and socket. A partly received record counts toward its block.
@@ -162,7 +162,7 @@ impl Budget {
         let stripe_count = (memory_limit / 4_000_000).min(2048);
         let slab_bytes = if memory_limit >= MIN_HUGE_PAGE_MEMORY_LIMIT { HUGE_PAGE_BYTES } else { 0 };
 
-        let fixed_bytes = BASE_BYTES
+        let fixed_bytes = PROGRAM_BYTES
             + HOST_BYTES.load(Ordering::Relaxed)
             + memory_limit / METADATA_DIVISOR
             + thread_count as u64 * (THREAD_BYTES + 3 * block_bytes as u64) // A decoder's scratch, reference and output.

@@ -34,16 +34,17 @@ pub struct ClockReading {
     pub now_ms: u64,
     /// Until when a leader is known to have served sites.
     pub served_until_ms: u64,
-    /// How often a leader has started from an estimate. Readings of different epochs may differ.
-    epoch: u64,
-    /// Only monotonic clocks have carried the time since the epoch began.
+    /// How often a leader has started from an estimate. Readings with different counts may differ.
+    #[serde(rename = "epoch")]
+    estimate_count: u64,
+    /// Only monotonic clocks have carried the time since the last estimate.
     pub is_measured: bool,
 }
 
 impl ClockReading {
     /// A reading of a higher rank is the more reliable.
     fn get_rank(&self) -> (u64, bool) {
-        (self.epoch, self.is_measured)
+        (self.estimate_count, self.is_measured)
     }
 }
 
@@ -122,11 +123,11 @@ impl ClusterClock {
 
         let mut anchor = self.anchor.lock();
         let reading = anchor.advance_time();
-        let epoch = reading.epoch + u64::from(!reading.is_measured);
+        let estimate_count = reading.estimate_count + u64::from(!reading.is_measured);
         *reading = ClockReading {
             now_ms: reading.now_ms.max(served_until_ms).max(applied_at_ms),
             served_until_ms,
-            epoch,
+            estimate_count,
             is_measured: true,
         };
         ClockSample { reading: *reading, requested_at: anchor.boot_ms, received_at: anchor.boot_ms }
@@ -164,7 +165,8 @@ mod tests {
     /// Returns a clock that showed hour 10 before a reboot, since which the wall clock has advanced by 5 hours.
     fn load_after_reboot() -> ClusterClock {
         let directory = tempfile::tempdir().unwrap();
-        let reading = ClockReading { now_ms: 10 * HOUR_MS, served_until_ms: 10 * HOUR_MS, epoch: 1, is_measured: true };
+        let reading =
+            ClockReading { now_ms: 10 * HOUR_MS, served_until_ms: 10 * HOUR_MS, estimate_count: 1, is_measured: true };
         let anchor = Anchor { reading, boot_id: "earlier".into(), boot_ms: 0, wall_ms: get_wall_time() - 5 * HOUR_MS };
         std::fs::write(directory.path().join(CLOCK_FILE), encode_record(&anchor)).unwrap();
         ClusterClock::load(directory.path()).unwrap()
@@ -179,8 +181,8 @@ mod tests {
             (&[(99, 0, false), (99, 0, false)], 15),
         ];
         for (peers, expected_hour) in cases {
-            let build_sample = |&(hour, epoch, is_measured): &(u64, u64, bool)| {
-                let reading = ClockReading { now_ms: hour * HOUR_MS, served_until_ms: 0, epoch, is_measured };
+            let build_sample = |&(hour, estimate_count, is_measured): &(u64, u64, bool)| {
+                let reading = ClockReading { now_ms: hour * HOUR_MS, served_until_ms: 0, estimate_count, is_measured };
                 ClockSample { reading, requested_at: get_boot_time(), received_at: get_boot_time() }
             };
             let reading = load_after_reboot().start_leading(peers.iter().map(build_sample).collect(), 0).reading;

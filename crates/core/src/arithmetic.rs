@@ -46,22 +46,10 @@ impl Weighting {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct InvalidLane(pub u64);
 
-/// Adds one site's `input` bytes to `totals`, which start at +0.0. `is_first` marks the lowest site of the round,
-/// whose copied lanes are kept. After an error `totals` is meaningless.
-pub fn add_update(
-    geometry: &Geometry,
-    lanes: Range<u64>,
-    totals: &mut [f32],
-    input: &[u8],
-    weighting: Weighting,
-    is_first: bool,
-) -> Result<(), InvalidLane> {
-    add_updates(geometry, lanes, totals, &[(input, weighting)], is_first, None).map_err(|(_, lane)| lane)
-}
-
-/// Like `add_update` for each of `inputs` in order. `is_first` refers to the first one, and an error has an input's index.
+/// Adds each site's bytes in `inputs` to `totals`, which start at +0.0. `is_first` marks the first input as the round's
+/// lowest site, whose copied lanes are kept. An error has an input's index, and leaves `totals` meaningless.
 /// `terms` gets each input's weighted values, as consecutive rows of the length of `totals`, with 0 in copied lanes.
-pub(crate) fn add_updates(
+pub fn add_updates(
     geometry: &Geometry,
     lanes: Range<u64>,
     totals: &mut [f32],
@@ -88,7 +76,7 @@ pub(crate) fn add_updates(
     Ok(())
 }
 
-/// Checks what `add_update` checks, without a sum. Returns the statistics of the averaged lanes.
+/// Checks what `add_updates` checks, without a sum. Returns the statistics of the averaged lanes.
 pub fn validate_update(
     geometry: &Geometry,
     lanes: Range<u64>,
@@ -298,7 +286,8 @@ mod tests {
         assert_eq!(validate_update(&geometry, 0..400, &input, 7), Ok(expected));
         for (max_magnitude, expected) in [(3.0, Ok(())), (2.999, Err(InvalidLane(200)))] {
             let weighting = Weighting::new(7, Some(max_magnitude));
-            assert_eq!(add_update(&geometry, 0..400, &mut [0.0; 400], &input, weighting, true), expected);
+            let result = add_updates(&geometry, 0..400, &mut [0.0; 400], &[(&input, weighting)], true, None);
+            assert_eq!(result.map_err(|(_, lane)| lane), expected);
         }
         for invalid_index in 0..=STREAM_COUNT {
             let mut inputs = [(&input[..], Weighting::new(7, None)); STREAM_COUNT + 1];

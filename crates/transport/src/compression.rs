@@ -114,12 +114,12 @@ impl Sample {
 #[derive(Default)]
 pub struct DiskWaitBudget {
     /// When the waits so far will be `MAX_WAIT_FRACTION` of the elapsed time.
-    repaid_at: Mutex<Option<Instant>>,
+    amortized_at: Mutex<Option<Instant>>,
 }
 
 impl DiskWaitBudget {
     pub fn permits_wait(&self) -> bool {
-        self.repaid_at.lock().is_none_or(|time| time <= Instant::now() + WAIT_BURST_DURATION)
+        self.amortized_at.lock().is_none_or(|time| time <= Instant::now() + WAIT_BURST_DURATION)
     }
 
     pub async fn wait_for_read<T>(&self, reading: impl Future<Output = T>) -> Result<T, Elapsed> {
@@ -130,9 +130,9 @@ impl DiskWaitBudget {
     }
 
     fn record_wait(&self, started_at: Instant, duration: Duration) {
-        let mut repaid_at = self.repaid_at.lock();
-        *repaid_at =
-            Some(repaid_at.map_or(started_at, |time| time.max(started_at)) + duration.div_f64(MAX_WAIT_FRACTION));
+        let mut amortized_at = self.amortized_at.lock();
+        *amortized_at =
+            Some(amortized_at.map_or(started_at, |time| time.max(started_at)) + duration.div_f64(MAX_WAIT_FRACTION));
     }
 }
 
@@ -141,7 +141,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn refuse_waits_until_a_long_one_is_repaid() {
+    fn refuse_waits_until_a_long_one_is_amortized() {
         for (age_seconds, wait_ms, is_permitted) in [(0, 10, true), (0, 3000, false), (10, 300, true)] {
             let budget = DiskWaitBudget::default();
             budget.record_wait(Instant::now() - Duration::from_secs(age_seconds), Duration::from_millis(wait_ms));

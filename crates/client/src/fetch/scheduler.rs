@@ -89,9 +89,9 @@ impl Scheduler {
             return None;
         }
         let flow_bytes = if stream_count < TARGET_FLOW_COUNT { MIN_FLOW_BYTES } else { MIN_EXTRA_FLOW_BYTES };
-        let has_ample_work = self.slices.get_pending_block_count() * BLOCK_BYTES as u64 > stream_count * flow_bytes;
+        let has_enough_blocks = self.slices.get_pending_block_count() * BLOCK_BYTES as u64 > stream_count * flow_bytes;
         let candidates = self.holders.entries.iter_mut().enumerate().filter(|(index, holder)| {
-            let max_count = if has_ample_work && !holder.is_failing() { MAX_STREAMS_PER_HOLDER } else { 1 };
+            let max_count = if has_enough_blocks && !holder.is_failing() { MAX_STREAMS_PER_HOLDER } else { 1 };
             holder.stream_count < max_count && holder.retry_at <= now && self.slices.count_available(*index) > 0
         });
         let (index, holder) = candidates.min_by_key(|(index, holder)| {

@@ -41,7 +41,7 @@ struct SliceState {
 }
 
 #[derive(Debug, PartialEq, Eq)]
-pub(super) enum Verdict {
+pub(super) enum SliceVerification {
     Incomplete,
     /// The suspects had a part in an earlier mismatch, and none in this attempt.
     Verified {
@@ -178,25 +178,25 @@ impl Slices {
     }
 
     /// Counts claimed blocks as written, and verifies the slice after its last.
-    pub fn finish_blocks(&mut self, slice: SliceIndex, block_count: u32) -> Verdict {
+    pub fn finish_blocks(&mut self, slice: SliceIndex, block_count: u32) -> SliceVerification {
         let state = self.states.get_mut(&slice).expect("a slice with claimed blocks is unverified");
         state.written_count += block_count;
         if state.written_count < state.block_count {
-            return Verdict::Incomplete;
+            return SliceVerification::Incomplete;
         }
         let state = self.update_slice(slice, std::mem::take).expect("the slice was just found");
         let SliceState { digest, block_count, attempt, holders, pending, hashes, sources, suspects, .. } = state;
         self.pending_block_count -= pending.iter().map(|blocks| blocks.len() as u64).sum::<u64>();
         if merge_hashes(&hashes.into_iter().flatten().collect::<Vec<_>>()) == digest {
             self.states.remove(&slice);
-            return Verdict::Verified { suspects: &suspects - &sources };
+            return SliceVerification::Verified { suspects: &suspects - &sources };
         }
         let (attempt, source) = (attempt + 1, sources.first().copied().filter(|_| sources.len() == 1));
         let suspects = if source.is_some() { &suspects - &sources } else { &suspects | &sources };
         self.states
             .insert(slice, SliceState { digest, block_count, attempt, holders, suspects, ..SliceState::default() });
         self.return_piece(Piece { slice, blocks: 0..block_count, attempt });
-        Verdict::Mismatch { source }
+        SliceVerification::Mismatch { source }
     }
 }
 
@@ -222,10 +222,10 @@ mod tests {
         let piece = slices.take_piece(0, None, 8).unwrap();
         slices.return_piece(piece.clone());
         assert_eq!(slices.claim_blocks(&piece, 0, &[Some(HASHES[0]), None, Some(HASHES[2])]), [0..1, 2..3]);
-        assert_eq!(slices.finish_blocks(SLICE, 2), Verdict::Incomplete);
+        assert_eq!(slices.finish_blocks(SLICE, 2), SliceVerification::Incomplete);
         let duplicate = slices.take_piece(1, None, 2).unwrap();
         assert_eq!(slices.claim_blocks(&duplicate, 1, &[Some([9; 32]), Some(HASHES[1])]).pop(), Some(1..2));
-        assert_eq!(slices.finish_blocks(SLICE, 1), Verdict::Verified { suspects: BTreeSet::new() });
+        assert_eq!(slices.finish_blocks(SLICE, 1), SliceVerification::Verified { suspects: BTreeSet::new() });
         assert!(slices.is_finished() && slices.get_pending_block_count() == 0 && slices.count_available(0) == 0);
     }
 
@@ -234,7 +234,7 @@ mod tests {
         let mut slices = create_slices();
         let piece = slices.take_piece(0, None, 8).unwrap();
         slices.claim_blocks(&piece, 0, &[Some([9; 32]); 3]);
-        assert_eq!(slices.finish_blocks(SLICE, 3), Verdict::Mismatch { source: Some(0) });
+        assert_eq!(slices.finish_blocks(SLICE, 3), SliceVerification::Mismatch { source: Some(0) });
         assert!(slices.claim_blocks(&piece, 0, &[Some([9; 32])]).is_empty());
         assert_eq!(slices.take_piece(1, None, 1), Some(Piece { slice: SLICE, blocks: 0..1, attempt: 1 }));
         assert_eq!(slices.take_piece(0, None, 1), None);

@@ -27,7 +27,7 @@ use super::decoding::{Decoding, choose_format};
 use super::holders::STALL_TIMEOUT;
 use super::rate::{PeakRate, RecentBytes};
 use super::scheduler::Scheduler;
-use super::slices::{HolderIndex, Piece, Verdict};
+use super::slices::{HolderIndex, Piece, SliceVerification};
 use super::stream::run_stream;
 use crate::client::{Client, MAX_DATA_MESSAGE_BYTES};
 use crate::files::StagedOutput;
@@ -299,12 +299,12 @@ impl Transfer {
             // The lock keeps the download from finishing before its last slice is recorded.
             let mut scheduler = self.scheduler.lock();
             match scheduler.slices.finish_blocks(slice, run.len() as u32) {
-                Verdict::Incomplete => {}
-                Verdict::Verified { suspects } => {
+                SliceVerification::Incomplete => {}
+                SliceVerification::Verified { suspects } => {
                     suspects.into_iter().for_each(|holder| self.record_wrong_copy(&mut scheduler, slice, holder));
                     self.staged.as_ref().map_or(Ok(()), |staged| staged.record_slice(slice))?;
                 }
-                Verdict::Mismatch { source } => {
+                SliceVerification::Mismatch { source } => {
                     source.into_iter().for_each(|holder| self.record_wrong_copy(&mut scheduler, slice, holder));
                     self.check_attempt(slice, attempt)?;
                 }

@@ -6,7 +6,7 @@ use rand::{Rng, SeedableRng};
 
 use super::lane::{Format, Trajectory};
 use super::*;
-use crate::arithmetic::{Weighting, add_update};
+use crate::arithmetic::{Weighting, add_updates};
 use crate::geometry::{Geometry, RoundKind, VectorSpec};
 use crate::half_float::{narrow_to_bf16, narrow_to_f16};
 use crate::layout::{LaneType, Segment};
@@ -109,7 +109,8 @@ fn check_rebase(upstream: &[f32], estimate: &[f32], updates: &[(Vec<u8>, u64)]) 
     let lanes = 0..geometry.lane_count;
     let mut expected = upstream.to_vec();
     for (bytes, weight) in updates {
-        add_update(&geometry, lanes.clone(), &mut expected, bytes, Weighting::new(*weight, None), false).unwrap();
+        add_updates(&geometry, lanes.clone(), &mut expected, &[(bytes, Weighting::new(*weight, None))], false, None)
+            .unwrap();
     }
 
     let inputs: Vec<_> = updates.iter().map(|(bytes, weight)| (&bytes[..], Weighting::new(*weight, None))).collect();
