@@ -20,19 +20,23 @@ pub(super) struct Intake<B> {
     pub streams: Vec<Stream<B>>,
     /// For each pass of the chain, the rows that its sums have yet to start.
     pub unsummed_rows: Vec<RowSet>,
+    owned_rows: RowSet,
     /// The streams whose sites may be due more credit. The first one waits for memory before the others get any.
     refill_queue: VecDeque<usize>,
 }
 
 impl<B: Clone> Intake<B> {
     pub fn new() -> Self {
-        Self { streams: Vec::new(), unsummed_rows: Vec::new(), refill_queue: VecDeque::new() }
+        let (streams, unsummed_rows, owned_rows, refill_queue) = Default::default();
+        Self { streams, unsummed_rows, owned_rows, refill_queue }
     }
 
     /// Brings the streams in line with the chain, the sums and the log.
     pub fn rewind_streams(&mut self, context: &mut Context<B>, slices: &Slices<B>) {
         let mut folds: Vec<_> = slices.values().collect();
         folds.sort_by_key(|fold| fold.rows.start);
+        self.owned_rows = RowSet::default();
+        folds.iter().for_each(|fold| self.owned_rows.push_range(fold.rows.clone()));
         self.unsummed_rows = vec![RowSet::default(); context.chain.passes.len()];
         for (pass, rows) in context.chain.passes.iter().zip(&mut self.unsummed_rows) {
             for fold in &folds {
@@ -100,7 +104,8 @@ impl<B: Clone> Intake<B> {
                     return;
                 }
                 if windows.prefetch_count > 0 {
-                    stream.prefetch_rows(context, indexes, windows.prefetch_count);
+                    let resent_rows = grants.segments[index].expects_resend.then_some(&self.owned_rows);
+                    stream.prefetch_rows(context, indexes, windows.prefetch_count, resent_rows);
                 }
             }
             context.ready_groups.extend(stream.get_complete_row().map(|_| context.chain.segments[index].group_index));
@@ -151,6 +156,7 @@ impl<B: Clone> Intake<B> {
         let can_append = || state.can_spool && log.has_input_space(1, memory) && log.find_entry(key, row).is_none();
         if let Some(row_index) = stream.find_claim(position, row) {
             if grants.segments[index].keeps_inputs
+                && grants.logging_sites[site_index]
                 && (log.get_queue_fraction() < 1.0 || limits.spool_policy == SpoolPolicy::All)
                 && memory.buffers.has_spare_capacity(1 + memory.get_headroom())
                 && can_append()

@@ -1,7 +1,7 @@
 //! The index and the write queue of the spool: one append-only log of inputs and summaries.
 //!
-//! A *page* is a quarter block, and a *position* counts pages from the start of the first file. Inputs and summaries
-//! have files of their own, because they become garbage at different times. A file is deleted with its last entry.
+//! A *page* is a quarter block, and a *position* counts pages from the start of the first file. A file is deleted with
+//! its last entry, so it holds entries that become garbage together: the inputs, or the summaries, of one checkpoint's sites.
 //! The log is a cache: losing an entry costs a resend, and a damaged one fails the seal of its sum.
 
 use std::collections::BTreeMap;
@@ -66,13 +66,14 @@ struct File {
 /// The entries that no write has taken, with the position of the first.
 type Extent<B> = (u32, Vec<(usize, B)>, Reservation);
 
-/// The end of the log for one kind of entry.
+/// The file that takes the next entries of one `Partition`.
 struct Head<B> {
-    file: Option<u32>,
+    file: u32,
     extent: Option<Extent<B>>,
-    /// The size of all files of this kind.
-    byte_count: u64,
 }
+
+/// Whether the entries are inputs, and the index of their sites' checkpoint.
+type Partition = (bool, usize);
 
 struct Write {
     end_position: u32,
@@ -93,8 +94,11 @@ pub(super) struct Log<B> {
     entries: BTreeMap<LogKey, Entries>,
     files: BTreeMap<u32, File>,
     file_count: u32,
-    /// For summaries and for inputs.
-    heads: [Head<B>; 2],
+    /// The last site of each checkpoint.
+    checkpoint_sites: Vec<SiteId>,
+    heads: BTreeMap<Partition, Head<B>>,
+    /// The size of all files of summaries, and of inputs.
+    byte_counts: [u64; 2],
     /// By their first positions.
     writes: BTreeMap<u32, Write>,
     queued_block_count: usize,
@@ -103,7 +107,7 @@ pub(super) struct Log<B> {
 }
 
 impl<B> Log<B> {
-    pub fn new(page_bytes: usize, limits: Limits, memory: &Memory) -> Self {
+    pub fn new(page_bytes: usize, limits: Limits, memory: &Memory, checkpoint_sites: Vec<SiteId>) -> Self {
         Self {
             actions: Vec::new(),
             byte_limit: 0,
@@ -114,7 +118,9 @@ impl<B> Log<B> {
             entries: BTreeMap::new(),
             files: BTreeMap::new(),
             file_count: 0,
-            heads: [(); 2].map(|()| Head { file: None, extent: None, byte_count: 0 }),
+            checkpoint_sites,
+            heads: BTreeMap::new(),
+            byte_counts: [0; 2],
             writes: BTreeMap::new(),
             queued_block_count: 0,
             index_bytes: 0,
@@ -123,11 +129,11 @@ impl<B> Log<B> {
     }
 
     pub fn get_input_bytes(&self) -> u64 {
-        self.heads[1].byte_count
+        self.byte_counts[1]
     }
 
     fn get_total_bytes(&self) -> u64 {
-        self.heads.iter().map(|head| head.byte_count).sum()
+        self.byte_counts.iter().sum()
     }
 
     /// Returns the queued blocks over the length at which inputs are refused. Summaries may queue twice as many.
@@ -167,6 +173,10 @@ impl<B> Log<B> {
         self.get_runs(key, start).iter().map(|run| run.get_rows())
     }
 
+    pub fn count_entries(&self, key: LogKey) -> usize {
+        self.get_runs(key, 0).iter().map(|run| run.positions.len()).sum()
+    }
+
     pub fn find_entry(&self, key: LogKey, row: Row) -> Option<LogAddress> {
         let run = self.get_runs(key, row).first().filter(|run| run.first_row <= row)?;
         Some(self.get_address(run.positions[(row - run.first_row) as usize]))
@@ -183,9 +193,9 @@ impl<B> Log<B> {
     pub fn is_written(&self, address: LogAddress) -> bool {
         let position = self.get_position(address);
         let is_in_extent = |head: &Head<B>| {
-            head.file == Some(address.file) && head.extent.as_ref().is_some_and(|(start, ..)| *start <= position)
+            head.file == address.file && head.extent.as_ref().is_some_and(|(start, ..)| *start <= position)
         };
-        !self.heads.iter().any(is_in_extent)
+        !self.heads.values().any(is_in_extent)
             && self.writes.range(..=position).next_back().is_none_or(|(_, write)| write.end_position <= position)
     }
 
@@ -201,12 +211,13 @@ impl<B> Log<B> {
         mut reservation: Reservation,
         (memory, now): (&Memory, Duration),
     ) {
-        let kind = usize::from(key.is_input());
-        let head = &mut self.heads[kind];
-        let file_index = *head.file.get_or_insert_with(|| {
+        let (LogKey::Inputs(site) | LogKey::Summaries(SegmentId { first_site: site, .. })) = key;
+        let partition = (key.is_input(), self.checkpoint_sites.partition_point(|&last_site| last_site < site));
+        let head = self.heads.entry(partition).or_insert_with(|| {
             self.file_count += 1;
-            self.file_count - 1
+            Head { file: self.file_count - 1, extent: None }
         });
+        let file_index = head.file;
         let file = self.files.entry(file_index).or_default();
         let position = file_index * FILE_PAGE_COUNT + file.page_count;
         let (start, extent, extent_memory) =
@@ -219,15 +230,15 @@ impl<B> Log<B> {
         self.queued_block_count += reservation.get_block_count();
         extent_memory.merge_reservation(reservation);
         (file.entry_count, file.page_count) = (file.entry_count + 1, file.page_count + page_count);
-        head.byte_count += u64::from(page_count) * self.page_bytes as u64;
+        self.byte_counts[usize::from(key.is_input())] += u64::from(page_count) * self.page_bytes as u64;
 
         // The next entry must fit in the extent and in the file.
         let max_page_count = if key.is_input() { 4 } else { 5 };
         let extent_page_count = (position + page_count - *start + max_page_count) as usize;
         let is_file_full = file.page_count + max_page_count > FILE_PAGE_COUNT;
         if is_file_full || extent_page_count > 4 * WRITE_BATCH_COUNT * self.limits.batch_block_count {
-            self.flush_extent(kind, now);
-            self.heads[kind].file.take_if(|_| is_file_full);
+            self.flush_extent(partition, now);
+            self.heads.retain(|other, _| !is_file_full || *other != partition);
         }
         self.insert_position(key, row, position);
         if self.index_bytes / self.limits.heap_bytes_per_block > self.index_memory.get_block_count() {
@@ -250,8 +261,9 @@ impl<B> Log<B> {
         positions.push(position);
     }
 
-    fn flush_extent(&mut self, kind: usize, now: Duration) {
-        let Some((position, buffers, reservation)) = self.heads[kind].extent.take() else { return };
+    fn flush_extent(&mut self, partition: Partition, now: Duration) {
+        let extent = self.heads.get_mut(&partition).and_then(|head| head.extent.take());
+        let Some((position, buffers, reservation)) = extent else { return };
         let address = self.get_address(position);
         let end_position = address.file * FILE_PAGE_COUNT + self.files[&address.file].page_count;
         let started_at = (self.queued_block_count + buffers.len() >= self.get_queue_limit()).then_some(now);
@@ -260,7 +272,7 @@ impl<B> Log<B> {
     }
 
     pub fn flush_extents(&mut self, now: Duration) {
-        (0..self.heads.len()).for_each(|kind| self.flush_extent(kind, now));
+        Vec::from_iter(self.heads.keys().copied()).into_iter().for_each(|partition| self.flush_extent(partition, now));
     }
 
     pub fn finish_write(&mut self, address: LogAddress, now: Duration) {
@@ -296,14 +308,13 @@ impl<B> Log<B> {
     }
 
     fn release_entries(&mut self, is_input: bool, positions: impl Iterator<Item = u32>) {
-        let head = &mut self.heads[usize::from(is_input)];
         for index in positions.map(|position| position / FILE_PAGE_COUNT) {
             let file = self.files.get_mut(&index).expect("a file outlives its entries");
             file.entry_count -= 1;
             if file.entry_count == 0 {
-                head.byte_count -= u64::from(file.page_count) * self.page_bytes as u64;
-                if head.file.take_if(|file| *file == index).is_some() {
-                    self.queued_block_count -= head.extent.take().map_or(0, |(_, buffers, _)| buffers.len());
+                self.byte_counts[usize::from(is_input)] -= u64::from(file.page_count) * self.page_bytes as u64;
+                for (_, head) in self.heads.extract_if(.., |_, head| head.file == index) {
+                    self.queued_block_count -= head.extent.map_or(0, |(_, buffers, _)| buffers.len());
                 }
                 self.files.remove(&index);
                 self.actions.push(Action::DiscardLogFile(index));
@@ -321,9 +332,8 @@ impl<B> Log<B> {
     /// summaries need their space. Returns whether it discarded any.
     pub fn shrink_to_limit(&mut self) -> bool {
         let is_too_large = |log: &Self| {
-            let is_nearly_full = log.get_total_bytes() + log.heads[0].byte_count / 16 > log.byte_limit;
-            log.get_total_bytes() > log.byte_limit
-                || (is_nearly_full && log.heads.iter().all(|head| head.byte_count > 0))
+            let is_nearly_full = log.get_total_bytes() + log.byte_counts[0] / 16 > log.byte_limit;
+            log.get_total_bytes() > log.byte_limit || (is_nearly_full && !log.byte_counts.contains(&0))
         };
         let was_too_large = is_too_large(self);
         while is_too_large(self) && self.get_input_bytes() > 0 {
@@ -356,7 +366,10 @@ mod tests {
             max_ingress: None,
         };
         let memory = Memory::new(&limits, Default::default());
-        (Log { byte_limit: u64::MAX, input_byte_limit: u64::MAX, ..Log::new(4, limits, &memory) }, memory)
+        (
+            Log { byte_limit: u64::MAX, input_byte_limit: u64::MAX, ..Log::new(4, limits, &memory, vec![SiteId(9)]) },
+            memory,
+        )
     }
 
     fn append_inputs(log: &mut Log<()>, memory: &Memory, site: u64, rows: Range<Row>) {
@@ -377,6 +390,15 @@ mod tests {
         log.finish_write(*address, Duration::from_secs(1));
         assert!(log.get_queue_fraction() == 0.0 && log.is_written(last_address));
         assert_eq!(log.overflow_delay, Duration::from_secs(1));
+    }
+
+    #[test]
+    fn free_the_space_of_one_checkpoint_while_the_next_one_is_logged() {
+        let (mut log, memory) = create_log(100);
+        (0..8)
+            .for_each(|row| [9, 10].into_iter().for_each(|site| append_inputs(&mut log, &memory, site, row..row + 1)));
+        log.discard_entries(LogKey::Inputs(SiteId(9)));
+        assert_eq!((log.get_input_bytes(), log.count_entries(LogKey::Inputs(SiteId(10)))), (8 * 16, 8));
     }
 
     #[test]

@@ -140,7 +140,7 @@ impl Memory {
         self.spare_block_count =
             self.buffers.capacity.saturating_sub(chain.max_pass_size + ROW_BLOCK_COUNT + step_count)
                 / SHARE_DIVISOR
-                / 2;
+                / 8;
         self.step_block_count = if has_log { step_count } else { 0 };
         self.lane_block_count = if has_log && lane_count < self.transit.capacity { lane_count } else { 0 };
     }

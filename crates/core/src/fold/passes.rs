@@ -10,7 +10,7 @@ use crate::ids::SiteId;
 use crate::protocol::assignment::RoundAssignment;
 
 /// About this many sites form a segment. A dropout makes the others resend, and a summary takes 1.25 inputs' space.
-const SEGMENT_SITE_COUNT: usize = 16;
+pub(super) const SEGMENT_SITE_COUNT: usize = 16;
 
 /// In a smaller round, a dropout would make too many of the sites resend.
 const MIN_MERGED_SITE_COUNT: usize = 128;
@@ -66,6 +66,8 @@ pub(super) struct Chain {
     pub runnable_group_count: u32,
     /// The first group in which a site can still offer.
     pub first_undecided_group: Option<u32>,
+    /// The sites that can still offer.
+    pub undecided_count: usize,
     /// The largest site counts in this round so far.
     pub max_pass_size: usize,
     pub max_segment_size: usize,
@@ -81,8 +83,8 @@ impl Chain {
         self.passes = build_chain(shape, members, &[]);
         let accepted_count = self.passes.partition_point(|pass| pass.group_index < accepted_group_count);
         self.accepted_checkpoint = self.passes.drain(..accepted_count).next_back().map(|pass| pass.name);
-        let undecided_count: u32 = assignment.undecided_groups.iter().map(|(_, count)| count).sum();
-        self.is_merged |= members.len() + undecided_count as usize >= MIN_MERGED_SITE_COUNT;
+        self.undecided_count = assignment.undecided_groups.iter().map(|&(_, count)| count as usize).sum();
+        self.is_merged |= members.len() + self.undecided_count >= MIN_MERGED_SITE_COUNT;
         if self.is_merged {
             let first_checkpoint = shape.groups.iter().take_while(|group| !group.is_checkpoint).count() as u32;
             self.merge_passes(

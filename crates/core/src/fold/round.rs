@@ -9,6 +9,7 @@ use super::intake::Intake;
 use super::job::{BlockBuffer, Summary};
 use super::log::{Log, LogKey};
 use super::memory::{Memory, Quota, SUMMARY_BLOCK_COUNT};
+use super::passes::SEGMENT_SITE_COUNT;
 use super::progress::ProgressMeter;
 use super::scheduler::{History, Scheduler};
 use super::snapshot::{Snapshot, take_snapshot};
@@ -75,8 +76,9 @@ impl<B: Clone> RoundFold<B> {
         now: Duration,
     ) -> Self {
         let memory = Memory::new(&limits, carryover.memory);
+        let checkpoint_sites = shape.groups.iter().filter(|group| group.is_checkpoint).map(|group| group.last_site);
         let context = Context {
-            log: Log::new(geometry.block_lane_count as usize, limits, &memory),
+            log: Log::new(geometry.block_lane_count as usize, limits, &memory, checkpoint_sites.collect()),
             geometry,
             limits,
             now,
@@ -282,7 +284,7 @@ impl<B: Clone> RoundFold<B> {
 
     /// The sums come first, then the summaries, then the inputs.
     fn divide_disk_space(&mut self) {
-        let Context { chain, log, limits, memory, sites, is_rewind_due, .. } = &mut self.context;
+        let Context { chain, log, limits, memory, sites, is_rewind_due, share_bytes, .. } = &mut self.context;
         let (affordable_count, sum_bytes) = chain.fit_sums(4 * self.lane_count, self.disk_bytes);
         chain.runnable_group_count =
             affordable_count.min(self.assignment.as_ref().map_or(0, |a| a.runnable_group_count));
@@ -292,13 +294,18 @@ impl<B: Clone> RoundFold<B> {
             sites.states.iter_mut().for_each(|state| state.unrequested_start = 0);
             *is_rewind_due = true;
         }
-        let summarized =
-            chain.segments.iter().filter(|segment| segment.is_maskable && limits.spool_policy != SpoolPolicy::All);
-        let summary_count = summarized.count();
+        let maskable = chain.segments.iter().filter(|segment| segment.is_maskable);
+        let summary_count = (maskable.count() + chain.undecided_count / SEGMENT_SITE_COUNT) as u64;
         // A fifth more is for the summaries of segments that lose a site.
-        let summary_bytes = (summary_count * (SUMMARY_LANE_BYTES + 1)) as u64 * self.lane_count;
-        let input_limit = if limits.spool_policy == SpoolPolicy::None { 0 } else { limits.spool_limit_bytes };
-        log.input_byte_limit = input_limit.min(log.byte_limit.saturating_sub(summary_bytes));
+        let summary_bytes = (SUMMARY_LANE_BYTES + 1) as u64 * self.lane_count;
+        let segment_count = ((self.members.len() + chain.undecided_count) / SEGMENT_SITE_COUNT) as u64;
+        log.input_byte_limit = limits.spool_limit_bytes.min(match limits.spool_policy {
+            SpoolPolicy::None => 0,
+            SpoolPolicy::All => log.byte_limit,
+            // Less than one input for each segment shortens no resend, and takes disk time from the summaries.
+            _ if summary_count > 0 && log.byte_limit < segment_count * (summary_bytes + *share_bytes) => 0,
+            _ => log.byte_limit.saturating_sub(summary_count * summary_bytes),
+        });
     }
 
     /// A sum has entered the store other than by `Action::Seal`: it was copied from another aggregator.
@@ -355,7 +362,9 @@ impl<B: Clone> RoundFold<B> {
         let state = &mut context.sites.states[index];
         match payload {
             Payload::Block(buffer, checksum) => {
-                let Some((row, is_resent)) = state.take_block_request(address, &context.rows) else { return false };
+                let Some((row, is_resent)) = state.take_block_request(address, &context.rows, context.now) else {
+                    return false;
+                };
                 let length = buffer.get_bytes().len();
                 progress.record_payload(site, length as u64, is_resent);
                 intake.deliver_block(context, &self.admission.grants, (index, row), (buffer, length, checksum));

@@ -50,6 +50,8 @@ pub(super) struct SiteState {
     pub meter: SiteMeter,
     /// Each row before this one is unneeded, requested, in memory or in the log.
     pub unrequested_start: Row,
+    /// Each row before this one has been considered for an early resend.
+    pub resend_start: Row,
     transit: Reservation,
     replied_at: Duration,
     /// The ends of the highest rows so far.
@@ -110,15 +112,15 @@ impl SiteState {
     }
 
     /// Returns the row of a block that answers the next request, and whether it is a resend. Its buffer stays in `credit`.
-    pub fn take_block_request(&mut self, address: RowAddress, map: &RowMap) -> Option<(Row, bool)> {
-        let (Request::Blocks(rows), _) = self.requests.front_mut()? else { return None };
+    pub fn take_block_request(&mut self, address: RowAddress, map: &RowMap, now: Duration) -> Option<(Row, bool)> {
+        let (Request::Blocks(rows), issued_at) = self.requests.front_mut()? else { return None };
         let row = Some(rows.start).filter(|&row| map.locate_row(row).0 == address)?;
+        self.meter.record_block(*issued_at + self.round_trip.unwrap_or_default(), now);
         rows.start += 1;
         if rows.start == rows.end {
             self.requests.pop_front();
         }
         self.transit.release_blocks(1);
-        self.meter.record_block();
         let is_resent = row < self.received_end;
         self.received_end = self.received_end.max(row + 1);
         Some((row, is_resent))
@@ -189,6 +191,7 @@ impl Sites {
                 can_spool: true,
                 meter: SiteMeter::default(),
                 unrequested_start: 0,
+                resend_start: 0,
                 transit: memory.transit.reserve_blocks(0),
                 replied_at: now,
                 requested_end: 0,

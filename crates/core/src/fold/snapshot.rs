@@ -21,6 +21,13 @@ pub(super) struct Snapshot {
     /// The first pass's next row waits for a copy of the accepted checkpoint.
     pub is_checkpoint_missing: bool,
     pub has_input_space: bool,
+    /// The space that logged inputs take, and its limit.
+    pub input_block_count: f64,
+    pub input_block_limit: f64,
+    /// The transit memory that masked lanes hold, or that is free.
+    pub lane_block_count: usize,
+    /// The sites that can still offer.
+    pub undecided_count: usize,
     /// The sites that the leader tells to connect, from the first needed one on.
     pub target_sites: Option<RangeInclusive<SiteId>>,
 }
@@ -60,6 +67,10 @@ pub(super) struct SiteStatus {
     /// Its segment's next row needs a block that is neither in the log nor on its way there.
     pub is_sender: bool,
     pub can_prefetch: bool,
+    pub can_spool: bool,
+    pub logged_count: usize,
+    /// The time that its link needs for a block.
+    pub block_seconds: Option<f64>,
     /// For how long it has left credit unanswered, or lacked a connection that will be needed.
     pub silence: Duration,
     pub round_trip_seconds: f64,
@@ -69,10 +80,17 @@ pub(super) struct SiteStatus {
 }
 
 pub(super) fn take_snapshot<B: Clone>(context: &mut Context<B>, sums: &Sums<B>, intake: &Intake<B>) -> Snapshot {
+    let row_count = sums.slices.values().map(|fold| fold.rows.len()).sum();
+    let block_bytes = context.share_bytes.max(1) as f64 / row_count as f64;
+    let (transit, masked_lanes) = (&context.memory.transit, &context.memory.masked_lanes);
     let mut snapshot = Snapshot {
         passes: describe_passes(context, sums, intake),
-        row_count: sums.slices.values().map(|fold| fold.rows.len()).sum(),
-        has_input_space: context.log.has_input_space(context.memory.transit.get_used_count() + 1, &context.memory),
+        row_count,
+        input_block_count: context.log.get_input_bytes() as f64 / block_bytes,
+        input_block_limit: context.log.input_byte_limit as f64 / block_bytes,
+        lane_block_count: (transit.capacity + masked_lanes.get_used_count()).saturating_sub(transit.get_used_count()),
+        undecided_count: context.chain.undecided_count,
+        has_input_space: context.log.has_input_space(transit.get_used_count() + 1, &context.memory),
         sites: Vec::with_capacity(context.sites.states.len()),
         ..Snapshot::default()
     };
@@ -103,11 +121,15 @@ pub(super) fn take_snapshot<B: Clone>(context: &mut Context<B>, sums: &Sums<B>, 
             // Its first handshake, and its first blocks, may be queued behind the handshakes of the others.
             let is_starting = state.received_end == 0 && state.fault.is_none();
             let max_silence = if is_starting { context.now - context.sites.admitted_at } else { Duration::MAX };
+            let can_spool = state.is_connected() && state.can_spool;
             snapshot.sites.push(SiteStatus {
                 unsent_count,
                 is_sender: unsent_count > 0
                     && unrequested_row == stream.needed_rows.find_row(stream.get_claimed_end(position)),
-                can_prefetch: unrequested_row.is_some() && state.is_connected() && state.can_spool,
+                can_prefetch: unrequested_row.is_some() && can_spool,
+                can_spool,
+                logged_count: context.log.count_entries(LogKey::Inputs(state.id)),
+                block_seconds: state.meter.get_block_seconds(),
                 silence: match state.disconnected_at {
                     _ if state.fault.is_some() => Duration::MAX,
                     Some(time) if is_needed => context.now - time,

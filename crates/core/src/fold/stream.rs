@@ -35,7 +35,7 @@ pub(super) struct Stream<B> {
     memory: Reservation,
 }
 
-/// Requests the rows, which are in ascending order, in as few messages as their slices allow.
+/// Requests the rows in as few messages as their slices allow.
 fn request_rows<B>(context: &mut Context<B>, site_index: usize, rows: &[Row]) {
     for run in rows.chunk_by(|left, right| left + 1 == *right) {
         let Range { mut start, end } = run[0]..run[0] + run.len() as Row;
@@ -208,8 +208,26 @@ impl<B: Clone> Stream<B> {
         }
     }
 
-    /// Raises the site's credit to `window` blocks, with rows for the log.
-    pub fn prefetch_rows(&self, context: &mut Context<B>, indexes @ (_, site_index): (usize, usize), window: usize) {
+    /// Returns the next of `rows` that the segment has taken, and that the log lacks.
+    fn take_resent_row(&self, context: &mut Context<B>, site_index: usize, rows: &RowSet) -> Option<Row> {
+        let (state, end) = (&mut context.sites.states[site_index], self.needed_rows.find_row(0)?);
+        loop {
+            let row = rows.find_row(state.resend_start).filter(|&row| row < end)?;
+            state.resend_start = row + 1;
+            if !state.is_requested(row) && state.find_logged_block(&context.log, row).is_none() {
+                return Some(row);
+            }
+        }
+    }
+
+    /// Raises the site's credit to `window` blocks, with rows for the log: the needed ones, and then `resent_rows`.
+    pub fn prefetch_rows(
+        &self,
+        context: &mut Context<B>,
+        indexes @ (_, site_index): (usize, usize),
+        window: usize,
+        resent_rows: Option<&RowSet>,
+    ) {
         let Context { sites, memory, log, chain, .. } = &*context;
         let missing_count = window.saturating_sub(sites.states[site_index].credit.get_block_count());
         let count = missing_count.min(memory.count_free_credit(chain.max_pass_size));
@@ -220,7 +238,9 @@ impl<B: Clone> Stream<B> {
             return;
         }
         let find_row = || {
-            let row = self.find_unrequested_row(context, indexes)?;
+            let Some(row) = self.find_unrequested_row(context, indexes) else {
+                return self.take_resent_row(context, site_index, resent_rows?);
+            };
             context.sites.states[site_index].unrequested_start = row + 1;
             Some(row)
         };

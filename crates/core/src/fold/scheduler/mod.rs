@@ -1,24 +1,26 @@
 //! The policy: which sites send, which segments run ahead of their sums, and what the disk keeps.
 //!
 //! A snapshot goes in, and grants come out. No grant can make a sum wrong or exceed the memory.
-//! docs/scheduling.md states the rules, and journal/streams.md what each gains.
+//! docs/scheduling.md states the rules, and journal/streams.md and journal/log-shares.md what each gains.
 
 mod rates;
+mod spool;
 mod windows;
 
 use std::time::Duration;
 
 pub(super) use self::rates::SiteMeter;
 use self::rates::{RateMeter, Rates, Sample};
+use self::spool::divide_log;
 use self::windows::{Windows, count_blocks_in_flight, size_windows};
 use super::snapshot::{PassStatus, SegmentStatus, Snapshot};
 use super::{Context, Limits, Load};
 use crate::settings::SpoolPolicy;
 
-/// A pass is urgent once it needs this fraction of the time that the ingress needs for all remaining blocks.
+/// A pass or a site is urgent once it needs this fraction of the round's remaining time.
 const URGENT_TIME_FRACTION: f64 = 0.7;
 /// The windows' part of the buffers. The rest is for sum rows and the disk's queues.
-const WINDOW_MEMORY_FRACTION: f64 = 0.75;
+const WINDOW_MEMORY_FRACTION: f64 = 0.85;
 /// Below this masked fraction, a summary is better than spooled inputs. Above the second, it is worthless.
 const CHEAP_MASKED_FRACTION: f64 = 0.1;
 const MAX_MASKED_FRACTION: f64 = 0.75;
@@ -26,8 +28,7 @@ const MAX_MASKED_FRACTION: f64 = 0.75;
 const PROVISIONAL_DROP_COUNT: f64 = 0.5;
 /// Below this many expected drops in a round, nothing is kept against dropouts.
 const MIN_EXPECTED_DROP_COUNT: f64 = 0.15;
-/// Until a round shows otherwise. A drop rate has the weight of `DROP_RATE_UPDATE_COUNT` updates.
-const INITIAL_DROP_RATE: f64 = 0.01;
+/// The drop rate of earlier rounds has the weight of this many updates. It starts at one drop among them.
 const DROP_RATE_UPDATE_COUNT: f64 = 100.0;
 /// A round for which the ingress needs less than this is not worth keeping on disk.
 const LONG_ROUND_SECONDS: f64 = 10.0;
@@ -46,7 +47,7 @@ pub(super) struct History {
 
 impl Default for History {
     fn default() -> Self {
-        Self { rates: Rates::default(), drop_rate: INITIAL_DROP_RATE }
+        Self { rates: Rates::default(), drop_rate: DROP_RATE_UPDATE_COUNT.recip() }
     }
 }
 
@@ -62,6 +63,8 @@ pub(super) struct SegmentGrant {
     pub spills_inputs: bool,
     /// Its logged inputs give their space to segments that are still sending.
     pub discards_inputs: bool,
+    /// Its sites also log the rows that it has already taken, in case a stalled site is dropped.
+    pub expects_resend: bool,
 }
 
 #[derive(Default)]
@@ -70,6 +73,8 @@ pub(super) struct Grants {
     pub rebasing_passes: Vec<bool>,
     pub segments: Vec<SegmentGrant>,
     pub windows: Vec<Windows>,
+    /// For each site, whether the log takes more of its inputs.
+    pub logging_sites: Vec<bool>,
     /// The transit memory for masked lanes.
     pub lane_block_count: usize,
     pub keeps_estimates: bool,
@@ -97,6 +102,18 @@ struct Assessment {
     unsent_count: usize,
 }
 
+/// The time that each site's link needs for the blocks that the log may take, and that the round needs at least.
+struct RemainingSeconds {
+    sites: Vec<f64>,
+    round: f64,
+}
+
+impl RemainingSeconds {
+    fn is_urgent(&self, site_index: usize) -> bool {
+        self.sites[site_index] > URGENT_TIME_FRACTION * self.round
+    }
+}
+
 pub(super) struct Scheduler {
     pub meter: RateMeter,
     /// The sites that have offered, and those of them that are dropped.
@@ -107,6 +124,8 @@ pub(super) struct Scheduler {
     /// This round's drops over the updates received in it.
     drop_rate: f64,
     is_cpu_busy: bool,
+    /// The time that the ingress needs for one site's share.
+    share_seconds: f64,
     is_long_round: bool,
     now: Duration,
     first_offer_at: Duration,
@@ -132,6 +151,7 @@ impl Scheduler {
             history,
             drop_rate: 0.0,
             is_cpu_busy: false,
+            share_seconds: 0.0,
             is_long_round: false,
             now,
             first_offer_at: now,
@@ -187,6 +207,7 @@ impl Scheduler {
         self.meter.handle_tick(tick, self.usual_silence);
         let update_count = (uploaded_bytes as f64 / share_bytes).max(DROP_RATE_UPDATE_COUNT.min(member_count)).max(1.0);
         self.drop_rate = self.dropped_count as f64 / update_count;
+        self.share_seconds = share_bytes / self.meter.rates.capacity.max(1.0);
         self.is_long_round =
             (1.0..member_count * share_bytes / LONG_ROUND_SECONDS).contains(&self.meter.rates.capacity);
         self.is_cpu_busy = (load.is_cpu_busy && self.dropped_count == 0) || self.meter.is_cpu_bound();
@@ -224,11 +245,55 @@ impl Scheduler {
             }
         }
         grants.keeps_estimates = grants.segments.iter().any(|grant| grant.runs_ahead || grant.keeps_summaries);
+        let remaining_seconds = self.select_logging_sites(snapshot, unsent_count, &mut grants);
         let urgency_factor = self.meter.get_urgency_factor();
-        let is_urgent =
-            assessments.iter().map(|assessment| urgency_factor * assessment.unsent_count as f64 > urgent_count);
-        self.grant_windows(snapshot, &modes, is_urgent, &mut grants);
+        let is_urgent = snapshot.passes.iter().zip(&assessments).map(|(pass, assessment)| {
+            let mut sites = snapshot.segments[pass.segments.clone()].iter().flat_map(|segment| segment.sites.clone());
+            urgency_factor * assessment.unsent_count as f64 > urgent_count
+                || (urgency_factor > 0.0 && sites.any(|index| remaining_seconds.is_urgent(index)))
+        });
+        let (mut senders, block_count) = self.admit_passes(snapshot, &modes, is_urgent, &mut grants);
+
+        // Masked lanes leave a block for each sender, because a segment that cannot send delays all later rebases.
+        let transit_count = self.limits.transit_block_count;
+        let kept_count = senders.len().min(transit_count / 8);
+        grants.lane_block_count = snapshot.lane_block_count.saturating_sub(kept_count).max(transit_count.div_ceil(3));
+        let mut used_count: f64 = senders.iter().map(|&index| count_blocks_in_flight(&snapshot.sites[index])).sum();
+        for index in self.list_prefetching_sites(snapshot, &modes, &remaining_seconds, &grants) {
+            if remaining_seconds.is_urgent(index) || used_count + (senders.len() as f64) < block_count {
+                grants.windows[index].prefetch_count = 1;
+                used_count += count_blocks_in_flight(&snapshot.sites[index]);
+                senders.push(index);
+            }
+        }
+        size_windows(&mut grants.windows, &snapshot.sites, &senders, block_count, self.limits.batch_block_count);
         grants
+    }
+
+    /// Sets `grants.logging_sites`: the urgent sites, and those below their shares. A slow disk has neither kind.
+    fn select_logging_sites(&self, snapshot: &Snapshot, unsent_count: usize, grants: &mut Grants) -> RemainingSeconds {
+        let mut backlog_counts: Vec<usize> = snapshot.sites.iter().map(|site| site.unsent_count).collect();
+        for (segment, grant) in snapshot.segments.iter().zip(&grants.segments) {
+            for index in segment.sites.clone() {
+                let unlogged_count = snapshot.row_count.saturating_sub(snapshot.sites[index].logged_count);
+                let count = &mut backlog_counts[index];
+                *count = if grant.expects_resend { unlogged_count } else { unlogged_count.min(*count) };
+            }
+        }
+        let sites = snapshot.sites.iter().zip(&backlog_counts);
+        let sites: Vec<f64> = sites.map(|(site, &count)| count as f64 * site.block_seconds.unwrap_or(0.0)).collect();
+        // Shares keep space available for the whole round, so inputs would keep taking a slow disk's time from summaries.
+        if !self.slow_disk_until.is_zero() || self.limits.spool_policy == SpoolPolicy::All {
+            grants.logging_sites = vec![true; sites.len()];
+            return RemainingSeconds { sites, round: f64::INFINITY };
+        }
+        let share_count = unsent_count as f64 / snapshot.row_count.max(1) as f64 + snapshot.undecided_count as f64;
+        let seconds =
+            RemainingSeconds { round: sites.iter().copied().fold(share_count * self.share_seconds, f64::max), sites };
+        let shares = divide_log(snapshot, &backlog_counts).into_iter().enumerate();
+        grants.logging_sites =
+            shares.map(|(index, is_below_share)| is_below_share || seconds.is_urgent(index)).collect();
+        seconds
     }
 
     fn assess_passes(&self, snapshot: &Snapshot, stalled: &[bool], grants: &mut Grants) -> Vec<Assessment> {
@@ -308,6 +373,11 @@ impl Scheduler {
             || (pass.expects_offers && !(has_cheap_summaries && segment.is_decided));
         SegmentGrant {
             runs_ahead: mode == Mode::Ahead,
+            expects_resend: mode == Mode::Blocked
+                && has_no_slack
+                && self.is_long_round
+                && self.dropped_count > 0
+                && self.is_stalled(snapshot, segment),
             keeps_summaries,
             keeps_inputs: (keeps_inputs && !self.is_disk_slow()) || self.limits.spool_policy == SpoolPolicy::All,
             spills_inputs: matches!(mode, Mode::Spooling | Mode::Blocked) && !self.is_disk_slow(),
@@ -318,13 +388,14 @@ impl Scheduler {
     }
 
     /// Admits the first pass, the urgent ones, and then the others in ID order up to the sender limit.
-    fn grant_windows(
+    /// Returns their sending sites, and the memory for all windows in blocks.
+    fn admit_passes(
         &mut self,
         snapshot: &Snapshot,
         modes: &[Mode],
         is_urgent: impl Iterator<Item = bool>,
         grants: &mut Grants,
-    ) {
+    ) -> (Vec<usize>, f64) {
         let is_streaming = |index: usize| matches!(modes[index], Mode::Following | Mode::Ahead);
         let waiting = (0..modes.len()).filter(|&index| !is_streaming(index));
         let waiting_count: usize = waiting.map(|index| snapshot.segments[index].buffered_block_count).sum();
@@ -342,8 +413,7 @@ impl Scheduler {
         if let Some((_, later)) = passes.split_first_mut() {
             later.sort_by_key(|(_, is_urgent)| !is_urgent);
         }
-        let (mut senders, mut sender_count) = (Vec::new(), 0);
-        let mut rates = Vec::new();
+        let (mut senders, mut sender_count, mut rates) = (Vec::new(), 0, Vec::new());
         self.is_limited = false;
         for (pass, is_urgent) in passes {
             let site_count: usize =
@@ -359,8 +429,10 @@ impl Scheduler {
                 let (first_sender, is_waiting) = (senders.len(), mode == Mode::Following && segment.lead_row_count > 0);
                 for site_index in segment.sites.clone() {
                     let site = &snapshot.sites[site_index];
-                    let (is_sender, is_spooling) =
-                        (is_streaming(index) && site.is_sender, mode == Mode::Spooling && site.can_prefetch);
+                    let (is_sender, is_spooling) = (
+                        is_streaming(index) && site.is_sender,
+                        mode == Mode::Spooling && site.can_prefetch && grants.logging_sites[site_index],
+                    );
                     grants.windows[site_index] =
                         Windows { row_count: is_streaming(index).into(), prefetch_count: is_spooling.into() };
                     senders.extend((is_sender || is_spooling).then_some(site_index));
@@ -375,32 +447,40 @@ impl Scheduler {
         self.are_windows_small = block_count < (senders.len() * self.limits.batch_block_count) as f64;
         rates.sort_by(f64::total_cmp);
         self.median_pace = rates.get(rates.len() / 2).map_or(0.0, |rate| rate / snapshot.row_count as f64);
+        (senders, block_count)
+    }
 
+    /// Returns the sites that may send into the log out of turn. Only urgent ones do so without spare capacity.
+    fn list_prefetching_sites(
+        &self,
+        snapshot: &Snapshot,
+        modes: &[Mode],
+        seconds: &RemainingSeconds,
+        grants: &Grants,
+    ) -> Vec<usize> {
+        let (mut selected_sites, mut leading_sites) = (Vec::new(), Vec::new());
+        if !snapshot.has_input_space || self.meter.is_cpu_bound() {
+            return selected_sites;
+        }
         // Summaries make better use of a slow disk than inputs do.
         let needs_disk = snapshot.segments.iter().any(|segment| segment.masked_fraction < CHEAP_MASKED_FRACTION);
-        let mut used_count: f64 = senders.iter().map(|&index| count_blocks_in_flight(&snapshot.sites[index])).sum();
-        let transit_count = self.limits.transit_block_count;
-        grants.lane_block_count = transit_count.saturating_sub(2 * used_count as usize).max(transit_count.div_ceil(3));
-        let has_disk_capacity = snapshot.has_input_space && !(needs_disk && self.is_disk_slow());
-        if has_disk_capacity && !self.is_limited && !self.meter.is_cpu_bound() {
-            let list_sites = |is_selected: &dyn Fn(usize) -> bool| -> Vec<usize> {
-                let segments = (0..modes.len()).filter(|&index| is_selected(index));
-                let sites = segments.flat_map(|index| snapshot.segments[index].sites.clone());
-                sites.filter(|&index| snapshot.sites[index].can_prefetch).collect()
-            };
-            let mut leading_sites = list_sites(&is_streaming);
-            leading_sites.retain(|&index| !snapshot.sites[index].is_sender);
-            leading_sites.sort_by_key(|&index| snapshot.sites[index].unsent_count);
-            leading_sites.drain(..(self.meter.waiting_fraction * leading_sites.len() as f64) as usize);
-            for index in [list_sites(&|index| modes[index] == Mode::Blocked), leading_sites].concat() {
-                if used_count + (senders.len() as f64) < block_count {
-                    grants.windows[index].prefetch_count = 1;
-                    used_count += count_blocks_in_flight(&snapshot.sites[index]);
-                    senders.push(index);
+        let has_spare_capacity = !(self.is_limited || (needs_disk && self.is_disk_slow()));
+        for ((segment, grant), mode) in snapshot.segments.iter().zip(&grants.segments).zip(modes) {
+            for index in segment.sites.clone().filter(|&index| grants.logging_sites[index]) {
+                let (site, is_urgent) = (&snapshot.sites[index], seconds.is_urgent(index));
+                let has_rows = site.can_prefetch || (grant.expects_resend && site.can_spool);
+                match mode {
+                    _ if !has_rows || !(has_spare_capacity || is_urgent) => {}
+                    Mode::Blocked => selected_sites.push(index),
+                    Mode::Following | Mode::Ahead if !site.is_sender && is_urgent => selected_sites.push(index),
+                    Mode::Following | Mode::Ahead if !site.is_sender => leading_sites.push(index),
+                    _ => {}
                 }
             }
         }
-        size_windows(&mut grants.windows, &snapshot.sites, &senders, block_count, self.limits.batch_block_count);
+        leading_sites.sort_by_key(|&index| seconds.sites[index].to_bits());
+        selected_sites.extend(&leading_sites[(self.meter.waiting_fraction * leading_sites.len() as f64) as usize..]);
+        selected_sites
     }
 }
 

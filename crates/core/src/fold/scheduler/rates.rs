@@ -14,12 +14,14 @@ const MIN_SENDER_GAIN: f64 = 1.5;
 const ESTIMATE_DECAY: f64 = 0.94;
 /// Rates that differ by less than this factor count as equal.
 const GROWTH_FACTOR: f64 = 1.2;
-/// Sites that are ahead of their segments fill the ingress only up to this fraction.
-const PREFETCH_UTILIZATION: f64 = 0.88;
+/// Above this utilization the ingress counts as full. Sites that are ahead of their segments fill it no further.
+const FULL_UTILIZATION: f64 = 0.88;
 /// The `cpu_pressure` of a CPU that is saturated a quarter of the time.
 const MAX_TRANSIENT_PRESSURE: f64 = 2.0;
 /// An interval lasts this long, plus 4 times the usual silence of a site.
 const MIN_INTERVAL: Duration = Duration::from_millis(300);
+/// A site's link has no estimate before it has delivered this many blocks.
+const MIN_TIMED_BLOCK_COUNT: u32 = 8;
 
 /// In bytes per second.
 #[derive(Clone, Copy, Debug, Default)]
@@ -71,10 +73,23 @@ pub struct RateMeter {
 pub struct SiteMeter {
     pub rate: f64,
     pub credit: f64,
+    block_count: u32,
+    /// The time in which its link, and not its credit or its round trip, kept a block from arriving.
+    busy_duration: Duration,
+    received_at: Duration,
 }
 
 impl SiteMeter {
-    pub fn record_block(&mut self) {
+    /// Returns the time that its link needs for a block. The value is too low for a link that is rarely full.
+    pub fn get_block_seconds(&self) -> Option<f64> {
+        (self.block_count >= MIN_TIMED_BLOCK_COUNT)
+            .then(|| self.busy_duration.as_secs_f64() / f64::from(self.block_count))
+    }
+
+    /// An unlimited link would have delivered the block at `due_at`.
+    pub fn record_block(&mut self, due_at: Duration, now: Duration) {
+        self.busy_duration += now.saturating_sub(due_at.max(std::mem::replace(&mut self.received_at, now)));
+        self.block_count += 1;
         self.rate += 1.0 / MIN_INTERVAL.as_secs_f64();
     }
 
@@ -144,8 +159,8 @@ impl RateMeter {
         let (rates, is_growing) = (&mut self.rates, rate > GROWTH_FACTOR * self.peak_rate);
         self.peak_rate = self.peak_rate.max(rate.min(previous_rate));
         rates.capacity = rates.capacity.max(rate.min(previous_rate));
-        let has_spare_capacity = GROWTH_FACTOR * rate.max(previous_rate) < rates.capacity;
-        let excess = rate / rates.capacity.max(1.0) - PREFETCH_UTILIZATION;
+        let has_spare_capacity = rate.max(previous_rate) < FULL_UTILIZATION * rates.capacity;
+        let excess = rate / rates.capacity.max(1.0) - FULL_UTILIZATION;
         if !is_growing {
             self.waiting_fraction = (self.waiting_fraction + excess).clamp(0.0, 1.0);
         }
