@@ -353,7 +353,7 @@ impl<'a> Driver<'a> {
             let sent_fraction = sent_bytes.get() as f64 / total_bytes as f64;
             for (_, fault) in faults.extract_if(.., |(fraction, _)| *fraction <= sent_fraction) {
                 counters.update_counters(self.get_operator(), self.cluster).await?;
-                let node = self.choose_victim(fault).await?;
+                let node = self.choose_fault_target(fault).await?;
                 cluster
                     .signal_node(&node, if fault == NodeFault::LoseAggregator { Signal::STOP } else { Signal::KILL })?;
                 killed_nodes.push(node);
@@ -361,7 +361,7 @@ impl<'a> Driver<'a> {
         }
     }
 
-    async fn choose_victim(&self, fault: NodeFault) -> Result<NodeName> {
+    async fn choose_fault_target(&self, fault: NodeFault) -> Result<NodeName> {
         if fault != NodeFault::KillLeader {
             let index = self.arguments.workload.get_data_seed(self.last_round.0) % self.aggregators.len() as u64;
             return Ok(self.aggregators[index as usize].clone());
