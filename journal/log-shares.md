@@ -1,57 +1,72 @@
 # Dividing the log among the slowest sites
 
-**Decision: not adopted.** `1dc22a9` has the design, and `dec72d0` reverts it.
+**Decision: adopted at the second attempt**, with files for each checkpoint, and without shares on a slow or small disk.
 
 ## Problem
 
-`plan --timeline` shows two losses.
+`plan --timeline`, and a dump of the grants, showed four losses.
 
 - In a `many-slow` period, the fastest sites fill the log in the first 130 s. A drop at 385 s then costs 105 s, because the slowest site of its segment resends everything.
-- In a `production-slow` period, sites that are ahead of their segments keep the disk saturated from 100 to 195 s. The ingress is half idle, and the slowest sites wait for reads.
+- Every file had entries of all senders, so finished segments freed no space. The log stayed full when the last sites stalled.
+- In a `production-slow` round, masked lanes got the transit memory that blocks were not using. Once they had it all, no block could be requested:
+  slow sites of the second pass sent nothing for 20 s, and all later rebases waited for them.
+- In `production-fast`, only about 40% of the buffers held data while the windows limited the ingress to 90%.
 
-## Options
+## Rules, and what each gains
 
-| Rule | What it does |
-|---|---|
-| Shares | The fold times each site's blocks, and divides the log so that all sites would need the same time for the blocks that it lacks |
-| Urgent sites | A site that needs 70% of the round's remaining time logs beyond its share |
-| Early resend | A stalled segment's other sites resend into the log before the drop |
-| Disk feedback | A saturated disk holds back leading sites, as a full ingress does |
+These are **simulated** seconds with faults, as the mean of two seeds unless noted. Each pair comes from one development build, and the builds differ between rows.
+One run varies by about 3%. The production rows are replicas, with disks of 26 and 260 MB/s, which stand for disks that have their rate in each direction.
 
-## Simulated
-
-Seconds with faults, one run for each seed from 0. The production rows are replicas. Their higher disk rates stand for a disk that has its rate in each direction.
-The middle column has two builds that differ in details of the shares and of the feedback; figures of the later one, `1dc22a9`, are marked with an asterisk.
-
-| Workload | Without | All four rules | Disk feedback alone |
+| Rule | Workload | Without | With |
 |---|---|---|---|
-| `many-slow` period | 494, 507, 493 | 478, 442, 462 | 494, 507 |
-| `production-slow` period, 260 MB/s | 233, 232 | 218, 209 | 232, 238 |
-| `production-slow` period, 160 MB/s | 268 | | 252 |
-| `production-fast` period, 26 MB/s | 190, 188 | 194, 196; 203\*, 195\* | 190, 186 |
-| `production-fast` period, 16 MB/s | 228 | 255\* | 225 |
-| `many-slow` round | 469 | 475 | 469 |
-| `many-slow` round without faults, over its bound | 1.14 | 1.19\* | 1.14 |
-| `consortium` round | 289, 297 | 299, 301; 310\* | 289 |
+| Shares: all sites would need the same time for the blocks that the log lacks | `many-slow` period | 476 | 446 |
+| Urgent sites log beyond their shares | `many-slow` period | 495 | 463 |
+| A stalled segment's other sites resend into the log before the drop | `many-slow` period | 459 | 446 |
+| Files for each checkpoint | `many-slow` period, seed 0 | 473 | 439 |
+| Masked lanes leave transit memory for each sender, and logged rows do not count toward urgency | `production-slow` round, seed 0 | 200 | 189 |
+| A pass with an urgent site is urgent | `production-slow` round, seed 1 | 190 to 224 in different builds | 189 |
+| No inputs on a disk with less than one for each segment | `production-fast` period at 16 MB/s | 220 | 212 |
+| The same | Its written bytes for each accepted byte | 0.13 | 0.10 |
+| The spare buffers are 1/32 instead of 1/8 | `production-fast` period | 189 | 185 |
+| The ingress counts as full from 91% instead of 83% (88% was adopted) | `production-fast` period | 189 | 184 |
+| With both, windows get 85% of the buffers instead of 75% | `production-fast` period | 184 | 179 |
 
-On the `many-slow` period, the rules gain only together. Without the shares it took 514, 607 and 491 s. Without the early resend it took 491, 471 and 471 s,
-and without urgent sites as well 525, 482 and 473 s.
-
-The shares cause most of the loss on `production-fast`, which took 192 and 191 s without them. The likely reason is that they keep space available for the whole round, so inputs
-keep taking disk time from summaries. With them, the simulated scenario of equal aggregators also moved 7 slices, where its test allows none.
+Early resends wait for a round's first drop. Without that condition, a `many-slow` round without faults resent 1% of its bytes.
 
 ## Real processes
 
-Disk feedback alone, against `e82c839`: periods of 1,800 sites x 8 MB with site faults, 2 aggregators at 742 Mbit/s and delayed packets. Each seed had one virtual machine
-of 8 cores with a capped disk, and ran each build once. The cores were over 90% busy early in the upload, so the disk was probably not the limit.
+Periods on 2 aggregators with site faults and delayed packets, against `980204e`. Each seed had one virtual machine of 8 cores for all nodes and sites, and ran each build once.
+The new build lacked `8bc724e` and `14949a5`.
 
-| Site links, disk of both aggregators | Without | With |
-|---|---|---|
-| 1 to 10 Mbit/s, 320 MB/s | 216, 168, 188 s | 175, 166, 190 s |
-| 5 to 20 Mbit/s, 36 MB/s | 133, 115, 144 s | 131, 112, 143 s |
+| Workload | Seed | Before | After |
+|---|---|---|---|
+| 1,500 sites x 6.25 MB at 1.25 to 6.25 Mbit/s; 600 Mbit/s and 1.25 GB of disk for each aggregator | 0, 1 | 145, 139 s | 126, 131 s |
+| 1,800 sites x 8 MB at 5 to 20 Mbit/s; 742 Mbit/s and 1 GB each, 34 MiB/s for both disks | 0, 1, 2 | 104, 153, 115 s | 140, 132, 110 s |
 
-Five of six pairs differ by under 3%. The rule also fails `outperform_both_fixed_policies_on_a_disk_near_the_ingress_rate`.
+The second row shows nothing about the period. Its machines were short of CPU, and each period is nearly proportional to the sites' CPU time, which varied from 432 to 754 s.
+Its written bytes for each accepted byte fell from 0.13 to 0.17 to about 0.105.
 
-## Next
+## What failed
 
-The shares divide only space. They should divide the smaller of the space and the disk time that the summaries leave, which would be almost nothing on `production-fast`.
+- **Shares on a slow disk** (`1dc22a9`, reverted by `dec72d0`): `production-fast` took 3 to 12% longer. Every segment then starts with rows that wait for reads, and holds memory meanwhile.
+- **Requesting logged blocks again while reads are slow:** 190 s on `production-fast`, against 179 s without any inputs.
+- **Holding back leading sites while the disk is saturated:** five of six pairs of real runs differed by under 3%.
+- **Letting urgent sites send into the log beside their windows:** up to 4% faster with slow sites, but 417 s against 269 s on `consortium`, and 208 s against 181 s on `production-fast`.
+- **Larger windows for urgent sites, or for those with more unsent blocks:** no gain.
+- **Windows of 100% or 130% of the buffers**, with the old spare buffers: 201 and 253 s on `production-fast`. **Grants of a quarter window:** 194 s against 188 s.
+- **Segments of 11 or 32 sites:** 199 and 213 s against 189 s. **A shorter write queue:** 199 s.
+
+## Memory that was not lent
+
+Half as many buffers again gave `production-fast` 177 s against 189 s, and needed no more transit memory. Three sources were considered, and none was built.
+
+| Source | Obstacle |
+|---|---|
+| Idle download and connection memory | Pools and the allocator never shrink, so only socket memory can be returned. Slow readers may need all of theirs during a period |
+| The buffer of a block that is only requested | Each connection may hold a buffer while the rest of its block is in the socket. That leaves a gain of about a quarter, for a pool that shrinks |
+| Transit memory | 30% more buffers with 30% less transit memory took 196 s |
+
+## What remains
+
+`consortium` did not change: its disk is full when the site stalls, and its resend is limited by the ingress. Keeping the sum of the sites before the dropped one would need smaller passes.
+`production-slow`'s period is within a few percent of its slowest site's download, ready time and upload, and a disk ten times as fast does not shorten it.
