@@ -87,6 +87,17 @@ impl Review<'_> {
         definite
     }
 
+    /// Like `find_majority`, but `predicate` must also hold on most aggregators. A slow uplink delays every aggregator,
+    /// whereas a slow link of the cluster may delay only one.
+    fn find_cluster_majority<'a>(
+        &self,
+        observations: &[Observation<'a>],
+        predicate: impl Fn(&SiteWait) -> bool,
+    ) -> Option<&'a SiteWait> {
+        let count = observations.iter().filter(|observation| predicate(observation.wait)).count();
+        find_majority(observations, predicate).filter(|_| 2 * count > self.aggregators.iterate_meters().count())
+    }
+
     /// While `is_delay_common`, a comparison with the sites that finished earlier says nothing about this one.
     fn check_deadline(&self, site: SiteId, record: &SiteRecord, is_delay_common: bool) -> Option<Violation> {
         let (overtime_ms, observations) = (self.round.get_max_overtime_ms(), self.get_observations(site));
@@ -121,11 +132,7 @@ impl Review<'_> {
                     && wait.has_measured_rate()
                     && wait.wait_ms > CONTENDED_SLOW_FACTOR * wait.median_ms + excused_ms
             };
-            // A slow uplink delays every aggregator, whereas a slow link of the cluster may delay only one.
-            let slow_count = observations.iter().filter(|observation| is_clearly_slow(observation.wait)).count();
-            let slow_cause = find_majority(observations, is_clearly_slow)
-                .filter(|_| 2 * slow_count > self.aggregators.iterate_meters().count())
-                .map(describe_slow_site);
+            let slow_cause = self.find_cluster_majority(observations, is_clearly_slow).map(describe_slow_site);
             return Some(Violation::Definite(slow_cause.unwrap_or_else(|| {
                 let cause = format!(
                     "its upload was unfinished after {} ms; {}, and max_overtime is {overtime_ms} ms. The limit \
@@ -156,7 +163,7 @@ impl Review<'_> {
                 && wait.wait_ms > CONTENDED_SLOW_FACTOR * wait.median_ms
                 && get_overrun_ms(wait).is_some()
         };
-        if let Some(wait) = find_majority(observations, has_overrun) {
+        if let Some(wait) = self.find_cluster_majority(observations, has_overrun) {
             return Some(Violation::Definite(describe_slow_site(wait)));
         }
         let will_overrun = |wait: &SiteWait| {
