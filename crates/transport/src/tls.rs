@@ -15,6 +15,7 @@ use shardfold_core::gateway::{get_host, split_address};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::NodeName;
 use socket2::{SockRef, TcpKeepalive};
+use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio_util::sync::CancellationToken;
 
@@ -190,6 +191,17 @@ impl Dialer {
     }
 
     pub async fn connect(&self, address: &str, expected: ExpectedPeer) -> io::Result<Connection> {
+        self.connect_with_timeout(address, expected, HANDSHAKE_TIMEOUT).await
+    }
+
+    /// `reply_timeout` ends with the peer's first byte. A peer that has sent one works, and giving up the handshake then
+    /// would only add another to the load of both sides.
+    pub async fn connect_with_timeout(
+        &self,
+        address: &str,
+        expected: ExpectedPeer,
+        reply_timeout: Duration,
+    ) -> io::Result<Connection> {
         let (config, expected_identity) = match (expected, self.configs.read()) {
             (ExpectedPeer::AnyCoordinator, configs) => (configs.coordinator.clone(), None),
             (ExpectedPeer::Coordinator(name), configs) => {
@@ -203,19 +215,26 @@ impl Dialer {
         // rustls sends no server name for an IP address.
         let server_name =
             server_name.map_or(Ok(Ipv4Addr::UNSPECIFIED.into()), ServerName::try_from).map_err(io::Error::other)?;
-        let connection = run_with_timeout(HANDSHAKE_TIMEOUT, "the handshake", async {
-            let socket = match &proxy {
+        let (socket, session, started_at) = run_with_timeout(reply_timeout, "the handshake", async {
+            let mut socket = match &proxy {
                 Some(proxy) => Box::pin(proxy.open_tunnel(address)).await?,
                 None => connect_socket(address).await?,
             };
             let protocols = vec![PROTOCOL_NAME.into(), self.class.get_alpn_name().into()];
             let session = ClientConnection::new_with_alpn(config, server_name, protocols).map_err(convert_tls_error)?;
+            let (mut session, mut hello) = (Box::new(rustls::Connection::from(session)), Vec::new());
+            session.write_tls(&mut hello)?;
             let started_at = Instant::now();
-            let connection = Connection::complete_handshake(socket, Box::new(session.into())).await?;
-            Ok(Connection { relayed_round_trip: is_relayed.then(|| started_at.elapsed()), ..connection })
+            socket.set_nodelay(true)?;
+            socket.write_all(&hello).await?;
+            socket.peek(&mut [0]).await?;
+            Ok((socket, session, started_at))
         })
-        .await
-        .map_err(decode_busy_reply)?;
+        .await?;
+        let handshake =
+            run_with_timeout(HANDSHAKE_TIMEOUT, "the handshake", Connection::complete_handshake(socket, session));
+        let mut connection = handshake.await.map_err(decode_busy_reply)?;
+        connection.relayed_round_trip = is_relayed.then(|| started_at.elapsed());
         let round_trip = connection.get_round_trip()?;
         (self.lowest_round_trips.lock().entry(get_host(address).into()))
             .and_modify(|lowest| *lowest = round_trip.min(*lowest))

@@ -158,6 +158,8 @@ impl ControlClient {
         let (mut backoff, mut delay) = (Backoff::new(MIN_BACKOFF, MAX_BACKOFF), Duration::ZERO);
         let mut failures = HashMap::<usize, Failure>::new();
         let mut leaderless_statuses = Vec::new();
+        // The endpoint in the last `NotLeader`, until the next timeout.
+        let mut named_leader: Option<Option<usize>> = None;
         loop {
             let (index, address, adaptive_timeout, channel) = {
                 let mut state = self.state.lock();
@@ -167,7 +169,9 @@ impl ControlClient {
             };
             let failure = failures.entry(index).or_default();
             let timeout = INITIAL_SILENCE_TIMEOUT * (1 << failure.timeout_count.min(MAX_TIMEOUT_DOUBLINGS));
-            let timeout = timeout.max(adaptive_timeout);
+            // Only the leader is worth a long wait. A site that spent it on a stopped coordinator would miss its heartbeats.
+            let is_denied = named_leader.is_some_and(|leader| leader != Some(index));
+            let timeout = if is_denied { INITIAL_SILENCE_TIMEOUT } else { timeout.max(adaptive_timeout) };
             let mut leader_index = None;
             failure.refusal = None;
             let attempted_at = Instant::now();
@@ -200,6 +204,7 @@ impl ControlClient {
                     self.state.lock().relayed_leader = None;
                     failure.description = format!("{address} is not the leader");
                     leader_index = leader.map(|node| self.state.lock().find_or_add_endpoint(self.get_address(&node)));
+                    named_leader = Some(leader_index);
                 }
                 Ok(Response::Error(error)) if matches!(error.code, ErrorCode::Unavailable | ErrorCode::Overloaded) => {
                     failure.description = format!("{address}: {error}");
@@ -223,6 +228,7 @@ impl ControlClient {
                 Err(error) => {
                     if error.kind() == io::ErrorKind::TimedOut {
                         failure.timeout_count += 1;
+                        named_leader = None;
                         let endpoint = &mut self.state.lock().endpoints[index];
                         endpoint.timed_out_at = Some(Instant::now());
                         endpoint.peak_response_time = timeout.min(MAX_ADAPTIVE_TIMEOUT / 2);
@@ -308,7 +314,7 @@ impl ControlClient {
             }
         }
         let connection =
-            run_with_timeout(timeout, "the handshake", Box::pin(self.connect_unless_denied(address))).await?;
+            Box::pin(self.dialer.connect_with_timeout(address, ExpectedPeer::AnyCoordinator, timeout)).await?;
         self.exchange_messages(address, connection.split(), &build_request(), next_request, timeout).await
     }
 

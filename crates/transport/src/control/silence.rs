@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{Channel, ControlClient, INITIAL_SILENCE_TIMEOUT, MAX_CONTROL_MESSAGE_BYTES};
 use crate::tls::{KEEPALIVE, run_with_timeout};
-use crate::{Backoff, Connection, ExpectedPeer, FrameReader, read_tcp_info};
+use crate::{Backoff, ExpectedPeer, FrameReader, read_tcp_info};
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const PROBING_KEEPALIVE: TcpKeepalive = TcpKeepalive::new().with_time(PROBE_INTERVAL).with_interval(PROBE_INTERVAL);
@@ -23,20 +23,6 @@ const MAX_SILENCE: Duration = Duration::from_secs(15);
 const QUERY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(4));
 
 impl ControlClient {
-    /// Only the leader is worth a handshake of more than `INITIAL_SILENCE_TIMEOUT`. A site that waited for a stopped
-    /// coordinator instead would miss its heartbeats.
-    pub(super) async fn connect_unless_denied(&self, address: &str) -> io::Result<Connection> {
-        let denial = async {
-            sleep(INITIAL_SILENCE_TIMEOUT).await;
-            Box::pin(self.wait_for_denial(address)).await
-        };
-        tokio::select! {
-            biased;
-            result = self.dialer.connect(address, ExpectedPeer::AnyCoordinator) => result,
-            () = denial => Err(io::Error::new(io::ErrorKind::TimedOut, "the handshake timed out, and another coordinator does not follow it")),
-        }
-    }
-
     /// Reads a fragment of the response from `address`. Fails after `silence_timeout` unless the leader is only busy.
     pub(super) async fn read_fragment(
         &self,
@@ -86,8 +72,9 @@ impl ControlClient {
         let mut backoff = QUERY_BACKOFF;
         for other in others.iter().cycle().skip(rand::random_range(0..others.len().max(1))) {
             let query_until_denial = async {
-                let connecting = self.dialer.connect(other, ExpectedPeer::AnyCoordinator);
-                let mut channel = run_with_timeout(INITIAL_SILENCE_TIMEOUT, "the handshake", connecting).await?.split();
+                let connecting =
+                    self.dialer.connect_with_timeout(other, ExpectedPeer::AnyCoordinator, INITIAL_SILENCE_TIMEOUT);
+                let mut channel = connecting.await?.split();
                 while self.query_leader(&mut channel).await?.as_deref() == Some(address) {
                     sleep(backoff.take_delay()).await;
                 }

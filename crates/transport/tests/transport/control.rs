@@ -182,11 +182,11 @@ async fn retry_on_one_connection_during_an_election() {
 }
 
 #[tokio::test]
-async fn abandon_a_handshake_once_another_coordinator_denies_the_leadership() {
+async fn wait_only_briefly_for_a_stopped_coordinator_that_no_other_follows() {
     let authority = CertificateAuthority::generate().unwrap();
     let tls = build_context(&authority, Identity::Coordinator("c".into()));
     let ((stopped_listener, stopped), (listener, successor)) = (bind_loopback(), bind_loopback());
-    // The successor is elected after the client's third dial to the stopped leader, whose timeout is 8 s.
+    // The successor is elected after the client's third dial to the stopped leader, whose doubled timeout would be 8 s.
     let (dial_sender, dial_count) = tokio::sync::watch::channel(0);
     tokio::spawn(async move {
         let mut sockets = Vec::new();
@@ -195,14 +195,14 @@ async fn abandon_a_handshake_once_another_coordinator_denies_the_leadership() {
             dial_sender.send_replace(sockets.len());
         }
     });
-    let (redirect, mut dials) = (build_redirect(&stopped, &stopped), dial_count.clone());
+    let mut dials = dial_count.clone();
     tokio::spawn(async move {
         loop {
             let respond = async {
                 let (mut reader, mut writer) = tls.accept(listener.accept().await?.0).await?.split();
                 reader.read_message::<Request>(1000).await?;
                 let is_elected = *dial_count.borrow() >= 3;
-                writer.send_message(if is_elected { &Response::Done } else { &redirect }).await
+                writer.send_message(if is_elected { &Response::Done } else { &Response::NotLeader(None) }).await
             };
             let _: io::Result<()> = respond.await;
         }
@@ -212,4 +212,22 @@ async fn abandon_a_handshake_once_another_coordinator_denies_the_leadership() {
     dials.wait_for(|&count| count >= 3).await.unwrap();
     let response = tokio::time::timeout(Duration::from_secs(7), call).await;
     assert_eq!(response.expect("the client waited for the handshake's timeout").unwrap(), Ok(Response::Done));
+}
+
+#[tokio::test]
+async fn finish_a_slow_handshake_that_the_coordinator_has_begun() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let authority = CertificateAuthority::generate().unwrap();
+    let (leader, (listener, relay)) = (start_coordinator(&authority, Response::Done), bind_loopback());
+    tokio::spawn(async move {
+        let (mut client_reader, mut client_writer) = listener.accept().await?.0.into_split();
+        let (mut leader_reader, mut leader_writer) = tokio::net::TcpStream::connect(leader).await?.into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut client_reader, &mut leader_writer).await });
+        client_writer.write_u8(leader_reader.read_u8().await?).await?;
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        tokio::io::copy(&mut leader_reader, &mut client_writer).await
+    });
+    let client = ControlClient::new(build_context(&authority, SITE), vec![relay]);
+    assert_eq!(client.call(&Request::GetDirectory, Duration::ZERO).await, Ok(Response::Done));
 }
