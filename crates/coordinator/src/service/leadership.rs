@@ -15,7 +15,7 @@ use shardfold_core::identity::Identity;
 use shardfold_core::ids::UnixMillis;
 use shardfold_core::leader::{self, Leader, Step, TICK_INTERVAL_MS, Topic};
 use shardfold_core::protocol::control::Request;
-use tokio::sync::{Mutex, Notify, Semaphore, oneshot, watch};
+use tokio::sync::{Mutex, Notify, oneshot, watch};
 use tokio::time::{sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
@@ -31,8 +31,6 @@ const RETRY_DELAY: Duration = Duration::from_millis(10);
 const MEMBERSHIP_INTERVAL: Duration = Duration::from_millis(50);
 /// After a tick that took longer than this, requests get as much time before the next one.
 const LONG_TICK: Duration = Duration::from_millis(1);
-/// How many requests of sites may wait for the leader's lock at once.
-const SITE_PERMIT_COUNT: usize = 16;
 
 struct Decisions {
     leader: Leader,
@@ -45,10 +43,11 @@ pub struct Leadership {
     raft: Raft,
     vote: Vote,
     metrics: Metrics,
-    /// An asynchronous lock, so that thousands of waiting requests leave the threads to Raft's heartbeats.
-    decisions: Mutex<Decisions>,
-    /// Sites wait here before they wait for `decisions`, so that reports and ticks do not queue behind them all.
-    site_permits: Semaphore,
+    /// A blocking lock. An asynchronous one passes to a task that may wait behind thousands of handshakes for its
+    /// thread, and a leader without spare CPU time then answers a few requests each second.
+    decisions: parking_lot::Mutex<Decisions>,
+    /// All callers but sites wait here first, so that `decisions` blocks at most one of the threads that also run Raft.
+    cluster_queue: Mutex<()>,
     /// The time in log entries minus this machine's boot clock.
     boot_offset_ms: u64,
     /// When a quorum last confirmed the leadership, on the cluster clock.
@@ -89,8 +88,8 @@ impl Leadership {
             raft: raft.clone(),
             vote,
             metrics: metrics.clone(),
-            decisions: Mutex::new(Decisions { leader, topics: HashMap::new() }),
-            site_permits: Semaphore::new(SITE_PERMIT_COUNT),
+            decisions: parking_lot::Mutex::new(Decisions { leader, topics: HashMap::new() }),
+            cluster_queue: Mutex::new(()),
             boot_offset_ms: now_ms.wrapping_sub(received_at),
             confirmed_at_ms: AtomicU64::new(0),
             tick_needed: Notify::new(),
@@ -165,20 +164,26 @@ impl Leadership {
         }
     }
 
-    /// Runs `update_decisions` for a request of `identity`, with a lower priority if that is a site.
+    /// Runs `update_decisions` for a request of `identity`. Sites have threads of their own, and skip `cluster_queue`.
     async fn update_decisions_for<T>(
         &self,
         identity: Option<&Identity>,
         update: impl FnOnce(&mut Decisions, &ClusterState, UnixMillis) -> T,
     ) -> T {
-        let is_site = matches!(identity, Some(Identity::Site { .. }));
-        let _permit = if is_site { self.site_permits.acquire().await.ok() } else { None };
-        self.update_decisions(update).await
+        match identity {
+            Some(Identity::Site { .. }) => self.update_decisions_now(update),
+            _ => self.update_decisions(update).await,
+        }
+    }
+
+    async fn update_decisions<T>(&self, update: impl FnOnce(&mut Decisions, &ClusterState, UnixMillis) -> T) -> T {
+        let _turn = self.cluster_queue.lock().await;
+        self.update_decisions_now(update)
     }
 
     /// Calls `update` with the applied state and the time, and schedules a tick if that left urgent work.
-    async fn update_decisions<T>(&self, update: impl FnOnce(&mut Decisions, &ClusterState, UnixMillis) -> T) -> T {
-        let mut decisions = self.decisions.lock().await;
+    fn update_decisions_now<T>(&self, update: impl FnOnce(&mut Decisions, &ClusterState, UnixMillis) -> T) -> T {
+        let mut decisions = self.decisions.lock();
         let state = self.replica.storage.machine.read_state();
         let result = update(&mut decisions, &state, self.get_time());
         if decisions.leader.is_tick_needed(&state) {
