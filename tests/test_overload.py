@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import resource
 import signal
 from concurrent.futures import ThreadPoolExecutor
@@ -97,6 +98,30 @@ def test_round_commits_through_simultaneous_reconnects():
     report = run_shardfold("bench", *shape, *faults, timeout_seconds=800).expect_success()
     assert (report["verified"], report["accepted_count"]) == (True, 1800)
     assert report["aggregator_peak_memory_bytes"] <= MEMORY_LIMIT_BYTES
+
+
+def run_starved_bench(directory, core_count, *arguments):
+    """Runs all sites and nodes on `core_count` cores, and expects no drop and no move."""
+    cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[-core_count:]))
+    options = ["--json", "--keep-directory", "--directory", directory]
+    process = Process(["taskset", "-c", cores, BINARY, "bench", *arguments, *options])
+    report = process.wait_for_exit(timeout_seconds=800).expect_success()
+    assert (report["verified"], report["accepted_count"]) == (True, report["site_count"])
+    logs = "".join(path.read_text() for path in directory.glob("*/nodes/coordinator-*/log"))
+    assert "leading term=" in logs
+    assert not re.findall(r".*(?:moving slices|is excluded).*", logs)
+
+
+@pytest.mark.parametrize("site_count", [4000, pytest.param(10_000, marks=pytest.mark.large)])
+def test_many_sites_on_two_cores_move_no_slice_after_a_change_of_leader(tmp_path, site_count):
+    shape = ["--sites", site_count, "--update-size", "64KB", "--aggregators", 2, "--slices", 2]
+    run_starved_bench(tmp_path, 2, *shape, "--kill-leader-at", 0.2)
+
+
+@pytest.mark.parametrize("site_count", [500, pytest.param(1500, marks=pytest.mark.large)])
+def test_sixteen_aggregators_on_one_core_move_no_slice(tmp_path, site_count):
+    shape = ["--sites", site_count, "--update-size", "1MB", "--aggregators", 16]
+    run_starved_bench(tmp_path, 3, *shape, "--aggregator-cores", max(os.sched_getaffinity(0)))
 
 
 def test_ten_times_the_readers_that_fit_cost_no_fetch_and_no_aggregator(start_cluster, tmp_path):

@@ -130,6 +130,26 @@ def test_sites_that_share_a_slow_uplink_are_dropped_as_slow(
     workload.check_commit(cluster, round_number, submits)
 
 
+def test_unequally_slow_sites_without_a_spool_are_dropped_soon_after_the_deadline(start_cluster, workload):
+    """In one pass, each site sends only as fast as the slowest, so they show their rates in turn."""
+    cluster = start_cluster(
+        workload.model_path,
+        workload.sites,
+        isolated=True,
+        site_timeout="10s",
+        spool_policy="none",
+        aggregators=2,
+    )
+    megabits = {2: 0.25, 3: 1, 5: 2, 7: 4}
+    for site, rate in megabits.items():
+        cluster.network.limit_uplink(f"site-{site}", rate)
+    round_number = cluster.open_round(cutoff="12s", deadline="12s", max_overtime="5m")
+    submits = workload.start_submits(cluster, round_number)
+    for site in megabits:
+        assert submits.pop(site).wait_for_exit().expect_error(EXIT_REFUSED)["error"] == "dropped_slow"
+    workload.check_commit(cluster, round_number, submits)
+
+
 def test_congested_aggregator_links_move_no_slice(start_cluster, tmp_path):
     """The links of 0.6 Mbit/s need about a minute, and their queues delay reports and dials by seconds."""
     workload = Workload(tmp_path / "updates", range(1, 9), element_count=400_000)

@@ -10,15 +10,16 @@ use crate::ids::{NodeName, SiteId};
 use crate::layout::Layout;
 use crate::step::Constant;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum NodeRole {
     Coordinator,
+    #[default]
     Aggregator,
 }
 
 /// Addresses are `host:port`, where the host may be a DNS name.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeSpec {
     pub name: NodeName,
     pub role: NodeRole,

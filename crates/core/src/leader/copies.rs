@@ -3,12 +3,12 @@
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::Leader;
 use super::aggregators::{
     Aggregator, AggregatorIndex, Aggregators, OVERLOAD_TIMEOUT_MS, PARTITION_TIMEOUT_MS, SumCopy, get_key_range,
 };
 use super::capacity::SliceCosts;
 use super::live::LiveState;
-use super::{Leader, TICK_INTERVAL_MS};
 use crate::chain::{Pass, SumKey, SumName};
 use crate::cluster::{Acceptance, ClusterState};
 use crate::digest::Digest;
@@ -22,9 +22,6 @@ const BUSY_REPAIR_LIMIT: usize = 1;
 /// No further checkpoint gets orders while this many sums are being copied. Each tick and each assignment costs time in
 /// proportion to the orders, so an unlimited backlog would slow down the copies that reduce it.
 const MAX_CHECKPOINT_TRANSFER_COUNT: usize = 2048;
-/// A plan, and each assignment that carries it, costs time in proportion to the slices. Planning at most once per tick
-/// interval for each this many slices keeps the cost per second constant, and delays nothing with fewer.
-const SLICES_PER_PLAN_INTERVAL: u64 = 2048;
 
 /// The aggregators that are ordered to copy one sum.
 #[derive(Clone, Default)]
@@ -44,7 +41,6 @@ pub(super) struct Replication {
     /// The sealed sums of the live round that lack a copy, or may. While one slice lags, many others have theirs.
     pending_keys: BTreeSet<SumKey>,
     last_checked_round: RoundId,
-    next_plan_at: u64,
 }
 
 /// Returns every slice of the sum, and then those of its optimizer state.
@@ -275,11 +271,6 @@ impl Leader {
     }
 
     pub(super) fn order_copies(&mut self, state: &ClusterState) {
-        if self.clock.get_now() < self.replication.next_plan_at {
-            return self.aggregators.mark_inventory_changed();
-        }
-        self.replication.next_plan_at =
-            self.clock.get_now() + state.shards.len() as u64 / SLICES_PER_PLAN_INTERVAL * TICK_INTERVAL_MS;
         self.update_repair_keys(state);
         let Self { aggregators, replication, cold, .. } = self;
         if let Some(round) = state.get_live_round() {

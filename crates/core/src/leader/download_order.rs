@@ -10,8 +10,6 @@ use crate::identity::Identity;
 use crate::ids::{RoundId, SiteId};
 use crate::protocol::download::DownloadReport;
 
-/// The shortest interval between two heartbeats that gives an upload rate.
-const MIN_UPLOAD_SAMPLE_MS: u64 = 900;
 /// About a third of the reader connections of an aggregator with 256 MB.
 const WAITING_CONNECTIONS_PER_AGGREGATOR: usize = 256;
 
@@ -52,15 +50,12 @@ impl DownloadOrder {
         }
     }
 
-    /// Keeps the highest rate between two heartbeats of the site's latest upload.
+    /// Keeps the highest rate between two expired polls of the site's latest upload.
     pub fn record_upload(&mut self, site: SiteId, round: RoundId, sent_bytes: u64, now: u64) {
         let history = self.sites.entry(site).or_default();
         let (sampled_round, sampled_at, sampled_bytes) = history.upload_sample;
         // An interval in which the upload began would understate the rate.
-        if sampled_round == round && (1..sent_bytes).contains(&sampled_bytes) {
-            if now - sampled_at < MIN_UPLOAD_SAMPLE_MS {
-                return;
-            }
+        if sampled_round == round && now > sampled_at && (1..sent_bytes).contains(&sampled_bytes) {
             let rate = (sent_bytes - sampled_bytes) as f64 * 1000.0 / (now - sampled_at) as f64;
             let peak_rate = history.rates.upload.filter(|_| history.upload_round == round).unwrap_or(0.0);
             (history.rates.upload, history.upload_round) = (Some(rate.max(peak_rate)), round);

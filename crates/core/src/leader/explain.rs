@@ -138,8 +138,8 @@ impl Leader {
             findings
                 .push("Most sites are delayed at once, which suggests a common cause, so drops take longer.".into());
         }
-        if !live.suspects.is_empty() {
-            findings.push(format!("No bytes are arriving from {}.", format_sites(&live.suspects)));
+        if !live.sites.suspects.is_empty() {
+            findings.push(format!("No bytes are arriving from {}.", format_sites(&live.sites.suspects)));
         } else if !live.sites.awaited_sites.is_empty() {
             findings.push(format!("The round is waiting for bytes from {}.", format_sites(&live.sites.awaited_sites)));
         }

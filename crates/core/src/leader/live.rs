@@ -15,16 +15,9 @@ use crate::geometry::Geometry;
 use crate::ids::{RoundId, SiteId, SliceIndex, UnixMillis, Version};
 use crate::protocol::view::RoundState;
 
-/// The time without an offer after which passes run past absent sites. It doubles when an offer invalidates them.
-const SPECULATION_PAUSE_MS: u64 = 500;
-const SPOOLED_SPECULATION_PAUSE_MS: u64 = 50;
-/// The burst of offers that follows the opening ends with a pause this long, or after `MAX_OFFER_BURST_MS`.
-const OFFER_BURST_PAUSE_MS: u64 = 250;
-const MAX_OFFER_BURST_MS: u64 = 5000;
-/// Without a spool, no new speculation starts once the resends reach this fraction of the offered bytes.
-const MAX_RESENT_FRACTION: f64 = 0.5;
-/// A smaller extension of the deadline is not logged yet.
-const MIN_LOGGED_EXTENSION_MS: u64 = 2000;
+/// A time without an offer that ends a burst of offers, so that passes run past absent sites. It doubles whenever an
+/// offer invalidates those passes, which bounds the resends.
+const OFFER_PAUSE_MS: u64 = 250;
 /// A copy can be on its way between two reports, so a sum counts as lost only after this long.
 const LOSS_CONFIRMATION_MS: u64 = 5000;
 
@@ -34,7 +27,6 @@ pub(super) struct LiveState {
     pub is_inherited: bool,
     pub geometry: Geometry,
     pub sites: SiteMonitor,
-    pub suspects: Vec<SiteId>,
     pub runnable_group_count: u32,
     pub deadline_at_ms: UnixMillis,
     /// The members that are neither accepted nor dropped, in ID order.
@@ -51,8 +43,7 @@ pub(super) struct LiveState {
     synced_version: Version,
     accepted_limit: Option<SiteId>,
     last_offer_at: u64,
-    /// `Some` until the first burst of offers ends.
-    offer_burst_ends_at: Option<u64>,
+    is_first_burst: bool,
     deadline_reviewed_at: u64,
     input_missing_since: Option<u64>,
     pub step_inputs: Option<Acceptance>,
@@ -66,7 +57,6 @@ impl LiveState {
             is_inherited,
             geometry: state.build_geometry(&round.shape),
             sites: SiteMonitor::new(round, now),
-            suspects: Vec::new(),
             // A new leader does not know what its predecessor allowed, and must not discard running passes.
             runnable_group_count: if is_inherited && !round.members.is_empty() {
                 round.shape.groups.len() as u32
@@ -83,7 +73,7 @@ impl LiveState {
             synced_version: if is_inherited { state.version } else { Version::default() },
             accepted_limit: round.get_accepted_limit(),
             last_offer_at: now,
-            offer_burst_ends_at: (!is_inherited).then_some(now + MAX_OFFER_BURST_MS),
+            is_first_burst: !is_inherited,
             deadline_reviewed_at: now,
             input_missing_since: None,
             step_inputs: load_step_inputs(state, round),
@@ -117,10 +107,8 @@ impl LiveState {
 
     /// Returns the sites over which the windows are laid. In the first burst of offers these are the invited sites:
     /// otherwise the earliest to offer would connect, only to be displaced by lower IDs a moment later.
-    pub fn select_window_sites<'a>(&'a mut self, round: &'a Round, now: u64) -> &'a [SiteId] {
-        let has_paused = !round.members.is_empty() && now - self.last_offer_at >= OFFER_BURST_PAUSE_MS;
-        self.offer_burst_ends_at.take_if(|at| now >= *at || has_paused || round.state != RoundState::Open);
-        if self.offer_burst_ends_at.is_some() { &round.invited } else { &self.uploading_sites }
+    pub fn select_window_sites<'a>(&'a self, round: &'a Round) -> &'a [SiteId] {
+        if self.is_first_burst { &round.invited } else { &self.uploading_sites }
     }
 
     fn get_plan_inputs(round: &Round) -> (usize, u32, bool, u32) {
@@ -129,7 +117,7 @@ impl LiveState {
     }
 
     /// Rebuilds the chain if its inputs changed, and chooses the runnable groups. Returns whether either changed.
-    pub fn refresh_plan(&mut self, round: &Round, aggregators: &Aggregators, now: u64) -> bool {
+    pub fn refresh_plan(&mut self, round: &Round, now: u64) -> bool {
         let inputs = Some(Self::get_plan_inputs(round));
         let is_rebuilt = std::mem::replace(&mut self.plan_inputs, inputs) != inputs;
         if is_rebuilt {
@@ -141,25 +129,12 @@ impl LiveState {
             self.undecided_groups = groups.chunk_by(u32::eq).map(|run| (run[0], run.len() as u32)).collect();
         }
         let previous_count = self.runnable_group_count;
-        let group_count = round.shape.groups.len() as u32;
-        self.runnable_group_count = previous_count.max(self.decided_group_count);
-        if self.runnable_group_count < group_count && self.is_speculation_due(round, aggregators, now) {
-            self.runnable_group_count = group_count;
-        }
+        let has_paused = !self.uploading_sites.is_empty()
+            && now - self.last_offer_at >= OFFER_PAUSE_MS << self.invalidation_count.min(32);
+        self.is_first_burst &= !has_paused && round.state == RoundState::Open;
+        self.runnable_group_count =
+            if has_paused { round.shape.groups.len() as u32 } else { previous_count.max(self.decided_group_count) };
         is_rebuilt || previous_count != self.runnable_group_count
-    }
-
-    fn is_speculation_due(&self, round: &Round, aggregators: &Aggregators, now: u64) -> bool {
-        let owners =
-            aggregators.iterate_entries().map(|(_, aggregator)| aggregator).filter(|owner| !owner.slices.is_empty());
-        let is_spooling = owners.clone().all(|owner| owner.resources.as_ref().is_some_and(|r| r.is_spooling));
-        let resent_bytes: u64 = owners.filter_map(|owner| Some(owner.progress.as_ref()?.resent_bytes)).sum();
-        let update_bytes = self.geometry.get_input_range(0..self.geometry.lane_count).end;
-        let offered_bytes = update_bytes as f64 * round.members.len() as f64;
-        let pause_ms = if is_spooling { SPOOLED_SPECULATION_PAUSE_MS } else { SPECULATION_PAUSE_MS };
-        !self.uploading_sites.is_empty()
-            && now - self.last_offer_at >= pause_ms << self.invalidation_count.min(32)
-            && (is_spooling || (resent_bytes as f64) < MAX_RESENT_FRACTION * offered_bytes)
     }
 
     /// Returns the highest checkpoint that is decided and has enough copies of every slice.
@@ -234,8 +209,15 @@ impl LiveState {
         Some(format!("every copy of slice {slice} of {sum} is lost"))
     }
 
-    /// Extends the deadline while a slice has no working owner or replica. Returns the deadline to log, if any.
-    pub fn review_deadline(&mut self, round: &Round, aggregators: &Aggregators, now: u64) -> Option<UnixMillis> {
+    /// Extends the deadline while a slice has no working owner or replica. Returns the deadline to log, if any:
+    /// one for each `step_ms` of extension.
+    pub fn review_deadline(
+        &mut self,
+        round: &Round,
+        aggregators: &Aggregators,
+        step_ms: u64,
+        now: u64,
+    ) -> Option<UnixMillis> {
         let elapsed_ms = now - std::mem::replace(&mut self.deadline_reviewed_at, now);
         let lacks_owner = aggregators.owners.iter().any(|owner| {
             owner.is_none_or(|owner| !aggregators[owner].can_own() || aggregators[owner].is_report_overdue(now))
@@ -244,7 +226,7 @@ impl LiveState {
             self.deadline_at_ms = self.deadline_at_ms.saturating_add(elapsed_ms);
         }
         let unlogged_ms = self.deadline_at_ms.saturating_sub(round.deadline_at_ms);
-        (unlogged_ms >= MIN_LOGGED_EXTENSION_MS).then_some(self.deadline_at_ms)
+        (unlogged_ms >= step_ms).then_some(self.deadline_at_ms)
     }
 }
 

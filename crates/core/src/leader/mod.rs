@@ -61,9 +61,9 @@ use crate::protocol::view::{Explanation, NodeState, RoundState};
 pub const TICK_INTERVAL_MS: u64 = 20;
 /// The interval of the decisions that depend on timers and rates: drops, suspects and moves.
 const REVIEW_INTERVAL_MS: u64 = 100;
-/// Changes of members and targets are published at most once per tick interval for each this many aggregators, which
-/// bounds the rate of replies in a large cluster and delays nothing in a smaller one.
-const AGGREGATORS_PER_PUBLISH_INTERVAL: u64 = 100;
+/// A plan, and the assignments that carry it, cost time in proportion to the slices. Planning at most once per tick
+/// interval for each this many slices keeps the cost per second constant, and delays nothing with fewer.
+const SLICES_PER_PLAN_INTERVAL: u64 = 2048;
 
 /// What a long poll waits for.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -144,7 +144,7 @@ pub struct Leader {
     proposals: Vec<(ProposalId, Command)>,
     changed_topics: BTreeSet<Topic>,
     next_review_ms: u64,
-    next_publish_ms: u64,
+    next_plan_ms: u64,
 }
 
 impl Leader {
@@ -172,7 +172,7 @@ impl Leader {
             proposals: Vec::new(),
             changed_topics: BTreeSet::new(),
             next_review_ms: 0,
-            next_publish_ms: 0,
+            next_plan_ms: 0,
         };
         leader.sync_state(state);
         leader.aggregators.infer_speeds();
@@ -196,15 +196,21 @@ impl Leader {
             self.next_review_ms = now + REVIEW_INTERVAL_MS;
             self.download_order.is_plan_current = false;
         }
+        let is_plan_due = now >= self.next_plan_ms;
+        if is_plan_due {
+            self.next_plan_ms = now + state.shards.len() as u64 / SLICES_PER_PLAN_INTERVAL * TICK_INTERVAL_MS;
+        }
         self.aggregators.update_liveness(now);
-        let is_inventory_changed = self.aggregators.take_inventory_change();
+        let is_changed = std::mem::take(&mut self.aggregators.is_inventory_changed) || is_state_changed;
         (self.ticked_version, self.has_urgent_work) = (state.version, false);
 
         self.propose_resumption();
         if let Some(round) = state.get_live_round().filter(|_| !self.is_resuming()) {
-            self.advance_round(state, round, is_review_due, is_state_changed || is_inventory_changed);
+            self.advance_round(state, round, is_review_due, is_plan_due, is_changed);
         }
-        if is_review_due || is_state_changed || is_inventory_changed {
+        if !is_plan_due {
+            self.aggregators.is_inventory_changed |= is_review_due || is_changed;
+        } else if is_review_due || is_changed {
             self.advance_cold_rounds(state);
             self.order_copies(state);
         }
@@ -225,7 +231,7 @@ impl Leader {
         self.proposals_in_flight.remove(&proposal);
         // A checkpoint can become acceptable while the previous one is in flight.
         if proposal == ProposalId::Accept {
-            self.aggregators.mark_inventory_changed();
+            self.aggregators.is_inventory_changed = true;
             self.has_urgent_work = true;
         }
     }
@@ -301,25 +307,26 @@ impl Leader {
         self.aggregators.clear_round();
     }
 
-    fn advance_round(&mut self, state: &ClusterState, round: &Round, is_review_due: bool, is_changed: bool) {
+    fn advance_round(
+        &mut self,
+        state: &ClusterState,
+        round: &Round,
+        is_review_due: bool,
+        is_plan_due: bool,
+        is_changed: bool,
+    ) {
         let (id, now, now_ms) = (round.shape.round, self.clock.get_now(), self.clock.get_wall_time());
         if round.state == RoundState::Open && now_ms >= round.get_closing_time() {
             self.propose(ProposalId::Cutoff, Command::ChangeRound { round: id, change: RoundChange::Cutoff });
         }
         let live = self.live.as_mut().expect("a live round has a live state");
-        if now >= self.next_publish_ms {
-            let interval_count = self.aggregators.iterate_entries().count() as u64 / AGGREGATORS_PER_PUBLISH_INTERVAL;
-            self.next_publish_ms = now + interval_count * TICK_INTERVAL_MS;
-            if live.refresh_plan(round, &self.aggregators, now) {
+        if is_plan_due {
+            if live.refresh_plan(round, now) {
                 self.aggregators.mark_all_assignments_changed();
-                self.aggregators.mark_inventory_changed();
+                self.aggregators.is_inventory_changed = true;
             }
-            targets::update_windows(
-                &mut self.aggregators,
-                live.select_window_sites(round, now),
-                &mut self.changed_topics,
-            );
-            if live.is_inherited && self.aggregators.has_all_owners_reported() {
+            targets::update_windows(&mut self.aggregators, live.select_window_sites(round), &mut self.changed_topics);
+            if live.is_inherited && !self.aggregators.is_any_unknown() {
                 live.is_inherited = false;
                 self.changed_topics.insert(Topic::Windows);
             }
@@ -327,7 +334,7 @@ impl Leader {
         if is_review_due {
             self.review_round(state, round);
         }
-        if (is_changed || self.aggregators.is_inventory_changed())
+        if (is_changed || self.aggregators.is_inventory_changed)
             && !self.proposals_in_flight.contains(&ProposalId::Accept)
             && let Some(acceptance) = self.live.as_ref().and_then(|live| live.find_acceptance(round, &self.aggregators))
         {
@@ -338,23 +345,23 @@ impl Leader {
     fn review_round(&mut self, state: &ClusterState, round: &Round) {
         let (id, now) = (round.shape.round, self.clock.get_now());
         let live = self.live.as_mut().expect("a live round has a live state");
-        let extension = live.review_deadline(round, &self.aggregators, now);
+        let poll_ms = compute_site_poll_ms(state);
+        let extension = live.review_deadline(round, &self.aggregators, poll_ms, now);
         let abort_reason = live.find_lost_input(round, &self.aggregators, now);
         let limits = leases::Limits {
             site_timeout_ms: state.settings.site_timeout_ms,
             deadline_at_ms: live.deadline_at_ms,
-            poll_ms: compute_site_poll_ms(state),
+            poll_ms,
         };
-        let decisions = live.sites.evaluate_sites(round, &mut self.aggregators, &limits, &self.clock);
-        live.suspects = decisions.suspects;
+        let drops = live.sites.evaluate_sites(round, &mut self.aggregators, &limits, &self.clock);
         if let Some(deadline_at_ms) = extension {
             self.propose(ProposalId::Extend, Command::ExtendDeadline { round: id, deadline_at_ms });
         }
         if let Some(reason) = abort_reason {
             self.propose(ProposalId::Abort, Command::Abort { round: id, reason });
         }
-        if !decisions.drops.is_empty() {
-            self.propose(ProposalId::Drop, Command::DropSites { round: id, drops: decisions.drops });
+        if !drops.is_empty() {
+            self.propose(ProposalId::Drop, Command::DropSites { round: id, drops });
         }
     }
 

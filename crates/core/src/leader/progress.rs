@@ -14,7 +14,8 @@ impl Leader {
             node.registration.as_ref().is_some_and(|registration| registration.incarnation.0 > state.round_opened_at.0)
         });
         let causes = [
-            (!live.suspects.is_empty()).then(|| format!("{} stopped sending", format_sites(&live.suspects))),
+            (!live.sites.suspects.is_empty())
+                .then(|| format!("{} stopped sending", format_sites(&live.sites.suspects))),
             (!dropped.is_empty()).then(|| format!("the leader dropped {}", format_sites(&dropped))),
             (live.invalidation_count > 0).then(|| "a site offered after its pass had started".into()),
             format_list(donors.map(|(_, entry)| &entry.spec.name)).map(|names| format!("slices moved from {names}")),

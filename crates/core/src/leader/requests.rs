@@ -259,13 +259,8 @@ impl Leader {
             }
             &Request::OpenPublish { request_id, is_f32 } => {
                 let command = Command::OpenPublish { request_id, is_f32 };
-                self.handle_opening(
-                    state,
-                    request_id,
-                    || Ok(state.build_typed_publish_round(is_f32)),
-                    command,
-                    may_wait,
-                )?
+                let build_round = || Ok(state.build_typed_publish_round(is_f32));
+                self.handle_opening(state, request_id, build_round, command, may_wait)?
             }
             &Request::OpenRollback { request_id, base } => {
                 let command = Command::OpenRollback { request_id, base };
@@ -355,7 +350,7 @@ impl Leader {
             Request::Report(report) => {
                 let live_round = self.live.as_ref().map(|live| live.round);
                 let is_resync_needed = self.aggregators.apply_report(report, live_round, self.clock.get_now())?;
-                self.has_urgent_work |= self.aggregators.is_inventory_changed();
+                self.has_urgent_work |= self.aggregators.is_inventory_changed;
                 self.changed_topics.insert(Topic::Reports);
                 respond(Response::Reported { is_resync_needed })
             }
@@ -385,7 +380,9 @@ impl Leader {
         let round = &*state.load_round(id)?;
         let site = get_participant(round, identity)?;
         if let Some(live) = self.live.as_mut().filter(|_| round.get_site_outcome(site) == SiteOutcome::Uploading) {
-            self.download_order.record_upload(site, id, report.bytes_sent, self.clock.get_now());
+            if !may_wait {
+                self.download_order.record_upload(site, id, report.bytes_sent, self.clock.get_now());
+            }
             live.sites.record_heartbeat(site, report, &self.aggregators, self.clock.get_now());
             // A new leader learns the windows from the first reports. Replying earlier would disconnect the site.
             if may_wait && known_serial != 0 && live.is_inherited {

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use super::Topic;
-use super::aggregators::{Aggregator, Aggregators, Liveness};
+use super::aggregators::{Aggregator, Aggregators};
 use crate::ids::SiteId;
 use crate::protocol::view::Endpoint;
 
@@ -64,14 +64,5 @@ impl Aggregator {
 
     pub(super) fn get_endpoint(&self) -> Endpoint {
         Endpoint { node: self.spec.name.clone(), address: self.spec.public_address.clone() }
-    }
-}
-
-impl Aggregators {
-    /// Returns whether each owner of a slice has reported to this leader or has timed out.
-    pub(super) fn has_all_owners_reported(&self) -> bool {
-        let mut owners =
-            self.iterate_entries().map(|(_, aggregator)| aggregator).filter(|owner| !owner.slices.is_empty());
-        owners.all(|owner| owner.resources.is_some() || owner.liveness == Liveness::Down)
     }
 }

@@ -66,7 +66,7 @@ pub struct Resources {
     /// kept at the report's `applied_version`.
     pub disk_available_bytes: u64,
     pub spool_bytes: u64,
-    /// Whether inputs are kept on disk in this round, which makes speculation free of resends.
+    /// Whether inputs are kept on disk in this round.
     pub is_spooling: bool,
     /// A write or fsync failed recently. The aggregator gets no slices or copies while this is set.
     pub is_disk_failing: bool,

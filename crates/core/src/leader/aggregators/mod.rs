@@ -25,14 +25,16 @@ use crate::settings::{NodeRole, NodeSpec};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct AggregatorIndex(pub usize);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum Liveness {
     /// Not timed out, but its sums are unknown: the leader is new, it restarted, or a report was lost.
+    #[default]
     Unknown,
     Up,
     Down,
 }
 
+#[derive(Default)]
 pub(super) struct Aggregator {
     pub spec: NodeSpec,
     pub holder: Option<Holder>,
@@ -88,42 +90,7 @@ pub(super) struct Aggregator {
 
 impl Aggregator {
     fn new(spec: NodeSpec, serial: u64, now: u64) -> Self {
-        Self {
-            spec,
-            holder: None,
-            is_draining: false,
-            is_removed: false,
-            slices: Vec::new(),
-            liveness: Liveness::Unknown,
-            responsive_since: now,
-            reported_at: now,
-            late_at: None,
-            starved_at: None,
-            sequence: None,
-            has_complete_inventory: false,
-            sums: BTreeSet::new(),
-            cold: ColdInventory::default(),
-            applied_version: Version::default(),
-            resources: None,
-            object_secret: None,
-            copy_progress: (0, 0),
-            copied_at: now,
-            disconnected_at: None,
-            speed: 1.0,
-            progress: None,
-            window: None,
-            first_needed_site: SiteId::default(),
-            is_unreachable_for_most_sites: false,
-            excluded_at: None,
-            exclusion_count: 0,
-            rate_meter: RateMeter::default(),
-            return_count: 0,
-            moved_slice_count: 0,
-            replica_count: 0,
-            copies: Vec::new(),
-            serial,
-            is_assignment_changed: false,
-        }
+        Self { spec, responsive_since: now, reported_at: now, speed: 1.0, serial, ..Self::default() }
     }
 
     pub fn is_up(&self) -> bool {
@@ -186,6 +153,7 @@ pub(super) fn get_key_range(name: SumName) -> RangeInclusive<SumKey> {
     SumKey { name, slice: SliceIndex(0) }..=SumKey { name, slice: SliceIndex(u32::MAX) }
 }
 
+#[derive(Default)]
 pub(super) struct Aggregators {
     entries: Vec<Aggregator>,
     indexes: BTreeMap<NodeName, AggregatorIndex>,
@@ -195,7 +163,8 @@ pub(super) struct Aggregators {
     inventory: BTreeMap<SumKey, Vec<SumCopy>>,
     /// The sums whose usable copies have changed since the copies were last planned.
     pub changed_keys: BTreeSet<SumKey>,
-    is_inventory_changed: bool,
+    /// The usable copies, or the versions at which they were reported, have changed since the last tick.
+    pub is_inventory_changed: bool,
     /// The decisions about aggregators since the last tick, with their causes.
     pub log_messages: Vec<String>,
     seed: u64,
@@ -217,17 +186,7 @@ impl IndexMut<AggregatorIndex> for Aggregators {
 
 impl Aggregators {
     pub fn new(seed: u64) -> Self {
-        Self {
-            entries: Vec::new(),
-            indexes: BTreeMap::new(),
-            owners: Vec::new(),
-            replica_plan: ReplicaPlan::default(),
-            inventory: BTreeMap::new(),
-            changed_keys: BTreeSet::new(),
-            is_inventory_changed: true,
-            log_messages: Vec::new(),
-            seed,
-        }
+        Self { is_inventory_changed: true, seed, ..Self::default() }
     }
 
     /// Returns the aggregators that are not removed.
@@ -330,19 +289,6 @@ impl Aggregators {
     fn mark_sums_changed(&mut self, index: AggregatorIndex) {
         self.changed_keys.extend(&self.entries[index.0].sums);
         self.is_inventory_changed = true;
-    }
-
-    pub fn mark_inventory_changed(&mut self) {
-        self.is_inventory_changed = true;
-    }
-
-    /// Returns whether the usable copies, or the versions at which they were reported, have changed.
-    pub fn is_inventory_changed(&self) -> bool {
-        self.is_inventory_changed
-    }
-
-    pub fn take_inventory_change(&mut self) -> bool {
-        std::mem::take(&mut self.is_inventory_changed)
     }
 
     pub fn mark_all_assignments_changed(&mut self) {

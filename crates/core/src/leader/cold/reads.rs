@@ -52,7 +52,7 @@ impl Leader {
                     };
                     reads.remove(&oldest);
                 }
-                self.aggregators.mark_inventory_changed();
+                self.aggregators.is_inventory_changed = true;
                 self.has_urgent_work = true;
                 ColdRead { round: state.load_round(id)?, requested_at: now, is_answered: false }
             }

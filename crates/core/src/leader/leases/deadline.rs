@@ -49,10 +49,12 @@ impl SiteWait {
 }
 
 impl Observation<'_> {
-    /// Returns whether the aggregator receives far more than it would if all awaited sites had this one's rate.
-    pub(super) fn is_below_fair_share(&self) -> bool {
-        self.wait.recent_rate.saturating_mul(CONTENDED_SLOW_FACTOR * u64::from(self.report.awaited_count))
-            < self.report.total_rate
+    /// Returns whether the aggregator serves several sites, and receives far more than this one's rate for each awaited one.
+    fn is_below_fair_share(&self) -> bool {
+        let equal_rate = self.wait.recent_rate.saturating_mul(u64::from(self.report.awaited_count));
+        self.report.responsive_count > 2
+            && !self.report.is_congested
+            && (1..self.report.total_rate / CONTENDED_SLOW_FACTOR).contains(&equal_rate)
     }
 }
 
@@ -143,18 +145,21 @@ impl Review<'_> {
                 (ErrorCode::DroppedOvertime, cause)
             })));
         }
-        if is_delay_common || !record.is_slow || observations.iter().any(|o| self.is_aggregator_partitioned(record, o))
-        {
+        let is_own_delay = self.find_cluster_majority(observations, SiteWait::is_slow).is_some()
+            || observations.iter().any(Observation::is_below_fair_share);
+        if is_delay_common || !is_own_delay || observations.iter().any(|o| self.is_aggregator_partitioned(record, o)) {
             return None;
         }
         // Any site may pause for the site timeout, and may have been unable to connect during the outages. Without a spool,
         // slow sites show their rates in turn, so past the deadline the later ones get only the pause that they did make.
+        let is_overdue = self.has_deadline_passed()
+            && observations.len() > 1
+            && self
+                .find_cluster_majority(observations, |wait| wait.wait_ms > CONTENDED_SLOW_FACTOR * wait.median_ms)
+                .is_some()
+            && self.round.refusals.values().any(|error| error.code == ErrorCode::DroppedSlow);
         let get_pause_ms = |wait: &SiteWait| {
-            let own_ms = if self.is_overdue_for_slow_sites {
-                wait.peak_silent_ms + REPLY_TIMEOUT.as_millis() as u64
-            } else {
-                u64::MAX
-            };
+            let own_ms = if is_overdue { wait.peak_silent_ms + REPLY_TIMEOUT.as_millis() as u64 } else { u64::MAX };
             outage_ms.saturating_add(own_ms.min(self.limits.get_timeout_ms()))
         };
         let is_far_behind = |wait: &SiteWait| wait.is_slow() && wait.get_lag_ms() > get_pause_ms(wait);
@@ -163,7 +168,7 @@ impl Review<'_> {
                 && wait.wait_ms > CONTENDED_SLOW_FACTOR * wait.median_ms
                 && get_overrun_ms(wait).is_some()
         };
-        if let Some(wait) = self.find_cluster_majority(observations, has_overrun) {
+        if let Some(wait) = find_majority(observations, has_overrun) {
             return Some(Violation::Definite(describe_slow_site(wait)));
         }
         let will_overrun = |wait: &SiteWait| {

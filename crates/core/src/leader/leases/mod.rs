@@ -37,13 +37,6 @@ pub(super) struct Limits {
     pub poll_ms: u64,
 }
 
-#[derive(Default)]
-pub(super) struct SiteDecisions {
-    /// The sites from which needed bytes have stopped arriving.
-    pub suspects: Vec<SiteId>,
-    pub drops: Vec<(SiteId, Error)>,
-}
-
 /// A reason code, and the rest of the sentence "site N was dropped:".
 type DropCause = (ErrorCode, String);
 
@@ -52,17 +45,15 @@ type DropCause = (ErrorCode, String);
 struct SiteRecord {
     /// `None` until the site has found this leader.
     heartbeat_at: Option<u64>,
-    /// When `bytes_sent` or an entry of `delivered_bytes` last changed.
+    /// When it last sent a payload to any aggregator.
     progressed_at: u64,
     bytes_sent: u64,
-    /// Each aggregator's last `SiteWait::sent_bytes` since the heartbeat became overdue.
-    delivered_bytes: BTreeMap<AggregatorIndex, u64>,
     reachable_count: u32,
     /// The lowest `SiteReport::min_upload_ms`: a restart with a lower limit does not undo what was sent before it.
     min_upload_ms: Option<u64>,
     /// Since when it has reported each aggregator as unreachable.
     unreachable_since: BTreeMap<AggregatorIndex, u64>,
-    /// It has been slow in a way that the link of one aggregator cannot explain.
+    /// Most owners have found it slow at the same time.
     is_slow: bool,
     /// Its heartbeat is overdue, but an aggregator receives its payloads or pongs.
     is_responsive: bool,
@@ -89,15 +80,11 @@ struct Observation<'a> {
 struct Review<'a> {
     round: &'a Round,
     aggregators: &'a Aggregators,
-    /// Each current report's `responsive_ranges`.
-    responsive_ranges: Vec<&'a [(SiteId, SiteId)]>,
     limits: &'a Limits,
     clock: &'a Clock,
     observations: BTreeMap<SiteId, Vec<Observation<'a>>>,
     /// The aggregators that will be excluded if they stay unreachable.
     suspected_aggregators: BTreeSet<AggregatorIndex>,
-    /// The deadline has passed, and a site has been dropped as slow.
-    is_overdue_for_slow_sites: bool,
 }
 
 impl<'a> Review<'a> {
@@ -137,6 +124,8 @@ pub(super) struct SiteMonitor {
     lag_ms: BTreeMap<SiteId, u64>,
     /// The sites that delay a pass now.
     pub awaited_sites: Vec<SiteId>,
+    /// The sites from which needed bytes have stopped arriving.
+    pub suspects: Vec<SiteId>,
     /// So many sites are missing at once that the site timeout is prolonged.
     pub is_delay_common: bool,
 }
@@ -170,7 +159,6 @@ impl SiteMonitor {
         record.unreachable_since =
             indexes.map(|index| (index, *record.unreachable_since.get(&index).unwrap_or(&now))).collect();
         (record.heartbeat_at, record.absent_ms, record.is_responsive) = (Some(now), 0, false);
-        record.delivered_bytes.clear();
     }
 
     /// Returns the `count` sites that delayed the round longest.
@@ -188,27 +176,14 @@ impl SiteMonitor {
         aggregators: &mut Aggregators,
         limits: &Limits,
         clock: &Clock,
-    ) -> SiteDecisions {
+    ) -> Vec<(SiteId, Error)> {
         if self.records.len() + (round.accepted_count + round.dropped_count) as usize != round.members.len() {
             self.records.retain(|&site, _| round.get_site_outcome(site) == SiteOutcome::Uploading);
         }
         let suspected_aggregators =
             reachability::exclude_unreachable_aggregators(&self.records, aggregators, limits, clock.get_now());
         let observations = collect_observations(aggregators, clock.get_now());
-        let reports = iterate_current_reports(aggregators, clock.get_now());
-        let responsive_ranges = reports.map(|(_, progress)| &progress.leases.responsive_ranges[..]).collect();
-        let is_overdue_for_slow_sites = clock.get_wall_time() >= limits.deadline_at_ms
-            && round.refusals.values().any(|error| error.code == ErrorCode::DroppedSlow);
-        let review = Review {
-            is_overdue_for_slow_sites,
-            round,
-            aggregators,
-            responsive_ranges,
-            limits,
-            clock,
-            observations,
-            suspected_aggregators,
-        };
+        let review = Review { round, aggregators, limits, clock, observations, suspected_aggregators };
         self.advance_timeouts(&review);
         self.record_lags(&review);
 
@@ -234,7 +209,8 @@ impl SiteMonitor {
         }
         self.mark_saturated_aggregators(aggregators, clock.get_now());
         let suspects = self.records.iter().filter(|(_, record)| record.is_suspect());
-        SiteDecisions { suspects: suspects.map(|(&site, _)| site).collect(), drops }
+        self.suspects = suspects.map(|(&site, _)| site).collect();
+        drops
     }
 
     fn record_lags(&mut self, review: &Review) {
@@ -250,20 +226,20 @@ impl SiteMonitor {
             }
             let is_slow =
                 |o: &&Observation| o.wait.is_slow() && o.wait.get_lag_ms() >= REPLY_TIMEOUT.as_millis() as u64;
-            let mut slow = observations.iter().filter(is_slow);
-            record.is_slow |= 2 * slow.clone().count() > owner_count || slow.any(Observation::is_below_fair_share);
+            record.is_slow |= 2 * observations.iter().filter(is_slow).count() > owner_count;
         }
     }
 
-    /// The rate of an aggregator that waits for a connection, or mostly for slow sites, says nothing about its speed.
+    /// The rate of an aggregator that waits mostly for connections or for slow sites says nothing about its speed.
     fn mark_saturated_aggregators(&self, aggregators: &mut Aggregators, now: u64) {
         let is_overloaded = aggregators.are_most_starved(now);
         for (_, aggregator) in aggregators.iterate_entries_mut() {
             let Some(RoundProgress { leases, .. }) = &aggregator.progress else { continue };
-            let is_slow = |wait: &&SiteWait| self.records.get(&wait.site).is_some_and(|record| record.is_slow);
+            let is_slow =
+                |wait: &&SiteWait| wait.is_slow() && self.records.get(&wait.site).is_some_and(|record| record.is_slow);
             aggregator.rate_meter.is_saturated = leases.is_receiving
                 && !is_overloaded
-                && leases.waits.iter().all(|wait| wait.is_connected)
+                && 2 * leases.waits.iter().filter(|wait| !wait.is_connected).count() < leases.waits.len().max(1)
                 && 2 * leases.waits.iter().filter(is_slow).count() < leases.awaited_count.max(1) as usize;
         }
     }

@@ -70,6 +70,7 @@ pub(super) fn exclude_unreachable_aggregators(
     let are_others_reached = are_others_responsive(working_count - path_failures.len(), working_count);
     let min_peer_count = if aggregators.count_matching(Aggregator::can_store) > 2 { 2 } else { 1 };
     let is_any_receiving = aggregators.is_any_receiving();
+    let median_rate = aggregators.compute_median(|_, progress| Some(progress.leases.total_rate as f64)).unwrap_or(0.0);
     let mut suspected_aggregators = BTreeSet::new();
     for (index, PathFailures { mut site_ages_ms, mut peer_ages_ms }) in path_failures {
         let aggregator = &aggregators[index];
@@ -87,7 +88,9 @@ pub(super) fn exclude_unreachable_aggregators(
                 if may_be_busy || !are_others_reached { limits.get_timeout_ms() } else { PARTITION_TIMEOUT_MS };
             Some(age_ms?.min(now - aggregator.responsive_since)).filter(|&age_ms| age_ms >= timeout_ms)
         });
-        if let Some(age_ms) = expired_age_ms {
+        // Dials wait in the queue of a full link. While it receives about as much as the others, a move also gains nothing.
+        let is_busy = aggregator.get_site_ingress_rate() > median_rate / 2.0;
+        if let Some(age_ms) = expired_age_ms.filter(|_| !is_busy) {
             let (site_count, peer_count) = (site_ages_ms.len(), peer_ages_ms.len());
             let cause = format!("{site_count} sites and {peer_count} aggregators have not reached it for {age_ms} ms");
             aggregators.exclude_aggregator(index, &cause, now);

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use super::{DropCause, FEW_SITES_DIVISOR, Limits, Observation, Review, SiteMonitor, SiteRecord};
+use super::{
+    DropCause, FEW_SITES_DIVISOR, Limits, Observation, Review, SiteMonitor, SiteRecord, iterate_current_reports,
+};
 use crate::error::ErrorCode;
 use crate::ids::SiteId;
 use crate::lease::{REPLY_TIMEOUT, are_others_responsive};
@@ -24,14 +26,6 @@ impl Limits {
 }
 
 impl SiteRecord {
-    /// Replaces the heartbeats' `bytes_sent`: a site's own uploads can starve its connection to the leader.
-    fn record_delivery(&mut self, &Observation { aggregator, wait, .. }: &Observation, now: u64) {
-        if self.delivered_bytes.insert(aggregator, wait.sent_bytes).is_some_and(|previous| previous < wait.sent_bytes) {
-            self.absent_ms = self.absent_ms.min(wait.silent_ms);
-            self.progressed_at = self.progressed_at.max(now.saturating_sub(wait.silent_ms));
-        }
-    }
-
     pub(super) fn is_suspect(&self) -> bool {
         u128::from(self.silent_ms) >= REPLY_TIMEOUT.as_millis()
     }
@@ -101,7 +95,8 @@ impl Review<'_> {
     }
 
     fn is_site_responsive(&self, site: SiteId) -> bool {
-        self.responsive_ranges.iter().any(|ranges| {
+        iterate_current_reports(self.aggregators, self.clock.get_now()).any(|(_, progress)| {
+            let ranges = &progress.leases.responsive_ranges;
             ranges.get(ranges.partition_point(|&(_, last)| last < site)).is_some_and(|&(first, _)| first <= site)
         })
     }
@@ -124,7 +119,12 @@ impl Review<'_> {
             }
             let max_absent_ms = if record.is_responsive { REPLY_TIMEOUT.as_millis() as u64 } else { u64::MAX };
             record.absent_ms = max_absent_ms.min(record.absent_ms + elapsed_ms / factor);
-            observations.iter().for_each(|observation| record.record_delivery(observation, self.clock.get_now()));
+            // A site's own uploads can starve its connection to the leader, so the shortest wait stands in for `bytes_sent`.
+            if let Some(silent_ms) =
+                observations.iter().map(|o| o.wait.silent_ms).min().filter(|_| record.is_responsive)
+            {
+                record.progressed_at = record.progressed_at.max(self.clock.get_now().saturating_sub(silent_ms));
+            }
         }
         let compute_silence_ms = |observation: &Observation| {
             let factor = factor.max(self.compute_aggregator_factor(observation.report));

@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::*;
 use crate::lease::{Demand, LeaseTable, LeaseTick};
 use crate::protocol::control::RoundOptions;
+use crate::protocol::report::SiteWait;
 
 const SHARE_BYTES: u64 = 1_200_000;
 const OVERTIME_DROP: ErrorCode = ErrorCode::DroppedOvertime;
@@ -142,6 +143,23 @@ fn keep_a_site_that_pauses_after_a_slow_one_was_dropped() {
         _ => Activity::WithoutCredit,
     });
     assert!(matches!(drops[..], [(_, 2, SLOW_DROP)]), "{drops:?}");
+}
+
+#[test]
+fn blame_a_site_that_is_slow_at_one_aggregator_only_if_others_are_faster_there() {
+    for (total_rate, expected) in [(100, vec![]), (1000, vec![(2, SLOW_DROP)])] {
+        let mut harness = Harness::new(8, 4, 4);
+        let options = RoundOptions { max_overtime_ms: Some(600_000), ..build_options(None) };
+        harness.fixture.open_round(options);
+        harness.fixture.offer_updates(1..=8);
+        let wait =
+            SiteWait { site: SiteId(2), is_connected: true, wait_ms: 700_000, recent_rate: 100, ..SiteWait::default() };
+        let leases = &mut harness.scripts[0].progress.leases;
+        (leases.expected_count, leases.responsive_count, leases.awaited_count) = (8, 8, 1);
+        (leases.total_rate, leases.waits) = (total_rate, vec![wait]);
+        harness.run_scripted(2, |harness, _| harness.send_heartbeats(1..=8));
+        assert_eq!(harness.list_drops(), expected);
+    }
 }
 
 #[test]

@@ -77,10 +77,10 @@ fn double_the_pause_after_an_offer_invalidates_speculation() {
         harness.run_for(duration_ms);
         harness.get_assignment(0).round.unwrap().runnable_group_count
     };
-    assert_eq!(measure_runnable_count(&[2, 4], 400), 0);
+    assert_eq!(measure_runnable_count(&[2, 4], 200), 0);
     assert_eq!(measure_runnable_count(&[], 200), 4);
-    assert_eq!(measure_runnable_count(&[3], 800), 2);
-    assert_eq!(measure_runnable_count(&[], 400), 4);
+    assert_eq!(measure_runnable_count(&[3], 400), 2);
+    assert_eq!(measure_runnable_count(&[], 200), 4);
 }
 
 #[test]

@@ -54,7 +54,7 @@ fn suspect_silent_site_and_drop_it_at_the_timeout() {
         let mut harness = start_harness();
         harness.run_scripted(31, |harness, elapsed_ms| {
             if (9000..=29_000).contains(&elapsed_ms) {
-                assert_eq!(harness.leader.live.as_ref().unwrap().suspects, [SiteId(2)]);
+                assert_eq!(harness.leader.live.as_ref().unwrap().sites.suspects, [SiteId(2)]);
                 assert_eq!(harness.list_drops(), []);
             }
             harness.send_heartbeats(present_sites.iter().copied());
@@ -100,7 +100,9 @@ fn keep_a_site_without_heartbeats_until_its_payloads_stop() {
         let payload_count = elapsed_ms.min(100_000) / 4000;
         harness.set_silence(0, &[2], elapsed_ms);
         harness.set_silence(1, &[2], elapsed_ms - 4000 * payload_count);
-        harness.scripts[1].progress.leases.waits[0].sent_bytes = payload_count;
+        if elapsed_ms - 4000 * payload_count < 2000 {
+            harness.scripts[1].progress.leases.responsive_ranges = vec![(SiteId(1), SiteId(3))];
+        }
     });
     assert_eq!(harness.list_drops(), [(2, ErrorCode::DroppedSilent)]);
 }
@@ -240,6 +242,23 @@ fn keep_slices_of_aggregator_while_other_sites_reach_it() {
             harness.set_silence(1, missing_sites, elapsed_ms);
             for site in 1..=3 {
                 harness.poll_site(site, build_unreachable_report(if site < 3 { &[1] } else { &[] }));
+            }
+        });
+        assert_eq!((harness.list_drops(), harness.has_moved_slices()), (vec![], has_moved));
+    }
+}
+
+#[test]
+fn keep_slices_of_aggregator_that_sites_cannot_dial_while_its_link_is_full() {
+    let mut harness = start_harness();
+    for (total_rate, has_moved) in [(1000, false), (100, true)] {
+        harness.run_scripted(60, |harness, elapsed_ms| {
+            (1..=2).for_each(|site| _ = harness.poll_site(site, build_unreachable_report(&[1])));
+            harness.send_heartbeats([3]);
+            harness.set_silence(1, &[1, 2], elapsed_ms);
+            for (index, Script { progress, .. }) in harness.scripts.iter_mut().enumerate() {
+                (progress.leases.is_receiving, progress.leases.total_rate) =
+                    (true, if index == 1 { total_rate } else { 1000 });
             }
         });
         assert_eq!((harness.list_drops(), harness.has_moved_slices()), (vec![], has_moved));
