@@ -19,7 +19,7 @@ const MAX_PENDING_LANE_FRACTION: f64 = 0.25;
 
 /// Why a row cannot start.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Obstacle {
+enum WaitReason {
     /// An event that concerns the pass will make it ready again.
     Pending,
     LogWrite,
@@ -34,8 +34,8 @@ pub(super) struct Admission {
     starved_groups: BTreeSet<u32>,
 }
 
-fn check_condition(is_met: bool, obstacle: Obstacle) -> Result<(), Obstacle> {
-    if is_met { Ok(()) } else { Err(obstacle) }
+fn check_condition(is_met: bool, wait_reason: WaitReason) -> Result<(), WaitReason> {
+    if is_met { Ok(()) } else { Err(wait_reason) }
 }
 
 impl Admission {
@@ -66,15 +66,15 @@ impl Admission {
         intake: &mut Intake<B>,
         group_index: u32,
     ) -> bool {
-        let obstacle = std::iter::repeat_with(|| self.start_sum_row(context, sums, intake, group_index));
-        let mut obstacles = Vec::from_iter(obstacle.filter_map(Result::err).take(1));
+        let wait_reason = std::iter::repeat_with(|| self.start_sum_row(context, sums, intake, group_index));
+        let mut wait_reasons = Vec::from_iter(wait_reason.filter_map(Result::err).take(1));
         for index in context.chain.get_segment_range(group_index) {
-            let obstacle = std::iter::repeat_with(|| self.start_summary(context, intake, index));
-            obstacles.extend(obstacle.filter_map(Result::err).take(1));
+            let wait_reason = std::iter::repeat_with(|| self.start_summary(context, intake, index));
+            wait_reasons.extend(wait_reason.filter_map(Result::err).take(1));
         }
-        self.writing_groups.extend(obstacles.contains(&Obstacle::LogWrite).then_some(group_index));
-        self.starved_groups.extend(obstacles.contains(&Obstacle::Memory).then_some(group_index));
-        !obstacles.contains(&Obstacle::Memory)
+        self.writing_groups.extend(wait_reasons.contains(&WaitReason::LogWrite).then_some(group_index));
+        self.starved_groups.extend(wait_reasons.contains(&WaitReason::Memory).then_some(group_index));
+        !wait_reasons.contains(&WaitReason::Memory)
     }
 
     /// Returns the segment's summary of `row`, or `None` if its stream has the inputs.
@@ -83,14 +83,14 @@ impl Admission {
         intake: &Intake<B>,
         index: usize,
         row: Row,
-    ) -> Result<Option<LogAddress>, Obstacle> {
+    ) -> Result<Option<LogAddress>, WaitReason> {
         let (stream, is_written) = (&intake.streams[index], |address| context.log.is_written(address));
         if let Some((_, inputs)) = stream.get_complete_row().filter(|(first_row, _)| *first_row == row) {
             let mut addresses = inputs.filter_map(|input| input.get_log_address());
-            return check_condition(addresses.all(is_written), Obstacle::LogWrite).map(|()| None);
+            return check_condition(addresses.all(is_written), WaitReason::LogWrite).map(|()| None);
         }
-        let address = context.log.find_entry(LogKey::Summaries(stream.id), row).ok_or(Obstacle::Pending)?;
-        check_condition(is_written(address), Obstacle::LogWrite).map(|()| Some(address))
+        let address = context.log.find_entry(LogKey::Summaries(stream.id), row).ok_or(WaitReason::Pending)?;
+        check_condition(is_written(address), WaitReason::LogWrite).map(|()| Some(address))
     }
 
     fn start_sum_row<B: Clone>(
@@ -99,25 +99,25 @@ impl Admission {
         sums: &mut Sums<B>,
         intake: &mut Intake<B>,
         group_index: u32,
-    ) -> Result<(), Obstacle> {
+    ) -> Result<(), WaitReason> {
         let chain = &context.chain;
         let pass = chain.find_pass(group_index).filter(|_| group_index < chain.runnable_group_count);
-        let (pass, pass_index) = (pass.ok_or(Obstacle::Pending)?, chain.count_passes_before(group_index));
-        let row = intake.unsummed_rows[pass_index].find_row(0).ok_or(Obstacle::Pending)?;
+        let (pass, pass_index) = (pass.ok_or(WaitReason::Pending)?, chain.count_passes_before(group_index));
+        let row = intake.unsummed_rows[pass_index].find_row(0).ok_or(WaitReason::Pending)?;
         let (address, _) = context.rows.locate_row(row);
         let fold = sums.slices.get_mut(&address.slice).expect("an unsummed row is owned");
-        check_condition(fold.is_upstream_complete(context, pass, address.block), Obstacle::Pending)?;
+        check_condition(fold.is_upstream_complete(context, pass, address.block), WaitReason::Pending)?;
         let segments = chain.get_segment_range(group_index);
         let sources = segments.clone().map(|index| Self::find_row_source(context, intake, index, row));
         let summaries = sources.collect::<Result<Vec<_>, _>>()?;
         if summaries.iter().any(Option::is_some) {
-            check_condition(self.grants.rebasing_passes[pass_index], Obstacle::Pending)?;
-            check_condition(sums.blocked_rows.is_empty(), Obstacle::Memory)?;
+            check_condition(self.grants.rebasing_passes[pass_index], WaitReason::Pending)?;
+            check_condition(sums.blocked_rows.is_empty(), WaitReason::Memory)?;
         }
         let memory = &mut context.memory;
         let has_spare_capacity =
             memory.sum_rows.check_capacity(1) && memory.buffers.check_capacity(memory.get_row_headroom());
-        check_condition(has_spare_capacity, Obstacle::Memory)?;
+        check_condition(has_spare_capacity, WaitReason::Memory)?;
 
         let reservations = [memory.buffers.reserve_blocks(ROW_BLOCK_COUNT), memory.sum_rows.reserve_blocks(1)];
         let (mut steps, mut masked_fraction) = (VecDeque::new(), 0.0);
@@ -157,14 +157,14 @@ impl Admission {
         context: &mut Context<B>,
         intake: &mut Intake<B>,
         index: usize,
-    ) -> Result<(), Obstacle> {
+    ) -> Result<(), WaitReason> {
         let complete_row = intake.streams[index].get_complete_row().filter(|_| self.grants.segments[index].runs_ahead);
-        let (row, inputs) = complete_row.ok_or(Obstacle::Pending)?;
+        let (row, inputs) = complete_row.ok_or(WaitReason::Pending)?;
         let read_count = inputs.filter_map(|input| input.get_log_address()).count();
-        check_condition(context.log.has_space(&context.memory), Obstacle::Pending)?;
+        check_condition(context.log.has_space(&context.memory), WaitReason::Pending)?;
         Self::find_row_source(context, intake, index, row)?;
-        check_condition(context.log.get_queue_fraction() < 2.0, Obstacle::LogWrite)?;
-        let reservations = context.memory.reserve_job(read_count, SUMMARY_BLOCK_COUNT).ok_or(Obstacle::Memory)?;
+        check_condition(context.log.get_queue_fraction() < 2.0, WaitReason::LogWrite)?;
+        let reservations = context.memory.reserve_job(read_count, SUMMARY_BLOCK_COUNT).ok_or(WaitReason::Memory)?;
 
         let mut job = FoldJob::new(row, context.rows.locate_row(row).0, reservations);
         job.estimate = self.estimates.find_estimate(context, row);
