@@ -50,3 +50,30 @@ site timeout unless the aggregator is idle. Exclusions expire, which replaces th
 | `dropped_slow` in seeds 2860 and 16668 | All aggregators' links became 10 times slower, and the median still came from the sites that had finished before | The median of the current sites applies if it is higher. It needs three, so two slow sites that remain alone are still slow |
 | `dropped_slow` in seed 10680 | Without an overtime, a site that had never connected was compared with the median | Such a site gets `dropped_overtime` |
 | `dropped_silent` on saturated links | With overdue heartbeats, 2 s of silence at one aggregator sufficed, even while payloads arrived at others. This was found in the code, and not confirmed from those runs' logs | A payload that an aggregator reports restarts the timeout |
+
+## Silence that the cluster causes
+
+An independent fault run and one on separate machines dropped healthy sites as silent. Neither was reproduced, so these causes come from reading the code.
+
+| Cause | Change |
+|---|---|
+| Payloads counted only if one aggregator listed the site twice, and it lists 8 senders in rotation. With hundreds of senders, a lost poll and one stalled connection sufficed | Reports have the runs of all responsive sites. Such a site is not absent |
+| A new leader gave sites 10 s, and a leader that was briefly cut off gave them nothing | Timeouts run at a quarter for 15 s after an outage or late reports |
+| A site waited up to 8 s for a stopped coordinator | 2 s, once another has denied that it leads |
+
+## Slow sites in turn
+
+Without a spool, only the slowest site of a pass shows its rate, so each further one cost up to a site timeout. Past the deadline, the later ones now get their
+own longest pause plus 2 s. Four sites at 0.25 to 4 Mbit/s, with a deadline of 12 s and a timeout of 10 s, were all dropped within 13 s (one run).
+
+Other changes moved the simulator's events, and 9 of 20,000 seeds then blamed a site for slow links of the cluster, mostly on one aggregator's report. An early drop now needs
+most owners, or one at which the others are 4 times faster. **Given up:** a site that remains alone and is slow on one path has the overtime.
+
+## Timers that were deleted
+
+| Deleted | Evidence or replacement |
+|---|---|
+| Separate offer pauses for a spool and for windows, the cap on the first burst, the limit on speculative resends | One doubling pause of 250 ms. Four simulated patterns of late and absent offers, with and without a spool, changed by 0.016 of the bound at most |
+| A copy's timeout from estimated rates, and the count of timeouts | Aggregators report their copied bytes |
+| The leader's own ingress average, and the rate below which it gave no estimate | The lease table's rate |
+| The publishing interval by aggregators, the lifetime of download plans, the limits on expiries and explanations, the default window, the step of logged extensions, the least upload sample | Each now follows an existing interval or limit. Not measured singly |

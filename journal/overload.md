@@ -75,3 +75,21 @@ coordinator's threads for sites were measured only together.
   sites as unreachable. A [window for the readers](download-order.md), measured together with the per-site streams, made it 19-21 s.
 
 **Limit.** With all 10,000 sites and all nodes on one core, a round of 4 KB updates did not end in 150 s, with or without admission.
+
+## A lock that passed to waiting tasks
+
+**Problem.** With 10,000 sites on two cores of a busy machine, the round often stood still for minutes after the leader was killed. The new leader had 11,700
+connections and had read 11,600 requests, so it answered almost none, and it had run 193 ticks in about 90 s. Its asynchronous lock passed to tasks that
+waited behind handshakes for a thread. The unanswered sites then queried the followers, which added handshakes.
+
+**Choice.** A blocking lock, which only a running thread can hold. The leader then read about 2,000 requests a second, with 25 to 35 ticks.
+A handshake that the peer has begun is no longer given up after 2 s, which alone did not end the stalls.
+
+**What failed.**
+
+- Asking a second coordinator during a slow handshake. It adds a handshake when handshakes are the load. Two of six runs did not end in 240 s.
+- Half the pings and a quarter of the ticks on an aggregator that waits for a core for 80% of the time. With 1,500 sites x 1 MB and 16 aggregators on
+  one core, the round took 52 s against 55 s (one run each), so it was removed.
+
+**Limit.** Pings and ticks cost CPU time for each connection. With emulated round trips, whose delay lines also saturated the sites' two cores, those 16
+aggregators received about 2.5 MB/s, and the run was stopped after 300 s. Nothing was dropped or moved.

@@ -170,3 +170,23 @@ together took the round from 1.30, 1.23 and 1.16 times its bound to 1.11, 1.11 a
 
 **Silent owners.** The estimator of report gaps and the allowance for each site are gone. The timeout is 2 s, or 15 s once most reports have been late
 or the leader is new. A silent owner that most sites report as unreachable loses its slices at once, where it kept them for 15 s.
+
+## Sixth design: slower throughout a quarter of the round
+
+**Problem.** With 10,000 sites and all nodes on two cores, one of two aggregators lost its only slice. The fifth design, at 6a3d681, had two thresholds for
+the lag, a test for steadiness, four running rates and a doubling interval between moves.
+
+**Choice.** The meter keeps samples of 2 s. An owner is degraded if it is 8% of the round behind and every sample of the last quarter is 8% below the median's
+rate. The plan assumes each donor's peak rate. A move clears the samples, which replaces the interval.
+
+In the simulation of the fifth design, three seeds: 1.11 to 1.13 for 70% to 170%, and 1.08 to 1.10 for 85% to 115%.
+
+| Attempt | Result |
+|---|---|
+| Only the plan at peak rates, without the comparison with the median | A stalled aggregator lost slices after 19 s instead of 25, on its lag alone |
+| Saturated while three quarters of the connections respond | Two of four runs with 10,000 sites moved a slice, for 12 and 24 kB/s: the owner was waiting for a few connections |
+| Sites that were once slow count against saturation | In seed 1974 the only owner was never saturated, so a returned aggregator got nothing |
+| **Not saturated while most aggregators wait for a core, or most listed waits are for connections** | No move for speed in any later run |
+
+**Congested links.** At 0.6 Mbit/s, one of two runs excluded an aggregator: five of eight sites' dials timed out for 30 s in its link's queue. An aggregator that
+receives at over half of the median rate is now exempt. Three further runs took 56 to 58 s without a move.
