@@ -85,6 +85,9 @@ waited behind handshakes for a thread. The unanswered sites then queried the fol
 **Choice.** A blocking lock, which only a running thread can hold. The leader then read about 2,000 requests a second, with 25 to 35 ticks.
 A handshake that the peer has begun is no longer given up after 2 s, which alone did not end the stalls.
 
+In one of the first three runs with it, an aggregator closed its connections to the new leader and returned 2.6 s later. That counted as an exit, and its
+slice moved. Under overload, only the sites' reports now confirm a loss.
+
 **What failed.**
 
 - Asking a second coordinator during a slow handshake. It adds a handshake when handshakes are the load. Two of six runs did not end in 240 s.

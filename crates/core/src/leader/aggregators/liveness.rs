@@ -28,11 +28,6 @@ impl Aggregator {
         self.disconnected_at.is_some_and(|at| !self.is_report_late(at))
     }
 
-    /// Returns whether more than its silence indicates a failure.
-    fn is_failure_confirmed(&self) -> bool {
-        self.has_exited() || self.is_unreachable_for_most_sites
-    }
-
     fn was_recently_late(&self, now: u64) -> bool {
         self.late_at.is_some_and(|at| now <= at + OVERLOAD_TIMEOUT_MS)
     }
@@ -70,7 +65,8 @@ impl Aggregators {
             if may_be_overloaded
                 && silent_ms < OVERLOAD_TIMEOUT_MS
                 && !entry.slices.is_empty()
-                && !entry.is_failure_confirmed()
+                // Under overload, a working aggregator can be without a connection for a moment.
+                && !entry.is_unreachable_for_most_sites
             {
                 continue;
             }
@@ -94,7 +90,8 @@ impl Aggregators {
             _ if owner.is_draining => true,
             Liveness::Down => {
                 // Each loss that it has survived in this round makes the next one less credible.
-                let is_urgent = (owner.is_failure_confirmed() || is_round_delayed) && !are_most_down;
+                let is_urgent =
+                    (owner.has_exited() || owner.is_unreachable_for_most_sites || is_round_delayed) && !are_most_down;
                 let timeout_ms = OVERLOAD_TIMEOUT_MS * u64::from(owner.return_count + u32::from(!is_urgent));
                 is_round_live && now - owner.reported_at.max(observed_since) >= timeout_ms.max(REPORT_TIMEOUT_MS)
             }

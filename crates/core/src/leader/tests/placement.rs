@@ -424,3 +424,14 @@ fn wait_for_a_late_aggregator_while_most_lack_cpu_time_although_another_is_idle(
     harness.run_for(2000);
     assert_eq!(harness.count_slices()[0], 0);
 }
+
+#[test]
+fn wait_for_an_aggregator_that_dials_a_new_leader_again() {
+    let mut harness = start_timed_round([1.0; 4]);
+    harness.replace_leader();
+    harness.run_for(1000);
+    harness.scripts[0].is_silent = true;
+    harness.leader.set_connected_aggregators(|name| *name != get_name(0));
+    harness.run_for(10_000);
+    assert_eq!(harness.count_slices(), [8; 4]);
+}
