@@ -18,6 +18,8 @@ use crate::protocol::view::RoundState;
 /// A time without an offer that ends a burst of offers, so that passes run past absent sites. It doubles whenever an
 /// offer invalidates those passes, which bounds the resends.
 const OFFER_PAUSE_MS: u64 = 250;
+/// With a spool, an invalidated pass costs no resend, so passes run after a shorter pause.
+const SPOOLED_OFFER_PAUSE_MS: u64 = 50;
 /// A copy can be on its way between two reports, so a sum counts as lost only after this long.
 const LOSS_CONFIRMATION_MS: u64 = 5000;
 
@@ -117,7 +119,7 @@ impl LiveState {
     }
 
     /// Rebuilds the chain if its inputs changed, and chooses the runnable groups. Returns whether either changed.
-    pub fn refresh_plan(&mut self, round: &Round, now: u64) -> bool {
+    pub fn refresh_plan(&mut self, round: &Round, aggregators: &Aggregators, now: u64) -> bool {
         let inputs = Some(Self::get_plan_inputs(round));
         let is_rebuilt = std::mem::replace(&mut self.plan_inputs, inputs) != inputs;
         if is_rebuilt {
@@ -129,9 +131,12 @@ impl LiveState {
             self.undecided_groups = groups.chunk_by(u32::eq).map(|run| (run[0], run.len() as u32)).collect();
         }
         let previous_count = self.runnable_group_count;
-        let has_paused = !self.uploading_sites.is_empty()
-            && now - self.last_offer_at >= OFFER_PAUSE_MS << self.invalidation_count.min(32);
-        self.is_first_burst &= !has_paused && round.state == RoundState::Open;
+        let silent_ms = if self.uploading_sites.is_empty() { 0 } else { now - self.last_offer_at };
+        self.is_first_burst &= silent_ms < OFFER_PAUSE_MS && round.state == RoundState::Open;
+        let mut owners = aggregators.iterate_entries().filter(|(_, entry)| !entry.slices.is_empty());
+        let is_spooling = owners.all(|(_, owner)| owner.resources.as_ref().is_some_and(|r| r.is_spooling));
+        let pause_ms = if is_spooling { SPOOLED_OFFER_PAUSE_MS } else { OFFER_PAUSE_MS };
+        let has_paused = silent_ms >= pause_ms << self.invalidation_count.min(32);
         self.runnable_group_count =
             if has_paused { round.shape.groups.len() as u32 } else { previous_count.max(self.decided_group_count) };
         is_rebuilt || previous_count != self.runnable_group_count

@@ -321,7 +321,7 @@ impl Leader {
         }
         let live = self.live.as_mut().expect("a live round has a live state");
         if is_plan_due {
-            if live.refresh_plan(round, now) {
+            if live.refresh_plan(round, &self.aggregators, now) {
                 self.aggregators.mark_all_assignments_changed();
                 self.aggregators.is_inventory_changed = true;
             }
