@@ -77,7 +77,7 @@ impl Driver {
             changed_members: [0, 1].map(build_member).into(),
             slices: vec![SLICE],
             accepted_group_count: 0,
-            base_digests: Vec::new(),
+            checkpoint_digests: Vec::new(),
             runnable_group_count: 0,
             undecided_groups: Vec::new(),
         };

@@ -210,8 +210,8 @@ impl Transfer {
             let response =
                 self.client.control.call(&Request::ReportDownload(self.build_report()), Duration::ZERO).await;
             let mut ticket = self.ticket.lock();
-            // A download stays ahead of those that began in a later epoch or turn.
-            let get_generation = |ticket: &Ticket| (ticket.initial.epoch, ticket.initial.turn);
+            // A download stays ahead of those that began after a later commit, or in a later turn.
+            let get_generation = |ticket: &Ticket| (ticket.initial.latest_round, ticket.initial.turn);
             if let Ok(Response::Ticket(issued)) = response
                 && get_generation(&issued) == get_generation(&ticket)
             {

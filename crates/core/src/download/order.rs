@@ -20,8 +20,8 @@ const PROGRESS_WEIGHT: f64 = 0.5;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Priority {
     /// The latest committed round when the download began.
-    pub epoch: RoundId,
-    /// How many downloads the identity had finished in that epoch.
+    pub latest_round: RoundId,
+    /// How many downloads the identity had finished since that commit.
     pub turn: u32,
     pub position: i64,
 }
@@ -44,7 +44,7 @@ impl Ticket {
 
     const fn from_position(position: f64, span: f64) -> Self {
         Self {
-            initial: Priority { epoch: RoundId(0), turn: 0, position: position as i64 },
+            initial: Priority { latest_round: RoundId(0), turn: 0, position: position as i64 },
             span: span as i64,
             connection_count: 0,
         }

@@ -253,7 +253,7 @@ impl<B: Clone> RoundFold<B> {
             self.divide_disk_space();
             self.context.is_rewind_due = true;
         }
-        for (&slice, expected) in assignment.slices.iter().zip(&assignment.base_digests) {
+        for (&slice, expected) in assignment.slices.iter().zip(&assignment.checkpoint_digests) {
             if let Some(key) = self
                 .context
                 .chain

@@ -58,7 +58,7 @@ impl Leader {
         let changes = round.get_member_changes(known).iter().filter_map(|&(changed_at, site)| {
             Some((site, round.members[&site])).filter(|(_, member)| member.changed_at == changed_at)
         });
-        let base_digests = round
+        let checkpoint_digests = round
             .acceptance
             .iter()
             .flat_map(|accepted| aggregator.slices.iter().map(|slice| accepted.slices[slice.0 as usize].digest));
@@ -68,7 +68,7 @@ impl Leader {
             slices: aggregator.slices.clone(),
             accepted_group_count: round.accepted_group_count,
             undecided_groups: live.undecided_groups.clone(),
-            base_digests: base_digests.collect(),
+            checkpoint_digests: checkpoint_digests.collect(),
             runnable_group_count: live.runnable_group_count.max(round.accepted_group_count),
         }
     }

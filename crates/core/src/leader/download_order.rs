@@ -16,10 +16,10 @@ const WAITING_CONNECTIONS_PER_AGGREGATOR: usize = 256;
 #[derive(Default)]
 pub(super) struct DownloadOrder {
     sites: HashMap<SiteId, SiteHistory>,
-    /// The highest rate of a running download in this epoch, which stands in until a download has finished.
+    /// The highest rate of a running download since the latest commit, which stands in until a download has finished.
     running_rate: Option<u64>,
-    epoch: RoundId,
-    /// How many results each identity has downloaded in this epoch.
+    latest_round: RoundId,
+    /// How many results each identity has downloaded since the latest commit.
     received_counts: HashMap<Identity, f32>,
     tickets: HashMap<SiteId, Ticket>,
     /// Planning visits all sites, so `tickets` are reused until the next review.
@@ -77,8 +77,8 @@ fn list_groups(state: &ClusterState) -> Vec<Vec<SiteId>> {
 impl Leader {
     pub(super) fn issue_ticket(&mut self, state: &ClusterState, identity: &Identity) -> Ticket {
         let order = &mut self.download_order;
-        let epoch = state.get_latest_kept_round().unwrap_or_default().max(order.epoch);
-        if std::mem::replace(&mut order.epoch, epoch) != epoch {
+        let latest_round = state.get_latest_kept_round().unwrap_or_default().max(order.latest_round);
+        if std::mem::replace(&mut order.latest_round, latest_round) != latest_round {
             order.received_counts.clear();
             order.running_rate = None;
         }
@@ -98,6 +98,6 @@ impl Leader {
         let turn = order.received_counts.get(identity).map_or(0, |&count| count as u32);
         let total_count = self.aggregators.iterate_entries().count() * WAITING_CONNECTIONS_PER_AGGREGATOR;
         let connection_count = (total_count / order.tickets.len().max(1)) as u32;
-        Ticket { connection_count, initial: Priority { epoch, turn, ..ticket.initial }, ..ticket }
+        Ticket { connection_count, initial: Priority { latest_round, turn, ..ticket.initial }, ..ticket }
     }
 }

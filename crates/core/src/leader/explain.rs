@@ -122,8 +122,8 @@ impl Leader {
             let (name, percent, count) = (&aggregator.spec.name, aggregator.speed * 100.0, aggregator.slices.len());
             format!("{name} had {percent:.0}% of the median rate in earlier rounds, and owns {count} slices.")
         }));
-        let donors = self.aggregators.iterate_entries().filter(|(_, aggregator)| aggregator.moved_slice_count > 0);
-        findings.extend(donors.take(LISTED_COUNT).map(|(_, aggregator)| {
+        let sources = self.aggregators.iterate_entries().filter(|(_, aggregator)| aggregator.moved_slice_count > 0);
+        findings.extend(sources.take(LISTED_COUNT).map(|(_, aggregator)| {
             format!("{} slices moved away from {}.", aggregator.moved_slice_count, aggregator.spec.name)
         }));
         if live.invalidation_count > 0 {

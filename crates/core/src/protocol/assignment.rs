@@ -72,7 +72,7 @@ pub struct RoundAssignment {
     /// The groups below this index are accepted. The last pass among them is the base of all remaining work.
     pub accepted_group_count: u32,
     /// The content digests of the base for `slices`, in their order. Empty when nothing is accepted.
-    pub base_digests: Vec<Digest>,
+    pub checkpoint_digests: Vec<Digest>,
     /// The passes of groups below this index may run. Sites of later groups may only be spooled or summarized.
     pub runnable_group_count: u32,
     /// The groups in which sites can still offer, in ascending order, with the count of those sites.

@@ -126,13 +126,13 @@ impl Review<'_> {
         if let Some(Observation { wait, .. }) =
             observations.iter().find(|o| get_overrun_ms(o.wait) >= Some(overtime_ms))
         {
-            let excused_ms = outage_ms + REPLY_TIMEOUT.as_millis() as u64;
+            let tolerance_ms = outage_ms + REPLY_TIMEOUT.as_millis() as u64;
             // A site that was not found slow at the end of its allowance is not blamed after an overtime.
             let is_clearly_slow = |wait: &SiteWait| {
                 overtime_ms == 0
                     && !is_delay_common
                     && wait.has_measured_rate()
-                    && wait.wait_ms > CONTENDED_SLOW_FACTOR * wait.median_ms + excused_ms
+                    && wait.wait_ms > CONTENDED_SLOW_FACTOR * wait.median_ms + tolerance_ms
             };
             let slow_cause = self.find_cluster_majority(observations, is_clearly_slow).map(describe_slow_site);
             return Some(Violation::Definite(slow_cause.unwrap_or_else(|| {

@@ -2,7 +2,7 @@
 //! it throughout the last quarter of the round.
 //!
 //! A low rate alone is no reason, because it also follows the sites, the scheduler and shared processors, and a move
-//! discards the slice's unaccepted work. For the same reason the plan assumes that each donor keeps its peak rate.
+//! discards the slice's unaccepted work. For the same reason the plan assumes that each source keeps its peak rate.
 
 use super::Moves;
 use super::shares::{Shares, find_minimum};
@@ -92,30 +92,30 @@ pub(super) fn plan_load_shedding(
     let total_rate: f64 = backlogs.iter().map(|backlog| backlog.rates.typical).sum();
     let find_last =
         |backlogs: &[Backlog]| find_minimum(backlogs.len(), |position| Some(-backlogs[position].get_seconds()));
-    let mut donor = find_last(&backlogs)?;
-    let initial_seconds = backlogs[donor].get_seconds();
+    let mut source = find_last(&backlogs)?;
+    let initial_seconds = backlogs[source].get_seconds();
     let (mut moves, mut discarded_bytes) = (Moves::new(), 0.0);
     let (mut best_count, mut gain_seconds) = (0, 0.0);
-    while let Some((slice, remaining_bytes)) = backlogs[donor].movable_slices.pop() {
+    while let Some((slice, remaining_bytes)) = backlogs[source].movable_slices.pop() {
         let slice_bytes = get_length(&live.geometry.get_input_range(live.geometry.get_slice_lanes(slice)));
         let restart_bytes = remaining_bytes.max(slice_bytes as f64 * live.uploading_sites.len() as f64);
         let get_cost = |position: usize| {
             let seconds = (backlogs[position].bytes + restart_bytes) / backlogs[position].rates.typical;
             let replica_count = aggregators[shares.entries[position].index].replica_count;
-            (shares.count_replica_slots(position, 1) >= Some(replica_count) && seconds < backlogs[donor].get_seconds())
+            (shares.count_replica_slots(position, 1) >= Some(replica_count) && seconds < backlogs[source].get_seconds())
                 .then_some(seconds)
         };
         let Some(recipient) = find_minimum(backlogs.len(), get_cost) else { break };
-        backlogs[donor].bytes -= remaining_bytes;
+        backlogs[source].bytes -= remaining_bytes;
         backlogs[recipient].bytes += restart_bytes;
         backlogs[recipient].rates.peak = backlogs[recipient].rates.typical;
-        shares.move_slice(donor, recipient);
+        shares.move_slice(source, recipient);
         moves.push((slice, shares.entries[recipient].index));
 
         discarded_bytes += restart_bytes - remaining_bytes;
-        donor = find_last(&backlogs)?;
+        source = find_last(&backlogs)?;
         // The time for the discarded work is lost if the sites or a shared link are the limit.
-        let saved_seconds = initial_seconds - backlogs[donor].get_seconds() - discarded_bytes / total_rate;
+        let saved_seconds = initial_seconds - backlogs[source].get_seconds() - discarded_bytes / total_rate;
         if saved_seconds > gain_seconds {
             (best_count, gain_seconds) = (moves.len(), saved_seconds);
         }

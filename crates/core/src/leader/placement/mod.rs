@@ -96,11 +96,11 @@ impl Leader {
             SliceMove { slice, epoch: shard.epoch, owner }
         };
         let moves: Vec<_> = moves.into_iter().map(build_move).collect();
-        let describe_donor = |(donor, recipients): (&String, Vec<String>)| {
-            let cause = aggregators.find_index(donor).map_or("it is removed".into(), |i| describe(&aggregators[i]));
-            format!("moving slices from {donor} because {cause}: {}", recipients.join(", "))
+        let describe_source = |(source, recipients): (&String, Vec<String>)| {
+            let cause = aggregators.find_index(source).map_or("it is removed".into(), |i| describe(&aggregators[i]));
+            format!("moving slices from {source} because {cause}: {}", recipients.join(", "))
         };
-        let messages: Vec<_> = recipients.into_iter().map(describe_donor).collect();
+        let messages: Vec<_> = recipients.into_iter().map(describe_source).collect();
         self.aggregators.log_messages.extend(messages);
         if !moves.is_empty() {
             self.propose(ProposalId::Move, Command::MoveSlices(moves));

@@ -102,15 +102,15 @@ impl Shares {
         })
     }
 
-    fn find_donor(&self, is_eligible: impl Fn(&Share) -> bool) -> Option<usize> {
+    fn find_source(&self, is_eligible: impl Fn(&Share) -> bool) -> Option<usize> {
         find_minimum(self.entries.len(), |position| {
             let share = &self.entries[position];
             (share.owned_count > 0 && is_eligible(share)).then(|| -share.get_duration(0))
         })
     }
 
-    pub fn move_slice(&mut self, donor: usize, recipient: usize) {
-        self.entries[donor].owned_count -= 1;
+    pub fn move_slice(&mut self, source: usize, recipient: usize) {
+        self.entries[source].owned_count -= 1;
         self.entries[recipient].owned_count += 1;
     }
 
@@ -121,17 +121,17 @@ impl Shares {
                 .min(share.available_bytes / self.costs.owner_bytes) as usize;
         }
         for _ in slice_count..self.count_slices() {
-            let donor = self.find_donor(|_| true)?;
-            self.entries[donor].owned_count -= 1;
+            let source = self.find_source(|_| true)?;
+            self.entries[source].owned_count -= 1;
         }
         for _ in self.count_slices()..slice_count {
             let recipient = self.find_recipient(|_| true)?;
             self.entries[recipient].owned_count += 1;
         }
-        while let (Some(donor), Some(recipient)) = (self.find_donor(|_| true), self.find_recipient(|_| true))
-            && self.entries[recipient].get_duration(1) < self.entries[donor].get_duration(0)
+        while let (Some(source), Some(recipient)) = (self.find_source(|_| true), self.find_recipient(|_| true))
+            && self.entries[recipient].get_duration(1) < self.entries[source].get_duration(0)
         {
-            self.move_slice(donor, recipient);
+            self.move_slice(source, recipient);
         }
         Some(self)
     }
@@ -142,12 +142,12 @@ impl Shares {
         let slice_count = self.count_slices();
         while !self.has_disk_space() {
             let capacities = self.list_domain_capacities();
-            let donor = self.find_donor(|share| capacities[share.domain_index] < slice_count)?;
+            let source = self.find_source(|share| capacities[share.domain_index] < slice_count)?;
             let recipient = self.find_recipient(|position| {
                 let [before, after] = [0, 1].map(|count| self.count_replica_slots(position, count).unwrap_or(0));
                 capacities[self.entries[position].domain_index] + 1 + after >= slice_count + before
             })?;
-            self.move_slice(donor, recipient);
+            self.move_slice(source, recipient);
         }
         Some(self)
     }
