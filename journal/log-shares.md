@@ -35,8 +35,8 @@ Early resends wait for a round's first drop. Without that condition, a `many-slo
 
 ## Real processes
 
-Periods on 2 aggregators with site faults and delayed packets, against `980204e`. Each seed had one virtual machine of 8 cores for all nodes and sites, and ran each build once.
-The new build lacked `8bc724e` and `14949a5`.
+Periods on 2 aggregators with site faults and delayed packets, against `6bc17d5`. Each seed had one virtual machine of 8 cores for all nodes and sites, and ran each build once.
+The new build lacked `43d162b` and `517b28c`.
 
 | Workload | Seed | Before | After |
 |---|---|---|---|

@@ -53,7 +53,7 @@ Those were saturated, so 97% of the upload was raw, and they decide the period.
 | Version, three alternating runs | Sites' CPU-seconds per GB | Over BLAKE3 | Last download ends, seconds | Period, seconds |
 |---|---|---|---|---|
 | 6a3d681 | 2.78, 2.55, 2.76 | 7.5, 7.4, 7.3 | 10.2, 9.7, 10.9 | 25.6, 25.4, 23.3 |
-| 9471ef3 | 2.29, 2.44, 2.13 | 6.1, 6.2, 6.0 | 8.3, 9.2, 8.1 | 16.1, 22.9, 19.7 |
+| 5cfc74d | 2.29, 2.44, 2.13 | 6.1, 6.2, 6.0 | 8.3, 9.2, 8.1 | 16.1, 22.9, 19.7 |
 
 - **[The codec](codecs.md#a-wavelet-tree-instead-of-zstd)**, and these changes in the client, together gave 6.6 to 7.1. They were not timed singly.
   - Records are decrypted from the input's own buffer, which was the "not tried" above.
@@ -64,7 +64,7 @@ Those were saturated, so 97% of the upload was raw, and they decide the period.
 
 One site with 503 MB on 3 cores gains less, because its cores sleep between blocks. These are CPU-seconds per GB, as medians of three alternating runs:
 
-| | 6a3d681 | 9471ef3 |
+| | 6a3d681 | 5cfc74d |
 |---|---|---|
 | `submit` of a file, and from Python | 1.41, 1.24 | 1.41, 1.33 |
 | The same at 200 MB/s with a reference | 5.44, 2.13 | 4.02, 1.93 |
@@ -89,4 +89,4 @@ Timers, soft interrupts and wake-ups take 17% of the sites' time, against 11%. R
 | `--site-processes 4` | 4.5 against 5.3 s, while 0.1.0 stays at 3.9. Four threads of one process gain nothing, so the likely cause is the larger CPU share of four sessions. Not made the default |
 | An HTTP read buffer of 128 KiB, for downloads | No gain |
 
-**Open:** at 14949a5, 150 x 700 MB on 4 cores takes 39.6, 37.4 and 36.8 s, and 0.1.0 takes 31.3, 29.5 and 30.1. The aggregators take 0.74 against 0.57 CPU-seconds per GB.
+**Open:** at 517b28c, 150 x 700 MB on 4 cores takes 39.6, 37.4 and 36.8 s, and 0.1.0 takes 31.3, 29.5 and 30.1. The aggregators take 0.74 against 0.57 CPU-seconds per GB.
