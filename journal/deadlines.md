@@ -75,5 +75,5 @@ most owners, or one at which the others are 4 times faster. **Given up:** a site
 |---|---|
 | A separate offer pause for windows, the cap on the first burst, the limit on speculative resends | One doubling pause of 250 ms. Four simulated patterns of late and absent offers, with and without a spool, changed by 0.016 of the bound at most. That included deleting the 50 ms pause with a spool, which stays: without it, `all` beat `adaptive` by 0.004 on a slow disk |
 | A copy's timeout from estimated rates, and the count of timeouts | Aggregators report their copied bytes |
-| The leader's own ingress average, and the rate below which it gave no estimate | The lease table's rate |
+| The leader's own ingress average | The lease table's rate. The rate below which it gives no estimate was restored, because a trickle then gave absurd ones |
 | The publishing interval by aggregators, the lifetime of download plans, the limits on expiries and explanations, the default window, the step of logged extensions, the least upload sample | Each now follows an existing interval or limit. Not measured singly |

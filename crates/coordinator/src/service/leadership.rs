@@ -164,14 +164,14 @@ impl Leadership {
         }
     }
 
-    /// Runs `update_decisions` for a request of `identity`. Sites have threads of their own, and skip `cluster_queue`.
+    /// Runs `update_decisions` for a request of `identity`. Sites, enrolling ones too, have threads of their own and skip `cluster_queue`.
     async fn update_decisions_for<T>(
         &self,
         identity: Option<&Identity>,
         update: impl FnOnce(&mut Decisions, &ClusterState, UnixMillis) -> T,
     ) -> T {
         match identity {
-            Some(Identity::Site { .. }) => self.update_decisions_now(update),
+            Some(Identity::Site { .. }) | None => self.update_decisions_now(update),
             _ => self.update_decisions(update).await,
         }
     }

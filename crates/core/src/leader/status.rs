@@ -9,6 +9,7 @@ use super::copies::iterate_digests;
 use super::explain::{LISTED_COUNT, list_logged_findings};
 use super::live::LiveState;
 use super::outliers::find_recent_outliers;
+use super::progress::estimate_remaining_ms;
 use super::retention::can_expiry_resolve;
 use super::round_options::build_checked_round;
 use super::views::build_round_summary;
@@ -242,6 +243,9 @@ impl Leader {
             self.aggregators.iterate_entries().filter_map(|(_, entry)| Some((entry, entry.get_active_progress()?)));
         let owner_count = owners.clone().count() as f32;
         let (mut passes, mut remaining_bytes, mut rate) = (BTreeMap::new(), 0.0, 0.0);
+        let received_bytes: f64 = owners.clone().map(|(_, progress)| progress.received_bytes as f64).sum();
+        let elapsed_ms =
+            self.clock.get_wall_time().saturating_sub(round.first_offer_at_ms.unwrap_or(round.opened_at_ms));
         for (owner, progress) in owners {
             // A report's fractions are of the offers that the aggregator knew.
             let changes = round.get_member_changes(owner.applied_version).iter();
@@ -270,8 +274,7 @@ impl Leader {
             deadline_at_ms: live.deadline_at_ms,
             done_fraction: is_known
                 .then(|| slices.iter().map(|slice| slice.done_fraction).sum::<f32>() / slices.len() as f32),
-            remaining_ms: (is_known && remaining_bytes > 0.0 && rate > 0.0)
-                .then(|| (1000.0 * remaining_bytes / rate) as u64),
+            remaining_ms: estimate_remaining_ms(remaining_bytes, rate, received_bytes, elapsed_ms).filter(|_| is_known),
             findings: [list_logged_findings(round), self.list_current_waits(live, round)].concat(),
             refold_causes: self.list_refold_causes(state, live, round),
             passes: passes.into_values().collect(),

@@ -90,7 +90,7 @@ fn count_the_sites_that_can_still_offer_toward_the_progress() {
 }
 
 #[test]
-fn give_no_estimate_from_the_decaying_rate_of_a_stall() {
+fn give_no_estimate_while_no_aggregator_receives() {
     let mut harness = Harness::new(2, 2, 1);
     harness.start_round(None);
     for (total_rate, is_receiving, expected) in
