@@ -27,8 +27,11 @@ The later build also has [cheaper sites](site-cpu.md), so this is not a pure abl
 
 | | Round | Sent for each accepted byte |
 |---|---|---|
-| Before | 83, 68 s | 1.40, 1.20 |
-| After | 65, 65 s | 1.15, 1.16 |
+| Before | 83, 68, 444 s | 1.40, 1.20, 5.78 |
+| After | 65, 65, 66 s | 1.15, 1.16, 1.18 |
+
+**Open.** For 340 s of the slowest run, the aggregators received blocks and wrote almost nothing. It had no trace, and a repetition took 72 s.
+The guess is that blocks waiting behind a full log took the memory, and `reclaim_memory` discarded them again and again. An inflated limit would make that likelier, but may not be its only trigger.
 
 Simulated periods with faults, before and after, for seeds 0 and 1:
 
