@@ -47,3 +47,15 @@ In 0.2.0, such a round takes 51 ms (46 to 62, over 15 rounds). In the rounds of 
 
 A sum reaches its replica during the fold, so the time after the last byte does not grow with the slice size. With a memory
 limit below 128 MB, or a replica that cannot keep up, it includes copying the rest of the slice.
+
+## Other systems
+
+At `5706797`.
+
+| System | TLS | Durable | GB/s of updates | Rounds | Server memory |
+|---|---|---|---|---|---|
+| PyTorch 2.16 gloo, 8 servers | no | no | 5.47 (5.26 to 5.73) | 3 | 3.2 GB |
+| PyTorch 2.16 gloo, 4 servers | no | no | 4.49 (4.05 to 5.70) | 9 | 2.5 GB |
+| **shardfold 0.2.0**, 7 aggregators | yes | yes | 3.42 (3.35 to 3.49) | 3 | 0.62 GB |
+| **shardfold 0.2.0**, 4 aggregators | yes | yes | 3.30 (2.92 to 3.55) | 9 | 0.46 GB |
+| PCCL 1.0 all-reduce | no | no | 2.84 (2.64 to 3.26) | 9 | 11 GB |
