@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
-use consensus::{Peers, Replica};
+use consensus::{Peers, RaftNode};
 use futures::future::BoxFuture;
 use monitor::Metrics;
 pub use service::compute_site_connection_limit;
@@ -56,29 +56,29 @@ async fn run_node(config: CoordinatorConfig, config_path: Option<PathBuf>, trust
     let keys = Keys::new(&config, config_path, tls.clone())?;
     let metrics = Metrics::default();
     let peers = Arc::new(Peers::new(tls.clone(), config.coordinators.clone()));
-    let service = Arc::new(Service::new(open_replica(&config, &peers, &metrics).await?, keys, metrics));
+    let service = Arc::new(Service::new(open_raft_node(&config, &peers, &metrics).await?, keys, metrics));
     let listener = bind_listener(config.listen)?;
     tracing::info!(name = config.name, listen = %config.listen, "coordinator started");
 
-    let run_replicas = async {
+    let run_raft_nodes = async {
         loop {
-            let replica = service.get_replica();
+            let raft_node = service.get_raft_node();
             tokio::select! {
-                result = run_replica(&service, &replica, &config.data_directory, trust_disk) => result.context("Raft has stopped")?,
-                result = service.keys.follow_retirements(&replica.storage.machine) => result?,
-                result = replica.wait_until_retired() => result?,
+                result = run_raft_node(&service, &raft_node, &config.data_directory, trust_disk) => result.context("Raft has stopped")?,
+                result = service.keys.follow_retirements(&raft_node.storage.machine) => result?,
+                result = raft_node.wait_until_retired() => result?,
             }
             tracing::warn!("this disk was replaced earlier, so its Raft state is discarded and fetched again");
-            replica.shut_down().await;
+            raft_node.shut_down().await;
             storage::discard_directory(&config.data_directory)?;
-            service.replace_replica(open_replica(&config, &peers, &service.metrics).await?);
+            service.replace_raft_node(open_raft_node(&config, &peers, &service.metrics).await?);
         }
     };
     // A task of its own, so that a burst of connections does not delay the leader's reads.
     let mut server = tokio::task::JoinSet::new();
     server.spawn(serve_connections(listener, tls, service.clone()));
     tokio::select! {
-        result = run_replicas => result,
+        result = run_raft_nodes => result,
         never = service.keys.run_renewals() => match never {},
         () = peers.replaced.cancelled() => {
             bail!("another process has run as {} at its address since this one started", config.name)
@@ -88,32 +88,32 @@ async fn run_node(config: CoordinatorConfig, config_path: Option<PathBuf>, trust
     }
 }
 
-async fn run_replica(
+async fn run_raft_node(
     service: &Service,
-    replica: &Replica,
+    raft_node: &RaftNode,
     data_directory: &Path,
     trust_disk: bool,
 ) -> anyhow::Result<()> {
-    let raft = replica.start_raft(trust_disk).await?;
+    let raft = raft_node.start_raft(trust_disk).await?;
     let result = tokio::select! {
-        result = replica.control_elections(raft) => result,
+        result = raft_node.control_elections(raft) => result,
         result = service.lead_when_elected(raft) => result,
-        () = replica.ping_voters(raft) => Ok(()),
-        () = replica.probe_disk(raft, data_directory) => Ok(()),
-        () = replica.follow_clock() => Ok(()),
-        () = replica.clock.store_periodically() => Ok(()),
-        () = replica.request_handovers() => Ok(()),
+        () = raft_node.ping_voters(raft) => Ok(()),
+        () = raft_node.probe_disk(raft, data_directory) => Ok(()),
+        () = raft_node.follow_clock() => Ok(()),
+        () = raft_node.clock.store_periodically() => Ok(()),
+        () = raft_node.request_handovers() => Ok(()),
     };
     consensus::get_metrics(raft).running_state?;
     result
 }
 
 /// Opens the data directory. Corrupt Raft state is set aside if another coordinator can replace it.
-async fn open_replica(
+async fn open_raft_node(
     config: &CoordinatorConfig,
     peers: &Arc<Peers>,
     metrics: &Metrics,
-) -> anyhow::Result<Arc<Replica>> {
+) -> anyhow::Result<Arc<RaftNode>> {
     let (directory, name) = (config.data_directory.clone(), config.name.clone());
     let (commit_seconds, has_peers) = (metrics.log_commit_seconds.clone(), config.coordinators.len() > 1);
     let open = move || match Storage::open_directory(&directory, &name, commit_seconds.clone()) {
@@ -127,5 +127,5 @@ async fn open_replica(
     let storage = tokio::task::spawn_blocking(open).await?;
     let storage = storage.with_context(|| format!("cannot use data_directory={}", config.data_directory.display()))?;
     let clock = clock::ClusterClock::load(&config.data_directory).context("cannot read the kernel's boot ID")?;
-    Ok(Arc::new(Replica::new(config.name.clone(), storage, clock, peers.clone())))
+    Ok(Arc::new(RaftNode::new(config.name.clone(), storage, clock, peers.clone())))
 }

@@ -26,7 +26,7 @@ pub struct Member {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Proposal {
-    /// The proposer's time, so that every replica applies the command with the same one.
+    /// The proposer's time, so that every coordinator applies the command with the same one.
     pub now_ms: UnixMillis,
     pub command: Arc<Command>,
     /// Who requested or decided the command. Entries of version 0.1.0 do not say.

@@ -7,7 +7,7 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{sleep, timeout};
 
 use super::peer::{PeerClient, PeerRequest, PeerResponse};
-use super::{LEADER_TIMEOUT, Replica};
+use super::{LEADER_TIMEOUT, RaftNode};
 use crate::clock::{ClockSample, get_boot_time};
 
 const SYNC_INTERVAL: Duration = Duration::from_millis(100);
@@ -22,7 +22,7 @@ async fn request_sample(client: &mut PeerClient) -> Option<ClockSample> {
     }
 }
 
-impl Replica {
+impl RaftNode {
     /// Copies the leader's clock whenever another coordinator leads.
     pub async fn follow_clock(&self) {
         loop {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 
-use super::{Replica, get_metrics};
+use super::{RaftNode, get_metrics};
 use crate::types::Raft;
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -15,7 +15,7 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const HANG_DURATION: Duration = Duration::from_secs(5);
 const PROBE_FILE: &str = "probe";
 
-impl Replica {
+impl RaftNode {
     /// Runs until the future is dropped.
     pub async fn probe_disk(&self, raft: &Raft, data_directory: &Path) {
         loop {

@@ -11,7 +11,7 @@ use std::time::Instant;
 use anyhow::{Context, ensure};
 use shardfold_core::ids::NodeName;
 
-use super::Replica;
+use super::RaftNode;
 use super::peer::{PeerClient, PeerRequest};
 
 /// A random number that names one process.
@@ -47,7 +47,7 @@ impl BootIds {
     }
 }
 
-impl Replica {
+impl RaftNode {
     /// Fails unless the process `boot_id` is the one at the registered address of the coordinator `name`.
     pub(super) async fn check_caller(&self, name: &str, boot_id: BootId) -> anyhow::Result<()> {
         let listed_address = self.list_coordinators().remove(name);

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::{sleep, timeout};
 
-use super::Replica;
+use super::RaftNode;
 use crate::types::{self, Raft};
 
 const FIRST_CAMPAIGN_INTERVAL: Duration = Duration::from_millis(50);
@@ -13,7 +13,7 @@ const FIRST_CAMPAIGN_ATTEMPT_COUNT: u32 = 5;
 /// An election is four durable writes in sequence: the candidate's vote and the voters', then both again as committed.
 const WRITES_PER_ELECTION: u32 = 4;
 
-impl Replica {
+impl RaftNode {
     /// Enables elections once the log has reached the restart gate's floor. Returns only on an error.
     pub async fn control_elections(&self, raft: &Raft) -> anyhow::Result<()> {
         let mut receiver = raft.metrics();

@@ -9,7 +9,7 @@ use shardfold_core::gate::Floor;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::NodeName;
 
-use super::Replica;
+use super::RaftNode;
 use super::peer::{Envelope, PeerRequest, PeerResponse, RaftRequest};
 use crate::service::Service;
 use crate::storage::{decode_record, encode_record, verify_record};
@@ -29,66 +29,66 @@ impl PeerSession {
 
     /// Returns the encoded response to an encoded request.
     pub async fn handle_frame(&mut self, service: &Service, frame: &[u8]) -> Vec<u8> {
-        let replica = service.get_replica();
-        let result = self.handle_request(service, &replica, frame).await;
+        let raft_node = service.get_raft_node();
+        let result = self.handle_request(service, &raft_node, frame).await;
         let message = result.unwrap_or_else(|error| PeerResponse::Refused(error.to_string()));
-        encode_record(&Envelope { boot_id: replica.peers.boot_id, message })
+        encode_record(&Envelope { boot_id: raft_node.peers.boot_id, message })
     }
 
     async fn handle_request(
         &mut self,
         service: &Service,
-        replica: &Replica,
+        raft_node: &RaftNode,
         frame: &[u8],
     ) -> anyhow::Result<PeerResponse> {
         let Envelope { boot_id, message: request } = decode_record(frame)?;
-        if replica.peers.boot_ids.lock().is_replaced(boot_id) {
+        if raft_node.peers.boot_ids.lock().is_replaced(boot_id) {
             return Ok(PeerResponse::Replaced);
         }
         if !matches!(request, PeerRequest::Ping) {
-            replica.check_caller(&self.peer, boot_id).await?;
+            raft_node.check_caller(&self.peer, boot_id).await?;
         }
         match request {
             PeerRequest::Raft { target, caller_address, is_state_confirmed, request } => {
-                self.check_revocation(replica)?;
-                *replica.leader_address.lock() = caller_address;
-                let is_ignored = replica.reachability.lock().is_ignored(&self.peer, Instant::now());
-                ensure!(!is_ignored, "{} cannot connect to {}. Check its firewall.", replica.name, self.peer);
-                let response = self.handle_raft_request(replica, target, *request).await?;
+                self.check_revocation(raft_node)?;
+                *raft_node.leader_address.lock() = caller_address;
+                let is_ignored = raft_node.reachability.lock().is_ignored(&self.peer, Instant::now());
+                ensure!(!is_ignored, "{} cannot connect to {}. Check its firewall.", raft_node.name, self.peer);
+                let response = self.handle_raft_request(raft_node, target, *request).await?;
                 if matches!(response, PeerResponse::Appended(Ok(_))) {
-                    replica.peers.is_state_confirmed.store(is_state_confirmed, Ordering::Relaxed);
+                    raft_node.peers.is_state_confirmed.store(is_state_confirmed, Ordering::Relaxed);
                 }
                 Ok(response)
             }
             PeerRequest::Relay { aggregator, request } => {
-                self.check_revocation(replica)?;
+                self.check_revocation(raft_node)?;
                 let response = service.handle_request(Some(&Identity::Aggregator(aggregator)), &request).await;
                 Ok(PeerResponse::Relayed(Box::new(response)))
             }
             PeerRequest::GetReport { fence_term } => {
-                self.check_revocation(replica)?;
+                self.check_revocation(raft_node)?;
                 if let Some(term) = fence_term {
-                    raise_term(replica, term).await?;
+                    raise_term(raft_node, term).await?;
                 }
-                let (report, members) = replica.storage.build_report().await?;
+                let (report, members) = raft_node.storage.build_report().await?;
                 Ok(PeerResponse::Report { report, members })
             }
-            PeerRequest::GetClock => Ok(PeerResponse::Clock(replica.clock.get_reading())),
+            PeerRequest::GetClock => Ok(PeerResponse::Clock(raft_node.clock.get_reading())),
             PeerRequest::Ping => Ok(PeerResponse::Pong),
             PeerRequest::Handover { raft_id, kind, redirected_for } => {
-                self.check_revocation(replica)?;
-                replica.handle_handover(&self.peer, raft_id, kind, redirected_for).await?;
+                self.check_revocation(raft_node)?;
+                raft_node.handle_handover(&self.peer, raft_id, kind, redirected_for).await?;
                 Ok(PeerResponse::Pong)
             }
             PeerRequest::Join { raft_id, is_new } => {
-                Ok(PeerResponse::Joined(replica.handle_join(&self.peer, raft_id, is_new).await))
+                Ok(PeerResponse::Joined(raft_node.handle_join(&self.peer, raft_id, is_new).await))
             }
         }
     }
 
     /// A removed coordinator takes part until the membership change that excludes it is complete.
-    fn check_revocation(&self, replica: &Replica) -> anyhow::Result<()> {
-        let machine = &replica.storage.machine;
+    fn check_revocation(&self, raft_node: &RaftNode) -> anyhow::Result<()> {
+        let machine = &raft_node.storage.machine;
         let is_revoked = machine.read_state().get_revocations().is_revoked(&Identity::Coordinator(self.peer.clone()));
         ensure!(!is_revoked || machine.has_member(&self.peer), "{} was removed from the cluster.", self.peer);
         Ok(())
@@ -96,16 +96,16 @@ impl PeerSession {
 
     async fn handle_raft_request(
         &mut self,
-        replica: &Replica,
+        raft_node: &RaftNode,
         target: RaftId,
         request: RaftRequest,
     ) -> anyhow::Result<PeerResponse> {
-        let own_id = replica.storage.log.get_raft_id();
-        let Some((raft, floor)) = replica.running.get().filter(|_| target == own_id) else {
-            let warning = replica.get_warning();
-            bail!(warning.unwrap_or_else(|| format!("{} has restarted and does not vote yet.", replica.name)));
+        let own_id = raft_node.storage.log.get_raft_id();
+        let Some((raft, floor)) = raft_node.running.get().filter(|_| target == own_id) else {
+            let warning = raft_node.get_warning();
+            bail!(warning.unwrap_or_else(|| format!("{} has restarted and does not vote yet.", raft_node.name)));
         };
-        if let Some(warning) = replica.get_disk_warning() {
+        if let Some(warning) = raft_node.get_disk_warning() {
             return Ok(PeerResponse::DiskHung(warning));
         }
         Ok(match request {
@@ -113,19 +113,19 @@ impl PeerSession {
                 PeerResponse::Appended(raft.append_entries(request).await?.map_err(Into::into))
             }
             RaftRequest::Vote(request) => {
-                check_candidate(replica, floor, &request)?;
+                check_candidate(raft_node, floor, &request)?;
                 PeerResponse::Voted(raft.vote(request).await?)
             }
             RaftRequest::PreVote(request) => {
-                check_candidate(replica, floor, &request)?;
+                check_candidate(raft_node, floor, &request)?;
                 PeerResponse::Voted(raft.pre_vote(request).await?)
             }
             RaftRequest::TransferLeader(request) => {
-                ensure!(replica.has_reached_floor(), "{} is catching up.", replica.name);
+                ensure!(raft_node.has_reached_floor(), "{} is catching up.", raft_node.name);
                 PeerResponse::LeaderTransferred(raft.handle_transfer_leader(request).await?)
             }
             RaftRequest::HistoryRows(rows) => {
-                let history = replica.storage.machine.get_history();
+                let history = raft_node.storage.machine.get_history();
                 let import = move || {
                     history.import_rows(rows);
                     history.read_complete_version()
@@ -147,21 +147,21 @@ impl PeerSession {
     }
 }
 
-fn check_candidate(replica: &Replica, floor: &Floor, request: &VoteRequest<Types>) -> anyhow::Result<()> {
+fn check_candidate(raft_node: &RaftNode, floor: &Floor, request: &VoteRequest<Types>) -> anyhow::Result<()> {
     ensure!(
         floor.admits_candidate(request.last_log_id.map(types::convert_to_position)),
         "{} has restarted, and votes only for a log as recent as the newest that was reported to it. Start the \
          coordinators that are down.",
-        replica.name
+        raft_node.name
     );
     Ok(())
 }
 
-/// Makes `replica` refuse every term below `term` from now on.
-async fn raise_term(replica: &Replica, term: u64) -> anyhow::Result<()> {
-    let _guard = replica.vote_lock.lock().await;
-    match replica.get_raft() {
-        None => replica.storage.log.raise_vote(Vote::new(term, NO_RAFT_ID)).await?,
+/// Makes `raft_node` refuse every term below `term` from now on.
+async fn raise_term(raft_node: &RaftNode, term: u64) -> anyhow::Result<()> {
+    let _guard = raft_node.vote_lock.lock().await;
+    match raft_node.get_raft() {
+        None => raft_node.storage.log.raise_vote(Vote::new(term, NO_RAFT_ID)).await?,
         // A follower rejects a vote request during its leader's lease, but never a heartbeat of a higher term.
         Some(raft) => {
             let vote = Vote::new_committed(term, NO_RAFT_ID);

@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::peer::{PeerClient, PeerRequest};
-use super::{Replica, get_metrics};
+use super::{RaftNode, get_metrics};
 use crate::types::RaftId;
 
 /// A follower asks after two redirects that are at least this far apart, and at most `MAX_REDIRECT_GAP` more.
@@ -90,7 +90,7 @@ impl ClientTraffic {
     }
 }
 
-impl Replica {
+impl RaftNode {
     /// Runs until the future is dropped.
     pub async fn request_handovers(&self) {
         let mut redirects = self.client_traffic.redirects.subscribe();

@@ -16,7 +16,7 @@ use shardfold_core::protocol::view::NodeState;
 use shardfold_core::settings::NodeRole;
 
 use super::peer::{JoinOutcome, PeerClient, PeerRequest, PeerResponse};
-use super::{LEADER_TIMEOUT, Replica, get_metrics};
+use super::{LEADER_TIMEOUT, RaftNode, get_metrics};
 use crate::types::{Member, Raft, RaftId, Types};
 
 const JOIN_INTERVAL: Duration = Duration::from_millis(200);
@@ -36,7 +36,7 @@ async fn wait_for_condition(condition: impl Fn() -> bool) -> bool {
     tokio::time::timeout(Duration::from_millis(LONG_POLL_MS), poll).await.is_ok()
 }
 
-impl Replica {
+impl RaftNode {
     /// Asks for this coordinator's membership whenever no leader replicates to it. Returns once its Raft ID is retired.
     pub async fn wait_until_retired(&self) -> anyhow::Result<()> {
         let mut is_new = self.storage.is_fresh;

@@ -38,7 +38,7 @@ const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 600..900;
 pub const LEADER_TIMEOUT: Duration = Duration::from_millis(ELECTION_TIMEOUT_MS.end + ELECTION_TIMEOUT_MS.start);
 
 /// A coordinator under one Raft ID.
-pub struct Replica {
+pub struct RaftNode {
     pub name: NodeName,
     pub storage: Storage,
     pub clock: ClusterClock,
@@ -58,7 +58,7 @@ pub struct Replica {
     reachability: Mutex<reachability::Reachability>,
 }
 
-impl Replica {
+impl RaftNode {
     pub fn new(name: NodeName, storage: Storage, clock: ClusterClock, peers: Arc<Peers>) -> Self {
         Self {
             name,

@@ -11,7 +11,7 @@ use futures::stream::FuturesUnordered;
 use shardfold_core::ids::NodeName;
 
 use super::peer::{PeerClient, PeerRequest};
-use super::{Replica, get_metrics};
+use super::{RaftNode, get_metrics};
 use crate::types::{Member, Raft};
 
 const PING_INTERVAL: Duration = Duration::from_millis(250);
@@ -32,7 +32,7 @@ impl Reachability {
     }
 }
 
-impl Replica {
+impl RaftNode {
     /// Runs until the future is dropped.
     pub async fn ping_voters(&self, raft: &Raft) {
         let mut pings = FuturesUnordered::new();

@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use shardfold_core::protocol::control::{Request, Response};
 
-use super::Replica;
+use super::RaftNode;
 use super::peer::{PeerClient, PeerRequest, PeerResponse};
 
 const LEADER_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
-impl Replica {
+impl RaftNode {
     /// Returns `None` unless this coordinator follows `leader` and gets its response. `client` keeps the connection.
     pub async fn relay_request(
         &self,

@@ -11,7 +11,7 @@ use shardfold_core::ids::NodeName;
 
 use super::network::Network;
 use super::peer::{PeerClient, PeerRequest, PeerResponse};
-use super::{Replica, build_config};
+use super::{RaftNode, build_config};
 use crate::types::{Raft, Vote};
 
 /// The pause between two requests to one peer doubles within this range.
@@ -19,7 +19,7 @@ const REPORT_INTERVAL: std::ops::Range<Duration> = Duration::from_millis(10)..Du
 /// How long the gate waits for every voter before it fences or obeys `trust_disk`.
 const GRACE_PERIOD: Duration = Duration::from_secs(2);
 
-impl Replica {
+impl RaftNode {
     /// Passes the restart gate and starts Raft. `trust_disk` opens the gate whoever is silent.
     pub async fn start_raft(&self, trust_disk: bool) -> anyhow::Result<&Raft> {
         let floor = if self.storage.is_fresh { Floor::default() } else { self.wait_for_gate(trust_disk).await? };

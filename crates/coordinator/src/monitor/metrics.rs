@@ -74,16 +74,16 @@ type Sample = (&'static str, &'static str, f64);
 
 impl StateCollector {
     fn list_raft_samples(&self) -> [Sample; 5] {
-        let replica = self.service.get_replica();
-        let raft = replica.get_raft().map(get_metrics);
+        let raft_node = self.service.get_raft_node();
+        let raft = raft_node.get_raft().map(get_metrics);
         let applied_count = raft.as_ref().map_or(0, |metrics| metrics.last_applied.next_index());
-        let term = replica.storage.log.get_vote().map_or(0, |vote| vote.leader_id.term);
+        let term = raft_node.storage.log.get_vote().map_or(0, |vote| vote.leader_id.term);
         [
             ("coordinator_is_leader", "1 on the leader.", self.service.is_leading().into()),
-            ("coordinator_is_voting", "0 while gated or catching up.", replica.is_voting().into()),
+            ("coordinator_is_voting", "0 while gated or catching up.", raft_node.is_voting().into()),
             ("coordinator_term", "The Raft term.", term as f64),
             ("coordinator_applied_index", "The last applied log index.", applied_count.saturating_sub(1) as f64),
-            ("coordinator_log_entries", "Entries kept in the Raft log.", replica.storage.log.count_entries() as f64),
+            ("coordinator_log_entries", "Entries kept in the Raft log.", raft_node.storage.log.count_entries() as f64),
         ]
     }
 }

@@ -40,11 +40,11 @@ pub async fn run_monitor(config: &CoordinatorConfig, service: &Arc<Service>) -> 
 
 /// A coordinator is healthy when it votes and its cluster has a leader.
 fn check_health(service: &Service) -> Result<(), String> {
-    let replica = service.get_replica();
-    if !replica.is_voting() {
-        Err(replica.get_warning().unwrap_or_else(|| format!("{} is catching up.", replica.name)))
-    } else if !service.is_leading() && replica.find_remote_leader().is_none() {
-        Err(format!("{} knows no leader.", replica.name))
+    let raft_node = service.get_raft_node();
+    if !raft_node.is_voting() {
+        Err(raft_node.get_warning().unwrap_or_else(|| format!("{} is catching up.", raft_node.name)))
+    } else if !service.is_leading() && raft_node.find_remote_leader().is_none() {
+        Err(format!("{} knows no leader.", raft_node.name))
     } else {
         Ok(())
     }

@@ -73,7 +73,7 @@ impl Page {
         let is_current = status.is_some() && self.update_rounds(&mut listed).await.is_some();
         let rounds = is_current.then_some(&*listed);
         let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let node = self.service.get_replica().name.clone();
+        let node = self.service.get_raft_node().name.clone();
         serde_json::json!({ "node": node, "now_ms": now_ms, "status": status, "rounds": rounds }).to_string()
     }
 

@@ -10,7 +10,7 @@ use shardfold_core::protocol::metadata::MetadataPart;
 use shardfold_transport::{ExpectedPeer, FrameReader, MAX_CONTROL_MESSAGE_BYTES};
 use tokio::time::timeout;
 
-use crate::consensus::Replica;
+use crate::consensus::RaftNode;
 use crate::storage::decode_record;
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
@@ -18,13 +18,13 @@ const PART_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_REPLY_BYTES: usize = 4096;
 
 async fn call_aggregator(
-    replica: &Replica,
+    raft_node: &RaftNode,
     name: &str,
     address: &str,
     request: DataRequest,
 ) -> anyhow::Result<(u64, FrameReader)> {
     let call = async {
-        let connection = replica.peers.tls.connect(address, ExpectedPeer::Aggregator(name.into())).await?;
+        let connection = raft_node.peers.tls.connect(address, ExpectedPeer::Aggregator(name.into())).await?;
         let (mut reader, mut writer) = connection.split();
         writer.send_message(&request).await?;
         Ok((reader.read_message::<Result<u64>>(MAX_REPLY_BYTES).await??, reader))
@@ -34,15 +34,15 @@ async fn call_aggregator(
 }
 
 /// Only the process at an aggregator's address may register. A duplicate would hold copies that nobody can read.
-pub async fn check_registration(replica: &Replica, name: &str, boot_id: u64, timeline: TimelineId) -> Result<()> {
+pub async fn check_registration(raft_node: &RaftNode, name: &str, boot_id: u64, timeline: TimelineId) -> Result<()> {
     let (address, current_timeline) = {
-        let state = replica.storage.machine.read_state();
+        let state = raft_node.storage.machine.read_state();
         let node = state.iterate_nodes().find(|node| node.name == name);
         (node.map(|node| node.private_address.clone()), state.get_head_position().timeline)
     };
     let Some(address) = address else { return Ok(()) };
-    let message = match call_aggregator(replica, name, &address, DataRequest::GetBootId).await {
-        Err(error) => format!("{} cannot connect to {name} at {address}: {error:#}", replica.name),
+    let message = match call_aggregator(raft_node, name, &address, DataRequest::GetBootId).await {
+        Err(error) => format!("{} cannot connect to {name} at {address}: {error:#}", raft_node.name),
         Ok((found_id, _)) if found_id != boot_id => {
             format!("another process runs as {name} at its address {address}. Stop the duplicate.")
         }
@@ -53,12 +53,12 @@ pub async fn check_registration(replica: &Replica, name: &str, boot_id: u64, tim
 }
 
 pub async fn read_part<T: DeserializeOwned>(
-    replica: &Replica,
+    raft_node: &RaftNode,
     name: &str,
     address: &str,
     part: MetadataPart,
 ) -> anyhow::Result<T> {
-    let (byte_count, mut reader) = call_aggregator(replica, name, address, DataRequest::ReadMetadata(part)).await?;
+    let (byte_count, mut reader) = call_aggregator(raft_node, name, address, DataRequest::ReadMetadata(part)).await?;
     let mut bytes = vec![0; MAX_CONTROL_MESSAGE_BYTES.min(byte_count as usize)];
     timeout(PART_TIMEOUT, reader.read_payload(&mut bytes)).await??;
     Ok(decode_record(&bytes)?)

@@ -21,7 +21,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::connections::ConnectionTable;
 use crate::clock::{ClockSample, get_boot_time, get_wall_time};
-use crate::consensus::{LEADER_TIMEOUT, Replica};
+use crate::consensus::{LEADER_TIMEOUT, RaftNode};
 use crate::monitor::Metrics;
 use crate::types::{Proposal, Raft, Vote};
 
@@ -39,7 +39,7 @@ struct Decisions {
 }
 
 pub struct Leadership {
-    replica: Arc<Replica>,
+    raft_node: Arc<RaftNode>,
     raft: Raft,
     vote: Vote,
     metrics: Metrics,
@@ -61,7 +61,7 @@ pub struct Leadership {
 
 impl Leadership {
     /// Waits until this coordinator leads and has applied every entry of earlier terms.
-    pub async fn acquire(replica: &Arc<Replica>, raft: &Raft, metrics: &Metrics) -> anyhow::Result<Self> {
+    pub async fn acquire(raft_node: &Arc<RaftNode>, raft: &Raft, metrics: &Metrics) -> anyhow::Result<Self> {
         let mut receiver = raft.server_metrics();
         let vote = loop {
             let vote = receiver.borrow_watched().vote;
@@ -74,17 +74,17 @@ impl Leadership {
                 sleep(RETRY_DELAY).await;
             }
         };
-        let ClockSample { reading, received_at, .. } = replica.take_over_clock().await;
+        let ClockSample { reading, received_at, .. } = raft_node.take_over_clock().await;
         let clock_offset_ms =
-            replica.storage.machine.read_state().choose_clock_offset_ms(reading.now_ms, get_wall_time());
+            raft_node.storage.machine.read_state().choose_clock_offset_ms(reading.now_ms, get_wall_time());
         let [now_ms, served_until_ms] =
             [reading.now_ms, reading.served_until_ms].map(|time_ms| time_ms.saturating_add_signed(clock_offset_ms));
         let mut leader =
-            Leader::new(replica.name.clone(), &replica.storage.machine.read_state(), now_ms, rand::random());
-        leader.resume_service(&replica.storage.machine.read_state(), Resumption { clock_offset_ms, served_until_ms });
-        leader.set_coordinator_states(replica.get_coordinator_states(raft));
+            Leader::new(raft_node.name.clone(), &raft_node.storage.machine.read_state(), now_ms, rand::random());
+        leader.resume_service(&raft_node.storage.machine.read_state(), Resumption { clock_offset_ms, served_until_ms });
+        leader.set_coordinator_states(raft_node.get_coordinator_states(raft));
         Ok(Self {
-            replica: replica.clone(),
+            raft_node: raft_node.clone(),
             raft: raft.clone(),
             vote,
             metrics: metrics.clone(),
@@ -133,7 +133,7 @@ impl Leadership {
                 let may_wait = tokio::time::Instant::now() < poll_deadline;
                 // An operator who reads `healthy` may replace the next coordinator at once.
                 if matches!(request, Request::GetStatus) {
-                    decisions.leader.set_coordinator_states(self.replica.get_coordinator_states(&self.raft));
+                    decisions.leader.set_coordinator_states(self.raft_node.get_coordinator_states(&self.raft));
                 }
                 let step = decisions.leader.handle_request(state, now_ms, identity, request, may_wait);
                 // Subscribing under the lock means that no tick can come between the decision and the wait.
@@ -184,7 +184,7 @@ impl Leadership {
     /// Calls `update` with the applied state and the time, and schedules a tick if that left urgent work.
     fn update_decisions_now<T>(&self, update: impl FnOnce(&mut Decisions, &ClusterState, UnixMillis) -> T) -> T {
         let mut decisions = self.decisions.lock();
-        let state = self.replica.storage.machine.read_state();
+        let state = self.raft_node.storage.machine.read_state();
         let result = update(&mut decisions, &state, self.get_time());
         if decisions.leader.is_tick_needed(&state) {
             self.tick_needed.notify_one();
@@ -200,7 +200,7 @@ impl Leadership {
     /// Returns between two rounds, once the log's time differs from the wall clock.
     async fn wait_for_clock_step(&self) {
         let is_step_due = |decisions: &mut Decisions, state: &ClusterState, _| {
-            let offset_ms = state.choose_clock_offset_ms(self.replica.clock.get_reading().now_ms, get_wall_time());
+            let offset_ms = state.choose_clock_offset_ms(self.raft_node.clock.get_reading().now_ms, get_wall_time());
             offset_ms != state.get_clock_offset_ms()
                 && state.get_live_round().is_none()
                 && !decisions.leader.is_resuming()
@@ -240,7 +240,7 @@ impl Leadership {
                 let actions = decisions.leader.handle_tick(state, now_ms);
                 // An outage that is not logged yet must remain visible to a successor.
                 if !decisions.leader.is_resuming() {
-                    self.replica.clock.record_service(self.confirmed_at_ms.load(Ordering::Relaxed));
+                    self.raft_node.clock.record_service(self.confirmed_at_ms.load(Ordering::Relaxed));
                 }
                 actions.changed_topics.iter().for_each(|topic| drop(decisions.topics.remove(topic)));
                 (actions.proposals, actions.log_messages, started_at.elapsed())
@@ -249,7 +249,7 @@ impl Leadership {
             log_messages.iter().for_each(|message| tracing::info!("{message}"));
             self.metrics.tick_seconds.observe(duration.as_secs_f64());
             proposals.extend(commands.into_iter().map(|(proposal, command)| async move {
-                let caller = Identity::Coordinator(self.replica.name.clone());
+                let caller = Identity::Coordinator(self.raft_node.name.clone());
                 if let Some(Err(error)) = self.propose_command(command, Some(caller)).await {
                     tracing::debug!("a decision of the leader no longer applies: {error}");
                 }
@@ -262,7 +262,7 @@ impl Leadership {
                 }
                 tokio::select! {
                     () = self.tick_needed.notified() => {}
-                    () = self.replica.storage.machine.wait_for_change() => {}
+                    () = self.raft_node.storage.machine.wait_for_change() => {}
                     () = sleep(Duration::from_millis(TICK_INTERVAL_MS).saturating_sub(duration * 2)) => {}
                 }
             });
@@ -301,7 +301,7 @@ impl Leadership {
                 }
                 sleep(RETRY_DELAY).await;
             }
-            self.confirmed_at_ms.store(self.replica.clock.get_reading().now_ms, Ordering::Relaxed);
+            self.confirmed_at_ms.store(self.raft_node.clock.get_reading().now_ms, Ordering::Relaxed);
             reads.into_iter().for_each(|read| _ = read.send(()));
         }
     }
@@ -309,14 +309,14 @@ impl Leadership {
     async fn maintain_membership(&self, connections: &ConnectionTable) {
         let reconcile = async {
             loop {
-                self.replica.reconcile_membership(&self.raft).await;
+                self.raft_node.reconcile_membership(&self.raft).await;
                 sleep(MEMBERSHIP_INTERVAL).await;
             }
         };
         let report = async {
             loop {
                 sleep(MEMBERSHIP_INTERVAL).await;
-                let states = self.replica.get_coordinator_states(&self.raft);
+                let states = self.raft_node.get_coordinator_states(&self.raft);
                 let update = |Decisions { leader, .. }: &mut Decisions, state: &ClusterState, _| {
                     leader.set_coordinator_states(states);
                     leader.set_node_hellos(state, connections.collect_node_hellos());

@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::restore_check::propose_command;
-use crate::consensus::Replica;
+use crate::consensus::RaftNode;
 use crate::storage::encode_record;
 
 const CHUNK_BYTES: usize = 256 << 10;
@@ -37,9 +37,9 @@ struct CachedPart {
 }
 
 /// Suspends the cluster if `report` names entries that the log lacks.
-pub async fn check_position_report(replica: &Replica, node: &str, report: &PositionReport) -> Result<()> {
+pub async fn check_position_report(raft_node: &RaftNode, node: &str, report: &PositionReport) -> Result<()> {
     let is_suspect = {
-        let state = replica.storage.machine.read_state();
+        let state = raft_node.storage.machine.read_state();
         if state.get_revocations().is_revoked(&Identity::Aggregator(node.into())) {
             return Err(build_identity_error(node));
         }
@@ -47,7 +47,8 @@ pub async fn check_position_report(replica: &Replica, node: &str, report: &Posit
     };
     // A deposed leader is behind too, but cannot commit.
     if is_suspect {
-        propose_command(replica, TimelineCommand::Suspend { node: node.into(), report: report.clone().into() }).await?;
+        propose_command(raft_node, TimelineCommand::Suspend { node: node.into(), report: report.clone().into() })
+            .await?;
     }
     Ok(())
 }
@@ -65,10 +66,12 @@ fn authorize_reader(state: &ClusterState, node: &str) -> Result<String> {
 
 impl Mirrors {
     /// Returns `None` for a request that is not about the metadata.
-    pub async fn handle_request(&self, replica: &Replica, node: &str, request: &Request) -> Option<Response> {
+    pub async fn handle_request(&self, raft_node: &RaftNode, node: &str, request: &Request) -> Option<Response> {
         let result = match request {
-            Request::PollMetadata(report) => self.handle_poll(replica, node, report).await,
-            &Request::ReadMetadata { part, position, offset } => self.read_chunk(replica, node, part, position, offset),
+            Request::PollMetadata(report) => self.handle_poll(raft_node, node, report).await,
+            &Request::ReadMetadata { part, position, offset } => {
+                self.read_chunk(raft_node, node, part, position, offset)
+            }
             _ => return None,
         };
         Some(result.unwrap_or_else(Response::Error))
@@ -76,9 +79,9 @@ impl Mirrors {
 
     /// Waits until an aggregator has stored every change so far, so that no client learns of one that a recovery
     /// would lose.
-    pub async fn wait_until_stored(&self, replica: &Replica) {
+    pub async fn wait_until_stored(&self, raft_node: &RaftNode) {
         let version = {
-            let state = replica.storage.machine.read_state();
+            let state = raft_node.storage.machine.read_state();
             let version = state.get_head_position().version;
             if *self.stored_version.borrow() >= version || !state.has_registered_aggregator() {
                 return;
@@ -95,9 +98,9 @@ impl Mirrors {
         self.stored_version.send_if_modified(|stored| std::mem::replace(stored, version.max(*stored)) < version);
     }
 
-    async fn handle_poll(&self, replica: &Replica, node: &str, report: &PositionReport) -> Result<Response> {
-        check_position_report(replica, node, report).await?;
-        let machine = &replica.storage.machine;
+    async fn handle_poll(&self, raft_node: &RaftNode, node: &str, report: &PositionReport) -> Result<Response> {
+        check_position_report(raft_node, node, report).await?;
+        let machine = &raft_node.storage.machine;
         let mut changes = machine.watch_head();
         let current = machine.read_state().get_head_position();
         if let Some(stored) = report.stored.as_ref().filter(|head| head.position.timeline == current.timeline) {
@@ -112,13 +115,13 @@ impl Mirrors {
 
     fn read_chunk(
         &self,
-        replica: &Replica,
+        raft_node: &RaftNode,
         node: &str,
         part: MetadataPart,
         position: Position,
         offset: usize,
     ) -> Result<Response> {
-        let state = replica.storage.machine.read_state();
+        let state = raft_node.storage.machine.read_state();
         authorize_reader(&state, node)?;
         if !state.has_reached(position) {
             let message = format!("this coordinator has not applied version {}", position.version);

@@ -29,14 +29,14 @@ use shardfold_core::protocol::view::{ClusterStatus, NodeState};
 use shardfold_core::settings::NodeRole;
 use shardfold_transport::receipt::sign_inclusion;
 
-use crate::consensus::{ClientKind, PeerClient, Replica};
+use crate::consensus::{ClientKind, PeerClient, RaftNode};
 use crate::monitor::Metrics;
 use crate::storage::build_backup_record;
 use crate::types::Raft;
 
 pub struct Service {
     /// Replaced when the Raft ID is retired.
-    replica: RwLock<Arc<Replica>>,
+    raft_node: RwLock<Arc<RaftNode>>,
     leadership: RwLock<Option<Arc<Leadership>>>,
     restore_check: RwLock<Option<Arc<RestoreCheck>>>,
     mirrors: Mirrors,
@@ -46,11 +46,11 @@ pub struct Service {
 }
 
 impl Service {
-    pub fn new(replica: Arc<Replica>, keys: Keys, metrics: Metrics) -> Self {
+    pub fn new(raft_node: Arc<RaftNode>, keys: Keys, metrics: Metrics) -> Self {
         let descriptor_limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
         let connections = ConnectionTable::new(descriptor_limit);
         Self {
-            replica: RwLock::new(replica),
+            raft_node: RwLock::new(raft_node),
             leadership: RwLock::default(),
             restore_check: RwLock::default(),
             mirrors: Mirrors::default(),
@@ -60,14 +60,14 @@ impl Service {
         }
     }
 
-    pub fn get_replica(&self) -> Arc<Replica> {
-        self.replica.read().clone()
+    pub fn get_raft_node(&self) -> Arc<RaftNode> {
+        self.raft_node.read().clone()
     }
 
-    pub fn replace_replica(&self, replica: Arc<Replica>) {
+    pub fn replace_raft_node(&self, raft_node: Arc<RaftNode>) {
         *self.leadership.write() = None;
         *self.restore_check.write() = None;
-        *self.replica.write() = replica;
+        *self.raft_node.write() = raft_node;
     }
 
     pub fn is_leading(&self) -> bool {
@@ -76,31 +76,31 @@ impl Service {
 
     /// Acts as the leader whenever `raft` elects this coordinator. Returns only if Raft has stopped.
     pub async fn lead_when_elected(&self, raft: &Raft) -> anyhow::Result<()> {
-        let replica = self.get_replica();
+        let raft_node = self.get_raft_node();
         loop {
-            let leadership = Arc::new(Leadership::acquire(&replica, raft, &self.metrics).await?);
+            let leadership = Arc::new(Leadership::acquire(&raft_node, raft, &self.metrics).await?);
             // No request may be answered on a connection from before the log was applied, if it has a retirement.
-            self.keys.retire_cas(replica.storage.machine.read_state().get_trusted_cas().first_index)?;
-            if RestoreCheck::is_needed(&replica) {
-                let check = self.restore_check.write().insert(Arc::new(RestoreCheck::new(replica.clone()))).clone();
+            self.keys.retire_cas(raft_node.storage.machine.read_state().get_trusted_cas().first_index)?;
+            if RestoreCheck::is_needed(&raft_node) {
+                let check = self.restore_check.write().insert(Arc::new(RestoreCheck::new(raft_node.clone()))).clone();
                 check.run_until_decided(raft).await;
                 *self.restore_check.write() = None;
                 continue;
             }
-            if !replica.storage.machine.read_state().is_upgraded() {
+            if !raft_node.storage.machine.read_state().is_upgraded() {
                 let (caller, command) = (
-                    Identity::Coordinator(replica.name.clone()),
+                    Identity::Coordinator(raft_node.name.clone()),
                     Command::RaiseFeatureVersion(FeatureVersion::BASELINE),
                 );
-                let _ = propose_command_as(&replica, Some(caller), command).await;
+                let _ = propose_command_as(&raft_node, Some(caller), command).await;
                 continue;
             }
-            replica.client_traffic.record_election();
+            raft_node.client_traffic.record_election();
             *self.leadership.write() = Some(leadership.clone());
             self.metrics.leaderships.inc();
             tokio::select! {
                 () = leadership.run_until_lost(&self.connections) => {}
-                () = RestoreCheck::wait_for_suspension(&replica) => {}
+                () = RestoreCheck::wait_for_suspension(&raft_node) => {}
             }
             *self.leadership.write() = None;
         }
@@ -116,7 +116,7 @@ impl Service {
         // Some requests of operators are answered without the leader's authorization.
         if let Some(operator) = identity.filter(|identity| identity.is_operator()) {
             if let Err(error) =
-                self.get_replica().storage.machine.read_state().get_revocations().check_identity(operator)
+                self.get_raft_node().storage.machine.read_state().get_revocations().check_identity(operator)
             {
                 return Response::Error(error);
             }
@@ -129,7 +129,7 @@ impl Service {
         let Some(leadership) = leadership else { return self.handle_without_leadership(identity, request).await };
         // Boxed, so that the tasks of site connections do not reserve the memory of this future.
         if let Some(Identity::Aggregator(node)) = identity
-            && let Some(response) = Box::pin(self.mirrors.handle_request(&self.get_replica(), node, request)).await
+            && let Some(response) = Box::pin(self.mirrors.handle_request(&self.get_raft_node(), node, request)).await
         {
             return response;
         }
@@ -139,14 +139,14 @@ impl Service {
         match leadership.handle_request(identity, request, poll_ms).await {
             None => self.redirect_request(identity, request),
             Some(Step::Respond(Response::Status(mut status))) => {
-                status.warnings.extend(self.get_replica().list_warnings());
+                status.warnings.extend(self.get_raft_node().list_warnings());
                 Response::Status(status)
             }
             Some(Step::Respond(Response::Done)) if let Request::RemoveNode { node, .. } = request => {
-                self.get_replica().wait_for_removal(node).await.map_or_else(Response::Error, |()| Response::Done)
+                self.get_raft_node().wait_for_removal(node).await.map_or_else(Response::Error, |()| Response::Done)
             }
             Some(Step::Respond(Response::Done)) if let Request::ReadBackup(cursor) = *request => {
-                let machine = self.get_replica().storage.machine.clone();
+                let machine = self.get_raft_node().storage.machine.clone();
                 let record = tokio::task::spawn_blocking(move || build_backup_record(&machine, cursor)).await;
                 record.map_or(Response::NotLeader(None), Response::BackupRecord)
             }
@@ -165,7 +165,7 @@ impl Service {
         let authority = self.keys.get_authority();
         let certificate_pem = authority.sign_request(request_pem, identity)?;
         tracing::info!("issued a certificate for {identity}");
-        let retired_ca_count = self.get_replica().storage.machine.read_state().get_trusted_cas().first_index;
+        let retired_ca_count = self.get_raft_node().storage.machine.read_state().get_trusted_cas().first_index;
         Ok(Response::Certificate {
             certificate_pem,
             ca_certificate: authority.get_certificate_pem().into(),
@@ -178,7 +178,7 @@ impl Service {
         match (check, identity, request) {
             (None, ..) => self.redirect_request(identity, request),
             (Some(check), Some(Identity::Operator { .. }), Request::GetStatus) => {
-                let mut status = build_own_status(&self.get_replica());
+                let mut status = build_own_status(&self.get_raft_node());
                 status.warnings.insert(0, check.build_refusal().message);
                 Response::Status(Box::new(status))
             }
@@ -190,15 +190,15 @@ impl Service {
 
     /// Makes the checks that need more than the replicated state.
     async fn check_request(&self, identity: Option<&Identity>, request: &Request) -> Result<()> {
-        let replica = self.get_replica();
-        match (identity, request, replica.get_raft()) {
+        let raft_node = self.get_raft_node();
+        match (identity, request, raft_node.get_raft()) {
             // A malformed certificate request must not use up the invitation.
             (_, Request::Enroll { request_pem, .. }, _) => shardfold_transport::pki::check_request(request_pem),
             (Some(Identity::Operator { .. }), Request::RemoveNode { node, .. }, Some(raft)) => {
-                replica.check_removal(raft, node).await
+                raft_node.check_removal(raft, node).await
             }
             (Some(Identity::Aggregator(node)), &Request::Register { boot_id, timeline, .. }, _) => {
-                aggregator_calls::check_registration(&replica, node, boot_id, timeline).await
+                aggregator_calls::check_registration(&raft_node, node, boot_id, timeline).await
             }
             _ => Ok(()),
         }
@@ -213,60 +213,60 @@ impl Service {
         relay_client: &mut Option<Box<PeerClient>>,
     ) -> Response {
         if let (Some(Identity::Aggregator(node)), Request::Relay { leader, request }) = (identity, request) {
-            let response = Box::pin(self.get_replica().relay_request(relay_client, leader, node, request)).await;
+            let response = Box::pin(self.get_raft_node().relay_request(relay_client, leader, node, request)).await;
             return response.unwrap_or_else(|| self.redirect_request(identity, request));
         }
         let kind = identity.and_then(ClientKind::from_identity);
-        kind.inspect(|&kind| self.replica.read().client_traffic.record_request(kind));
+        kind.inspect(|&kind| self.raft_node.read().client_traffic.record_request(kind));
         let response = self.handle_poll(identity, request, poll_ms).await;
         if let (Some(kind), Response::NotLeader(Some(_))) = (kind, &response)
             && identity.is_some_and(|identity| !self.is_revoked(identity))
         {
-            self.replica.read().client_traffic.record_redirect(kind);
+            self.raft_node.read().client_traffic.record_redirect(kind);
         }
         if !identity.is_some_and(Identity::is_node) && self.is_leading() {
-            self.mirrors.wait_until_stored(&self.get_replica()).await;
+            self.mirrors.wait_until_stored(&self.get_raft_node()).await;
         }
         response
     }
 
     fn choose_poll_ms(&self, identity: Option<&Identity>) -> u64 {
         match identity {
-            Some(Identity::Site { .. }) => compute_site_poll_ms(&self.replica.read().storage.machine.read_state()),
+            Some(Identity::Site { .. }) => compute_site_poll_ms(&self.raft_node.read().storage.machine.read_state()),
             _ => LONG_POLL_MS,
         }
     }
 
     fn is_revoked(&self, identity: &Identity) -> bool {
-        self.replica.read().storage.machine.read_state().get_revocations().is_revoked(identity)
+        self.raft_node.read().storage.machine.read_state().get_revocations().is_revoked(identity)
     }
 
     fn redirect_request(&self, identity: Option<&Identity>, request: &Request) -> Response {
-        let replica = self.get_replica();
-        let leader = replica.find_remote_leader().and_then(|leader| {
-            let state = replica.storage.machine.read_state();
+        let raft_node = self.get_raft_node();
+        let leader = raft_node.find_remote_leader().and_then(|leader| {
+            let state = raft_node.storage.machine.read_state();
             state.iterate_nodes().find(|node| node.name == leader.name).map(|node| state.apply_gateway(node))
         });
         match (leader, identity, request) {
             (None, Some(Identity::Operator { .. }), Request::GetStatus) => {
-                Response::Status(Box::new(build_own_status(&replica)))
+                Response::Status(Box::new(build_own_status(&raft_node)))
             }
             (leader, ..) => Response::NotLeader(leader),
         }
     }
 }
 
-/// Returns what `replica` knows without a leader.
-fn build_own_status(replica: &Replica) -> ClusterStatus {
-    let mut status = build_leaderless_status(&replica.storage.machine.read_state());
+/// Returns what `raft_node` knows without a leader.
+fn build_own_status(raft_node: &RaftNode) -> ClusterStatus {
+    let mut status = build_leaderless_status(&raft_node.storage.machine.read_state());
     for node in status.nodes.iter_mut().filter(|node| node.role == NodeRole::Coordinator) {
-        node.state = match node.name == replica.name {
-            true if replica.is_voting() => NodeState::Up,
+        node.state = match node.name == raft_node.name {
+            true if raft_node.is_voting() => NodeState::Up,
             true => NodeState::CatchingUp,
-            false => replica.peers.get_state(&node.name),
+            false => raft_node.peers.get_state(&node.name),
         };
     }
-    status.suspension = replica.storage.machine.read_state().get_suspension().cloned();
-    status.warnings.extend(replica.list_warnings());
+    status.suspension = raft_node.storage.machine.read_state().get_suspension().cloned();
+    status.warnings.extend(raft_node.list_warnings());
     status
 }

@@ -13,11 +13,11 @@ use shardfold_core::protocol::records::ActionRecord;
 
 use super::aggregator_calls::read_part;
 use super::restore_check::{format_names, propose_command, propose_command_as};
-use crate::consensus::Replica;
+use crate::consensus::RaftNode;
 
 /// The aggregators that have seen the lost entries.
 struct Sources<'a> {
-    replica: &'a Replica,
+    raft_node: &'a RaftNode,
     heads: VecDeque<(NodeName, MetadataHead)>,
 }
 
@@ -32,7 +32,7 @@ impl Sources<'_> {
         for _ in 0..self.heads.len() {
             let (node, head) = &self.heads[0];
             if is_suitable(head) {
-                match read_part(self.replica, node, &head.address, part).await {
+                match read_part(self.raft_node, node, &head.address, part).await {
                     Ok(value) => return Ok(value),
                     Err(error) => cause = format!("{node}: {error:#}"),
                 }
@@ -44,13 +44,13 @@ impl Sources<'_> {
 }
 
 pub async fn recover_state(
-    replica: Arc<Replica>,
+    raft_node: Arc<RaftNode>,
     reports: PositionReports,
     caller: Identity,
     options: RecoveryOptions,
 ) -> Result<()> {
-    let machine = &replica.storage.machine;
-    let mut sources = Sources { replica: &replica, heads: reports.list_later_heads(&machine.read_state()).into() };
+    let machine = &raft_node.storage.machine;
+    let mut sources = Sources { raft_node: &raft_node, heads: reports.list_later_heads(&machine.read_state()).into() };
     let mut source = None;
     if let Some((_, latest)) = sources.heads.front().cloned() {
         let read = sources.read_part(MetadataPart::Configuration, |head| head.configuration == latest.configuration);
@@ -72,7 +72,7 @@ pub async fn recover_state(
 
     let (timeline, has_silent_aggregator) = (TimelineId(rand::random()), !silent_names.is_empty());
     if machine.read_state().get_suspension().is_none() {
-        return propose_command(&replica, TimelineCommand::Begin(timeline)).await;
+        return propose_command(&raft_node, TimelineCommand::Begin(timeline)).await;
     }
     let (mut discarded_rounds, mut has_action_gap) = (Vec::new(), has_silent_aggregator);
     if let Some((latest, configuration)) = &source {
@@ -87,7 +87,7 @@ pub async fn recover_state(
     let recovery =
         Recovery { timeline, source, has_silent_aggregator, feature_version, has_action_gap, discarded_rounds };
     let command = Command::Timeline(TimelineCommand::Recover(Box::new(recovery)));
-    propose_command_as(&replica, Some(caller), command).await.inspect(|()| tracing::info!(?options, "recovered"))
+    propose_command_as(&raft_node, Some(caller), command).await.inspect(|()| tracing::info!(?options, "recovered"))
 }
 
 /// Returns the committed rounds that it could not import.
@@ -97,14 +97,14 @@ async fn import_rounds(
     configuration: &Configuration,
     options: RecoveryOptions,
 ) -> Result<Vec<RoundId>> {
-    let (replica, mut discarded_rounds) = (sources.replica, Vec::new());
-    let lost_rounds = replica.storage.machine.read_state().list_lost_rounds(latest, configuration);
+    let (raft_node, mut discarded_rounds) = (sources.raft_node, Vec::new());
+    let lost_rounds = raft_node.storage.machine.read_state().list_lost_rounds(latest, configuration);
     for id in lost_rounds.into_iter().map(RoundId) {
         let import = async {
             let round = sources.read_part(MetadataPart::Round(id), |_| true).await?;
-            let command = replica.storage.machine.read_state().build_import(latest, configuration, round)?;
+            let command = raft_node.storage.machine.read_state().build_import(latest, configuration, round)?;
             let Some(command) = command else { return Ok(()) };
-            propose_command(replica, command).await.inspect(|()| tracing::info!(round = %id, "recovered a round"))
+            propose_command(raft_node, command).await.inspect(|()| tracing::info!(round = %id, "recovered a round"))
         };
         match import.await {
             Ok(()) => {}
@@ -125,7 +125,7 @@ async fn import_rounds(
 
 /// Returns whether the readable pages reach back to an action that the state had, or to the cluster's creation.
 async fn import_actions(sources: &mut Sources<'_>, latest: &MetadataHead) -> Result<bool> {
-    let (replica, mut is_complete) = (sources.replica, latest.actions.is_complete);
+    let (raft_node, mut is_complete) = (sources.raft_node, latest.actions.is_complete);
     for index in &latest.actions.indexes {
         let page: Result<Vec<ActionRecord>> = sources
             .read_part(MetadataPart::Actions(index), |head| {
@@ -134,9 +134,9 @@ async fn import_actions(sources: &mut Sources<'_>, latest: &MetadataHead) -> Res
             .await;
         is_complete &= page.is_ok();
         for action in page.unwrap_or_default() {
-            is_complete |= action.entry.is_some_and(|entry| replica.storage.machine.read_state().has_reached(entry));
-            if replica.storage.machine.read_state().is_action_lost(&action) {
-                propose_command(replica, TimelineCommand::ImportAction(Box::new(action))).await?;
+            is_complete |= action.entry.is_some_and(|entry| raft_node.storage.machine.read_state().has_reached(entry));
+            if raft_node.storage.machine.read_state().is_action_lost(&action) {
+                propose_command(raft_node, TimelineCommand::ImportAction(Box::new(action))).await?;
             }
         }
     }

@@ -20,7 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::mirrors::check_position_report;
 use super::recovery::recover_state;
-use crate::consensus::Replica;
+use crate::consensus::RaftNode;
 use crate::types::{Proposal, Raft};
 
 /// How long every aggregator is awaited before a quorum of them is enough.
@@ -29,24 +29,24 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
 const LISTED_NAME_COUNT: usize = 8;
 
 pub struct RestoreCheck {
-    replica: Arc<Replica>,
+    raft_node: Arc<RaftNode>,
     started_at: Instant,
     reports: watch::Sender<PositionReports>,
     recovery: Mutex<Option<AbortOnDropHandle<Result<()>>>>,
 }
 
-pub async fn propose_command(replica: &Replica, command: TimelineCommand) -> Result<()> {
-    propose_command_as(replica, None, Command::Timeline(command)).await
+pub async fn propose_command(raft_node: &RaftNode, command: TimelineCommand) -> Result<()> {
+    propose_command_as(raft_node, None, Command::Timeline(command)).await
 }
 
-pub async fn propose_command_as(replica: &Replica, caller: Option<Identity>, command: Command) -> Result<()> {
-    let offset_ms = replica.storage.machine.read_state().get_clock_offset_ms();
-    let now_ms = replica.clock.get_reading().now_ms.saturating_add_signed(offset_ms);
+pub async fn propose_command_as(raft_node: &RaftNode, caller: Option<Identity>, command: Command) -> Result<()> {
+    let offset_ms = raft_node.storage.machine.read_state().get_clock_offset_ms();
+    let now_ms = raft_node.clock.get_reading().now_ms.saturating_add_signed(offset_ms);
     let proposal = Proposal { caller, now_ms, command: Arc::new(command) };
-    let response = replica.get_raft().expect("a leader runs Raft").client_write(proposal).await;
+    let response = raft_node.get_raft().expect("a leader runs Raft").client_write(proposal).await;
     let result = response.ok().and_then(|response| response.data);
     result
-        .ok_or_else(|| Error::new(ErrorCode::Unavailable, format!("{} is no longer the leader", replica.name)))?
+        .ok_or_else(|| Error::new(ErrorCode::Unavailable, format!("{} is no longer the leader", raft_node.name)))?
         .map(drop)
 }
 
@@ -59,33 +59,33 @@ pub fn format_names(specs: &[&NodeSpec]) -> String {
 }
 
 impl RestoreCheck {
-    pub fn is_needed(replica: &Replica) -> bool {
-        !replica.peers.is_state_confirmed.load(Ordering::Relaxed)
-            || replica.storage.machine.read_state().get_suspension().is_some()
+    pub fn is_needed(raft_node: &RaftNode) -> bool {
+        !raft_node.peers.is_state_confirmed.load(Ordering::Relaxed)
+            || raft_node.storage.machine.read_state().get_suspension().is_some()
     }
 
-    pub async fn wait_for_suspension(replica: &Replica) {
-        let mut changes = replica.storage.machine.watch_head();
-        while replica.storage.machine.read_state().get_suspension().is_none() {
+    pub async fn wait_for_suspension(raft_node: &RaftNode) {
+        let mut changes = raft_node.storage.machine.watch_head();
+        while raft_node.storage.machine.read_state().get_suspension().is_none() {
             let _ = changes.changed().await;
         }
     }
 
-    pub fn new(replica: Arc<Replica>) -> Self {
-        Self { replica, started_at: Instant::now(), reports: Default::default(), recovery: Mutex::default() }
+    pub fn new(raft_node: Arc<RaftNode>) -> Self {
+        Self { raft_node, started_at: Instant::now(), reports: Default::default(), recovery: Mutex::default() }
     }
 
     /// Returns when a new timeline has begun, or this coordinator is no longer the leader.
     pub async fn run_until_decided(&self, raft: &Raft) {
-        let machine = &self.replica.storage.machine;
+        let machine = &self.raft_node.storage.machine;
         let timeline = machine.read_state().get_head_position().timeline;
         let (mut reports, mut logged_error) = (self.reports.subscribe(), None);
         while raft.is_leader() {
             if self.is_confirmed() {
-                let _ = propose_command(&self.replica, TimelineCommand::Begin(TimelineId(rand::random()))).await;
+                let _ = propose_command(&self.raft_node, TimelineCommand::Begin(TimelineId(rand::random()))).await;
             }
             if machine.read_state().get_head_position().timeline != timeline {
-                return self.replica.peers.is_state_confirmed.store(true, Ordering::Relaxed);
+                return self.raft_node.peers.is_state_confirmed.store(true, Ordering::Relaxed);
             }
             let error = self.build_refusal();
             if self.started_at.elapsed() > GRACE_PERIOD && logged_error.replace(error.clone()).as_ref() != Some(&error)
@@ -97,14 +97,14 @@ impl RestoreCheck {
     }
 
     fn is_confirmed(&self) -> bool {
-        let (state, reports) = (self.replica.storage.machine.read_state(), self.reports.borrow());
+        let (state, reports) = (self.raft_node.storage.machine.read_state(), self.reports.borrow());
         let has_quorum = self.started_at.elapsed() > GRACE_PERIOD && reports.has_quorum(&state);
         state.get_suspension().is_none() && (has_quorum || reports.list_silent_aggregators(&state, None).is_empty())
     }
 
     /// Returns why no request is answered, and the remedy.
     pub fn build_refusal(&self) -> Error {
-        let state = self.replica.storage.machine.read_state();
+        let state = self.raft_node.storage.machine.read_state();
         state.get_suspension().cloned().unwrap_or_else(|| {
             let message = format!(
                 "the coordinators have restarted, and answer once the aggregators confirm that their disks are not old \
@@ -118,15 +118,15 @@ impl RestoreCheck {
     pub async fn handle_request(&self, identity: Option<&Identity>, request: &Request) -> Result<Response> {
         match (identity, request) {
             (Some(Identity::Aggregator(node)), Request::PollMetadata(report)) => {
-                let mut changes = self.replica.storage.machine.watch_head();
-                check_position_report(&self.replica, node, report).await?;
+                let mut changes = self.raft_node.storage.machine.watch_head();
+                check_position_report(&self.raft_node, node, report).await?;
                 self.reports.send_modify(|reports| reports.record_report(node, report));
                 let _ = timeout(Duration::from_millis(LONG_POLL_MS), changes.changed()).await;
                 Ok(Response::Pending)
             }
             // An aggregator needs this to start.
             (Some(Identity::Aggregator(_)), Request::GetModel { .. }) => {
-                let state = self.replica.storage.machine.read_state();
+                let state = self.raft_node.storage.machine.read_state();
                 let (name, vector) = (state.find_model_name(RoundId(u64::MAX)), state.get_model().vector.clone());
                 Ok(Response::Model { name, vector, layout: None, frozen: None })
             }
@@ -151,7 +151,12 @@ impl RestoreCheck {
         let mut recovery = self.recovery.lock().await;
         let start_task = || {
             let reports = self.reports.borrow().clone();
-            AbortOnDropHandle::new(tokio::spawn(recover_state(self.replica.clone(), reports, caller.clone(), options)))
+            AbortOnDropHandle::new(tokio::spawn(recover_state(
+                self.raft_node.clone(),
+                reports,
+                caller.clone(),
+                options,
+            )))
         };
         let result = recovery.get_or_insert_with(start_task).await;
         *recovery = None;

@@ -159,5 +159,5 @@ fn check_hello(service: &Service, identity: Option<&Identity>, reader: &FrameRea
         return Ok(());
     };
     service.connections.record_hello(node, hello);
-    service.get_replica().storage.machine.read_state().check_node_version(hello.feature_version)
+    service.get_raft_node().storage.machine.read_state().check_node_version(hello.feature_version)
 }
