@@ -25,7 +25,7 @@ const LOSS_CONFIRMATION_MS: u64 = 5000;
 
 pub(super) struct LiveState {
     pub round: RoundId,
-    /// The previous leader ran the round, and this one does not know the aggregators' windows yet.
+    /// The previous leader ran the round, and this one does not know the aggregators' site ranges yet.
     pub is_inherited: bool,
     pub geometry: Geometry,
     pub sites: SiteMonitor,
@@ -107,9 +107,9 @@ impl LiveState {
         }
     }
 
-    /// Returns the sites over which the windows are laid. In the first burst of offers these are the invited sites:
+    /// Returns the sites from which the site ranges are taken. In the first burst of offers these are the invited sites:
     /// otherwise the earliest to offer would connect, only to be displaced by lower IDs a moment later.
-    pub fn select_window_sites<'a>(&'a self, round: &'a Round) -> &'a [SiteId] {
+    pub fn select_connecting_sites<'a>(&'a self, round: &'a Round) -> &'a [SiteId] {
         if self.is_first_burst { &round.invited } else { &self.uploading_sites }
     }
 

@@ -74,8 +74,8 @@ pub enum Topic {
     Rounds,
     /// An aggregator reported.
     Reports,
-    /// A new leader has learned every aggregator's window.
-    Windows,
+    /// A new leader has learned every aggregator's site range.
+    SiteRanges,
 }
 
 /// What the coordinator does next with a request.
@@ -325,10 +325,14 @@ impl Leader {
                 self.aggregators.mark_all_assignments_changed();
                 self.aggregators.is_inventory_changed = true;
             }
-            targets::update_windows(&mut self.aggregators, live.select_window_sites(round), &mut self.changed_topics);
+            targets::update_site_ranges(
+                &mut self.aggregators,
+                live.select_connecting_sites(round),
+                &mut self.changed_topics,
+            );
             if live.is_inherited && !self.aggregators.is_any_unknown() {
                 live.is_inherited = false;
-                self.changed_topics.insert(Topic::Windows);
+                self.changed_topics.insert(Topic::SiteRanges);
             }
         }
         if is_review_due {

@@ -384,9 +384,9 @@ impl Leader {
                 self.download_order.record_upload(site, id, report.bytes_sent, self.clock.get_now());
             }
             live.sites.record_heartbeat(site, report, &self.aggregators, self.clock.get_now());
-            // A new leader learns the windows from the first reports. Replying earlier would disconnect the site.
+            // A new leader learns the site ranges from the first reports. Replying earlier would disconnect the site.
             if may_wait && known_serial != 0 && live.is_inherited {
-                return Ok(Step::Wait(Topic::Windows));
+                return Ok(Step::Wait(Topic::SiteRanges));
             }
         }
         let view = self.build_site_view(round, site);

@@ -1,6 +1,6 @@
 //! Which sites connect to which aggregators.
 //!
-//! Each aggregator has a window of site IDs. It depends only on the uploading sites and on the aggregator's last
+//! Each aggregator has a range of site IDs. It depends only on the uploading sites and on the aggregator's last
 //! known position, so a late or missing report never disconnects a site.
 
 use std::collections::BTreeSet;
@@ -12,7 +12,7 @@ use crate::ids::SiteId;
 use crate::protocol::view::Endpoint;
 
 /// `default_limit` applies if the aggregator has not reported to this leader.
-fn compute_window(
+fn compute_site_range(
     aggregator: &Aggregator,
     default_limit: Option<u32>,
     uploading_sites: &[SiteId],
@@ -25,28 +25,28 @@ fn compute_window(
     Some(uploading_sites[start]..=uploading_sites[start + limit.max(1) - 1])
 }
 
-/// Moves the windows, and lists the sites that entered or left one.
-pub(super) fn update_windows(
+/// Moves the site ranges, and lists the sites that entered or left one.
+pub(super) fn update_site_ranges(
     aggregators: &mut Aggregators,
     uploading_sites: &[SiteId],
     changed_topics: &mut BTreeSet<Topic>,
 ) {
-    let get_indexes = |window: &RangeInclusive<SiteId>| {
-        uploading_sites.partition_point(|site| site < window.start())
-            ..uploading_sites.partition_point(|site| site <= window.end())
+    let get_indexes = |range: &RangeInclusive<SiteId>| {
+        uploading_sites.partition_point(|site| site < range.start())
+            ..uploading_sites.partition_point(|site| site <= range.end())
     };
     let default_limit = aggregators.iterate_entries().filter_map(|(_, entry)| entry.get_connection_limit()).min();
     let mut changed_ranges = Vec::new();
     for (_, aggregator) in aggregators.iterate_entries_mut() {
-        let window = compute_window(aggregator, default_limit, uploading_sites);
-        if window == aggregator.window {
+        let site_range = compute_site_range(aggregator, default_limit, uploading_sites);
+        if site_range == aggregator.site_range {
             continue;
         }
-        let [old, new] = [&aggregator.window, &window].map(|window| window.as_ref().map_or(0..0, get_indexes));
+        let [old, new] = [&aggregator.site_range, &site_range].map(|range| range.as_ref().map_or(0..0, get_indexes));
         let mut bounds = [old.start, old.end, new.start, new.end];
         bounds.sort_unstable();
         changed_ranges.extend([(bounds[0], bounds[1]), (bounds[2], bounds[3])]);
-        aggregator.window = window;
+        aggregator.site_range = site_range;
     }
     changed_ranges.sort_unstable();
     let mut covered_end = 0;

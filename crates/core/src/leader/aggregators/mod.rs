@@ -69,7 +69,7 @@ pub(super) struct Aggregator {
     // These concern the live round.
     pub progress: Option<RoundProgress>,
     /// The sites that should be connected to it.
-    pub window: Option<RangeInclusive<SiteId>>,
+    pub site_range: Option<RangeInclusive<SiteId>>,
     pub first_needed_site: SiteId,
     pub is_unreachable_for_most_sites: bool,
     /// Since when it may own no slice, because sites or other aggregators could not reach it.
@@ -119,7 +119,7 @@ impl Aggregator {
     }
 
     pub fn is_target_of(&self, site: SiteId) -> bool {
-        self.window.as_ref().is_some_and(|window| window.contains(&site))
+        self.site_range.as_ref().is_some_and(|range| range.contains(&site))
     }
 
     /// Returns the progress of an aggregator that is folding now.
@@ -311,7 +311,7 @@ impl Aggregators {
         self.update_speeds(None);
         self.replica_plan = ReplicaPlan::default();
         for entry in &mut self.entries {
-            (entry.progress, entry.window) = (None, None);
+            (entry.progress, entry.site_range) = (None, None);
             (entry.first_needed_site, entry.excluded_at, entry.exclusion_count) = (SiteId::default(), None, 0);
             (entry.moved_slice_count, entry.replica_count, entry.return_count) = (0, 0, 0);
             entry.is_unreachable_for_most_sites = false;

@@ -298,7 +298,7 @@ fn drop_nobody_when_most_sites_reach_no_aggregator() {
 }
 
 #[test]
-fn move_window_with_the_first_needed_site_and_wake_only_affected_sites() {
+fn move_site_range_with_the_first_needed_site_and_wake_only_affected_sites() {
     let mut harness = Harness::new(200, 2, 2);
     harness.start_round(None);
     let count_targets = |harness: &mut Harness, sites: [u64; 4]| {
@@ -324,7 +324,7 @@ fn keep_site_view_across_a_change_of_leader() {
     harness.run_tick();
     let round = harness.fixture.state.last_round;
     let request = Request::PollSite { round, known_serial: view.serial, report: SiteReport::default() };
-    assert_eq!(harness.handle_request(&get_site_identity(100), &request, true), Step::Wait(Topic::Windows));
+    assert_eq!(harness.handle_request(&get_site_identity(100), &request, true), Step::Wait(Topic::SiteRanges));
     harness.run_for(REPORT_INTERVAL_MS);
     assert_eq!(harness.handle_request(&get_site_identity(100), &request, true), Step::Wait(Topic::Site(SiteId(100))));
 }
