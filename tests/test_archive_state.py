@@ -18,7 +18,7 @@ def archive_two_steps(federation, prefix, optimizer):
 def continue_training(federation, reference, publish, optimizer):
     published = publish.wait_for_exit().expect_success()
     assert published["has_optimizer_state"]
-    federation.references[published["round"]] = reference
+    federation.expected_rounds[published["round"]] = reference
     return federation.run_round(federation.check_round(published["round"]), optimizer)
 
 
@@ -30,7 +30,7 @@ def test_training_continues_with_other_slices(create_cluster, tmp_path, optimize
     publish = second.cluster.start_command(
         "model", "publish", archive_two_steps(first, tmp_path.name, optimizer)
     )
-    continue_training(second, first.references[3], publish, optimizer)
+    continue_training(second, first.expected_rounds[3], publish, optimizer)
 
 
 def test_import_outlasts_the_loss_of_an_aggregator_and_the_leader(create_cluster, tmp_path):
@@ -43,7 +43,7 @@ def test_import_outlasts_the_loss_of_an_aggregator_and_the_leader(create_cluster
         second.cluster.get_status, "import", lambda status: "optimizer state" in str(status["live_round"])
     )
     second.cluster.kill_nodes("aggregator-1", status["leader"])
-    continue_training(second, first.references[3], publish, ADAM)
+    continue_training(second, first.expected_rounds[3], publish, ADAM)
 
 
 def test_state_of_a_model_with_frozen_tensors_is_published(create_cluster, store, tmp_path):
@@ -51,7 +51,7 @@ def test_state_of_a_model_with_frozen_tensors_is_published(create_cluster, store
     first.cluster.run_command(
         "model", "publish", tmp_path / "model.safetensors", freeze="large"
     ).expect_success()
-    first.references[2] = first.references[1]
+    first.expected_rounds[2] = first.expected_rounds[1]
     first.start_submits(first.cluster.open_round(base=2, **ADAM), 2, ADAM)
     first.cluster.wait_for_commit(3)
     url = first.cluster.run_command("archive", f"s3://{BUCKET}/frozen").expect_success()["url"]
@@ -68,7 +68,7 @@ def test_state_must_belong_to_the_weights(create_cluster, store, tmp_path):
     federation = Federation(create_cluster, tmp_path)
     cluster, url = federation.cluster, archive_two_steps(federation, "pairs", ADAM)
     state = load_object(cluster, store, "pairs/round-3.optimizer.safetensors")
-    reference = federation.references[3]
+    reference = federation.expected_rounds[3]
     assert_same_bits(state["second_moment/layer.10.weight"], reference.moments["second", "layer.10.weight"])
     assert_same_bits(state["master_weights/layer.2.weight"], reference.master_weights["layer.2.weight"])
 

@@ -16,7 +16,7 @@ from tests.fixtures import STORED_OPTIMIZER
 from tests.support.cluster import Cluster
 from tests.support.command import EXIT_ABORTED, EXIT_REFUSED, EXIT_USAGE, wait_until
 from tests.support.network import can_isolate_network
-from tests.support.optimizer import ReferenceRound
+from tests.support.optimizer import ExpectedRound
 from tests.support.recovery import recover_after_all_reports
 from tests.support.reference import assert_same_tensors, compute_model_mean
 from tests.test_backup import create_backup, restore_backup
@@ -118,7 +118,7 @@ def test_fetch_stored_rounds_and_commit_a_new_one(stored_cluster, tmp_path, cert
         ).wait_for_exit().expect_success()
         cluster.fetch_round(2, ".safetensors", site=9)
     if base := manifest.get("stepped_round"):
-        expected = ReferenceRound(load_file(cluster.fetch_round(2, ".safetensors")))
+        expected = ExpectedRound(load_file(cluster.fetch_round(2, ".safetensors")))
         for site in (1, 2):
             expected = expected.apply_step({site: load_file(paths[site])}, {site: 1}, **STORED_OPTIMIZER)
         round_number = cluster.open_round([2], min_sites=1, base=base, **STORED_OPTIMIZER)
@@ -157,7 +157,7 @@ def check_stored_outputs(cluster, manifest):
     for path in (directory / "outputs/receipt.json", directory / "receipt.json"):
         cluster.run_command("receipt", "verify", path, update=paths[1], site=1).expect_success()
 
-    expected = ReferenceRound(results[2])
+    expected = ExpectedRound(results[2])
     for site in paths:
         if site == 2 and manifest["release"] == "0.2.0":
             # That release took the gradient from the unrounded base.

@@ -6,7 +6,7 @@ from safetensors.numpy import load_file, save_file
 
 from tests.support.command import EXIT_ABORTED, EXIT_REFUSED, EXIT_USAGE, FAILPOINTS_BINARY, wait_until
 from tests.support.models import generate_model, save_models
-from tests.support.optimizer import ReferenceRound
+from tests.support.optimizer import ExpectedRound
 from tests.support.reference import BFLOAT16, assert_same_tensors, compute_mean, generate_vector
 
 SGD = {"optimizer": "sgd", "updates": "weights", "learning_rate": 0.3, "momentum": 0.8}
@@ -35,8 +35,8 @@ class Federation:
 
     def __init__(self, start_cluster, directory, **options):
         self.directory, self.is_output_f32 = directory, options.get("output_dtype") == "f32"
-        self.references = {1: ReferenceRound(generate_update(0))}
-        save_file(self.references[1].result, directory / "model.safetensors")
+        self.expected_rounds = {1: ExpectedRound(generate_update(0))}
+        save_file(self.expected_rounds[1].result, directory / "model.safetensors")
         self.cluster = start_cluster(directory / "model.safetensors", WEIGHTS, **options)
         self.cluster.run_command("model", "publish", directory / "model.safetensors").expect_success()
 
@@ -44,7 +44,7 @@ class Federation:
         updates = {site: generate_update(10 * round_number + site) for site in sites}
         self.paths = save_models(self.directory, updates)
         with np.errstate(all="ignore"):
-            self.references[round_number] = self.references[base].apply_step(
+            self.expected_rounds[round_number] = self.expected_rounds[base].apply_step(
                 updates, WEIGHTS, is_output_f32=self.is_output_f32, **options
             )
         return [
@@ -56,7 +56,7 @@ class Federation:
         for submit in submits:
             submit.wait_for_exit().expect_success()
         fetched = load_file(self.cluster.fetch_round(round_number, ".safetensors", site=1))
-        assert_same_tensors(fetched, self.references[round_number].result)
+        assert_same_tensors(fetched, self.expected_rounds[round_number].result)
         return round_number
 
     def run_round(self, base, options):
@@ -92,7 +92,7 @@ def test_step_follows_a_last_group_without_sites(federation):
 @pytest.mark.parametrize("dtype", [BFLOAT16, np.float16])
 def test_changes_below_half_a_unit_in_the_last_place_accumulate(start_cluster, tmp_path, dtype):
     """One of four sites adds one unit in the last place, and the others return their download."""
-    reference, weights = ReferenceRound({"weight": np.ones(100, dtype)}), dict.fromkeys(range(1, 5), 1)
+    reference, weights = ExpectedRound({"weight": np.ones(100, dtype)}), dict.fromkeys(range(1, 5), 1)
     model_path = save_models(tmp_path, {0: reference.result})[0]
     cluster = start_cluster(model_path, weights, coordinators=1, aggregators=2, slices=2)
     cluster.run_command("model", "publish", model_path).expect_success()
@@ -112,7 +112,7 @@ def test_no_step_adds_to_the_default_globs(federation):
     round_number = federation.cluster.open_round(base=1, no_step="large", **SGD)
     submits = federation.start_submits(round_number, 1, SGD)
     updates = {site: load_file(path)["large"] for site, path in federation.paths.items()}
-    federation.references[round_number].result["large"] = compute_mean(updates, WEIGHTS)
+    federation.expected_rounds[round_number].result["large"] = compute_mean(updates, WEIGHTS)
     federation.check_round(round_number, submits)
 
 
@@ -149,7 +149,7 @@ def test_rollback_restores_the_state(federation):
     federation.run_round(kept, ADAM)
     for target in [1, kept]:
         restored = federation.cluster.run_command("model", "rollback", target).expect_success()["round"]
-        federation.references[restored] = federation.references[target]
+        federation.expected_rounds[restored] = federation.expected_rounds[target]
         federation.check_round(restored)
     federation.cluster.run_command("round", "delete", kept).expect_success()
     federation.run_round(restored, ADAM)

@@ -8,7 +8,7 @@ from safetensors.numpy import load_file, save_file
 
 from tests.support.command import EXIT_REFUSED, EXIT_USAGE
 from tests.support.models import generate_model, save_models
-from tests.support.optimizer import ReferenceRound
+from tests.support.optimizer import ExpectedRound
 from tests.support.reference import assert_same_bits, assert_same_tensors
 
 SGD = {"optimizer": "sgd", "updates": "weights", "learning_rate": 0.3, "momentum": 0.8}
@@ -36,7 +36,7 @@ def test_float32_result_is_published_bit_for_bit(start_cluster, paths, slices):
     result_path = cluster.fetch_round(cluster.run_round(paths), ".safetensors")
     published, result = publish_and_verify(cluster, result_path, slices=slices), load_file(result_path)
     updates = {site: load_file(path) for site, path in paths.items()}
-    expected = ReferenceRound(result).apply_step(updates, {1: 1, 2: 1}, is_output_f32=True, **SGD)
+    expected = ExpectedRound(result).apply_step(updates, {1: 1, 2: 1}, is_output_f32=True, **SGD)
     check_round(cluster, cluster.run_round(paths, base=published, **SGD), expected.result)
     restored = cluster.run_command("model", "rollback", published).expect_success()["round"]
     check_round(cluster, restored, result)

@@ -7,7 +7,7 @@ import pytest
 
 from tests.support.command import EXIT_REFUSED, EXIT_USAGE, FAILPOINTS_BINARY, wait_until
 from tests.support.monitor import fetch_metrics
-from tests.support.optimizer import ReferenceRound
+from tests.support.optimizer import ExpectedRound
 from tests.support.reference import assert_same_bits
 
 NESTEROV = {"optimizer": "nesterov", "updates": "deltas", "learning_rate": 0.7, "momentum": 0.9}
@@ -29,7 +29,7 @@ def test_site_that_downloads_while_it_uploads_is_in_every_scheduled_round(start_
     cluster.run_command("model", "publish", workload.model_path).expect_success()
     options = {"every": "1ms", "base": "latest", "max_staleness": 2, **NESTEROV}
     cluster.run_command("schedule", "set", **options).expect_success()
-    reference, rate = ReferenceRound({"vector": workload.vectors[1]}), workload.get_rate(0.5)
+    reference, rate = ExpectedRound({"vector": workload.vectors[1]}), workload.get_rate(0.5)
     deltas = {site: {"vector": vector} for site, vector in workload.vectors.items()}
     for base in range(1, 6):
         opened = cluster.run_command("round", "next", after=base, site=1).expect_success()

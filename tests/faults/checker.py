@@ -30,7 +30,7 @@ from tests.faults.history import (
     compute_digest,
 )
 from tests.support.command import EXIT_ABORTED, EXIT_REFUSED, EXIT_USAGE
-from tests.support.optimizer import ReferenceRound
+from tests.support.optimizer import ExpectedRound
 from tests.support.reference import compute_model_mean, generate_vector
 
 RecordType = TypeVar("RecordType")
@@ -69,7 +69,7 @@ class _Checker:
         }
         self.committed = {number for number, shown in self.outcomes.items() if shown.state == "committed"}
         # The reference that readers got, for each round that is already checked.
-        self.references: dict[int, ReferenceRound] = {}
+        self.expected_rounds: dict[int, ExpectedRound] = {}
         self.machine_faults = self.select_records(MachineFault)
         self.machines = {
             node: machine.name for machine in self.select_records(Machine) for node in machine.nodes
@@ -195,17 +195,17 @@ class _Checker:
         verifications = self.select_records(Verification, round=outcome.round)
         for problem in (problem for verification in verifications for problem in verification.problems):
             yield Violation("P2", f"round {outcome.round}: {problem}")
-        references = {} if verifications else dict(self.compute_references(outcome))
+        expected_rounds = {} if verifications else dict(self.compute_expected_rounds(outcome))
         if not fetches and not verifications and not self.select_records(Incident):
             yield Violation("availability", f"round {outcome.round} was never downloaded")
         if len(digests) > 1:
             yield Violation("P1", f"readers of round {outcome.round} got {len(digests)} different outputs")
-        if digests and references and not digests & set(references):
+        if digests and expected_rounds and not digests & set(expected_rounds):
             yield Violation("P2", f"round {outcome.round} differs from the reference over {outcome.accepted}")
-        for digest in digests & set(references):
-            self.references[outcome.round] = references[digest]
+        for digest in digests & set(expected_rounds):
+            self.expected_rounds[outcome.round] = expected_rounds[digest]
             for stored in self.select_records(StoredCopies, round=outcome.round):
-                yield from self.check_copies(opened, stored, references[digest].result["vector"])
+                yield from self.check_copies(opened, stored, expected_rounds[digest].result["vector"])
 
     def check_copies(self, opened: Open, stored: StoredCopies, reference: np.ndarray) -> Iterator[Violation]:
         """Each slice has the reference's bytes on two machines. A failing disk counts as a holder."""
@@ -229,11 +229,11 @@ class _Checker:
             if not copies or not (remaining_bytes := remaining_bytes[copies[0]["byte_count"] :]).size:
                 return
 
-    def compute_references(self, outcome: Observation) -> Iterator[tuple[str, ReferenceRound]]:
+    def compute_expected_rounds(self, outcome: Observation) -> Iterator[tuple[str, ExpectedRound]]:
         """Yields each output that the sites' answers allow, with its digest."""
         opened = self.opens[outcome.round]
         base, element_count = (
-            self.references.get(opened.base),
+            self.expected_rounds.get(opened.base),
             opened.element_count or self.settings.element_count,
         )
         if base is None and (opened.step or not opened.sites):
@@ -248,7 +248,7 @@ class _Checker:
             if opened.step:
                 reference = base.apply_step(updates, weights, **opened.step)
             else:
-                reference = ReferenceRound(compute_model_mean(updates, weights)) if updates else base
+                reference = ExpectedRound(compute_model_mean(updates, weights)) if updates else base
             yield compute_digest(reference.result["vector"]), reference
 
     def check_fetch(self, fetch: Fetch) -> Iterator[Violation]:

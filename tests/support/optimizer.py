@@ -8,7 +8,7 @@ from tests.support.reference import AVERAGED_DTYPES, Tensors, compute_model_mean
 
 
 @dataclass
-class ReferenceRound:
+class ExpectedRound:
     """A committed round: its result, the result before rounding, and the moments by (variable, tensor)."""
 
     result: Tensors
@@ -17,7 +17,7 @@ class ReferenceRound:
 
     def apply_step(self, submitted, weights, *, is_output_f32=False, optimizer, updates, **options):
         constants = {name: np.float32(value) for name, value in options.items()}
-        stepped = ReferenceRound({})
+        stepped = ExpectedRound({})
         for name, mean in compute_model_mean(submitted, weights, round_to_input_dtype=False).items():
             dtype = submitted[min(submitted)][name].dtype
             if dtype not in AVERAGED_DTYPES:

@@ -16,7 +16,7 @@ use shardfold_core::protocol::view::{Download, RoundState, SiteOutcome};
 use crate::Simulation;
 use crate::config::{get_site_id, get_site_index, parse_aggregator_index};
 use crate::events::{MILLISECOND, Process, SECOND};
-use crate::reference::{RoundValues, Update, apply_optimizer, compute_mean, encode_lanes};
+use crate::oracle::{RoundValues, Update, apply_optimizer, compute_mean, encode_lanes};
 
 /// No `site_timeout` of a seed is shorter.
 const MIN_DROP_PAUSE: u64 = 2 * SECOND;
@@ -33,7 +33,7 @@ struct RoundHistory {
     offer_times_ms: BTreeMap<SiteId, u64>,
     /// When each site first tried to offer, in virtual time.
     ready_times_ms: BTreeMap<SiteId, u64>,
-    /// The digest of each slice of the reference result, once the round is committed.
+    /// The digest of each slice of the expected result, once the round is committed.
     result_digests: Vec<Digest>,
     values: RoundValues,
 }
@@ -82,7 +82,7 @@ impl History {
         }
     }
 
-    /// Returns the digest of each slice of the reference result.
+    /// Returns the digest of each slice of the expected result.
     fn record_commit(&mut self, round: &Round, geometry: &Geometry, accepted: &[SiteId]) -> Vec<Digest> {
         let id = round.shape.round;
         let updates: Vec<&Update> = accepted.iter().map(|site| self.rounds[&id].updates[site].as_ref()).collect();
@@ -265,7 +265,7 @@ impl Simulation {
             let geometry = build_round_geometry(&self.vector, round);
             let digests: Vec<Digest> = manifest.slices.iter().map(|slice| slice.digest).collect();
             let expected = self.history.record_commit(round, &geometry, &accepted);
-            assert_eq!(digests, expected, "P2: round {id} differs from the reference");
+            assert_eq!(digests, expected, "P2: round {id} differs from the sequential reference");
             if let Some(model) = &round.new_model {
                 self.vector = model.vector.clone();
                 self.statistics.model_change_count += 1;

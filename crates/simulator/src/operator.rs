@@ -15,7 +15,7 @@ use crate::checker::build_round_geometry;
 use crate::config::{get_aggregator_name, get_site_index};
 use crate::events::{MILLISECOND, Process, SECOND};
 use crate::faults::MAX_FAULT_DURATION;
-use crate::reference::Update;
+use crate::oracle::Update;
 use crate::site::Submission;
 
 impl Simulation {

@@ -17,7 +17,7 @@ use shardfold_core::protocol::view::{SiteOutcome, SiteView};
 use crate::Simulation;
 use crate::config::{get_aggregator_name, get_site_id, parse_aggregator_index};
 use crate::events::{MILLISECOND, Process, SECOND};
-use crate::reference::Update;
+use crate::oracle::Update;
 use crate::upload::{Connection, Message};
 
 const RECONNECT_INTERVAL: u64 = 250 * MILLISECOND;

@@ -11,7 +11,7 @@ use shardfold_core::step::{Constant, UpdateKind};
 
 use crate::Simulation;
 use crate::events::{Process, SECOND};
-use crate::reference::Update;
+use crate::oracle::Update;
 
 /// Generated values are below 2048, so a minority of the updates exceed this.
 const MAGNITUDE_LIMIT: f32 = 2030.0;

@@ -10,8 +10,8 @@ use shardfold_core::ids::{RoundId, SiteId};
 use crate::Simulation;
 use crate::config::get_site_id;
 use crate::events::Process;
+use crate::oracle::Update;
 use crate::predict::Hardware;
-use crate::reference::Update;
 use crate::site::Submission;
 use crate::values::{Distribution, ValueGenerator};
 

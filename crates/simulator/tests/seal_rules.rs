@@ -21,7 +21,7 @@ use shardfold_core::layout::LaneType;
 use shardfold_core::protocol::assignment::RoundAssignment;
 use shardfold_core::protocol::data::UploadCommand;
 use shardfold_core::settings::SpoolPolicy;
-use shardfold_simulator::reference::{Update, compute_result};
+use shardfold_simulator::oracle::{Update, compute_result};
 use shardfold_simulator::{Buffer, Config};
 
 const SLICE: SliceIndex = SliceIndex(0);

@@ -10,7 +10,7 @@ use shardfold_core::error::{Error, ErrorCode, Result};
 use super::bound::Capacity;
 use super::local::{CoreList, LocalArguments, parse_core_list};
 use super::network::{Link, enter_private_network};
-use super::reference::ReferenceArguments;
+use super::preset::PresetArguments;
 use super::workload::{NodeFaults, Workload, parse_fraction};
 use crate::deploy::LocalClusterOptions;
 
@@ -23,7 +23,7 @@ pub const UNREACHED_TIME: Duration = Duration::from_secs(12 * 3600);
 #[command(mut_arg("keep_rounds", |argument| argument.help("How many committed rounds to keep [default: 2]")))]
 pub struct BenchArguments {
     #[command(flatten)]
-    pub reference: ReferenceArguments,
+    pub preset: PresetArguments,
     #[command(flatten)]
     pub workload: Workload,
     /// The fraction of packets that are lost in each direction between a site and the cluster

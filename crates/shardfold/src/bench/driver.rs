@@ -322,7 +322,7 @@ impl<'a> Driver<'a> {
         let period_seconds = commit_seconds + overruns.max().unwrap_or_default().as_secs_f64();
         let sizes = [report.update_bytes, self.result_bytes];
         let bound = self.capacity.compute_period_bound(plans, sizes, training_seconds, period.max_staleness);
-        let production_scale = self.arguments.reference.compute_production_scale(report.update_bytes, true);
+        let production_scale = self.arguments.preset.compute_production_scale(report.update_bytes, true);
         report.period = Some(PeriodReport {
             period_seconds,
             training_seconds,

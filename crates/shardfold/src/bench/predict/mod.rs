@@ -28,7 +28,7 @@ use self::timeline::build_sample_printer;
 use super::arguments::ABSENCE_CUTOFF_MARGIN;
 use super::bound::Capacity;
 use super::local::{Dtype, build_flat_layout};
-use super::reference::ReferenceArguments;
+use super::preset::PresetArguments;
 use super::workload::{AggregatorSpeeds, NodeFaults, Workload, parse_fraction};
 use crate::context::Context;
 use crate::deploy::{AggregatorOptions, build_argument_error};
@@ -111,7 +111,7 @@ pub struct PlanArguments {
     #[command(flatten)]
     node_faults: NodeFaults,
     #[command(flatten)]
-    reference: ReferenceArguments,
+    preset: PresetArguments,
     /// Predict the time-scaled replica of a production workload, which `bench` runs
     #[arg(long, requires = "workload")]
     replica: bool,
@@ -285,7 +285,7 @@ impl PlanArguments {
     }
 
     fn compute_production_scale(&self) -> Option<f64> {
-        self.reference.compute_production_scale(self.update_size, self.replica)
+        self.preset.compute_production_scale(self.update_size, self.replica)
     }
 
     fn get_period(&self) -> Duration {

@@ -7,16 +7,16 @@ use clap::{ArgMatches, Args, Command, ValueEnum};
 
 /// The update sizes at which `production-rate` and a replica move the bytes of a production period.
 const FULL_RATE_UPDATE_BYTES: f64 = 1875e6;
-const FULL_REPLICA_UPDATE_BYTES: f64 = 480e6;
+const FULL_SCALED_DOWN_UPDATE_BYTES: f64 = 480e6;
 /// `production-rate` runs at about a fifth of its full length unless `--update-size` is given.
 const DEFAULT_RATE_UPDATE_BYTES: u64 = 384_000_000;
 
 #[derive(Args)]
 #[command(next_help_heading = "Reference workload")]
-pub struct ReferenceArguments {
+pub struct PresetArguments {
     /// Take every option that is not given from a reference workload
     #[arg(long, value_name = "NAME")]
-    workload: Option<ReferenceWorkload>,
+    workload: Option<Preset>,
     /// Add its faults: sites are ready over 60 s, 1% drop out, 4% restart for 15 s, the leader is killed, and one
     /// aggregator is lost halfway. In `consortium`, one site drops out late and one aggregator is lost
     #[arg(long, requires = "workload")]
@@ -24,7 +24,7 @@ pub struct ReferenceArguments {
 }
 
 #[derive(Clone, Copy, ValueEnum)]
-enum ReferenceWorkload {
+enum Preset {
     /// 36 sites x 2 GB at 40, 100 and 250 ms; 16 aggregators of 781 Mbit/s
     Regions,
     /// 1,500 sites x 200 MB at 10 to 50 Mbit/s; 16 aggregators of 600 Mbit/s
@@ -40,14 +40,12 @@ enum ReferenceWorkload {
     Consortium,
 }
 
-impl ReferenceArguments {
+impl PresetArguments {
     /// Returns production's period over that of the workload, if it is a reduction of production.
-    pub fn compute_production_scale(&self, update_bytes: u64, is_replica: bool) -> Option<f64> {
+    pub fn compute_production_scale(&self, update_bytes: u64, is_scaled_down: bool) -> Option<f64> {
         let full_bytes = match self.workload? {
-            ReferenceWorkload::ProductionRate => FULL_RATE_UPDATE_BYTES,
-            ReferenceWorkload::ProductionFast | ReferenceWorkload::ProductionSlow if is_replica => {
-                FULL_REPLICA_UPDATE_BYTES
-            }
+            Preset::ProductionRate => FULL_RATE_UPDATE_BYTES,
+            Preset::ProductionFast | Preset::ProductionSlow if is_scaled_down => FULL_SCALED_DOWN_UPDATE_BYTES,
             _ => return None,
         };
         Some(full_bytes / update_bytes as f64)
@@ -73,21 +71,21 @@ fn describe_site_faults(time_scale: f64) -> String {
     format!(" ready-spread={ready_ms}ms dropout-fraction=0.01 restart-fraction=0.04 stall-time={restart_ms}ms")
 }
 
-impl ReferenceWorkload {
+impl Preset {
     /// A replica has 16 of the 128 aggregators, divides the rates and the memory of each by 31.25, and runs 4 times
     /// faster. Round trips stay, which keeps bandwidth x round trip in proportion to the memory.
-    fn build_definition(self, is_replica: bool, has_faults: bool, update_bytes: Option<u64>) -> Definition {
+    fn build_definition(self, is_scaled_down: bool, has_faults: bool, update_bytes: Option<u64>) -> Definition {
         let describe_cluster = |update_size, count, rate, rest| {
             format!("update-size={update_size} aggregators={count} max-ingress={rate} max-egress={rate} {rest}")
         };
         let describe_production = |disk_limit| {
             let rest = format!("{ROUND_TRIPS} disk-limit={disk_limit}");
-            match is_replica {
+            match is_scaled_down {
                 true => describe_cluster("120MB", 16, "92.8MB/s", rest + " memory-limit=256MB site-timeout=7500ms"),
                 false => describe_cluster("120GB", 128, "23.2Gbit/s", rest + " memory-limit=8GB"),
             }
         };
-        let (sites, mut cluster, model, speedup) = match (self, is_replica) {
+        let (sites, mut cluster, model, speedup) = match (self, is_scaled_down) {
             (Self::ProductionRate, _) => {
                 let length =
                     update_bytes.unwrap_or(DEFAULT_RATE_UPDATE_BYTES) as f64 / DEFAULT_RATE_UPDATE_BYTES as f64;
@@ -138,7 +136,7 @@ impl ReferenceWorkload {
 
 fn list_options(is_plan: bool, matches: &ArgMatches) -> Option<String> {
     let is_given = |id| matches.value_source(id) == Some(ValueSource::CommandLine);
-    let workload = matches.get_one::<ReferenceWorkload>("workload")?;
+    let workload = matches.get_one::<Preset>("workload")?;
     let update_bytes = matches.get_one::<u64>("update_size").copied().filter(|_| is_given("update_size"));
     let Definition { sites, cluster, model, local } =
         workload.build_definition(!is_plan || is_given("replica"), is_given("faults"), update_bytes);
