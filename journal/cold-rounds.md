@@ -34,6 +34,20 @@ have separate batches, or an aggregator that keeps restarting would starve the r
 
 Migrating 1,500 rounds of 0.1.0 took 10 s and 36 MB. Repairing a wiped aggregator's share of 1,600 rounds took 22 s.
 
+## Reads outside the leader's lock
+
+The leader loaded cold rounds under its lock, up to 256 for one page of `round list`. The aggregators' metadata was read under the state's lock,
+which stops the application of entries. One slow read therefore stopped every offer, report and tick.
+
+| Option | Outcome |
+|---|---|
+| Handle a request without I/O, and again after loading what it missed | Not built: a miss looks like a lost round, and a tick cannot be undone |
+| A cache of the last rows | Not built: concurrent readers can evict a batch before its tick |
+| **Pages and metadata from a copy of the state. Other callers name their rounds, and hold the rows while they need them** | A test commits rounds while every read of the file hangs |
+
+Three reads of single rounds can remain under a lock: an entry that changes or continues a cold round, if its request has ended or was another leader's;
+a new leader's first tick in a round with a cold base; and an opening whose previous averaged round or stale bases are cold.
+
 ## What failed
 
 - The 50,000-round test failed its last check: sending the history to a replaced coordinator took 49 MB against 35 MB.

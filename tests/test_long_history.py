@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from tests.support.command import EXIT_REFUSED, EXIT_USAGE, wait_until
+from tests.support.command import EXIT_REFUSED, EXIT_USAGE, FAILPOINTS_BINARY, wait_until
 from tests.support.disks import flip_bit
 from tests.support.resources import get_resident_bytes
 from tests.support.workload import Workload
@@ -119,6 +119,28 @@ def test_cold_round_can_be_shown_pinned_deleted_and_expired(cluster, workloads):
     assert [summary["round"] for summary in listed if not summary["is_deleted"]] == [1, 4]
     assert cluster.run_command("fetch", cluster.get_output_path()).expect_success()["round"] == 4
     check_rounds(cluster, {round_number: workloads[round_number] for round_number in (1, 4)})
+
+
+def test_round_commits_while_reads_of_the_history_hang(start_cluster, workloads):
+    workload = workloads[1]
+    cluster = start_cluster(workload.model_path, [1, 2], binary=FAILPOINTS_BINARY, slices=SLICE_COUNT)
+    run_rounds(cluster, workload, range(1, ROUND_COUNT + 1))
+    wait_for_cold_copies(cluster, 3, 2)
+    # A coordinator that starts from a snapshot has the cold rounds only in its history file.
+    coordinators = cluster.list_nodes("coordinator")
+    paths = [cluster.get_data_directory(node) / "raft/snapshot" for node in coordinators]
+    old_snapshots = {path.read_bytes() for path in paths}
+    while any(path.read_bytes() in old_snapshots for path in paths):
+        pins = [cluster.start_command("round", "pin", ROUND_COUNT) for _ in range(16)]
+        assert [pin.wait_for_exit().exit_code for pin in pins] == [0] * len(pins)
+    cluster.kill_nodes(*coordinators)
+    cluster.start_nodes(*coordinators, failpoints="coordinator-history-read=pause")
+    commands = ["round list", "round show 1", "round explain 2", "audit rounds", "audit actions"]
+    readers = [cluster.start_command(*command.split()) for command in commands]
+    readers.append(cluster.start_command("fetch", cluster.get_output_path(), round=1))
+    for _ in range(2):
+        workloads[2].run_round(cluster)
+    assert [reader.is_running() for reader in readers] == [True] * len(readers)
 
 
 def test_aggregator_starts_with_every_round_in_one_directory(start_cluster, workloads):

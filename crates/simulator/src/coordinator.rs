@@ -290,6 +290,7 @@ impl Simulation {
         match step {
             Step::Propose(command) => self.append_entry(term, command, Proposer::Call(call)),
             Step::Wait(topic) => _ = self.control.get_coordinator(term).0.waiters.insert(call.id, (topic, call)),
+            Step::ReadHistory(_) => unreachable!("no simulated process lists the history"),
             Step::Sign { .. } | Step::SignReceipt(_) => unreachable!("no simulated process requests a signature"),
             Step::Respond(response) => self.send_datagram(Process::Leader(term), call.caller, move |simulation| {
                 let is_failure = match &response {

@@ -1,6 +1,6 @@
 //! Runs `core::leader::Leader` for as long as this coordinator leads and a quorum confirms it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -12,7 +12,7 @@ use openraft::async_runtime::WatchReceiver;
 use shardfold_core::cluster::{ClusterState, Command, Outcome, Resumption};
 use shardfold_core::error::Result;
 use shardfold_core::identity::Identity;
-use shardfold_core::ids::UnixMillis;
+use shardfold_core::ids::{RoundId, UnixMillis};
 use shardfold_core::leader::{self, Leader, Step, TICK_INTERVAL_MS, Topic};
 use shardfold_core::protocol::control::Request;
 use tokio::sync::{Mutex, Notify, oneshot, watch};
@@ -20,6 +20,7 @@ use tokio::time::{sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use super::connections::ConnectionTable;
+use super::history_reader::HistoryReader;
 use crate::clock::{ClockSample, get_boot_time, get_wall_time};
 use crate::consensus::{LEADER_TIMEOUT, RaftNode};
 use crate::monitor::Metrics;
@@ -56,6 +57,9 @@ pub struct Leadership {
     /// The reads that wait for the next confirmation.
     reads: parking_lot::Mutex<Vec<oneshot::Sender<()>>>,
     read_added: Notify,
+    history_reader: HistoryReader,
+    /// The last result of `Leader::list_needed_cold_rounds`.
+    needed_rounds: watch::Sender<BTreeSet<RoundId>>,
     ended: CancellationToken,
 }
 
@@ -95,6 +99,8 @@ impl Leadership {
             tick_needed: Notify::new(),
             reads: Default::default(),
             read_added: Notify::new(),
+            history_reader: HistoryReader::default(),
+            needed_rounds: Default::default(),
             ended: CancellationToken::new(),
         })
     }
@@ -109,6 +115,7 @@ impl Leadership {
         tokio::select! {
             result = ticks => drop(result.inspect_err(|error| tracing::error!("the leader failed: {error}"))),
             () = self.confirm_reads() => {}
+            () = self.prefetch_needed_rounds() => {}
             () = self.wait_for_clock_step() => tracing::info!("restarting the leadership to follow the wall clock"),
             () = self.maintain_membership(connections) => {}
         }
@@ -128,6 +135,10 @@ impl Leadership {
             self.read_added.notify_one();
             receiver.await.ok()?;
         }
+        let machine = &self.raft_node.storage.machine;
+        let rounds =
+            identity.map(|identity| leader::list_requested_cold_rounds(&machine.read_state(), identity, request));
+        let _rows = self.history_reader.prefetch_rounds(machine, rounds.unwrap_or_default()).await;
         loop {
             let handle = |decisions: &mut Decisions, state: &ClusterState, now_ms| {
                 let may_wait = tokio::time::Instant::now() < poll_deadline;
@@ -158,6 +169,10 @@ impl Leadership {
                         decisions.leader.complete_request(state, identity, request, result)
                     };
                     return Some(self.update_decisions_for(identity, complete).await);
+                }
+                (Step::ReadHistory(page), _) => {
+                    let response = self.history_reader.read_records(machine, move |state| page.build_response(state));
+                    return Some(Step::Respond(response.await));
                 }
                 (step, _) => return Some(step),
             }
@@ -243,6 +258,8 @@ impl Leadership {
                     self.raft_node.clock.record_service(self.confirmed_at_ms.load(Ordering::Relaxed));
                 }
                 actions.changed_topics.iter().for_each(|topic| drop(decisions.topics.remove(topic)));
+                let rounds = decisions.leader.list_needed_cold_rounds(state);
+                self.needed_rounds.send_if_modified(|known| std::mem::replace(known, rounds) != *known);
                 (actions.proposals, actions.log_messages, started_at.elapsed())
             };
             let (commands, log_messages, duration) = self.update_decisions(tick).await;
@@ -276,6 +293,18 @@ impl Leadership {
                     () = &mut pause => break,
                 }
             }
+        }
+    }
+
+    /// Keeps the records of `needed_rounds` in memory. It has its own reader, so that no export delays a repair.
+    async fn prefetch_needed_rounds(&self) {
+        let (reader, mut receiver) = (HistoryReader::default(), self.needed_rounds.subscribe());
+        let mut _rows;
+        loop {
+            let rounds = receiver.borrow_and_update().clone();
+            _rows = reader.prefetch_rounds(&self.raft_node.storage.machine, rounds).await;
+            self.tick_needed.notify_one();
+            receiver.changed().await.expect("the leadership owns the sender");
         }
     }
 

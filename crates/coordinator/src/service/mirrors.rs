@@ -11,9 +11,10 @@ use shardfold_core::identity::Identity;
 use shardfold_core::ids::Version;
 use shardfold_core::protocol::control::{LONG_POLL_MS, Request, Response};
 use shardfold_core::protocol::metadata::{MetadataChunk, MetadataPart, Position, PositionReport};
-use tokio::sync::watch;
+use tokio::sync::{OnceCell, watch};
 use tokio::time::timeout;
 
+use super::history_reader::HistoryReader;
 use super::restore_check::propose_command;
 use crate::consensus::RaftNode;
 use crate::storage::encode_record;
@@ -29,11 +30,14 @@ pub struct Mirrors {
     stored_version: watch::Sender<Version>,
     /// Every aggregator reads the same parts at about the same time.
     cache: Mutex<VecDeque<CachedPart>>,
+    history_reader: HistoryReader,
 }
+
+type CachedRecord = Arc<OnceCell<Vec<u8>>>;
 
 struct CachedPart {
     key: (MetadataPart, Position),
-    record: Arc<[u8]>,
+    record: CachedRecord,
 }
 
 /// Suspends the cluster if `report` names entries that the log lacks.
@@ -70,7 +74,7 @@ impl Mirrors {
         let result = match request {
             Request::PollMetadata(report) => self.handle_poll(raft_node, node, report).await,
             &Request::ReadMetadata { part, position, offset } => {
-                self.read_chunk(raft_node, node, part, position, offset)
+                self.read_chunk(raft_node, node, part, position, offset).await
             }
             _ => return None,
         };
@@ -113,7 +117,7 @@ impl Mirrors {
         Ok(Response::MetadataHead(Box::new(state.build_metadata_head(authorize_reader(&state, node)?))))
     }
 
-    fn read_chunk(
+    async fn read_chunk(
         &self,
         raft_node: &RaftNode,
         node: &str,
@@ -121,13 +125,18 @@ impl Mirrors {
         position: Position,
         offset: usize,
     ) -> Result<Response> {
-        let state = raft_node.storage.machine.read_state();
-        authorize_reader(&state, node)?;
-        if !state.has_reached(position) {
-            let message = format!("this coordinator has not applied version {}", position.version);
-            return Err(Error::new(ErrorCode::Unavailable, message));
-        }
-        let record = self.encode_part(&state, part)?;
+        let machine = &raft_node.storage.machine;
+        let cached = {
+            let state = machine.read_state();
+            authorize_reader(&state, node)?;
+            if !state.has_reached(position) {
+                let message = format!("this coordinator has not applied version {}", position.version);
+                return Err(Error::new(ErrorCode::Unavailable, message));
+            }
+            self.get_cached_record((part, state.get_head_position()))
+        };
+        let read_part = || self.history_reader.read_records(machine, move |state| encode_part(state, part));
+        let record = cached.get_or_try_init(read_part).await?;
         let rest = record.get(offset..).unwrap_or_default();
         Ok(Response::MetadataChunk(MetadataChunk {
             bytes: rest[..rest.len().min(CHUNK_BYTES)].to_vec().into(),
@@ -136,18 +145,24 @@ impl Mirrors {
         }))
     }
 
-    fn encode_part(&self, state: &ClusterState, part: MetadataPart) -> Result<Arc<[u8]>> {
-        let (key, mut cache) = ((part, state.get_head_position()), self.cache.lock());
+    /// Returns the cache's entry for `part`. Its first reader fills it.
+    fn get_cached_record(&self, key: (MetadataPart, Position)) -> CachedRecord {
+        let mut cache = self.cache.lock();
         if let Some(cached) = cache.iter().find(|cached| cached.key == key) {
-            return Ok(cached.record.clone());
+            return cached.record.clone();
         }
-        let record: Arc<[u8]> = match part {
-            MetadataPart::Configuration => encode_record(&state.build_configuration()).into(),
-            MetadataPart::Actions(index) => encode_record(&state.load_action_page(index)).into(),
-            MetadataPart::Round(id) => encode_record(&state.load_round(id)?).into(),
-        };
-        cache.push_front(CachedPart { key, record: record.clone() });
+        cache.push_front(CachedPart { key, record: CachedRecord::default() });
         cache.truncate(CACHED_PART_COUNT);
-        Ok(record)
+        cache[0].record.clone()
     }
+}
+
+fn encode_part(state: &ClusterState, part: MetadataPart) -> Result<Vec<u8>> {
+    // The suspension can begin after `authorize_reader`.
+    state.get_suspension().cloned().map_or(Ok(()), Err)?;
+    Ok(match part {
+        MetadataPart::Configuration => encode_record(&state.build_configuration()),
+        MetadataPart::Actions(index) => encode_record(&state.load_action_page(index)),
+        MetadataPart::Round(id) => encode_record(&state.load_round(id)?),
+    })
 }

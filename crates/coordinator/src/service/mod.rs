@@ -2,6 +2,7 @@
 
 mod aggregator_calls;
 mod connections;
+mod history_reader;
 mod keys;
 mod leadership;
 mod mirrors;
@@ -157,7 +158,9 @@ impl Service {
             Some(Step::SignReceipt(inclusion)) => {
                 sign_inclusion(&self.keys.get_authority(), &inclusion).map_or_else(Response::Error, Response::Receipt)
             }
-            Some(Step::Propose(_) | Step::Wait(_)) => unreachable!("the leadership runs these steps"),
+            Some(Step::Propose(_) | Step::Wait(_) | Step::ReadHistory(_)) => {
+                unreachable!("the leadership runs these steps")
+            }
         }
     }
 

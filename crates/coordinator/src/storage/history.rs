@@ -3,12 +3,14 @@
 //! Applying an entry only buffers its records, because the log can produce them again. They are written before each
 //! snapshot. Invariant: the file has every record up to its `complete_version`, which no stored snapshot exceeds.
 
+use std::collections::HashMap;
 use std::ops::Bound;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use miniz_oxide::deflate::compress_to_vec;
 use miniz_oxide::inflate::decompress_to_vec;
+use parking_lot::Mutex;
 use redb::{ReadTransaction, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -49,6 +51,8 @@ pub struct HistoryRow {
 pub struct HistoryFile {
     database: redb::Database,
     buffer: MemoryHistory,
+    /// The rows that callers of `prefetch_round` hold.
+    prefetched_rows: Mutex<HashMap<RoundId, Weak<HistoryRow>>>,
 }
 
 fn encode_part(value: &impl Serialize) -> ByteBuf {
@@ -85,7 +89,11 @@ fn build_row((version, round): (u64, u64), parts: Vec<&[u8]>) -> HistoryRow {
 
 impl HistoryFile {
     pub(super) fn open_file(path: &Path) -> Result<Self, StorageError> {
-        let file = Self { database: open_checked_file(path, CACHE_BYTES)?, buffer: MemoryHistory::default() };
+        let file = Self {
+            database: open_checked_file(path, CACHE_BYTES)?,
+            buffer: MemoryHistory::default(),
+            prefetched_rows: Mutex::default(),
+        };
         // This creates the tables.
         file.write_rows([], Version::default())?;
         Ok(file)
@@ -155,6 +163,7 @@ impl HistoryFile {
 
     /// Returns the first `limit` rows of `round` after the version `after`.
     fn find_rows(&self, round: RoundId, after: Version, limit: usize) -> Vec<HistoryRow> {
+        fail::fail_point!("coordinator-history-read");
         self.run_read(|transaction| {
             let (table, index) = (transaction.open_table(ROW_TABLE)?, transaction.open_table(INDEX_TABLE)?);
             let range = (Bound::Excluded((round.0, after.0)), Bound::Included((round.0, u64::MAX)));
@@ -167,8 +176,28 @@ impl HistoryFile {
         })
     }
 
-    fn find_round_row(&self, id: RoundId) -> Option<HistoryRow> {
-        (id != ACTION_ROUND).then(|| self.find_rows(id, Version::default(), 1).pop())?
+    pub fn find_prefetched_row(&self, id: RoundId) -> Option<Arc<HistoryRow>> {
+        self.prefetched_rows.lock().get(&id)?.upgrade()
+    }
+
+    fn find_round_row(&self, id: RoundId) -> Option<Arc<HistoryRow>> {
+        let read_row = || self.find_rows(id, Version::default(), 1).pop().map(Arc::new);
+        (id != ACTION_ROUND).then(|| self.find_prefetched_row(id).or_else(read_row))?
+    }
+
+    /// Loading the round takes no disk I/O until the returned row is dropped. It blocks.
+    pub fn prefetch_round(&self, id: RoundId) -> Option<Arc<HistoryRow>> {
+        let buffered = self.buffer.lock_records().rounds.get(&id).cloned();
+        let row = match buffered {
+            Some((version, round)) => Arc::new(HistoryRow::from_round(version, &round)),
+            None => self.find_round_row(id)?,
+        };
+        let mut rows = self.prefetched_rows.lock();
+        rows.retain(|_, row| row.strong_count() > 0);
+        // Concurrent callers share one row, so that it stays until the last of them drops it.
+        let row = rows.get(&id).and_then(Weak::upgrade).unwrap_or(row);
+        rows.insert(id, Arc::downgrade(&row));
+        Some(row)
     }
 }
 
@@ -187,6 +216,10 @@ impl HistoryStore for HistoryFile {
             let row = self.find_round_row(id)?;
             Some(Arc::new(Round { acceptance: row.decode_part(MANIFEST_PART), ..row.decode_part(BODY_PART) }))
         })
+    }
+
+    fn is_in_memory(&self, id: RoundId) -> bool {
+        self.buffer.is_in_memory(id) || self.find_prefetched_row(id).is_some()
     }
 
     fn load_manifest(&self, id: RoundId) -> Option<Acceptance> {

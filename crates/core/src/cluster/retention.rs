@@ -53,6 +53,10 @@ impl ColdRounds {
 }
 
 impl ClusterState {
+    pub(crate) fn is_cold(&self, id: RoundId) -> bool {
+        self.cold.recorded.contains(id.0)
+    }
+
     /// Returns a hot or a cold round.
     pub fn load_round(&self, id: RoundId) -> Result<Arc<Round>> {
         if let Some(round) = self.rounds.get(&id) {

@@ -39,11 +39,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use aggregators::Aggregators;
 use clock::Clock;
 use cold::ColdMonitor;
+pub use cold::list_requested_cold_rounds;
 use copies::Replication;
 use download_order::DownloadOrder;
 pub use leases::compute_site_poll_ms;
 use live::LiveState;
 use placement::PlacementTimers;
+pub use records::HistoryPage;
 pub use requests::is_linearizable;
 use retention::ReaderPins;
 pub use status::build_leaderless_status;
@@ -86,6 +88,8 @@ pub enum Step {
     Propose(Command),
     /// Handle the request again when `handle_tick` lists the topic, or with `may_wait` unset once its poll time is over.
     Wait(Topic),
+    /// Reply with `HistoryPage::build_response`, without the leader's lock.
+    ReadHistory(HistoryPage),
     /// Sign the statement and reply `Receipt`.
     SignReceipt(Inclusion),
     /// Sign the certificate request and reply `Certificate`.

@@ -2,17 +2,38 @@
 
 use std::collections::BTreeSet;
 
+use super::views::list_rounds;
 use crate::cluster::{ClusterState, Round};
 use crate::error::{Error, ErrorCode, Result};
 use crate::geometry::RoundKind;
 use crate::identity::Identity;
-use crate::ids::{RoundId, SiteId};
-use crate::protocol::control::MAX_PAGE_LENGTH;
+use crate::ids::{RoundId, SiteId, Version};
+use crate::protocol::control::{MAX_PAGE_LENGTH, Response};
 use crate::protocol::records::{Inclusion, RoundRecord, SiteRecord};
 use crate::protocol::view::SiteOutcome;
 
 /// A page ends with the round that brings it to this many sites.
 const PAGE_SITE_COUNT: usize = 2048;
+
+/// A reply that loads up to `MAX_PAGE_LENGTH` records, and depends only on the replicated state.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum HistoryPage {
+    Summaries { before: RoundId },
+    Records { after: RoundId },
+    Actions { after: Version },
+}
+
+impl HistoryPage {
+    pub fn build_response(self, state: &ClusterState) -> Response {
+        match self {
+            Self::Summaries { before } => Response::Rounds(list_rounds(state, before)),
+            Self::Records { after } => {
+                list_round_records(state, after).map_or_else(Response::Error, Response::RoundRecords)
+            }
+            Self::Actions { after } => Response::Actions(state.list_actions(after, MAX_PAGE_LENGTH)),
+        }
+    }
+}
 
 fn build_round_record(state: &ClusterState, round: &Round) -> RoundRecord {
     let describe_site = |&site: &SiteId| {
@@ -50,7 +71,7 @@ fn build_round_record(state: &ClusterState, round: &Round) -> RoundRecord {
     }
 }
 
-pub(super) fn list_round_records(state: &ClusterState, after: RoundId) -> Result<Vec<RoundRecord>> {
+fn list_round_records(state: &ClusterState, after: RoundId) -> Result<Vec<RoundRecord>> {
     let (mut rounds, mut records, mut site_count) = (state.collect_recorded_rounds(), Vec::new(), 0);
     rounds.remove_range(..=after.0);
     for id in rounds.into_iter().take(MAX_PAGE_LENGTH) {

@@ -2,10 +2,10 @@
 
 use super::access::{handle_certificate_report, propose_change};
 use super::authorization::{authorize_request, get_participant, is_known};
-use super::records::{build_inclusion, list_round_records};
+use super::records::{HistoryPage, build_inclusion};
 use super::round_options::check_new_options;
 use super::step::build_step_abort;
-use super::views::{build_round_view, list_rounds, list_sites};
+use super::views::{build_round_view, list_sites};
 use super::{Leader, Step, Topic};
 use crate::cluster::{ClusterState, Command, Outcome, Round};
 use crate::digest::Digest;
@@ -15,7 +15,7 @@ use crate::identity::Identity;
 use crate::ids::{RoundId, SiteId, UnixMillis};
 use crate::model::Model;
 use crate::protocol::access::AccessChange;
-use crate::protocol::control::{MAX_PAGE_LENGTH, ReaderId, Request, Response, RoundSelector};
+use crate::protocol::control::{ReaderId, Request, Response, RoundSelector};
 use crate::protocol::report::SiteReport;
 use crate::protocol::view::{RoundState, SiteOutcome};
 use crate::settings::NodeSpec;
@@ -235,8 +235,8 @@ impl Leader {
                     None => wait_or_respond(may_wait, Topic::Rounds, || Response::Pending),
                 }
             }
-            Request::ListRounds => respond(Response::Rounds(list_rounds(state, RoundId(u64::MAX)))),
-            Request::ListRoundsBefore { round } => respond(Response::Rounds(list_rounds(state, *round))),
+            Request::ListRounds => Step::ReadHistory(HistoryPage::Summaries { before: RoundId(u64::MAX) }),
+            Request::ListRoundsBefore { round } => Step::ReadHistory(HistoryPage::Summaries { before: *round }),
             Request::GetDownload { selector, reader } => {
                 self.handle_download(state, identity, *selector, *reader, may_wait)?
             }
@@ -293,8 +293,8 @@ impl Leader {
                 }
                 propose(command)
             }
-            &Request::ListRoundRecords { after } => respond(Response::RoundRecords(list_round_records(state, after)?)),
-            &Request::ListActions { after } => respond(Response::Actions(state.list_actions(after, MAX_PAGE_LENGTH))),
+            &Request::ListRoundRecords { after } => Step::ReadHistory(HistoryPage::Records { after }),
+            &Request::ListActions { after } => Step::ReadHistory(HistoryPage::Actions { after }),
             Request::GetRecordGaps => respond(Response::RecordGaps(state.find_record_gaps())),
             &Request::GetReceipt { round, site } => Step::SignReceipt(build_inclusion(state, identity, round, site)?),
             &Request::ChangeRound { round, change } => propose(Command::ChangeRound { round, change }),

@@ -4,11 +4,13 @@
 //! leader keeps only what was wrong with each. Any event that can cost a copy makes every cold round unchecked again.
 
 mod findings;
+mod prefetch;
 mod reads;
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use findings::{Finding, Findings};
+pub use prefetch::list_requested_cold_rounds;
 use reads::ColdReads;
 
 use super::Leader;
@@ -32,6 +34,8 @@ struct Batch {
     /// The oldest round of the last batch.
     position: Option<RoundId>,
     loaded_at: u64,
+    /// The next batch, while the coordinator reads its records.
+    awaited_rounds: Vec<RoundId>,
 }
 
 impl Batch {
@@ -41,6 +45,10 @@ impl Batch {
             rounds.advance_back_to(position.0 - 1);
         }
         let ids: Vec<_> = rounds.rev().take(state.get_batch_round_count()).map(RoundId).collect();
+        if !ids.iter().all(|&id| state.history.is_in_memory(id)) {
+            self.awaited_rounds = ids;
+            return;
+        }
         self.manifests = ids.iter().filter_map(|&id| state.load_manifest(id)).collect();
         (self.position, self.loaded_at) = (ids.last().copied(), now);
     }
@@ -88,6 +96,10 @@ fn compute_fingerprint(aggregators: &Aggregators) -> u64 {
 }
 
 impl ColdMonitor {
+    fn iterate_awaited_rounds(&self) -> impl Iterator<Item = RoundId> {
+        self.check_batch.awaited_rounds.iter().chain(&self.repair_batch.awaited_rounds).copied()
+    }
+
     /// Returns how many rounds have copies that are unknown.
     pub fn count_unchecked_rounds(&self, aggregators: &Aggregators) -> u64 {
         if self.fingerprint == compute_fingerprint(aggregators) { self.unchecked.len() } else { self.kept.len() }
@@ -129,7 +141,8 @@ impl ColdMonitor {
             let is_replicated = |manifest: Acceptance| {
                 iterate_digests(&manifest).all(|(key, digest)| aggregators.is_replicated(key, digest))
             };
-            evicted.retain(|id| !state.load_manifest(RoundId(id)).is_some_and(is_replicated));
+            let find_manifest = |id| state.history.is_in_memory(id).then(|| state.load_manifest(id))?;
+            evicted.retain(|id| !find_manifest(RoundId(id)).is_some_and(is_replicated));
         }
         self.replicated_fingerprint.take_if(|_| !evicted.is_empty());
         self.unchecked = (evicted | &self.unchecked) & kept;
@@ -197,11 +210,15 @@ impl ColdMonitor {
 impl Leader {
     pub(super) fn advance_cold_rounds(&mut self, state: &ClusterState) {
         let (cold, aggregators, now) = (&mut self.cold, &mut self.aggregators, self.clock.get_now());
+        cold.check_batch.awaited_rounds.clear();
+        cold.repair_batch.awaited_rounds.clear();
         // An aggregator whose sums are unknown probably still has them.
         if !aggregators.is_any_unknown() {
             cold.advance_check(state, aggregators, now);
             cold.advance_repair(state, aggregators, now);
         }
+        // The tick that follows the read must advance the batches again.
+        aggregators.is_inventory_changed |= cold.iterate_awaited_rounds().next().is_some();
         cold.reads.remove_unneeded_rounds(&cold.kept, now);
         let base = state.get_live_round().and_then(|round| round.base).filter(|base| cold.kept.contains(base.0));
         if cold.base.as_ref().map(|manifest| manifest.name.round) != base {

@@ -77,6 +77,9 @@ impl Harness {
             let result = self.fixture.apply(command);
             step = self.leader.complete_request(&self.fixture.state, Some(identity), &request, result);
         }
+        if let Step::ReadHistory(page) = step {
+            return page.build_response(&self.fixture.state);
+        }
         let Step::Respond(response) = step else { panic!("{request:?} led to {step:?}") };
         response
     }

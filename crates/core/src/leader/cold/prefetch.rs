@@ -1,0 +1,69 @@
+//! Which cold rounds the leader is about to load. The coordinator reads them from its disk before it takes the leader's
+//! lock. A round that is not listed here is still loaded, but under that lock.
+
+use std::collections::BTreeSet;
+
+use crate::cluster::ClusterState;
+use crate::identity::Identity;
+use crate::ids::RoundId;
+use crate::leader::Leader;
+use crate::protocol::archive::ArchiveChange;
+use crate::protocol::control::{Request, RoundSelector, Schedule};
+
+fn select_cold_rounds(state: &ClusterState, rounds: impl IntoIterator<Item = RoundId>) -> BTreeSet<RoundId> {
+    rounds.into_iter().filter(|&id| state.is_cold(id)).collect()
+}
+
+/// Returns the round that holds the frozen tensors of round `id`.
+fn find_frozen_round(state: &ClusterState, id: RoundId) -> Option<RoundId> {
+    let model = state.find_model(id);
+    model.frozen.map(|_| model.origin)
+}
+
+/// Returns the rounds that the status, the next opening and the next download are likely to load.
+fn iterate_current_rounds(state: &ClusterState) -> impl Iterator<Item = RoundId> {
+    let unarchived = state.archives.iter().flat_map(|archive| state.collect_unarchived_rounds(&archive.destination));
+    let scheduled_base = state.schedule.as_ref().and_then(|schedule| schedule.options.base);
+    let live_base = state.get_live_round().and_then(|round| round.base);
+    let frozen_round = find_frozen_round(state, RoundId(u64::MAX));
+    let others =
+        [state.get_last_committed_round(), state.get_latest_kept_round(), scheduled_base, live_base, frozen_round];
+    unarchived.filter_map(|rounds| rounds.min().map(RoundId)).chain(others.into_iter().flatten())
+}
+
+/// Returns the cold rounds that `Leader::handle_request` loads for `request`.
+pub fn list_requested_cold_rounds(state: &ClusterState, identity: &Identity, request: &Request) -> BTreeSet<RoundId> {
+    match request {
+        Request::Offer { round, .. }
+        | Request::PollSite { round, .. }
+        | Request::GetRound { round }
+        | Request::WaitRound { round }
+        | Request::ExplainRound { round }
+        | Request::GetReceipt { round, .. }
+        | Request::ChangeRound { round, .. }
+        | Request::OpenRollback { base: round, .. }
+        | Request::OpenStateImport { base: round, .. } => select_cold_rounds(state, [*round]),
+        Request::ChangeArchive { change: ArchiveChange::Record(name), .. } => select_cold_rounds(state, [name.round]),
+        Request::OpenRound { options, .. } | Request::SetSchedule(Some(Schedule { options, .. })) => {
+            select_cold_rounds(state, options.base)
+        }
+        Request::GetDownload { selector, .. } => {
+            let id = match *selector {
+                RoundSelector::Exactly(id) => Some(id),
+                RoundSelector::Latest | RoundSelector::After(_) => state.find_latest_readable_round(identity),
+            };
+            select_cold_rounds(state, id.into_iter().chain(id.and_then(|id| find_frozen_round(state, id))))
+        }
+        Request::GetStatus | Request::WaitUnarchivedRound(_) => {
+            select_cold_rounds(state, iterate_current_rounds(state))
+        }
+        _ => BTreeSet::new(),
+    }
+}
+
+impl Leader {
+    /// Returns the cold rounds that the next ticks load. The check and the repair of a batch wait until it is in memory.
+    pub fn list_needed_cold_rounds(&self, state: &ClusterState) -> BTreeSet<RoundId> {
+        select_cold_rounds(state, iterate_current_rounds(state).chain(self.cold.iterate_awaited_rounds()))
+    }
+}
