@@ -13,6 +13,7 @@ from tests.support.recovery import (
     recover_after_all_reports,
     restore_coordinators,
     save_coordinators,
+    wait_for_stored_heads,
     wait_for_warning,
 )
 from tests.support.reference import generate_vector
@@ -98,6 +99,26 @@ def test_round_that_was_live_in_the_copy_is_recovered_as_committed(cluster, work
     cluster.run_command("recover").expect_success()
     assert cluster.wait_for_commit(round_number)["accepted"] == workload.sites
     workload.check_output(cluster.fetch_round(round_number))
+
+
+def test_round_that_a_recovery_aborts_keeps_its_options(cluster, workload):
+    base = workload.run_round(cluster)
+    snapshots = save_coordinators(cluster)
+    step = {
+        "base": base,
+        "optimizer": "nesterov",
+        "learning_rate": 0.5,
+        "updates": "deltas",
+        "max_staleness": 2,
+    }
+    round_number = cluster.open_round(min_sites=3, cutoff="7m", deadline="9m", max_overtime="1m", **step)
+    opened = cluster.show_round(round_number)
+    wait_for_stored_heads(cluster, cluster.list_nodes("aggregator"), round_number, has_ended=False)
+    restore_coordinators(cluster, snapshots)
+    recover_after_all_reports(cluster)
+    recovered = cluster.show_round(round_number)
+    changed_keys = {key for key in opened | recovered if opened.get(key) != recovered.get(key)}
+    assert changed_keys == {"state", "abort_reason", "ended_at_ms", "invited"}
 
 
 def test_deleted_round_stays_expired_after_a_second_recovery(cluster, workload):

@@ -42,7 +42,7 @@ pub use history::{History, HistoryStore, MemoryHistory};
 use models::Models;
 pub use nodes::{Node, Registration, Shard};
 pub use position_reports::PositionReports;
-pub use recovery::{Configuration, Recovery};
+pub use recovery::{Configuration, Recovery, RoundOpening};
 use retention::ColdRounds;
 pub(crate) use retention::MAX_HISTORY_ROUND_COUNT;
 pub use round::Round;

@@ -12,13 +12,14 @@ use super::archives::Archive;
 use super::lost_revocations::LostRevocations;
 use super::models::Models;
 use super::timeline::{TimelineEnd, Timelines};
-use super::{Access, ClusterState, FeatureVersion, Node, Round, Site};
+use super::{Access, ClusterState, FeatureVersion, Node, Round, Site, UpdateRules};
 use crate::geometry::RoundKind;
 use crate::identity::Revocations;
-use crate::ids::{NodeName, RoundId, RoundSet, SiteId, TimelineId, Version};
+use crate::ids::{NodeName, RoundId, RoundSet, SiteId, TimelineId, UnixMillis, Version};
 use crate::protocol::control::{RoundChange, Schedule};
 use crate::protocol::metadata::{MetadataHead, Position, RoundSets};
 use crate::settings::{ClusterSettings, NodeRole};
+use crate::step::Step;
 
 const ABORT_REASON: &str = "it had not committed when the coordinators lost their state";
 
@@ -49,6 +50,58 @@ impl Configuration {
 
     pub fn get_revocations(&self) -> &Revocations {
         &self.revocations
+    }
+}
+
+/// The options of a live round. Its sites are left out, because every head has this.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RoundOpening {
+    kind: RoundKind,
+    base: Option<RoundId>,
+    step: Option<Arc<Step>>,
+    update_rules: UpdateRules,
+    min_sites: u32,
+    opened_at_ms: UnixMillis,
+    cutoff_at_ms: UnixMillis,
+    deadline_at_ms: UnixMillis,
+    max_overtime_ms: Option<u64>,
+    clock_shift_ms: i64,
+}
+
+impl RoundOpening {
+    pub(super) fn from_round(round: &Round) -> Self {
+        let mut step = round.step.clone();
+        if let Some(step) = step.as_mut().map(Arc::make_mut) {
+            // These grow with the model, and an aborted round does not need them.
+            (step.unstepped_lanes, step.imported_state) = Default::default();
+        }
+        Self {
+            kind: round.shape.kind,
+            base: round.base,
+            step,
+            update_rules: UpdateRules { stale_members: BTreeMap::new(), ..round.update_rules.clone() },
+            min_sites: round.min_sites,
+            opened_at_ms: round.opened_at_ms,
+            cutoff_at_ms: round.cutoff_at_ms,
+            deadline_at_ms: round.deadline_at_ms,
+            max_overtime_ms: round.max_overtime_ms,
+            clock_shift_ms: round.clock_shift_ms,
+        }
+    }
+
+    fn restore_options(self, round: &mut Round) {
+        Self {
+            kind: round.shape.kind,
+            base: round.base,
+            step: round.step,
+            update_rules: round.update_rules,
+            min_sites: round.min_sites,
+            opened_at_ms: round.opened_at_ms,
+            cutoff_at_ms: round.cutoff_at_ms,
+            deadline_at_ms: round.deadline_at_ms,
+            max_overtime_ms: round.max_overtime_ms,
+            clock_shift_ms: round.clock_shift_ms,
+        } = self;
     }
 }
 
@@ -142,6 +195,9 @@ impl ClusterState {
         for id in (first_id..=head.last_round.0).filter(|&id| !recorded.contains(id)).map(RoundId) {
             let mut round = Round { invited: Vec::new(), ..self.build_publish_round() };
             (round.shape.round, round.shape.kind) = (id, RoundKind::Average);
+            if let Some(opening) = head.live_round.as_ref().filter(|_| id == head.last_round) {
+                opening.clone().restore_options(&mut round);
+            }
             abort_round(&mut round, self.applied_at_ms);
             self.rounds.insert(id, Arc::new(round));
         }

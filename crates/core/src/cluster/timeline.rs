@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterState, Command, Recovery, Round};
+use super::{ClusterState, Command, Recovery, Round, RoundOpening};
 use crate::error::{Error, ErrorCode, Result};
 use crate::ids::{Incarnation, NodeName, RoundId, TimelineId, UnixMillis, Version};
 use crate::model::Model;
@@ -138,6 +138,7 @@ impl ClusterState {
             address,
             actions: self.actions.pages.clone(),
             retired_ca_count: self.access.trusted_cas.first_index,
+            live_round: self.get_live_round().map(|round| RoundOpening::from_round(round).into()),
         }
     }
 

@@ -23,7 +23,7 @@ pub struct UpdateRules {
     /// The nearest `max_staleness` ancestors of the round's base, newest first.
     pub stale_bases: Vec<RoundId>,
     /// The base of each member that declared one of `stale_bases`.
-    stale_members: BTreeMap<SiteId, RoundId>,
+    pub(super) stale_members: BTreeMap<SiteId, RoundId>,
 }
 
 /// The limits on one site's offer at the time that it is logged.

@@ -66,7 +66,7 @@ pub(super) fn get_participant(round: &Round, identity: &Identity) -> Result<Site
     match (identity, round.shape.kind.erase_dtype()) {
         (Identity::Site { site, .. }, RoundKind::Average) => Ok(*site),
         (Identity::Operator { .. }, RoundKind::Publish) => Ok(PUBLISHER_SITE),
-        // A recovery records a lost round without its sites and its kind, so it may have been a publish.
+        // A recovery can record a lost round without its sites and its kind, so it may have been a publish.
         (Identity::Operator { .. }, _) if round.state == RoundState::Aborted && round.invited.is_empty() => {
             Err(round.build_abort_error())
         }

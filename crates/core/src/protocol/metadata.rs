@@ -5,6 +5,7 @@
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use crate::cluster::RoundOpening;
 use crate::ids::{RoundId, RoundSet, TimelineId, Version};
 
 /// Aggregators store this many pages of actions, and the records of this many recent rounds besides the kept ones.
@@ -39,6 +40,9 @@ pub struct MetadataHead {
     pub actions: ActionPages,
     #[serde(default)]
     pub retired_ca_count: u32,
+    /// `None` if the last round has ended, and in a head of release 0.2.0.
+    #[serde(default)]
+    pub live_round: Option<Box<RoundOpening>>,
 }
 
 impl MetadataHead {
