@@ -35,11 +35,11 @@ impl<const WIDTH: usize> Difference<WIDTH> {
 
     /// Estimates from a sample whether the differences are shorter than the values. Those of deltas are not.
     pub fn is_shorter(self, values: &[u8], reference: &[u8]) -> bool {
-        let count_saved_bits = |(value, base)| {
-            let (value, base) = (load_value::<WIDTH>(value), load_value::<WIDTH>(base));
+        let count_saved_bits = |(value, reference)| {
+            let (value, reference) = (load_value::<WIDTH>(value), load_value::<WIDTH>(reference));
             let zero_bits = (value >> Self::PADDING_BITS).trailing_zeros().min(self.mantissa_bits);
             let difference_bits =
-                self.split_value(value, base).1.checked_ilog2().map_or(1, |width| width + SYMBOL_BITS);
+                self.split_value(value, reference).1.checked_ilog2().map_or(1, |width| width + SYMBOL_BITS);
             // A uniform mantissa has one trailing zero on average, which saves nothing.
             (SIGN_AND_EXPONENT_BITS + self.mantissa_bits + 1 - zero_bits) as i32 - difference_bits as i32
         };
@@ -49,24 +49,24 @@ impl<const WIDTH: usize> Difference<WIDTH> {
 
 impl<const WIDTH: usize> Model for Difference<WIDTH> {
     #[inline(always)]
-    fn split_value(self, value: u32, base: u32) -> (u32, u32) {
+    fn split_value(self, value: u32, reference: u32) -> (u32, u32) {
         let difference =
-            Self::convert_order(value).wrapping_sub(Self::convert_order(base)) as i32 >> Self::PADDING_BITS;
+            Self::convert_order(value).wrapping_sub(Self::convert_order(reference)) as i32 >> Self::PADDING_BITS;
         let zigzag = ((difference << 1) ^ (difference >> 31)) as u32;
-        let symbol = CHANGED + ((zigzag | 1).ilog2() + self.get_exponent(base)) % CHANGED;
+        let symbol = CHANGED + ((zigzag | 1).ilog2() + self.get_exponent(reference)) % CHANGED;
         (if zigzag == 0 { 0 } else { symbol }, zigzag)
     }
 
     #[inline(always)]
-    fn get_field_width(self, symbol: u32, base: u32) -> u32 {
-        let width = symbol.wrapping_sub(self.get_exponent(base)) % CHANGED;
+    fn get_field_width(self, symbol: u32, reference: u32) -> u32 {
+        let width = symbol.wrapping_sub(self.get_exponent(reference)) % CHANGED;
         if symbol == 0 { 0 } else { width }
     }
 
     #[inline(always)]
-    fn join_value(self, symbol: u32, field: u32, width: u32, base: u32) -> u32 {
+    fn join_value(self, symbol: u32, field: u32, width: u32, reference: u32) -> u32 {
         let zigzag = field | u32::from(symbol != 0) << width;
         let difference = ((zigzag >> 1) ^ (zigzag & 1).wrapping_neg()) << Self::PADDING_BITS;
-        Self::convert_order(Self::convert_order(base).wrapping_add(difference))
+        Self::convert_order(Self::convert_order(reference).wrapping_add(difference))
     }
 }

@@ -20,12 +20,12 @@ const EMPTY_BATCH: Batch = Batch { fields: [[0; _]; _], widths: [[0; _]; _] };
 /// Values and their bases are at the top of a word. Every method must be inlined, and free of branches.
 pub(crate) trait Model: Copy {
     /// Returns the symbol, and a word whose low bits are the field.
-    fn split_value(self, value: u32, base: u32) -> (u32, u32);
+    fn split_value(self, value: u32, reference: u32) -> (u32, u32);
 
     /// Is at most 32 for any symbol below 256.
-    fn get_field_width(self, symbol: u32, base: u32) -> u32;
+    fn get_field_width(self, symbol: u32, reference: u32) -> u32;
 
-    fn join_value(self, symbol: u32, field: u32, width: u32, base: u32) -> u32;
+    fn join_value(self, symbol: u32, field: u32, width: u32, reference: u32) -> u32;
 }
 
 #[inline(always)]
@@ -47,9 +47,9 @@ fn split_values<const WIDTH: usize, M: Model>(
     let (values, reference) = (&values[..count], &reference[..count]);
     let (fields, widths) = (batch.fields.as_flattened_mut(), batch.widths.as_flattened_mut());
     for index in 0..count {
-        let base = load_value(reference[index]);
-        let (symbol, word) = model.split_value(load_value(values[index]), base);
-        let width = model.get_field_width(symbol, base);
+        let reference_value = load_value(reference[index]);
+        let (symbol, word) = model.split_value(load_value(values[index]), reference_value);
+        let width = model.get_field_width(symbol, reference_value);
         (symbols[index], fields[index], widths[index]) = (symbol as u8, word & !u32::MAX.unbounded_shl(width), width);
     }
 }
@@ -93,15 +93,15 @@ pub(crate) fn decode_values<const WIDTH: usize, M: Model>(
     for (symbols, values) in symbols.chunks(BATCH_VALUE_COUNT).zip(values.chunks_mut(BATCH_VALUE_COUNT)) {
         let reference = references.next().unwrap_or(&[[0; WIDTH]; BATCH_VALUE_COUNT]);
         let widths = batch.widths.as_flattened_mut();
-        for ((&symbol, &base), width) in symbols.iter().zip(reference).zip(&mut *widths) {
-            *width = model.get_field_width(symbol.into(), load_value(base));
+        for ((&symbol, &reference_value), width) in symbols.iter().zip(reference).zip(&mut *widths) {
+            *width = model.get_field_width(symbol.into(), load_value(reference_value));
         }
         widths[symbols.len()..].fill(0);
         reader.pop_fields(instructions, &batch.widths, &mut batch.fields)?;
         let inputs =
             symbols.iter().zip(reference).zip(batch.fields.as_flattened().iter().zip(batch.widths.as_flattened()));
-        for (((&symbol, &base), (&field, &width)), value) in inputs.zip(values) {
-            let word = model.join_value(symbol.into(), field, width, load_value(base));
+        for (((&symbol, &reference_value), (&field, &width)), value) in inputs.zip(values) {
+            let word = model.join_value(symbol.into(), field, width, load_value(reference_value));
             value.copy_from_slice(&word.to_le_bytes()[4 - WIDTH..]);
         }
     }
