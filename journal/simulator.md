@@ -123,3 +123,33 @@ All four rows were fitted, so none tests the model. They were measured once or t
 The model charges one operation for each block that it reads from the log, whereas the aggregator merges adjacent reads. The higher IOPS default stands in for that.
 `production-slow` stays 21% too high. Its modelled disk is the limit and shares one rate between reads and writes. The measured disks of
 `production-fast` had their rate in each direction, and with twice the rate both replicas are within 9%. The default remains a shared rate, the safer assumption for a plan.
+
+## Samples of the sites, and coarse timers
+
+With its remedies, `plan` missed the minute. Blocks could not be merged further, because the memory must keep one for each site. One run each, on a shared machine:
+
+| Change | Gain | Price |
+|---|---|---|
+| Pings without messages, offers batched for 100 ms, half the fold's ticks, a quarter of the sites' connection checks | One round of `production-slow` takes 25 CPU-seconds, not 38. The four were not timed separately | It predicts 2.24 times the bound, not 2.37. A period of `many-slow` moved by 1% |
+| Causes and remedies on a third of the sites, with a third of each aggregator's resources, scaled by the unchanged sample | With both changes, the whole answer takes 141 CPU-seconds, where another machine took 8 to 9 CPU-minutes | See below |
+
+| Remedy, period in seconds | Sample | All sites |
+|---|---|---|
+| `production-slow`, 8 cores | 1,000 | 1,020 |
+| `production-slow`, twice the uplinks | 1,214 | 1,215 |
+| `production-slow`, twice the links and 8 cores | 1,231 | 1,039 |
+| `production-fast`, 8 cores | 927 | 852 |
+
+The cause of the third row's error was not found. A sample has only 6 dropouts. The round and the period themselves keep every site.
+
+## Calibration for the wavelet tree
+
+A decoded byte costs 0.3 ns instead of 0.4, in proportion to the AVX2 rates in codecs.md. Compression backs off where the CPU is the limit, so the
+default `--thread-rate` was also fitted, from 850 to 950 MB/s. These are `production-rate`'s period and its CPU-seconds per GB:
+
+| | Measured at 081db95 on a Zen 3, median | Before | Now |
+|---|---|---|---|
+| Weights | 210 s, 1.92 | 234 s, 2.14 | 221 s, 1.98 |
+| Deltas | 238 s, 2.21 | 253 s, 2.42 | 238 s, 2.27 |
+
+`regions` is 15% too low, at 1.05. A loss of 5% raised it only to 1.06, and `consortium` from 2.63 to 2.94, so the loss stays at 3%.

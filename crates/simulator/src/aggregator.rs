@@ -27,6 +27,8 @@ use crate::ingress::{Flow, Ingress};
 use crate::upload::Connection;
 
 const COPY_RETRY_DELAY: u64 = 200 * MILLISECOND;
+/// Each assignment with a new offer rebuilds the chain, so coarse timers batch the offers.
+const COARSE_ASSIGNMENT_INTERVAL: u64 = 100 * MILLISECOND;
 /// A copy passes the ingress and the disk in chunks of this many blocks.
 const COPY_CHUNK_BLOCK_COUNT: usize = 4;
 const SCRUB_INTERVAL: u64 = 5 * SECOND;
@@ -148,7 +150,13 @@ impl Simulation {
                     }
                     _ => {}
                 }
-                simulation.poll_assignment(index, holder);
+                let poll_again = move |simulation: &mut Simulation| simulation.poll_assignment(index, holder);
+                match simulation.has_coarse_timers() {
+                    true => {
+                        simulation.events.schedule(Process::Aggregator(index), COARSE_ASSIGNMENT_INTERVAL, poll_again)
+                    }
+                    false => poll_again(simulation),
+                }
             },
         );
     }

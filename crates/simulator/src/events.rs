@@ -84,6 +84,10 @@ impl EventQueue {
         state.paused_until = state.paused_until.max(self.now + duration);
     }
 
+    pub fn is_paused(&self, process: Process) -> bool {
+        self.processes.get(&process).is_some_and(|state| self.now < state.paused_until)
+    }
+
     /// Blocks one direction.
     pub fn block_link(&mut self, source: Process, destination: Process, duration: u64) {
         let link = self.links.entry((source, destination)).or_default();

@@ -17,6 +17,7 @@ use crate::disk::{Buffer, StoredSum, compute_content_digest};
 use crate::events::{Process, SECOND};
 
 const DISK_FAILURE_DURATION: u64 = 3 * SECOND;
+const COARSE_TICK_FACTOR: u64 = 2;
 
 /// Each buffer of the log, by its offset.
 type LogFile = Rc<RefCell<foldhash::HashMap<u32, Vec<u8>>>>;
@@ -79,7 +80,7 @@ impl Simulation {
             fold.engine.handle_tick(now, load);
             self.run_engine(index);
         }
-        let delay = TICK_INTERVAL.as_micros() as u64;
+        let delay = TICK_INTERVAL.as_micros() as u64 * if self.has_coarse_timers() { COARSE_TICK_FACTOR } else { 1 };
         self.events.schedule(Process::Aggregator(index), delay, move |simulation| simulation.run_fold_timer(index));
     }
 

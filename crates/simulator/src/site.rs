@@ -21,6 +21,7 @@ use crate::oracle::Update;
 use crate::upload::{Connection, Message};
 
 const RECONNECT_INTERVAL: u64 = 250 * MILLISECOND;
+const COARSE_RECONNECT_INTERVAL: u64 = SECOND;
 /// A target that sends nothing for this long is reported as unreachable, and dialed again.
 const TARGET_TIMEOUT: u64 = 3 * SECOND;
 
@@ -142,7 +143,8 @@ impl Simulation {
         self.dial_targets(index);
         let round = self.sites[index].submission.as_ref().map(|submission| submission.round);
         if self.get_state().get_live_round().map(|live| live.shape.round) == round {
-            self.events.schedule(Process::Site(index), RECONNECT_INTERVAL, move |simulation| {
+            let delay = if self.has_coarse_timers() { COARSE_RECONNECT_INTERVAL } else { RECONNECT_INTERVAL };
+            self.events.schedule(Process::Site(index), delay, move |simulation| {
                 simulation.run_connection_timer(index);
             });
         }
@@ -165,6 +167,14 @@ impl Simulation {
                 simulation.send_to_aggregator(connection, Message::Connect)
             });
         }
+    }
+
+    /// Records a ping without its messages. Returns false unless the site is running and has the connection.
+    pub(crate) fn answer_ping_at_once(&mut self, connection: Connection) -> bool {
+        let target = self.sites[connection.site].targets.get_mut(&connection.aggregator);
+        let is_running = !self.events.is_paused(Process::Site(connection.site));
+        let target = target.filter(|target| is_running && target.connection == Some(connection));
+        target.map(|target| target.responded_at = self.events.now).is_some()
     }
 
     /// `None` is a reset or a refusal.

@@ -120,7 +120,10 @@ impl Simulation {
 
     fn send_pings(&mut self, connection: Connection) {
         if self.is_connection_current(connection) {
-            self.send_to_site(connection, Some(UploadCommand::Ping));
+            match self.has_coarse_timers() && self.answer_ping_at_once(connection) {
+                true => self.receive_upload(connection, Message::Pong),
+                false => self.send_to_site(connection, Some(UploadCommand::Ping)),
+            }
             let (process, delay) = (Process::Aggregator(connection.aggregator), PING_INTERVAL_MS * MILLISECOND);
             self.events.schedule(process, delay, move |simulation| simulation.send_pings(connection));
         }

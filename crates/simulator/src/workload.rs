@@ -74,9 +74,15 @@ pub(crate) struct Workload {
     /// The real blocks for which one simulated block stands.
     pub merge_count: u64,
     pub hardware: Hardware,
+    /// There are so many sites that their timers would dominate the simulation's cost, so those are approximated.
+    pub has_coarse_timers: bool,
 }
 
 impl Simulation {
+    pub(crate) fn has_coarse_timers(&self) -> bool {
+        self.workload.as_ref().is_some_and(|workload| workload.has_coarse_timers)
+    }
+
     /// Returns the round trip that a site has to the cluster, besides the random latency.
     pub(crate) fn get_round_trip(&self, process: Process) -> u64 {
         match (&self.workload, process) {

@@ -51,12 +51,18 @@ pub struct Prediction {
 }
 
 pub fn predict_round(scenario: &Scenario) -> Prediction {
-    predict_timeline(scenario, Duration::MAX, |_| {})
+    predict_timeline(scenario, 1, Duration::MAX, |_| {})
 }
 
-/// Calls `observe` once for each `interval` of the round, and at its end.
-pub fn predict_timeline(scenario: &Scenario, interval: Duration, mut observe: impl FnMut(&Sample)) -> Prediction {
-    let (config, workload) = reduce_scenario(scenario);
+/// Calls `observe` once for each `interval` of the round, and at its end. One of every `site_divisor` sites takes part.
+pub fn predict_timeline(
+    original: &Scenario,
+    site_divisor: usize,
+    interval: Duration,
+    mut observe: impl FnMut(&Sample),
+) -> Prediction {
+    let scenario = &original.sample_sites(site_divisor);
+    let (config, workload) = reduce_scenario(scenario, original);
     let update_bytes = (scenario.count_update_bytes() as f64 / workload.update_scale).round();
     let healthy_bytes = update_bytes * scenario.sites.iter().filter(|site| site.is_healthy()).count() as f64;
     let mut simulation = Simulation::new(config);

@@ -18,6 +18,8 @@ const MAX_BLOCK_COUNT: u64 = 1_000_000;
 /// A round of over twice as many is merged down to this count, at which the sites' timers dominate the simulation's
 /// cost. Smaller rounds keep the resolution at which journal/simulator.md calibrates the model.
 const COARSE_BLOCK_COUNT: u64 = 100_000;
+/// From this many sites on, `Workload::has_coarse_timers` is set.
+const MIN_COARSE_SITE_COUNT: usize = 1000;
 const UNREACHED_DEADLINE_MS: u64 = 7 * 24 * 3_600_000;
 
 /// Returns the ingress rate and the slice count of each simulated aggregator. A node fault hits the last one.
@@ -56,18 +58,20 @@ fn choose_merge_count(scenario: &Scenario) -> u64 {
 
 /// Returns how many blocks each simulated aggregator receives, to which the simulation's cost is proportional.
 pub fn count_simulated_blocks(scenario: &Scenario) -> u64 {
-    let (config, _) = reduce_scenario(scenario);
+    let (config, _) = reduce_scenario(scenario, scenario);
     let lane_count: u64 = config.tensors.iter().map(|(_, lane_count)| lane_count).sum();
     lane_count / u64::from(BLOCK_LANE_COUNT) * scenario.sites.len() as u64 / config.ingress_rates.len() as u64
 }
 
-pub(super) fn reduce_scenario(scenario: &Scenario) -> (Config, Workload) {
+/// `scenario` has all or some of the sites of `original`, and gets the same resolution.
+pub(super) fn reduce_scenario(scenario: &Scenario, original: &Scenario) -> (Config, Workload) {
+    let (merge_count, has_coarse_timers) =
+        (choose_merge_count(original), original.sites.len() >= MIN_COARSE_SITE_COUNT);
     let Scenario { vector, hardware, sites, .. } = scenario;
     let (ingress_rates, slice_counts): (Vec<u64>, Vec<u32>) = sample_aggregators(scenario).into_iter().unzip();
     let add_rates = |rates: &[u64]| rates.iter().map(|&rate| rate as f64).sum::<f64>();
     let sample_fraction = add_rates(&ingress_rates) / add_rates(&hardware.ingress_rates);
     let scale_to_sample = |value: f64| ((value * sample_fraction).round() as u64).max(1);
-    let merge_count = choose_merge_count(scenario);
     let byte_scale = merge_count * u64::from(vector.block_lane_count / BLOCK_LANE_COUNT);
     let tensors: Vec<_> = (vector.segments.iter())
         .map(|segment| (segment.lane_type, scale_to_sample(segment.lane_count as f64 / byte_scale as f64)))
@@ -102,5 +106,16 @@ pub(super) fn reduce_scenario(scenario: &Scenario) -> (Config, Workload) {
     config.round_options.deadline_ms = config.round_options.cutoff_ms + UNREACHED_DEADLINE_MS;
     config.round_options.pass_size = scenario.pass_size;
     let (plans, distribution) = (sites.clone(), scenario.distribution);
-    (config, Workload { plans, distribution, byte_scale, update_scale, merge_count, hardware: hardware.clone() })
+    (
+        config,
+        Workload {
+            plans,
+            distribution,
+            byte_scale,
+            update_scale,
+            merge_count,
+            hardware: hardware.clone(),
+            has_coarse_timers,
+        },
+    )
 }

@@ -1,5 +1,7 @@
 //! The inputs of a prediction, at their real size. Rates are payload bytes per second.
 
+use std::collections::HashMap;
+use std::mem::discriminant;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -9,6 +11,9 @@ use shardfold_core::geometry::VectorSpec;
 use crate::costs::Costs;
 use crate::values::Distribution;
 use crate::workload::{NodeFault, SiteFault, SitePlan};
+
+/// An aggregator's sums take up to this many times its share of an update, however few the sites are.
+const SUM_SHARE_COUNT: u64 = 16;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -75,6 +80,31 @@ impl Scenario {
                 Some(SiteFault::Absent) | None => {}
             }
         }
+    }
+
+    /// Keeps one of every `divisor` sites with each kind of fault, and as large a part of each aggregator's resources.
+    pub(super) fn sample_sites(&self, divisor: usize) -> Self {
+        let (mut sample, mut site_counts) = (self.clone(), HashMap::<_, usize>::new());
+        sample.sites.retain(|site| {
+            let site_count = site_counts.entry(site.fault.as_ref().map(discriminant)).or_default();
+            std::mem::replace(site_count, *site_count + 1).is_multiple_of(divisor)
+        });
+        let Hardware { ingress_rates, disk_rate, disk_bytes, limits, core_count, download_core_count, costs, .. } =
+            &mut sample.hardware;
+        let sum_bytes = SUM_SHARE_COUNT * self.count_update_bytes() / ingress_rates.len() as u64;
+        *disk_bytes = (*disk_bytes / divisor as u64).max(sum_bytes.min(*disk_bytes));
+        for value in ingress_rates.iter_mut().chain([disk_rate, &mut limits.spool_limit_bytes]) {
+            *value = value.div_ceil(divisor as u64);
+        }
+        for count in
+            [&mut limits.memory_block_count, &mut limits.transit_block_count, &mut limits.upload_connection_limit]
+        {
+            *count = count.div_ceil(divisor);
+        }
+        *core_count /= divisor as f64;
+        *download_core_count /= divisor as f64;
+        costs.disk_operation *= divisor as f64;
+        sample
     }
 
     pub fn count_update_bytes(&self) -> u64 {

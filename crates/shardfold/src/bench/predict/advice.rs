@@ -1,4 +1,6 @@
 //! Finds a scenario's bottleneck and remedies, by predicting it again with one thing changed.
+//!
+//! With many sites, each change is simulated on a sample of them, and compared with the unchanged sample.
 
 use std::time::Duration;
 
@@ -134,33 +136,61 @@ fn find_largest_cause(deployment: &Deployment, max_seconds: f64) -> Option<(&'st
     causes.par_iter().filter_map(predict_removal).min_by(|left, right| left.1.total_cmp(&right.1))
 }
 
+/// Returns the factor from a sample's times to the deployment's, given the times of both without a change.
+fn compute_sample_scale(seconds: Option<f64>, sample_seconds: Option<f64>) -> f64 {
+    seconds.zip(sample_seconds).map_or(1.0, |(seconds, sample_seconds)| seconds / sample_seconds)
+}
+
 /// Predicts the round and, if it takes over `expected_seconds`, the cause whose removal shortens it most.
 pub fn predict_bottleneck(deployment: &Deployment, expected_seconds: f64) -> (Prediction, Option<&'static str>) {
     let scenario = deployment.build_round();
+    let sample = deployment.build_sample();
+    let compare_causes = |max_seconds| {
+        rayon::join(
+            || sample.as_ref().and_then(|sample| sample.simulate_round(&scenario).round_seconds),
+            || find_largest_cause(sample.as_ref().unwrap_or(deployment), max_seconds),
+        )
+    };
     // A round that loses a site or a node nearly always exceeds `expected_seconds`, so all simulations start at once.
     let has_faults = !scenario.node_faults.is_empty() || scenario.sites.iter().any(|site| !site.is_healthy());
     let (round, concurrent_result) = rayon::join(
         || deployment.simulate_round(&scenario),
-        || has_faults.then(|| find_largest_cause(deployment, scenario.max_seconds)),
+        || has_faults.then(|| compare_causes(scenario.max_seconds)),
     );
     if round.round_seconds.is_some_and(|seconds| seconds <= expected_seconds) {
         return (round, None);
     }
     let max_seconds = round.round_seconds.map_or(scenario.max_seconds, |seconds| seconds * MAX_CAUSE_FRACTION);
-    let cause = concurrent_result.unwrap_or_else(|| find_largest_cause(deployment, max_seconds));
-    (round, cause.filter(|&(_, seconds)| seconds <= max_seconds).map(|(name, _)| name))
+    let (sample_seconds, cause) = concurrent_result
+        .unwrap_or_else(|| compare_causes(if sample.is_some() { scenario.max_seconds } else { max_seconds }));
+    let scale = compute_sample_scale(round.round_seconds, sample_seconds);
+    (round, cause.filter(|&(_, seconds)| scale * seconds <= max_seconds).map(|(name, _)| name))
 }
 
 /// Returns the upgrades that shorten a period whose upload commits after `commit_seconds`, fastest first.
-pub fn find_remedies(deployment: &Deployment, commit_seconds: f64) -> Vec<Remedy> {
+pub fn find_remedies(deployment: &Deployment, commit_seconds: Option<f64>) -> Vec<Remedy> {
+    let max_seconds = commit_seconds.map_or(deployment.scenario.max_seconds, |seconds| seconds * MAX_REMEDY_FRACTION);
+    let predict_commit = |deployment: &Deployment| deployment.simulate_round(&deployment.build_period()).round_seconds;
+    let sample = deployment.build_sample();
     let predict_upgrade = |apply_upgrade: &Upgrade| {
-        let mut upgraded = deployment.clone();
-        upgraded.scenario.max_seconds = deployment.scenario.max_seconds.min(commit_seconds * MAX_REMEDY_FRACTION);
-        let change = apply_upgrade(&mut upgraded)?;
-        let period_seconds = upgraded.add_training(upgraded.simulate_round(&upgraded.build_period()).round_seconds?);
-        (period_seconds < deployment.add_training(commit_seconds)).then_some(Remedy { change, period_seconds })
+        let mut upgraded = sample.as_ref().unwrap_or(deployment).clone();
+        if sample.is_none() {
+            upgraded.scenario.max_seconds = max_seconds;
+        }
+        Some((apply_upgrade(&mut upgraded)?, predict_commit(&upgraded)?, upgraded))
     };
-    let mut remedies: Vec<_> = UPGRADES.par_iter().filter_map(predict_upgrade).collect();
+    let (sample_seconds, upgrades): (_, Vec<_>) = rayon::join(
+        || sample.as_ref().and_then(predict_commit),
+        || UPGRADES.par_iter().filter_map(predict_upgrade).collect(),
+    );
+    let scale = compute_sample_scale(commit_seconds, sample_seconds);
+    let current_period_seconds = deployment.add_training(commit_seconds.unwrap_or(f64::INFINITY));
+    let build_remedy = |(change, seconds, upgraded): (String, f64, Deployment)| {
+        let period_seconds = upgraded.add_training(scale * seconds);
+        let is_listed = scale * seconds <= max_seconds && period_seconds < current_period_seconds;
+        is_listed.then_some(Remedy { change, period_seconds })
+    };
+    let mut remedies: Vec<_> = upgrades.into_iter().filter_map(build_remedy).collect();
     remedies.sort_by(|left, right| left.period_seconds.total_cmp(&right.period_seconds));
     remedies
 }

@@ -17,7 +17,7 @@ pub const COSTS: Costs = Costs {
     disk_operation: 0.0,
 };
 /// CPU-seconds to decompress a payload byte, and to serve a wire byte.
-const DECODED_BYTE_COST: f64 = 0.4e-9;
+const DECODED_BYTE_COST: f64 = 0.3e-9;
 const SERVED_BYTE_COST: f64 = 0.7e-9;
 /// Downloads compete with uploads, and get at most this fraction of the cores.
 const MAX_DOWNLOAD_CORE_FRACTION: f64 = 0.5;
@@ -28,6 +28,8 @@ const DIRECT_FRACTION: f64 = 0.005;
 const MIN_ROUND_SECONDS: f64 = 100.0;
 const MIN_SITE_TIMEOUT_SECONDS: f64 = 6.0;
 const MIN_SLICE_BLOCK_COUNT: f64 = 20.0;
+/// A sample of the sites has at least this many, and as many connections and blocks of memory.
+const MIN_SAMPLE_SITE_COUNT: usize = 600;
 
 /// The update bytes of all simulations that have started.
 #[derive(Default)]
@@ -49,6 +51,8 @@ pub struct Deployment {
     pub max_staleness: u32,
     /// Each simulation runs this many times shorter than the real round, because its cost grows with the length.
     pub speedup: f64,
+    /// Each simulation has one of this many sites.
+    pub site_divisor: usize,
     pub progress: Arc<SimulationProgress>,
 }
 
@@ -69,6 +73,14 @@ pub fn choose_speedup(Scenario { vector, hardware, sites, site_timeout, .. }: &S
 }
 
 impl Deployment {
+    /// Returns a deployment that costs less to simulate, or `None` if this one is too small to be sampled.
+    pub fn build_sample(&self) -> Option<Self> {
+        let (site_count, limits) = (self.scenario.sites.len(), self.scenario.hardware.limits);
+        let site_divisor =
+            site_count.min(limits.upload_connection_limit).min(limits.transit_block_count) / MIN_SAMPLE_SITE_COUNT;
+        (site_divisor > 1).then(|| Self { site_divisor, ..self.clone() })
+    }
+
     pub fn count_input_bytes(&self) -> f64 {
         self.scenario.count_update_bytes() as f64 * self.scenario.sites.len() as f64
     }
@@ -149,7 +161,7 @@ impl Deployment {
         interval: Duration,
         mut observe: impl FnMut(&Sample),
     ) -> Prediction {
-        let (input_bytes, mut reported_bytes) = (self.count_input_bytes(), 0);
+        let (input_bytes, mut reported_bytes) = (self.count_input_bytes() / self.site_divisor as f64, 0);
         self.progress.total_bytes.fetch_add(input_bytes as u64, Ordering::Relaxed);
         let mut report_progress = |folded_fraction: f64| {
             let new_bytes = ((folded_fraction.min(1.0) * input_bytes) as u64).saturating_sub(reported_bytes);
@@ -158,7 +170,7 @@ impl Deployment {
         };
         let mut scenario = scenario.clone();
         scenario.divide_length(self.speedup);
-        let mut prediction = predict_timeline(&scenario, interval.div_f64(self.speedup), |sample| {
+        let mut prediction = predict_timeline(&scenario, self.site_divisor, interval.div_f64(self.speedup), |sample| {
             report_progress(sample.folded_fraction);
             observe(&Sample { seconds: sample.seconds * self.speedup, ..*sample });
         });

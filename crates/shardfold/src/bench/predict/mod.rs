@@ -83,7 +83,7 @@ pub struct PlanArguments {
     #[arg(long, value_name = "COUNT", default_value_t = 100_000, value_parser = clap::value_parser!(u32).range(1..))]
     disk_iops: u32,
     /// What one aggregator core receives and folds, without the costs of each block and of the disk
-    #[arg(long, value_name = "RATE", default_value = "850MB/s", value_parser = parse_rate)]
+    #[arg(long, value_name = "RATE", default_value = "950MB/s", value_parser = parse_rate)]
     thread_rate: u64,
     /// The fraction of blocks that lose a packet while an aggregator's link is congested
     #[arg(long, value_name = "FRACTION", default_value_t = 0.03, value_parser = parse_fraction)]
@@ -236,6 +236,7 @@ impl PlanArguments {
             training_seconds: self.training_time.as_secs_f64(),
             max_staleness: self.sites.max_staleness,
             speedup: if self.full_length { 1.0 } else { choose_speedup(&scenario) },
+            site_divisor: 1,
             progress: Default::default(),
             scenario,
         })
@@ -391,7 +392,7 @@ async fn run_simulations<T: Send + 'static>(
     outcome.map_err(|error| Error::new(ErrorCode::Unavailable, format!("the simulation failed: {error}")))
 }
 
-/// Prints the prediction before it simulates the remedies, which take about as long again.
+/// Prints the prediction before it simulates the remedies.
 pub async fn run_plan(arguments: PlanArguments, context: &Context) -> CommandResult {
     let (output, mut deployment) = (context.output, arguments.build_deployment()?);
     let progress = arguments.timeline.is_none().then(|| deployment.progress.clone());
@@ -404,7 +405,7 @@ pub async fn run_plan(arguments: PlanArguments, context: &Context) -> CommandRes
     if let Some(period) = forecast.period.as_mut().filter(|period| !period.closes_in_time) {
         event["event"] = json!("prediction");
         output.print_result(&event, text);
-        let commit_seconds = period.commit_seconds.unwrap_or(f64::INFINITY);
+        let commit_seconds = period.commit_seconds;
         period.remedies =
             run_simulations(output, progress.as_deref(), move || find_remedies(&deployment, commit_seconds)).await?;
         text = format_remedies(&period.remedies);
