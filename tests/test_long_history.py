@@ -170,6 +170,28 @@ def test_schedule_requires_the_last_base_after_every_round_is_deleted(start_clus
 LARGE = [pytest.mark.large, pytest.mark.timeout(0)]
 
 
+@pytest.mark.parametrize("round_count", [200, pytest.param(3000, marks=LARGE)])
+def test_rounds_leak_no_aggregator_memory(start_cluster, tmp_path, monkeypatch, round_count):
+    # glibc's caches for each thread are bounded, but take thousands of rounds to fill.
+    monkeypatch.setenv("GLIBC_TUNABLES", "glibc.malloc.tcache_count=0")
+    workload, warm_up_count = Workload(tmp_path, [1, 2], 6000), 100
+    options = {"aggregators": 2, "slices": 8, "keep_rounds": 3, "memory_limit": MEMORY_LIMIT_BYTES}
+    cluster = start_cluster(workload.model_path, workload.sites, coordinators=1, thread_count=1, **options)
+    cluster.run_command("model", "publish", workload.model_path).expect_success()
+
+    def measure_bytes_after_rounds(bases):
+        for base in bases:
+            cluster.run_round(workload.paths, base=base, optimizer="adam", learning_rate=0.01)
+            cluster.fetch_round(base + 1, site=1)
+        pids = map(cluster.get_pid, cluster.list_nodes("aggregator"))
+        return max(get_resident_bytes(pid, "RssAnon") for pid in pids)
+
+    initial_bytes = measure_bytes_after_rounds(range(1, warm_up_count))
+    final_bytes = measure_bytes_after_rounds(range(warm_up_count, warm_up_count + round_count))
+    print(f"{initial_bytes=} {final_bytes=}")
+    assert final_bytes - initial_bytes < 750_000
+
+
 @pytest.mark.parametrize(
     ("round_count", "aggregator_count", "slice_count"),
     [(200, 2, 8), pytest.param(5000, 4, 32, marks=LARGE), pytest.param(50_000, 2, 8, marks=LARGE)],

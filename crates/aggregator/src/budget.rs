@@ -39,7 +39,8 @@ pub const STEP_LANE_COUNT: usize = 64 << 10;
 /// The memory of one slice's step.
 const STEP_BYTES: u64 = (STEP_LANE_COUNT * StepBuffers::MAX_BYTES_PER_LANE) as u64;
 
-/// The program's code, the round's metadata and allocator slack.
+/// The heap outside the other terms, allocator slack and the code in use. More code is mapped, but the kernel reclaims
+/// its clean pages under a limit. See journal/allocator-arenas.md.
 const PROGRAM_BYTES: u64 = 16 * MIB;
 /// The stacks, TLS buffers and allocator arenas of one worker and one upload thread.
 const THREAD_BYTES: u64 = MIB;
