@@ -94,5 +94,17 @@ slice moved. Under overload, only the sites' reports now confirm a loss.
 - Half the pings and a quarter of the ticks on an aggregator that waits for a core for 80% of the time. With 1,500 sites x 1 MB and 16 aggregators on
   one core, the round took 52 s against 55 s (one run each), so it was removed.
 
-**Limit.** Pings and ticks cost CPU time for each connection. With emulated round trips, whose delay lines also saturated the sites' two cores, those 16
-aggregators received about 2.5 MB/s, and the run was stopped after 300 s. Nothing was dropped or moved.
+## Periodic work on a starved aggregator
+
+**Problem.** With emulated round trips, whose delay lines also saturated the sites' two cores, those 16 aggregators received about 2.5 MB/s, and the run was stopped after 300 s.
+It was slow and not a livelock. The fold's ticks were about a third of the core's profile, and 24,000 connections each had a ping a second.
+
+`bench --sites 1500 --update-size 1MB --aggregators 16 --round-trip 20ms --round-trip-spread 12`, with the aggregators on one core and the sites on two:
+
+| Variant | Result |
+|---|---|
+| Fixed intervals (2b0743a) | 0.36 of 1.5 GB after about 75 s, when it was stopped |
+| No pings, as a bound | 1.5 GB sent after about 65 s |
+| **Intervals without the wait for a core, up to 3 times longer** | Commits after 121 and 131 s. The first 75 s were only a little faster than with fixed intervals |
+
+Longer ping intervals need a message that tells the site when to expect the next one, which was not built.

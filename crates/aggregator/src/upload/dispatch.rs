@@ -62,6 +62,7 @@ pub async fn run_ticks(node: Arc<Node>) {
     let mut first_needed_site = None;
     loop {
         interval.tick().await;
+        node.uploads.threads.delay_next_tick(&mut interval);
         let ingress_bytes = node.uploads.ingress_bytes.swap(0, Ordering::Relaxed);
         let link_rate = node.downloads.estimate_capacity();
         let threads = &node.uploads.threads;

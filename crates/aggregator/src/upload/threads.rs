@@ -28,6 +28,8 @@ const MAX_UTILIZATION: f64 = 0.9;
 const TARGET_UTILIZATION: f64 = 0.8;
 /// A sleeping thread is woken once more than this many tasks wait for each running one.
 const TASKS_PER_THREAD: usize = 1;
+/// A site reports an aggregator as unreachable after 4 ping intervals.
+const MAX_INTERVAL_FACTOR: f64 = 3.0;
 
 /// The threads run until the process ends.
 pub struct UploadThreads(Arc<Shared>);
@@ -139,6 +141,15 @@ impl UploadThreads {
     /// Returns whether other processes, and not this one's speed, decide its rate.
     pub fn is_starved(&self) -> bool {
         self.0.state.lock().waiting_fraction > 1.0 - TARGET_UTILIZATION
+    }
+
+    /// While `is_starved`, leaves the wait for a core out of the period of `interval`. Ticks and pings cost CPU time for
+    /// each connection, so at a fixed rate they would leave none for payloads.
+    pub fn delay_next_tick(&self, interval: &mut tokio::time::Interval) {
+        let available_fraction = 1.0 - self.0.state.lock().waiting_fraction;
+        if available_fraction < TARGET_UTILIZATION {
+            interval.reset_after(interval.period().div_f64(available_fraction.max(1.0 / MAX_INTERVAL_FACTOR)));
+        }
     }
 
     /// Returns the mean over all threads, active or not. It includes the time for which they waited for a core.
