@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
 use shardfold_core::protocol::data::DataRequest;
-use shardfold_transport::{Admission, AdmissionLimits, FrameReader, Listener, TrafficClass};
+use shardfold_transport::{Admission, AdmissionLimits, FrameReader, Listener, TrafficClass, scale_timeout};
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
@@ -67,7 +67,7 @@ pub async fn serve_connections(node: Arc<Node>, mut listener: Listener) {
 }
 
 async fn read_request(reader: &mut FrameReader) -> io::Result<DataRequest> {
-    timeout(REQUEST_TIMEOUT, reader.read_message(MAX_MESSAGE_BYTES)).await?
+    timeout(scale_timeout(reader.get_socket(), REQUEST_TIMEOUT)?, reader.read_message(MAX_MESSAGE_BYTES)).await?
 }
 
 impl Server {

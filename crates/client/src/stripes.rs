@@ -6,7 +6,7 @@ use std::time::Duration;
 use shardfold_core::error::Result;
 use shardfold_core::protocol::data::DataRequest;
 use shardfold_core::protocol::view::Endpoint;
-use shardfold_transport::{FrameReader, FrameWriter, apply_jitter, get_retry_delay};
+use shardfold_transport::{FrameReader, FrameWriter, apply_jitter, get_retry_delay, scale_timeout};
 
 use crate::client::{Client, MAX_DATA_MESSAGE_BYTES};
 
@@ -49,7 +49,8 @@ fn choose_stripe_count(round_trip: Duration, target_count: u64, byte_count: u64,
 }
 
 async fn read_reply(reader: &mut FrameReader) -> io::Result<Result<u64>> {
-    tokio::time::timeout(REPLY_TIMEOUT, reader.read_message(MAX_DATA_MESSAGE_BYTES)).await?
+    let timeout = scale_timeout(reader.get_socket(), REPLY_TIMEOUT)?;
+    tokio::time::timeout(timeout, reader.read_message(MAX_DATA_MESSAGE_BYTES)).await?
 }
 
 impl Client {

@@ -37,6 +37,8 @@ pub use control::{ControlClient, MAX_CONTROL_MESSAGE_BYTES};
 pub use frame::{FrameDecoder, FrameReader, FrameWriter};
 pub use gcm::{GcmKey, TAG_BYTES};
 pub use rate_limiter::RateLimiter;
-pub use socket::{read_round_trip, read_send_memory, read_tcp_info, read_tcp_settings, wait_until_writable};
+pub use socket::{
+    read_round_trip, read_send_memory, read_tcp_info, read_tcp_settings, scale_timeout, wait_until_writable,
+};
 pub use throttle::ThrottleDetector;
 pub use tls::{Connection, ExpectedPeer, TlsContext, bind_listener};

@@ -10,6 +10,9 @@ use socket2::SockRef;
 use tokio::io::Interest;
 use tokio::net::TcpStream;
 
+/// A peer can inflate the round trip by delaying its acknowledgments.
+const MAX_SCALED_TIMEOUT: Duration = Duration::from_secs(60);
+
 /// # Safety
 /// Every bit pattern must be a valid `T`.
 unsafe fn read_option<T>(socket: &TcpStream, level: i32, name: i32) -> io::Result<T> {
@@ -32,6 +35,14 @@ pub fn read_tcp_info(socket: &TcpStream) -> io::Result<libc::tcp_info> {
 /// Returns the shortest recent round trip.
 pub fn read_round_trip(socket: &TcpStream) -> io::Result<Duration> {
     read_tcp_info(socket).map(|info| Duration::from_micros(info.tcpi_min_rtt.min(info.tcpi_rtt).into()))
+}
+
+/// Returns `timeout` or, if longer, two of the connection's retransmission timeouts without backoff. The queue of a full
+/// link can hold a packet for many seconds, and a new connection would only add its handshake to that queue.
+pub fn scale_timeout(socket: &TcpStream, timeout: Duration) -> io::Result<Duration> {
+    let info = read_tcp_info(socket)?;
+    let retransmission_timeout = Duration::from_micros(u64::from(info.tcpi_rtt) + 4 * u64::from(info.tcpi_rttvar));
+    Ok(timeout.max(MAX_SCALED_TIMEOUT.min(2 * retransmission_timeout)))
 }
 
 /// Returns the kernel memory of the bytes that are unsent or unacknowledged.

@@ -26,11 +26,12 @@ use crate::frame::{FrameReader, FrameWriter};
 use crate::pki::{self, CertificateInfo};
 use crate::proxy::{Proxy, ProxySettings};
 use crate::record::{RecordCipher, convert_tls_error, extract_ciphers};
+use crate::socket::scale_timeout;
 use crate::stream::{StreamReader, StreamWriter, complete_handshake};
 use crate::tls_config::{ClientConfigs, PROTOCOL_NAME, ServerConfigs, build_anonymous_configs, build_configs};
 use crate::upgrade_notice::{RETIRED_PROTOCOL_NAME, send_upgrade_notice};
 
-/// Covers name resolution, the TCP handshake and the TLS handshake.
+/// For each of: name resolution with the TCP handshake, the peer's first byte, and the rest of the TLS handshake.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A `Listener` replaces it with what its memory allows.
 const LISTEN_BACKLOG: u32 = 256;
@@ -194,8 +195,8 @@ impl Dialer {
         self.connect_with_timeout(address, expected, HANDSHAKE_TIMEOUT).await
     }
 
-    /// `reply_timeout` ends with the peer's first byte. A peer that has sent one works, and giving up the handshake then
-    /// would only add another to the load of both sides.
+    /// `reply_timeout` applies to the TCP handshake and to the peer's first byte. A peer that has sent one works, and giving
+    /// up the handshake then would only add another to the load of both sides.
     pub async fn connect_with_timeout(
         &self,
         address: &str,
@@ -215,25 +216,25 @@ impl Dialer {
         // rustls sends no server name for an IP address.
         let server_name =
             server_name.map_or(Ok(Ipv4Addr::UNSPECIFIED.into()), ServerName::try_from).map_err(io::Error::other)?;
-        let (socket, session, started_at) = run_with_timeout(reply_timeout, "the handshake", async {
-            let mut socket = match &proxy {
-                Some(proxy) => Box::pin(proxy.open_tunnel(address)).await?,
-                None => connect_socket(address).await?,
-            };
-            let protocols = vec![PROTOCOL_NAME.into(), self.class.get_alpn_name().into()];
-            let session = ClientConnection::new_with_alpn(config, server_name, protocols).map_err(convert_tls_error)?;
-            let (mut session, mut hello) = (Box::new(rustls::Connection::from(session)), Vec::new());
-            session.write_tls(&mut hello)?;
-            let started_at = Instant::now();
-            socket.set_nodelay(true)?;
-            socket.write_all(&hello).await?;
-            socket.peek(&mut [0]).await?;
-            Ok((socket, session, started_at))
+        let mut socket = run_with_timeout(reply_timeout, "the handshake", async {
+            match &proxy {
+                Some(proxy) => Box::pin(proxy.open_tunnel(address)).await,
+                None => connect_socket(address).await,
+            }
         })
         .await?;
-        let handshake =
-            run_with_timeout(HANDSHAKE_TIMEOUT, "the handshake", Connection::complete_handshake(socket, session));
-        let mut connection = handshake.await.map_err(decode_busy_reply)?;
+        let protocols = vec![PROTOCOL_NAME.into(), self.class.get_alpn_name().into()];
+        let session = ClientConnection::new_with_alpn(config, server_name, protocols).map_err(convert_tls_error)?;
+        let (mut session, mut hello) = (Box::new(rustls::Connection::from(session)), Vec::new());
+        session.write_tls(&mut hello)?;
+        let started_at = Instant::now();
+        socket.set_nodelay(true)?;
+        run_with_timeout(scale_timeout(&socket, reply_timeout)?, "the handshake", async {
+            socket.write_all(&hello).await?;
+            socket.peek(&mut [0]).await
+        })
+        .await?;
+        let mut connection = Connection::complete_handshake(socket, session).await.map_err(decode_busy_reply)?;
         connection.relayed_round_trip = is_relayed.then(|| started_at.elapsed());
         let round_trip = connection.get_round_trip()?;
         (self.lowest_round_trips.lock().entry(get_host(address).into()))
@@ -260,7 +261,8 @@ impl Connection {
     /// The session is boxed, so that its state does not stay in the caller's task for the life of the connection.
     async fn complete_handshake(mut socket: TcpStream, mut session: Box<rustls::Connection>) -> io::Result<Self> {
         configure_socket(&socket)?;
-        complete_handshake(&mut socket, &mut session).await?;
+        let timeout = scale_timeout(&socket, HANDSHAKE_TIMEOUT)?;
+        run_with_timeout(timeout, "the handshake", complete_handshake(&mut socket, &mut session)).await?;
         let is_retired = session.alpn_protocol() == Some(RETIRED_PROTOCOL_NAME);
         if session.alpn_protocol().is_none() {
             return Err(io::Error::new(
@@ -276,7 +278,11 @@ impl Connection {
             peer_certificate: info,
             relayed_round_trip: None,
         };
-        if is_retired { Err(Box::pin(send_upgrade_notice(connection.split())).await) } else { Ok(connection) }
+        if !is_retired {
+            return Ok(connection);
+        }
+        let notice = Box::pin(send_upgrade_notice(connection.split()));
+        run_with_timeout(timeout, "the upgrade notice", async { Err(notice.await) }).await
     }
 
     /// Returns `None` only after `accept_allowing_anonymous`. The caller checks revocation.
@@ -337,7 +343,7 @@ pub(crate) async fn run_with_timeout<T>(
 
 async fn accept_with_config(config: Arc<ServerConfig>, socket: TcpStream) -> io::Result<Connection> {
     let session = Box::new(ServerConnection::new(config).map_err(convert_tls_error)?.into());
-    run_with_timeout(HANDSHAKE_TIMEOUT, "the handshake", Connection::complete_handshake(socket, session)).await
+    Connection::complete_handshake(socket, session).await
 }
 
 fn configure_socket(socket: &TcpStream) -> io::Result<()> {

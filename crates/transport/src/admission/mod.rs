@@ -25,6 +25,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 use self::permits::Capacity;
+use crate::scale_timeout;
 
 /// The TLS state of a connection in its handshake.
 const HANDSHAKE_BYTES: usize = 20 << 10;
@@ -170,7 +171,7 @@ impl Acceptor {
         let socket = tokio::net::TcpStream::from_std(socket)?;
         tokio::select! {
             _ = socket.readable() => {}
-            _ = timeout(FIRST_BYTE_TIMEOUT, eviction) => {}
+            _ = timeout(scale_timeout(&socket, FIRST_BYTE_TIMEOUT)?, eviction) => {}
         }
         let socket = socket.into_std()?;
         match peek_class(&socket) {

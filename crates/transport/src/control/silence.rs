@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{Channel, ControlClient, INITIAL_SILENCE_TIMEOUT, MAX_CONTROL_MESSAGE_BYTES};
 use crate::tls::{KEEPALIVE, run_with_timeout};
-use crate::{Backoff, ExpectedPeer, FrameReader, read_tcp_info};
+use crate::{Backoff, ExpectedPeer, FrameReader, read_tcp_info, scale_timeout};
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const PROBING_KEEPALIVE: TcpKeepalive = TcpKeepalive::new().with_time(PROBE_INTERVAL).with_interval(PROBE_INTERVAL);
@@ -55,10 +55,10 @@ impl ControlClient {
             }
             let acknowledgment_age =
                 Duration::from_millis(read_tcp_info(reader.get_socket())?.tcpi_last_ack_recv.into());
-            if acknowledgment_age > PROBE_INTERVAL + PROBE_TIMEOUT {
+            if acknowledgment_age > scale_timeout(reader.get_socket(), PROBE_INTERVAL + PROBE_TIMEOUT)? {
                 break "its host acknowledges nothing";
             }
-            if started_at.elapsed() > MAX_SILENCE {
+            if started_at.elapsed() > scale_timeout(reader.get_socket(), MAX_SILENCE)? {
                 break "its host is reachable";
             }
         };
