@@ -69,6 +69,38 @@ own longest pause plus 2 s. Four sites at 0.25 to 4 Mbit/s, with a deadline of 1
 Other changes moved the simulator's events, and 9 of 20,000 seeds then blamed a site for slow links of the cluster, mostly on one aggregator's report. An early drop now needs
 most owners, or one at which the others are 4 times faster. **Given up:** a site that remains alone and is slow on one path has the overtime.
 
+## Evidence that ends before it is used
+
+A drop needs a lag of one site timeout, but the evidence that a delay is the site's own ended when the other sites or aggregators finished. Real processes
+under `tc`, four aggregators, a deadline of 15 s, an overtime of 5 minutes and the default site timeout, one run each:
+
+| Case | At 2b0743a | Now | Change |
+|---|---|---|---|
+| One of 8 sites has 0.08 Mbit/s to one aggregator | Live after 100 s | 32 s | The leader keeps the evidence for the round. The flag for saturation already did, and is now the same one |
+| The same at 0.3 Mbit/s | Accepted after 97 s | 32 s | The same |
+| The last pass has only three sites of 19, at 0.5 Mbit/s each | Live after 100 s | 47 s | They were their own median. A site that has lagged no longer counts toward the median of the current sites |
+
+Without any evidence, a site that remains alone is dropped if its rate would miss the overtime too. Only a unit test covers that. **Given up:** if an aggregator's link
+is that slow for a site timeout while one or two sites remain, and would then have recovered, those sites are dropped.
+
+In seed 13949, two handshakes waited 10 s in the queue of a full ingress. **Wrong guess:** exempting sites that have never connected. They were then dropped 0.3 s later, once
+they had. The wait for the first connection is now added to the median, which replaces the exemption for seed 10680.
+
+## Sites behind one congested link
+
+7 or 15 sites shared a link whose queue of 100 packets holds 7 s at 1 Mbit/s. Blocks took longer than the site timeout, and only whole blocks ended a silence. The clients
+also gave up connections and handshakes after 2 to 10 s, less than their round trips, and put new ones into the same queue. Runs of 80 s in which a live site was dropped:
+
+| Cumulative changes | 7 of 15 sites at 1 Mbit/s, timeout 30 s | That, and all 15 at 1 and 4 Mbit/s, timeout 5 s |
+|---|---|---|
+| None (2b0743a) | 3 of 4 | 7 of 9 |
+| Received TCP segments end a silence | 1 of 1 | 2 of 3 |
+| Connection timeouts follow the kernel's retransmission timeout | 0 of 6 | 14 of 18 |
+| **A short site timeout rises to the reconnection time** | 0 of 3 | 0 of 9 |
+
+**What failed.** Scaling only the timeouts of established connections: the dials mattered most. And counting a site with segments as responsive in the test for congestion,
+which hid the congestion: behind one ingress of 0.6 Mbit/s, 4 of 15 sites were dropped as unreachable. Congestion now also explains a failed dial.
+
 ## Timers that were deleted
 
 | Deleted | Evidence or replacement |

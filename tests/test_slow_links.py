@@ -130,6 +130,26 @@ def test_sites_that_share_a_slow_uplink_are_dropped_as_slow(
     workload.check_commit(cluster, round_number, submits)
 
 
+def test_site_that_is_slow_at_one_aggregator_does_not_get_the_overtime(start_cluster, workload):
+    """Its share of that aggregator would take 6 minutes."""
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, site_timeout="10s")
+    cluster.network.limit_path("site-2", cluster.get_listen_ports("aggregator-1"), 0.08)
+    round_number = cluster.open_round(cutoff="15s", deadline="15s", max_overtime="4m")
+    submits = workload.start_submits(cluster, round_number)
+    assert submits.pop(2).wait_for_exit().expect_error(EXIT_REFUSED)["error"] == "dropped_slow"
+    workload.check_commit(cluster, round_number, submits)
+
+
+def test_sites_behind_one_congested_uplink_are_not_dropped(start_cluster, tmp_path):
+    """The link needs about a minute, and its queue delays each packet by up to 7 s."""
+    workload = Workload(tmp_path / "updates", range(1, 16), element_count=300_000)
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True)
+    cluster.network.limit_shared_uplink([f"site-{site}" for site in range(1, 8)], 1)
+    round_number = cluster.open_round()
+    submits = workload.start_submits(cluster, round_number, leader_timeout="3m")
+    workload.check_commit(cluster, round_number, submits)
+
+
 def test_unequally_slow_sites_without_a_spool_are_dropped_soon_after_the_deadline(start_cluster, workload):
     """In one pass, each site sends only as fast as the slowest, so they show their rates in turn."""
     cluster = start_cluster(

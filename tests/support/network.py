@@ -108,6 +108,11 @@ class Network:
         """Sets the rate at which the process `name` sends on the connections that it dialled."""
         self._limit_rate(f"ct mark {self._get_group_id(name)} ct direction original", megabits_per_second)
 
+    def limit_path(self, name: str, ports: Iterable[int], megabits_per_second: float) -> None:
+        """Like `limit_uplink`, for only the connections to `ports`."""
+        match = f"ct mark {self._get_group_id(name)} tcp dport {{ {', '.join(map(str, sorted(ports)))} }}"
+        self._limit_rate(match, megabits_per_second)
+
     def limit_shared_uplink(self, names: Iterable[str], megabits_per_second: float) -> None:
         """Like `limit_uplink`, for one link that the processes `names` share."""
         marks = ", ".join(str(self._get_group_id(name)) for name in names)

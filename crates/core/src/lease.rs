@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::ids::SiteId;
-use crate::protocol::data::PING_INTERVAL_MS;
+use crate::protocol::data::{OPENING_ROUND_TRIP_COUNT, PING_INTERVAL_MS};
 use crate::protocol::report::{LeaseReport, MIN_REPORTED_WAIT_MS, REPORT_INTERVAL_MS, SiteWait};
 
 /// A working connection delivers a payload or a pong within this time.
@@ -16,6 +16,8 @@ pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_millis(2 * PING_INTERV
 const REPORTED_SILENT_COUNT: usize = 128;
 /// It also lists this many of the slowest sites, and as many others in rotation.
 const REPORTED_SITE_COUNT: usize = 8;
+/// One site's slow path raises the timeout of all, so it may not raise it beyond the default `site_timeout`.
+const MAX_RECONNECTION_TIME: Duration = Duration::from_secs(30);
 /// The time constant of `RecentRate`.
 const RECENT_SECONDS: f64 = 5.0;
 
@@ -76,10 +78,16 @@ impl RecentRate {
 
 #[derive(Default)]
 struct Lease {
+    /// When it last completed a payload or a pong.
     responded_at: Option<Duration>,
+    fragment_at: Option<Duration>,
+    /// It has been behind the median site, so its rate says nothing about the cluster's links.
+    has_lagged: bool,
     silent_time: Duration,
     peak_silent_time: Duration,
     wait_time: Duration,
+    /// The part of `wait_time` before it first held credit on a connection.
+    setup_time: Duration,
     /// `wait_time`, with each moment divided among the sites that were awaited then.
     shared_time: Duration,
     delivered_bytes: u64,
@@ -99,6 +107,7 @@ pub struct LeaseTable {
     delivered_at: Option<Duration>,
     /// A site may have sent this much that is not counted yet.
     max_payload_bytes: u64,
+    reconnection_time: Duration,
     total_rate: RecentRate,
     leases: BTreeMap<SiteId, Lease>,
     demands: Vec<Demand>,
@@ -107,6 +116,14 @@ pub struct LeaseTable {
 impl LeaseTable {
     pub fn record_pong(&mut self, site: SiteId) {
         self.leases.entry(site).or_default().responded_at = Some(self.now);
+    }
+
+    /// Records bytes of a payload that is still incomplete. On a slow link, one block can take longer than any timeout.
+    /// `path_timeout` bounds a round trip of the connection, with a retransmission.
+    pub fn record_fragment(&mut self, site: SiteId, path_timeout: Duration) {
+        self.reconnection_time = self.reconnection_time.max(path_timeout * OPENING_ROUND_TRIP_COUNT.into());
+        let lease = self.leases.entry(site).or_default();
+        (lease.fragment_at, lease.silent_time) = (Some(self.now), Duration::ZERO);
     }
 
     /// `byte_count` is the uncompressed size of a block or of masked lanes, whether resent or not.
@@ -152,8 +169,16 @@ impl LeaseTable {
                 lease.wait_time += tick.elapsed;
                 lease.shared_time += tick.elapsed / awaited_count as u32;
             }
+            if lease.recent_rate.seconds == 0.0 {
+                lease.setup_time = lease.wait_time;
+            }
         }
         self.demands = demands;
+        if self.now.as_secs() > (self.now - tick.elapsed).as_secs() {
+            for wait in self.list_waits().into_iter().filter(SiteWait::is_behind) {
+                self.leases.entry(wait.site).or_default().has_lagged = true;
+            }
+        }
     }
 
     fn is_recent(&self, time: Option<Duration>) -> bool {
@@ -161,7 +186,8 @@ impl LeaseTable {
     }
 
     /// Returns the seconds for each byte of the median site. Of two, the faster counts. Sites that have disconnected may
-    /// have sent over faster links, so the median of three or more current sites applies if it is higher.
+    /// have sent over faster links, so the median of three or more current sites that have not lagged applies
+    /// if it is higher.
     fn compute_median_cost(&self, get_time: fn(&Lease) -> Duration) -> Option<f64> {
         let find_median = |leases: &mut dyn Iterator<Item = &Lease>, min_count: usize| {
             let senders = leases.filter(|lease| lease.delivered_bytes > 0);
@@ -170,7 +196,8 @@ impl LeaseTable {
             let index = (costs.len() >= min_count).then(|| (costs.len() - 1) / 2)?;
             Some(*costs.select_nth_unstable_by(index, f64::total_cmp).1)
         };
-        let current_cost = find_median(&mut self.demands.iter().map(|demand| &self.leases[&demand.site]), 3);
+        let current = self.demands.iter().map(|demand| &self.leases[&demand.site]);
+        let current_cost = find_median(&mut current.filter(|lease| !lease.has_lagged), 3);
         Some(find_median(&mut self.leases.values(), 1)?.max(current_cost.unwrap_or(0.0)))
     }
 
@@ -184,13 +211,15 @@ impl LeaseTable {
             // On a full link, a site takes longer in proportion to the number that send at the same time.
             let concurrency = lease.wait_time.div_duration_f64(lease.shared_time);
             let median_cost = median_costs.map(|(wait_cost, shared_cost)| wait_cost.max(shared_cost * concurrency));
+            // A wait for the targets or for a handshake says nothing about the site's rate.
+            let median_seconds = median_cost.map(|cost| lease.setup_time.as_secs_f64() + cost * sent_bytes as f64);
             SiteWait {
                 site,
                 is_connected,
                 silent_ms: lease.silent_time.as_millis() as u64,
                 peak_silent_ms: lease.peak_silent_time.as_millis() as u64,
                 wait_ms,
-                median_ms: median_cost.map_or(wait_ms, |cost| (1000.0 * cost * sent_bytes as f64).round() as u64),
+                median_ms: median_seconds.map_or(wait_ms, |seconds| (1000.0 * seconds).round() as u64),
                 sent_bytes,
                 remaining_bytes: total_bytes.saturating_sub(sent_bytes),
                 recent_rate: lease.recent_rate.compute_rate(0) as u64,
@@ -217,20 +246,22 @@ impl LeaseTable {
 
     pub fn build_report(&self) -> LeaseReport {
         let count_demands = |predicate: &dyn Fn(&Demand) -> bool| self.demands.iter().filter(|d| predicate(d)).count();
-        let is_responsive = |demand: &&Demand| self.is_recent(self.leases[&demand.site].responded_at);
-        let responsive: Vec<_> = self.demands.iter().filter(is_responsive).collect();
-        let runs = responsive.chunk_by(|left, right| left.member_index + 1 == right.member_index);
-        let responsive_count = responsive.len();
+        let leases = self.demands.iter().map(|demand| (demand, &self.leases[&demand.site]));
+        let live: Vec<_> =
+            leases.filter(|(_, lease)| self.is_recent(lease.responded_at.max(lease.fragment_at))).collect();
+        let runs = live.chunk_by(|(left, _), (right, _)| left.member_index + 1 == right.member_index);
+        let responsive_count = live.iter().filter(|(_, lease)| self.is_recent(lease.responded_at)).count();
         let are_others_served = self.is_recent(self.delivered_at)
             && are_others_responsive(responsive_count, count_demands(&|demand| demand.is_connected));
         LeaseReport {
             expected_count: self.demands.len() as u32,
             responsive_count: responsive_count as u32,
-            responsive_ranges: runs.map(|run| (run[0].site, run[run.len() - 1].site)).collect(),
+            responsive_ranges: runs.map(|run| (run[0].0.site, run[run.len() - 1].0.site)).collect(),
             awaited_count: count_demands(&|demand| demand.is_awaited) as u32,
             total_rate: if self.now.is_zero() { 0 } else { self.total_rate.compute_rate(0) as u64 },
             is_receiving: self.is_recent(self.received_at),
             is_congested: self.is_recent(self.received_at) && !are_others_served,
+            reconnection_ms: self.reconnection_time.min(MAX_RECONNECTION_TIME).as_millis() as u64,
             waits: self.list_waits(),
         }
     }
@@ -306,6 +337,26 @@ mod tests {
     }
 
     #[test]
+    fn end_the_silence_but_not_the_wait_with_a_fragment() {
+        let mut table = LeaseTable::default();
+        for _ in 0..20 {
+            table.record_fragment(SiteId(0), Duration::ZERO);
+            run_for(&mut table, 1000, &[Some(0)], TICK);
+        }
+        let LeaseReport { responsive_ranges, waits, .. } = table.build_report();
+        assert_eq!((responsive_ranges.len(), waits[0].silent_ms, waits[0].wait_ms), (1, 1000, 20_000));
+    }
+
+    #[test]
+    fn report_a_bounded_reconnection_time_for_the_slowest_path() {
+        let mut table = LeaseTable::default();
+        for (path_seconds, expected_ms) in [(4, 12_000), (1, 12_000), (60, 30_000)] {
+            table.record_fragment(SiteId(0), Duration::from_secs(path_seconds));
+            assert_eq!(table.build_report().reconnection_ms, expected_ms);
+        }
+    }
+
+    #[test]
     fn stop_only_the_clocks_of_sites_that_the_aggregator_throttles() {
         let mut table = LeaseTable::default();
         run_for(&mut table, 20_000, &[Some(1), Some(100), Some(100)], LeaseTick { is_throttled: true, ..TICK });
@@ -322,6 +373,15 @@ mod tests {
             let waits = table.build_report().waits;
             assert!(waits.len() == current_count && waits.iter().all(|wait| wait.is_slow() == is_slow), "{waits:?}");
         }
+    }
+
+    #[test]
+    fn compare_sites_that_have_lagged_with_those_that_have_finished() {
+        let mut table = LeaseTable::default();
+        run_for(&mut table, 5000, &[vec![Some(10); 3], vec![Some(100); 5]].concat(), TICK);
+        run_for(&mut table, 20_000, &[Some(10); 3], TICK);
+        let waits = table.build_report().waits;
+        assert!(waits.len() == 3 && waits.iter().all(SiteWait::is_slow), "{waits:?}");
     }
 
     #[test]

@@ -72,6 +72,12 @@ fn finish_the_rounds_of_the_slowest_seeds() {
     [8707, 10_660, 10_905, 15_775, 18_842].into_par_iter().for_each(|seed| _ = run_seed(seed).unwrap());
 }
 
+/// The sites' handshakes wait in the queue of an aggregator's full link.
+#[test]
+fn blame_no_site_that_has_yet_to_connect() {
+    run_seed(13_949).unwrap();
+}
+
 #[test]
 fn repeat_a_run_exactly() {
     for seed in 0..20 {

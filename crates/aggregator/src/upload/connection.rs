@@ -16,7 +16,8 @@ use shardfold_core::geometry::{Geometry, RoundKind};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{RoundId, SiteId};
 use shardfold_core::protocol::data::{PING_INTERVAL_MS, PUBLISHER_SITE, UploadCommand, UploadCompression};
-use shardfold_transport::{FrameReader, FrameWriter};
+use shardfold_transport::{FrameReader, FrameWriter, read_tcp_info, scale_timeout};
+use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, timeout};
 
@@ -142,7 +143,7 @@ impl Upload<'_> {
         writer.queue_message(&Result::Ok(0u64))?;
         // The first ping precedes all credit, so it measures the bare round trip.
         let mut next = Some(UploadCommand::Ping);
-        let mut compression = UploadCompression::default();
+        let (mut compression, mut last_arrival) = (UploadCompression::default(), None);
         let lane_request_delay = (writer.get_round_trip()? / 2).min(MAX_LANE_REQUEST_DELAY);
         while let Some(first) = next {
             if matches!(first, UploadCommand::PullLanes { .. }) && lane_request_delay.as_millis() > 0 {
@@ -169,8 +170,34 @@ impl Upload<'_> {
             timeout(WRITE_TIMEOUT, writer.flush()).await??;
             next = tokio::select! {
                 command = commands.recv() => command,
-                _ = pings.tick() => Some(UploadCommand::Ping),
+                _ = pings.tick() => {
+                    self.node.uploads.threads.delay_next_tick(&mut pings);
+                    self.report_fragments(writer.get_socket(), &mut last_arrival)?;
+                    Some(UploadCommand::Ping)
+                }
             };
+        }
+        Ok(())
+    }
+
+    /// Tells the fold that a site whose pong is overdue still sends, or that the round trip explains its silence.
+    /// `last_arrival` has the kernel's count of received segments, and when it changed. Unlike a read, that count includes
+    /// incomplete TLS records and the segments behind a lost one.
+    fn report_fragments(&self, socket: &TcpStream, last_arrival: &mut Option<(u32, Instant)>) -> io::Result<()> {
+        let Some(pinged_at) = self.unanswered_pings.lock().front().copied() else {
+            *last_arrival = None;
+            return Ok(());
+        };
+        let (segment_count, now) = (read_tcp_info(socket)?.tcpi_data_segs_in, Instant::now());
+        let last_arrival = last_arrival.get_or_insert((segment_count, pinged_at));
+        if segment_count != last_arrival.0 {
+            *last_arrival = (segment_count, now);
+        }
+        let path_timeout = scale_timeout(socket, Duration::ZERO)?;
+        if now - last_arrival.1 <= path_timeout
+            && let Some(live) = self.get_current_round(&mut self.node.state.lock())
+        {
+            live.fold.handle_fragment(self.site, path_timeout);
         }
         Ok(())
     }

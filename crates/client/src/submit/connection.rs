@@ -7,10 +7,12 @@ use std::sync::atomic::{AtomicBool, AtomicI32, Ordering};
 use std::time::Duration;
 
 use shardfold_core::error::{Error, ErrorCode};
-use shardfold_core::protocol::data::{DataRequest, PING_INTERVAL_MS, UploadCommand, UploadCompression, UploadReply};
+use shardfold_core::protocol::data::{
+    DataRequest, OPENING_ROUND_TRIP_COUNT, PING_INTERVAL_MS, UploadCommand, UploadCompression, UploadReply,
+};
 use shardfold_core::protocol::view::Endpoint;
 use shardfold_transport::{
-    Backoff, FrameReader, FrameWriter, RateLimiter, ThrottleDetector, apply_jitter, get_retry_delay,
+    Backoff, FrameReader, FrameWriter, RateLimiter, ThrottleDetector, apply_jitter, get_retry_delay, scale_timeout,
 };
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
@@ -23,6 +25,7 @@ use crate::reference::UploadEncoder;
 use crate::stripes::StripedStream;
 
 const UNREACHABLE_TICK_COUNT: i32 = 4;
+const LATE_PING_TIME: Duration = Duration::from_millis(2 * PING_INTERVAL_MS);
 /// A connection without a message for this long is replaced.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(8 * PING_INTERVAL_MS);
 /// An attempt to connect gives up its handshake permit after this long, so that silent aggregators delay no others.
@@ -39,9 +42,15 @@ const CONFLICT_BACKOFF: Duration = Duration::from_secs(6);
 pub(super) struct Liveness {
     /// The ping intervals since the last message. It is negative during a backoff that the aggregator caused.
     silent_tick_count: AtomicI32,
+    /// The ping intervals that the round trip explained when a ping was last late.
+    path_tick_count: AtomicI32,
     has_answered: AtomicBool,
     /// The wait for a handshake permit is not the aggregator's silence.
     is_queued: AtomicBool,
+}
+
+fn count_ticks(duration: Duration) -> i32 {
+    (duration.as_millis() as u64).div_ceil(PING_INTERVAL_MS) as i32
 }
 
 impl Liveness {
@@ -49,9 +58,15 @@ impl Liveness {
         self.silent_tick_count.fetch_add(i32::from(!self.is_queued.load(Ordering::Relaxed)), Ordering::Relaxed);
     }
 
-    /// Returns `None` while the first attempts to connect are under way.
-    pub fn is_reachable(&self) -> Option<bool> {
-        if self.silent_tick_count.load(Ordering::Relaxed) >= UNREACHABLE_TICK_COUNT {
+    pub fn get_path_tick_count(&self) -> i32 {
+        self.path_tick_count.load(Ordering::Relaxed)
+    }
+
+    /// Returns `None` while the first attempts to connect are under way. Each of their round trips may take
+    /// `path_tick_count`.
+    pub fn is_reachable(&self, path_tick_count: i32) -> Option<bool> {
+        let max_tick_count = UNREACHABLE_TICK_COUNT.max(i32::from(OPENING_ROUND_TRIP_COUNT) * path_tick_count);
+        if self.silent_tick_count.load(Ordering::Relaxed) >= max_tick_count {
             return Some(false);
         }
         self.has_answered.load(Ordering::Relaxed).then_some(true)
@@ -59,8 +74,7 @@ impl Liveness {
 
     /// No further message is expected for `expected_silence`.
     fn record_answer(&self, expected_silence: Duration) {
-        let tick_count = (expected_silence.as_millis() as u64).div_ceil(PING_INTERVAL_MS);
-        self.silent_tick_count.store(-(tick_count as i32), Ordering::Relaxed);
+        self.silent_tick_count.store(-count_ticks(expected_silence), Ordering::Relaxed);
         self.has_answered.store(true, Ordering::Relaxed);
     }
 }
@@ -138,8 +152,19 @@ async fn serve_connection(
     }
 }
 
-async fn read_message<T: serde::de::DeserializeOwned>(reader: &mut FrameReader) -> io::Result<T> {
-    timeout(SILENCE_TIMEOUT, reader.read_message(MAX_DATA_MESSAGE_BYTES)).await?
+/// A silence counts only as far as the connection's round trip does not explain it.
+async fn read_command(reader: &mut FrameReader, liveness: &Liveness) -> io::Result<UploadCommand> {
+    let started_at = Instant::now();
+    loop {
+        if let Ok(result) = timeout(LATE_PING_TIME, reader.read_message(MAX_DATA_MESSAGE_BYTES)).await {
+            return result;
+        }
+        let path_timeout = scale_timeout(reader.get_socket(), Duration::ZERO)?;
+        liveness.path_tick_count.store(count_ticks(path_timeout), Ordering::Relaxed);
+        if started_at.elapsed() >= SILENCE_TIMEOUT.max(path_timeout) {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+    }
 }
 
 async fn read_commands(
@@ -150,7 +175,7 @@ async fn read_commands(
     min_bytes_per_second: u64,
 ) -> ConnectionResult<Infallible> {
     loop {
-        let command = read_message(reader).await?;
+        let command = read_command(reader, liveness).await?;
         liveness.record_answer(Duration::ZERO);
         if let UploadCommand::Close(error) = command {
             return Err(Disconnect::Refused(error));

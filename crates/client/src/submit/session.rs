@@ -233,8 +233,10 @@ impl Session {
         let wire_bytes = (update_bytes as f64 * wire_fraction) as u64;
         let min_upload_ms = self.limiter.get_rate().map_or(0, |rate| wire_bytes * 1000 / rate);
         let mut report = SiteReport { bytes_sent: self.get_bytes_sent(), min_upload_ms, ..SiteReport::default() };
+        // All connections share the queue of the site's uplink.
+        let path_tick_count = targets.lock().values().map(|target| target.liveness.get_path_tick_count()).max();
         for (endpoint, target) in targets.lock().iter() {
-            match target.liveness.is_reachable() {
+            match target.liveness.is_reachable(path_tick_count.unwrap_or(0)) {
                 Some(true) => report.reachable_count += 1,
                 Some(false) => report.unreachable.push(endpoint.node.clone()),
                 None => {}

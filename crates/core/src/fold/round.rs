@@ -343,6 +343,11 @@ impl<B: Clone> RoundFold<B> {
         }
     }
 
+    /// Bytes have arrived from `site` that may not complete a reply yet.
+    pub fn handle_fragment(&mut self, site: SiteId, path_timeout: Duration) {
+        self.progress.leases.record_fragment(site, path_timeout);
+    }
+
     pub fn handle_proof(&mut self, site: SiteId, slice: SliceIndex, proof: &SliceProof) {
         if let Some(state) = self.context.sites.find_state(site) {
             state.record_proof(slice, self.context.geometry.slice_count, proof);

@@ -357,7 +357,7 @@ impl Leader {
         let extension = live.review_deadline(round, &self.aggregators, poll_ms, now);
         let abort_reason = live.find_lost_input(round, &self.aggregators, now);
         let limits = leases::Limits {
-            site_timeout_ms: state.settings.site_timeout_ms,
+            site_timeout_ms: leases::compute_site_timeout_ms(state, &self.aggregators),
             deadline_at_ms: live.deadline_at_ms,
             poll_ms,
         };

@@ -17,6 +17,8 @@ use crate::rebase::LaneMask;
 pub const PUBLISHER_SITE: SiteId = SiteId(0);
 /// An aggregator sends a message on each upload connection at least this often.
 pub const PING_INTERVAL_MS: u64 = 1000;
+/// The round trips that open an upload connection: TCP, TLS and the request.
+pub const OPENING_ROUND_TRIP_COUNT: u16 = 3;
 
 /// What the dialing side asks for. The reply is a `Result<u64>`. A connection has one request, which `Stripe` may precede.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

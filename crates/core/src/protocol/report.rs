@@ -131,7 +131,7 @@ pub struct LeaseReport {
     pub expected_count: u32,
     /// Those of them that have recently sent a payload or a pong.
     pub responsive_count: u32,
-    /// The first and last site of each run of consecutive members among those, in ID order.
+    /// The first and last site of each run of consecutive members that have sent those or a fragment, in ID order.
     pub responsive_ranges: Vec<(SiteId, SiteId)>,
     /// Those of them whose requested bytes or connection are outstanding.
     pub awaited_count: u32,
@@ -141,6 +141,9 @@ pub struct LeaseReport {
     pub is_receiving: bool,
     /// They complete no payload, or most connected sites do not respond, so a silent site's bytes may be in a queue.
     pub is_congested: bool,
+    /// How long a new connection may take on the slowest path that this round has had.
+    #[serde(default)]
+    pub reconnection_ms: u64,
     /// Of the awaited sites: the silent ones, the slowest, and some others in rotation.
     pub waits: Vec<SiteWait>,
 }
@@ -156,7 +159,8 @@ pub struct SiteWait {
     pub peak_silent_ms: u64,
     /// The time in this round, except while the aggregator's own limit delayed the site.
     pub wait_ms: u64,
-    /// The median site's `wait_ms` for as many bytes, among at least as many senders.
+    /// The median site's `wait_ms` for as many bytes, among at least as many senders, plus this site's wait for its first
+    /// connection.
     pub median_ms: u64,
     /// The delivered bytes, and one payload that may be nearly complete.
     pub sent_bytes: u64,

@@ -23,12 +23,17 @@ enum Violation {
 
 impl SiteWait {
     pub(crate) fn is_slow(&self) -> bool {
-        self.wait_ms > self.median_ms.saturating_mul(SLOW_FACTOR)
+        self.exceeds_median(SLOW_FACTOR, 0)
     }
 
-    /// A site that has never held credit on a connection may be waiting for its targets or for a handshake.
-    fn has_measured_rate(&self) -> bool {
-        self.recent_rate < u64::MAX
+    /// Like `is_slow`, by more than one late reply explains.
+    pub(crate) fn is_behind(&self) -> bool {
+        self.exceeds_median(SLOW_FACTOR, REPLY_TIMEOUT.as_millis() as u64)
+    }
+
+    /// Returns whether the site has taken over `factor` times the median site's time, and over `min_lag_ms` longer.
+    fn exceeds_median(&self, factor: u64, min_lag_ms: u64) -> bool {
+        self.wait_ms > self.median_ms.saturating_mul(factor) && self.get_lag_ms() > min_lag_ms
     }
 
     fn is_recent_rate_low(&self) -> bool {
@@ -100,6 +105,12 @@ impl Review<'_> {
         find_majority(observations, predicate).filter(|_| 2 * count > self.aggregators.iterate_meters().count())
     }
 
+    /// Returns whether the current reports show that the site, and not the link of one aggregator, causes its delay.
+    pub(super) fn is_own_delay(&self, observations: &[Observation]) -> bool {
+        self.find_cluster_majority(observations, SiteWait::is_behind).is_some()
+            || observations.iter().any(|o| o.wait.is_behind() && o.is_below_fair_share())
+    }
+
     /// While `is_delay_common`, a comparison with the sites that finished earlier says nothing about this one.
     fn check_deadline(&self, site: SiteId, record: &SiteRecord, is_delay_common: bool) -> Option<Violation> {
         let (overtime_ms, observations) = (self.round.get_max_overtime_ms(), self.get_observations(site));
@@ -127,14 +138,11 @@ impl Review<'_> {
             observations.iter().find(|o| get_overrun_ms(o.wait) >= Some(overtime_ms))
         {
             let tolerance_ms = outage_ms + REPLY_TIMEOUT.as_millis() as u64;
+            let is_clearly_slow =
+                |wait: &SiteWait| wait.wait_ms > CONTENDED_SLOW_FACTOR * wait.median_ms + tolerance_ms;
             // A site that was not found slow at the end of its allowance is not blamed after an overtime.
-            let is_clearly_slow = |wait: &SiteWait| {
-                overtime_ms == 0
-                    && !is_delay_common
-                    && wait.has_measured_rate()
-                    && wait.wait_ms > CONTENDED_SLOW_FACTOR * wait.median_ms + tolerance_ms
-            };
-            let slow_cause = self.find_cluster_majority(observations, is_clearly_slow).map(describe_slow_site);
+            let slow_wait = self.find_cluster_majority(observations, is_clearly_slow);
+            let slow_cause = slow_wait.filter(|_| overtime_ms == 0 && !is_delay_common).map(describe_slow_site);
             return Some(Violation::Definite(slow_cause.unwrap_or_else(|| {
                 let cause = format!(
                     "its upload was unfinished after {} ms; {}, and max_overtime is {overtime_ms} ms. The limit \
@@ -145,36 +153,32 @@ impl Review<'_> {
                 (ErrorCode::DroppedOvertime, cause)
             })));
         }
-        let is_own_delay = self.find_cluster_majority(observations, SiteWait::is_slow).is_some()
-            || observations.iter().any(Observation::is_below_fair_share);
-        if is_delay_common || !is_own_delay || observations.iter().any(|o| self.is_aggregator_partitioned(record, o)) {
+        if is_delay_common || observations.iter().any(|o| self.is_aggregator_partitioned(record, o)) {
             return None;
         }
         // Any site may pause for the site timeout, and may have been unable to connect during the outages. Without a spool,
         // slow sites show their rates in turn, so past the deadline the later ones get only the pause that they did make.
         let is_overdue = self.has_deadline_passed()
             && observations.len() > 1
-            && self
-                .find_cluster_majority(observations, |wait| wait.wait_ms > CONTENDED_SLOW_FACTOR * wait.median_ms)
-                .is_some()
+            && self.find_cluster_majority(observations, |wait| wait.exceeds_median(CONTENDED_SLOW_FACTOR, 0)).is_some()
             && self.round.refusals.values().any(|error| error.code == ErrorCode::DroppedSlow);
         let get_pause_ms = |wait: &SiteWait| {
             let own_ms = if is_overdue { wait.peak_silent_ms + REPLY_TIMEOUT.as_millis() as u64 } else { u64::MAX };
             outage_ms.saturating_add(own_ms.min(self.limits.get_timeout_ms()))
         };
-        let is_far_behind = |wait: &SiteWait| wait.is_slow() && wait.get_lag_ms() > get_pause_ms(wait);
         let has_overrun = |wait: &SiteWait| {
-            is_far_behind(wait)
-                && wait.wait_ms > CONTENDED_SLOW_FACTOR * wait.median_ms
-                && get_overrun_ms(wait).is_some()
+            wait.exceeds_median(CONTENDED_SLOW_FACTOR, get_pause_ms(wait)) && get_overrun_ms(wait).is_some()
         };
-        if let Some(wait) = find_majority(observations, has_overrun) {
+        if let Some(wait) = find_majority(observations, has_overrun).filter(|_| record.is_slow) {
             return Some(Violation::Definite(describe_slow_site(wait)));
         }
+        // A delay that may be the cluster's has the overtime, unless the site would be dropped at its end anyway.
+        let granted_overtime_ms = if record.is_slow { 0 } else { overtime_ms };
         let will_overrun = |wait: &SiteWait| {
-            is_far_behind(wait)
+            let limit_ms = wait.extend_allowance_ms(allowance_ms).saturating_add(granted_overtime_ms);
+            wait.exceeds_median(SLOW_FACTOR, get_pause_ms(wait))
                 && wait.is_recent_rate_low()
-                && wait.predict_wait_ms(get_pause_ms(wait)) > wait.extend_allowance_ms(allowance_ms)
+                && wait.predict_wait_ms(get_pause_ms(wait)) > limit_ms
         };
         let wait = find_majority(observations, |wait| wait.is_connected && !record.is_suspect() && will_overrun(wait))?;
         Some(Violation::Provisional(describe_slow_site(wait)))

@@ -12,7 +12,6 @@ use super::clock::Clock;
 use crate::cluster::{ClusterState, Round};
 use crate::error::{Error, ErrorCode};
 use crate::ids::{SiteId, UnixMillis};
-use crate::lease::REPLY_TIMEOUT;
 use crate::protocol::control::LONG_POLL_MS;
 use crate::protocol::report::{LeaseReport, MIN_REPORTED_WAIT_MS, RoundProgress, SiteReport, SiteWait};
 use crate::protocol::view::{SiteOutcome, Straggler};
@@ -28,6 +27,12 @@ const MIN_POLLS_PER_TIMEOUT: u64 = 6;
 pub fn compute_site_poll_ms(state: &ClusterState) -> u64 {
     let poll_ms = state.sites.len() as u64 * 1000 / POLLS_PER_SECOND;
     poll_ms.min(state.settings.site_timeout_ms / MIN_POLLS_PER_TIMEOUT).max(LONG_POLL_MS)
+}
+
+/// Raises a `site_timeout` within which a live site may be unable to reconnect.
+pub(super) fn compute_site_timeout_ms(state: &ClusterState, aggregators: &Aggregators) -> u64 {
+    let reconnection_ms = aggregators.iterate_meters().map(|(_, progress)| progress.leases.reconnection_ms).max();
+    reconnection_ms.unwrap_or(0).max(state.settings.site_timeout_ms)
 }
 
 pub(super) struct Limits {
@@ -53,7 +58,7 @@ struct SiteRecord {
     min_upload_ms: Option<u64>,
     /// Since when it has reported each aggregator as unreachable.
     unreachable_since: BTreeMap<AggregatorIndex, u64>,
-    /// Most owners have found it slow at the same time.
+    /// `is_own_delay` has held in this round. Its evidence ends when other sites or aggregators finish.
     is_slow: bool,
     /// Its heartbeat is overdue, but an aggregator receives its payloads or pongs.
     is_responsive: bool,
@@ -215,7 +220,6 @@ impl SiteMonitor {
 
     fn record_lags(&mut self, review: &Review) {
         self.awaited_sites.clear();
-        let owner_count = review.aggregators.iterate_meters().count();
         for (&site, observations) in &review.observations {
             let Some(record) = self.records.get_mut(&site) else { continue };
             let waits = observations.iter().map(|observation| observation.wait);
@@ -224,9 +228,7 @@ impl SiteMonitor {
                 self.awaited_sites.push(site);
                 self.lag_ms.entry(site).and_modify(|longest| *longest = lag_ms.max(*longest)).or_insert(lag_ms);
             }
-            let is_slow =
-                |o: &&Observation| o.wait.is_slow() && o.wait.get_lag_ms() >= REPLY_TIMEOUT.as_millis() as u64;
-            record.is_slow |= 2 * observations.iter().filter(is_slow).count() > owner_count;
+            record.is_slow |= review.is_own_delay(observations);
         }
     }
 

@@ -89,9 +89,9 @@ impl Review<'_> {
         } else {
             // A site with a slow uplink can be busy with the other aggregators. One that is neither connected nor
             // reports a failure is waiting for its handshake.
-            (silent_ms.min(now - record.progressed_at), report.is_congested || !wait.is_connected)
+            (silent_ms.min(now - record.progressed_at), !wait.is_connected)
         };
-        if is_explained && record.is_present(self.limits, now) { 0 } else { silent_ms }
+        if (is_explained || report.is_congested) && record.is_present(self.limits, now) { 0 } else { silent_ms }
     }
 
     fn is_site_responsive(&self, site: SiteId) -> bool {

@@ -25,6 +25,8 @@ struct Uploads {
     table: LeaseTable,
     remaining_bytes: [u64; 8],
     second: u64,
+    /// This many aggregators have received all bytes, and wait for no site.
+    finished_count: usize,
     /// The second, the site and the reason.
     drops: Vec<(u64, u64, ErrorCode)>,
 }
@@ -34,7 +36,14 @@ impl Uploads {
         let mut harness = Harness::new(8, 2, 2);
         let (cutoff_ms, deadline_ms, max_overtime_ms) = (150_000, 200_000, Some(100_000));
         harness.fixture.open_round(RoundOptions { cutoff_ms, deadline_ms, max_overtime_ms, ..build_options(None) });
-        Self { harness, table: LeaseTable::default(), remaining_bytes: [SHARE_BYTES; 8], second: 0, drops: Vec::new() }
+        Self {
+            harness,
+            table: LeaseTable::default(),
+            remaining_bytes: [SHARE_BYTES; 8],
+            second: 0,
+            finished_count: 0,
+            drops: Vec::new(),
+        }
     }
 
     fn start_all() -> Self {
@@ -76,6 +85,9 @@ impl Uploads {
                 demands,
             );
             self.harness.scripts.iter_mut().for_each(|script| script.progress.leases = self.table.build_report());
+            for Script { progress, .. } in &mut self.harness.scripts[..self.finished_count] {
+                (progress.leases.awaited_count, progress.leases.waits) = (0, Vec::new());
+            }
             let previous = self.harness.list_drops();
             self.harness.run_for(1000);
             let drops = self.harness.list_drops().into_iter().filter(|drop| !previous.contains(drop));
@@ -117,6 +129,30 @@ fn drop_a_slow_site_at_the_end_of_its_allowance() {
 fn drop_sites_that_cannot_finish_once_only_they_remain() {
     let drops = list_drops(|site, _| Activity::Sending(if site <= 2 { 2000 } else { 60 }));
     assert_eq!(drops, [(61, 1, SLOW_DROP), (61, 2, SLOW_DROP)]);
+}
+
+#[test]
+fn drop_a_site_that_was_slow_everywhere_although_only_one_aggregator_still_waits() {
+    let mut uploads = Uploads::start_all();
+    for (finished_count, seconds) in [(0, 20), (1, 380)] {
+        uploads.finished_count = finished_count;
+        uploads.run_for(seconds, |site, _| Activity::Sending(if site == 2 { 280 } else { 10 }));
+    }
+    assert!(matches!(uploads.drops[..], [(..200, 2, SLOW_DROP)]), "{:?}", uploads.drops);
+}
+
+#[test]
+fn drop_a_site_that_slows_down_alone_at_one_aggregator_only_if_the_overtime_cannot_suffice() {
+    for (upload_seconds, expected) in [(280, vec![]), (2000, vec![(2, SLOW_DROP)])] {
+        let mut uploads = Uploads { finished_count: 1, ..Uploads::start_all() };
+        uploads.run_for(400, |site, second| match (site, second) {
+            (2, ..=60) => Activity::WithoutCredit,
+            (2, _) => Activity::Sending(upload_seconds),
+            _ => Activity::Sending(10),
+        });
+        assert_eq!(uploads.harness.list_drops(), expected);
+        assert!(uploads.drops.iter().all(|&(second, ..)| second < 200), "{:?}", uploads.drops);
+    }
 }
 
 #[test]
