@@ -187,7 +187,8 @@ impl<'a, S: SumSource> ReaderConnection<'a, S> {
         let object = (is_object_allowed && slice_bytes >= MIN_OBJECT_BYTES)
             .then(|| self.find_object(sum, compression))
             .flatten();
-        while let Some(run) = take_run(&mut blocks, self.downloads.queue.get_max_run_length()) {
+        let max_run_length = self.downloads.queue.get_max_run_length();
+        while let Some(run) = take_run(&mut blocks, max_run_length) {
             let extent = match &object {
                 Some(object) if compression.is_some() && self.link.lock().is_slower_than_codec() => {
                     let started_at = Instant::now();
@@ -197,10 +198,17 @@ impl<'a, S: SumSource> ReaderConnection<'a, S> {
                 }
                 object => object.as_ref().and_then(|object| object.find_extent(&run)),
             };
-            match object.as_ref().zip(extent) {
-                Some((object, extent)) => self.send_encrypted_run(writer, object, run, extent).await?,
-                None => self.send_raw_run(writer, sum, run).await?,
+            let Some((object, extent)) = object.as_ref().zip(extent) else {
+                self.send_raw_run(writer, sum, run).await?;
+                continue;
+            };
+            // Further chunks that are already built share the turn, its header and its system calls.
+            let (mut extents, mut following) = (vec![extent], run.end..blocks.end.min(run.start + max_run_length));
+            while let Some(extent) = take_run(&mut following, max_run_length).and_then(|run| object.get_extent(&run)) {
+                extents.push(extent);
+                blocks.start = following.start;
             }
+            self.send_encrypted_run(writer, object, run.start..blocks.start, extents).await?;
         }
         Ok(())
     }
@@ -226,12 +234,14 @@ impl<'a, S: SumSource> ReaderConnection<'a, S> {
         writer: &mut FrameWriter,
         object: &Object,
         run: Range<u32>,
-        extent: Extent,
+        extents: Vec<Extent>,
     ) -> io::Result<()> {
-        self.wait_for_turn(writer, extent.count_bytes()).await?;
+        self.wait_for_turn(writer, extents.iter().map(Extent::count_bytes).sum()).await?;
         writer.queue_message(&ReadReply::Object { key: object.spec.key, block_count: run.len() as u32 })?;
         timeout(WRITE_TIMEOUT, writer.write_payload_part(&[], true)).await??;
-        self.sender.send_extent(writer.get_socket(), object, extent).await?;
+        for extent in extents {
+            self.sender.send_extent(writer.get_socket(), object, extent).await?;
+        }
         self.sender.finish_turn(writer.get_socket())
     }
 

@@ -120,7 +120,8 @@ impl Object {
         }
     }
 
-    fn get_extent(&self, run: &Range<u32>) -> Option<Extent> {
+    /// Returns `None` unless the chunk of `run` is built.
+    pub fn get_extent(&self, run: &Range<u32>) -> Option<Extent> {
         let (offset, block_offsets) = self.chunks[get_chunk_index(run)].location.get()?.as_ref()?;
         let block_offsets = &block_offsets[(run.start % CHUNK_BLOCK_COUNT) as usize..];
         let [start, end] = [0, run.len()].map(|index| offset + u64::from(block_offsets[index]));

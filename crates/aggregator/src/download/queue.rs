@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardfold_core::download::order::Priority;
-use shardfold_core::download::tree::{BLOCK_BYTES, CHUNK_BLOCK_COUNT};
+use shardfold_core::download::tree::{BLOCK_BYTES, MAX_RUN_BLOCK_COUNT};
 use shardfold_core::download::window::SendWindow;
 use shardfold_transport::RateLimiter;
 use tokio::sync::{Notify, oneshot};
@@ -120,7 +120,7 @@ impl SendQueue {
     /// Returns how many blocks one grant may cover.
     pub fn get_max_run_length(&self) -> u32 {
         let pool_bytes = self.memory_limit.min(self.state.lock().get_window_bytes());
-        1 << (pool_bytes / MIN_POOL_RUN_COUNT / BLOCK_BYTES as u64).clamp(1, CHUNK_BLOCK_COUNT.into()).ilog2()
+        1 << (pool_bytes / MIN_POOL_RUN_COUNT / BLOCK_BYTES as u64).clamp(1, MAX_RUN_BLOCK_COUNT.into()).ilog2()
     }
 
     pub fn set_round_live(&self, is_round_live: bool) {

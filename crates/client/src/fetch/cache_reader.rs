@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shardfold_core::digest::Digest;
 use shardfold_core::download::object::{ObjectName, PART_BLOCK_COUNT, PartPath, Secret};
-use shardfold_core::download::tree::{BLOCK_BYTES, count_blocks};
+use shardfold_core::download::tree::{BLOCK_BYTES, MAX_RUN_BLOCK_COUNT, count_blocks};
 use shardfold_core::error::Result;
 use shardfold_core::ids::SliceIndex;
 use shardfold_transport::cache_client::CacheClient;
@@ -166,7 +166,7 @@ impl CacheReader {
             Some(Ok(records)) => records,
             outcome => return Ok(outcome.and_then(io::Result::err)),
         };
-        let max_piece_bytes = u64::from(receiver.get_max_piece_length()) * BLOCK_BYTES as u64;
+        let max_piece_bytes = u64::from(MAX_RUN_BLOCK_COUNT) * BLOCK_BYTES as u64;
         let piece_length = choose_chunk_bytes(&self.transfer.limiter, max_piece_bytes).div_ceil(BLOCK_BYTES as u64);
         while !piece.blocks.is_empty() {
             let end = piece.blocks.end.min(piece.blocks.start + piece_length as u32);

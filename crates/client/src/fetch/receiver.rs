@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use shardfold_codec::{Codec, decode_block};
-use shardfold_core::download::tree::{BLOCK_BYTES, BlockHash, CHUNK_BLOCK_COUNT, hash_block};
+use shardfold_core::download::tree::{BLOCK_BYTES, BlockHash, hash_block};
 use shardfold_core::error::Result;
 use shardfold_core::geometry::get_length;
 use shardfold_core::pooled_buffer::PooledBuffer;
@@ -16,10 +16,6 @@ use super::slices::{HolderIndex, Piece};
 use super::transfer::Transfer;
 use crate::page_buffer::PageBuffer;
 use crate::parallel::unwrap_join;
-
-const MAX_PIECE_BLOCK_COUNT: u32 = CHUNK_BLOCK_COUNT;
-/// A write to a device is larger, because it costs a thread switch.
-const MAX_BLOCKING_PIECE_BLOCK_COUNT: u32 = 32;
 
 /// The first blocks of a piece. It owns their hashes, so no other piece can claim them.
 pub(super) struct ReceivedPiece {
@@ -77,10 +73,6 @@ impl Receiver {
     pub fn new(transfer: Arc<Transfer>) -> Self {
         let (spare_pages, payload, prefetched_reference, pending_write) = Default::default();
         Self { transfer, spare_pages, payload, prefetched_reference, pending_write }
-    }
-
-    pub fn get_max_piece_length(&self) -> u32 {
-        if self.transfer.sink.is_blocking() { MAX_BLOCKING_PIECE_BLOCK_COUNT } else { MAX_PIECE_BLOCK_COUNT }
     }
 
     pub fn start_piece(&mut self, piece: Piece, holder: HolderIndex) -> ReceivedPiece {

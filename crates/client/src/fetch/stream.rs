@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardfold_core::download::order::Priority;
-use shardfold_core::download::tree::BLOCK_BYTES;
+use shardfold_core::download::tree::{BLOCK_BYTES, MAX_RUN_BLOCK_COUNT};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::protocol::download::{BlockHeader, DownloadRequest, MAX_REQUEST_COUNT, ReadCommand, ReadReply};
 use shardfold_transport::get_retry_delay;
@@ -20,8 +20,8 @@ use super::transfer::Transfer;
 
 /// The blocks in flight at a rate of 0.
 const MIN_WINDOW_BLOCK_COUNT: u32 = 4;
-/// Covers the delays at both ends that are not in the round trip. It also makes a request a whole chunk from 10 MB/s.
-const PROCESSING_DELAY: Duration = Duration::from_millis(50);
+/// Covers the delays at both ends that are not in the round trip. It also makes a request a whole run from 20 MB/s.
+const PROCESSING_DELAY: Duration = Duration::from_millis(100);
 /// Bounds the buffers of a download with many streams.
 const MAX_TOTAL_PIECE_BLOCK_COUNT: u32 = 1024;
 
@@ -144,10 +144,7 @@ impl Stream {
         let request_count = self.requested.len();
         {
             let mut scheduler = transfer.scheduler.lock();
-            let max_count = self
-                .receiver
-                .get_max_piece_length()
-                .min(MAX_TOTAL_PIECE_BLOCK_COUNT / scheduler.count_streams() as u32);
+            let max_count = MAX_RUN_BLOCK_COUNT.min(MAX_TOTAL_PIECE_BLOCK_COUNT / scheduler.count_streams() as u32);
             let piece_count = 1 << (window_count / 4).min(max_count).max(1).ilog2();
             // After packet loss, a flow that was fast would need many seconds for its requests, and finish alone.
             if scheduler.slices.get_pending_block_count() == 0 && self.in_flight_count > 2 * window_count {

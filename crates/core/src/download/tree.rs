@@ -10,6 +10,8 @@ use crate::digest::Digest;
 pub const BLOCK_BYTES: usize = 64 << 10;
 /// A holder builds an object in aligned chunks of this many blocks, and sends up to one chunk with a system call.
 pub const CHUNK_BLOCK_COUNT: u32 = 8;
+/// A reader requests at most this many blocks with one message, and a holder sends as many in one turn.
+pub const MAX_RUN_BLOCK_COUNT: u32 = 32;
 
 /// A subtree's chaining value, or the digest itself if the slice has one block.
 pub type BlockHash = [u8; 32];
