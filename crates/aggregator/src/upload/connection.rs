@@ -31,8 +31,8 @@ use crate::node::{Node, State};
 use crate::reply::{WRITE_TIMEOUT, build_overload_error, send_reply};
 use crate::sum_source::SumSource;
 
-/// A request for masked lanes waits half a round trip, and at most this long, for others to share its packet. The site
-/// answers them together too.
+/// A request for masked lanes waits for others to share its packet, for half of the last ping's round trip and at most
+/// this long. That round trip includes the queues at both ends, so a busy node gets larger batches.
 const MAX_LANE_REQUEST_DELAY: Duration = Duration::from_millis(10);
 
 static NEXT_CONNECTION_ID: AtomicU64 = AtomicU64::new(0);
@@ -50,6 +50,7 @@ struct Upload<'a> {
     /// The requested payloads that have not begun to arrive.
     credit: AtomicU32,
     unanswered_pings: Mutex<VecDeque<Instant>>,
+    last_round_trip: Mutex<Duration>,
     decoder: UploadDecoder<'a>,
 }
 
@@ -78,6 +79,7 @@ pub async fn serve_upload(
         decoder,
         credit: AtomicU32::new(0),
         unanswered_pings: Mutex::default(),
+        last_round_trip: Mutex::default(),
     };
     let admission =
         node.retry_on_assignment(|| update_state(node, |state| upload.register_connection(state, &identity, kind)));
@@ -144,8 +146,8 @@ impl Upload<'_> {
         // The first ping precedes all credit, so it measures the bare round trip.
         let mut next = Some(UploadCommand::Ping);
         let (mut compression, mut last_arrival) = (UploadCompression::default(), None);
-        let lane_request_delay = (writer.get_round_trip()? / 2).min(MAX_LANE_REQUEST_DELAY);
         while let Some(first) = next {
+            let lane_request_delay = (*self.last_round_trip.lock() / 2).min(MAX_LANE_REQUEST_DELAY);
             if matches!(first, UploadCommand::PullLanes { .. }) && lane_request_delay.as_millis() > 0 {
                 tokio::time::sleep(lane_request_delay).await;
             }
@@ -259,7 +261,9 @@ impl Upload<'_> {
                 Reply::Pong => {
                     let sent_at = self.unanswered_pings.lock().pop_front();
                     let sent_at = sent_at.ok_or_else(|| build_protocol_error("a pong answers no ping".into()))?;
-                    fold.handle_round_trip(self.site, sent_at.elapsed());
+                    let round_trip = sent_at.elapsed();
+                    *self.last_round_trip.lock() = round_trip;
+                    fold.handle_round_trip(self.site, round_trip);
                 }
                 Reply::Encoded(..) => unreachable!("the caller has decoded it"),
             }

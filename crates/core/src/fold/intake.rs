@@ -100,12 +100,12 @@ impl<B: Clone> Intake<B> {
             let stream = &mut self.streams[index];
             for indexes @ (_, site_index) in context.chain.segments[index].get_site_indexes().enumerate() {
                 let windows = grants.windows[site_index];
-                if !stream.fill_window(context, indexes, windows.row_count) {
+                if !stream.fill_window(context, indexes, windows) {
                     return;
                 }
                 if windows.prefetch_count > 0 {
                     let resent_rows = grants.segments[index].expects_resend.then_some(&self.owned_rows);
-                    stream.prefetch_rows(context, indexes, windows.prefetch_count, resent_rows);
+                    stream.prefetch_rows(context, indexes, windows, resent_rows);
                 }
             }
             context.ready_groups.extend(stream.get_complete_row().map(|_| context.chain.segments[index].group_index));

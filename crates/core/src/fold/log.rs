@@ -8,17 +8,15 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use super::Limits;
 use super::action::{Action, LogAddress};
 use super::memory::{Memory, Reservation, SHARE_DIVISOR};
 use super::passes::SegmentId;
 use super::rows::Row;
+use super::{Limits, MAX_BATCH_COUNT};
 use crate::digest::SliceChecksum;
 use crate::ids::{SiteId, SliceIndex};
 
 const FILE_PAGE_COUNT: u32 = 4096;
-/// A write of the log or of a sum waits for this many batches of blocks, or for the next tick.
-pub(super) const WRITE_BATCH_COUNT: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum LogKey {
@@ -236,7 +234,7 @@ impl<B> Log<B> {
         let max_page_count = if key.is_input() { 4 } else { 5 };
         let extent_page_count = (position + page_count - *start + max_page_count) as usize;
         let is_file_full = file.page_count + max_page_count > FILE_PAGE_COUNT;
-        if is_file_full || extent_page_count > 4 * WRITE_BATCH_COUNT * self.limits.batch_block_count {
+        if is_file_full || extent_page_count > 4 * MAX_BATCH_COUNT * self.limits.batch_block_count {
             self.flush_extent(partition, now);
             self.heads.retain(|other, _| !is_file_full || *other != partition);
         }

@@ -53,6 +53,8 @@ use crate::ids::SliceIndex;
 use crate::settings::SpoolPolicy;
 
 pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
+/// A disk write or a grant of credit waits for at most this many batches of blocks.
+const MAX_BATCH_COUNT: usize = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {

@@ -10,6 +10,7 @@ use super::log::LogKey;
 use super::memory::Reservation;
 use super::passes::{Segment, SegmentId};
 use super::rows::{Row, RowSet};
+use super::scheduler::Windows;
 use super::sites::Request;
 use crate::geometry::get_length;
 
@@ -45,11 +46,6 @@ fn request_rows<B>(context: &mut Context<B>, site_index: usize, rows: &[Row]) {
             context.sites.send_request(site_index, request, &context.rows, &context.memory, context.now);
         }
     }
-}
-
-/// Returns the smallest grant that is worth a message.
-fn get_min_grant<B>(context: &Context<B>, window: usize) -> usize {
-    (window / 2).clamp(1, context.limits.batch_block_count)
 }
 
 fn get_input_length<B>(Context { geometry, rows, .. }: &Context<B>, row: Row) -> usize {
@@ -142,17 +138,17 @@ impl<B: Clone> Stream<B> {
         self.claimed_counts[position].checked_sub(1).map_or(0, |index| self.rows[index].row + 1)
     }
 
-    /// Lets the site claim `window` rows. With a window of 0, it only completes the rows that others have begun.
+    /// Lets the site claim its window of rows. With a window of 0, it only completes the rows that others have begun.
     /// Returns false if the memory has no capacity for its first row.
     pub fn fill_window(
         &mut self,
         context: &mut Context<B>,
         (position, site_index): (usize, usize),
-        window: usize,
+        windows: Windows,
     ) -> bool {
         let claimed_count = self.claimed_counts[position];
-        let window = if window == 0 { self.rows.len().min(1) } else { window };
-        let min_count = get_min_grant(context, window);
+        let window = if windows.row_count == 0 { self.rows.len().min(1) } else { windows.row_count };
+        let min_count = windows.get_min_grant(window);
         if claimed_count + min_count > window {
             return true;
         }
@@ -220,18 +216,18 @@ impl<B: Clone> Stream<B> {
         }
     }
 
-    /// Raises the site's credit to `window` blocks, with rows for the log: the needed ones, and then `resent_rows`.
+    /// Raises the site's credit to `windows.prefetch_count` blocks, with rows for the log: the needed ones, and then `resent_rows`.
     pub fn prefetch_rows(
         &self,
         context: &mut Context<B>,
         indexes @ (_, site_index): (usize, usize),
-        window: usize,
+        windows: Windows,
         resent_rows: Option<&RowSet>,
     ) {
         let Context { sites, memory, log, chain, .. } = &*context;
-        let missing_count = window.saturating_sub(sites.states[site_index].credit.get_block_count());
+        let missing_count = windows.prefetch_count.saturating_sub(sites.states[site_index].credit.get_block_count());
         let count = missing_count.min(memory.count_free_credit(chain.max_pass_size));
-        if count < get_min_grant(context, window)
+        if count < windows.get_min_grant(windows.prefetch_count)
             || log.get_queue_fraction() >= 1.0
             || !log.has_input_space(memory.transit.get_used_count() + count, memory)
         {
@@ -250,7 +246,12 @@ impl<B: Clone> Stream<B> {
 
     /// Returns the index of `row` if the site at `position` has claimed it and its block is missing.
     pub fn find_claim(&self, position: usize, row: Row) -> Option<usize> {
-        let index = self.rows.binary_search_by_key(&row, |row| row.row).ok()?;
+        // The rows are usually consecutive, and each step of a search misses the cache.
+        let offset = row.checked_sub(self.rows.front()?.row)? as usize;
+        let index = match self.rows.get(offset) {
+            Some(found) if found.row == row => offset,
+            _ => self.rows.binary_search_by_key(&row, |row| row.row).ok()?,
+        };
         (index < self.claimed_counts[position] && self.rows[index].inputs[position].is_none()).then_some(index)
     }
 

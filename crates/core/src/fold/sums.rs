@@ -6,11 +6,11 @@ use std::time::Duration;
 use super::action::{Action, TaskId};
 use super::estimate::MaskModel;
 use super::job::{BadInput, Detail, Failure, StepOutcome};
-use super::log::{LogKey, WRITE_BATCH_COUNT};
+use super::log::LogKey;
 use super::memory::Reservation;
 use super::slice::{SliceFold, Task};
 use super::sum_row::{MaskedLanes, Step};
-use super::{Context, Slices};
+use super::{Context, MAX_BATCH_COUNT, Slices};
 use crate::chain::SumKey;
 use crate::digest::{Digest, SliceChecksum};
 use crate::geometry::get_length;
@@ -104,7 +104,7 @@ impl<B: Clone> Sums<B> {
     fn start_write(&mut self, context: &mut Context<B>, id: TaskId) {
         if self
             .find_task(id)
-            .is_some_and(|task| task.start_write(context, WRITE_BATCH_COUNT * context.limits.batch_block_count))
+            .is_some_and(|task| task.start_write(context, MAX_BATCH_COUNT * context.limits.batch_block_count))
         {
             self.unflushed_tasks.insert((id.key.slice, id.group_index));
         }

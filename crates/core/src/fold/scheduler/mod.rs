@@ -12,7 +12,8 @@ use std::time::Duration;
 pub(super) use self::rates::SiteMeter;
 use self::rates::{RateMeter, Rates, Sample};
 use self::spool::divide_log;
-use self::windows::{Windows, count_blocks_in_flight, size_windows};
+pub(super) use self::windows::Windows;
+use self::windows::{count_blocks_in_flight, size_windows};
 use super::snapshot::{PassStatus, SegmentStatus, Snapshot};
 use super::{Context, Limits, Load};
 use crate::settings::SpoolPolicy;
@@ -266,7 +267,15 @@ impl Scheduler {
                 senders.push(index);
             }
         }
-        size_windows(&mut grants.windows, &snapshot.sites, &senders, block_count, self.limits.batch_block_count);
+        let block_rate = snapshot.row_count as f64 / self.share_seconds.max(f64::EPSILON);
+        size_windows(
+            &mut grants.windows,
+            &snapshot.sites,
+            &senders,
+            block_count,
+            self.limits.batch_block_count,
+            block_rate,
+        );
         grants
     }
 
@@ -433,8 +442,8 @@ impl Scheduler {
                         is_streaming(index) && site.is_sender,
                         mode == Mode::Spooling && site.can_prefetch && grants.logging_sites[site_index],
                     );
-                    grants.windows[site_index] =
-                        Windows { row_count: is_streaming(index).into(), prefetch_count: is_spooling.into() };
+                    let windows = &mut grants.windows[site_index];
+                    (windows.row_count, windows.prefetch_count) = (is_streaming(index).into(), is_spooling.into());
                     senders.extend((is_sender || is_spooling).then_some(site_index));
                     sender_count += usize::from((is_sender && !is_waiting) || is_spooling);
                 }
