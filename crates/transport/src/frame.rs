@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 use shardfold_core::protocol::hello::Hello;
 use tokio::sync::mpsc;
 
+use crate::output::Output;
 use crate::stream::{StreamReader, StreamWriter, register_socket};
 use crate::stripe::{StripeReader, StripeWriter};
 
@@ -78,7 +79,7 @@ struct Input {
 }
 
 impl Input {
-    fn poll_read_some(&mut self, context: &mut Context, output: &mut [u8]) -> Poll<io::Result<usize>> {
+    fn poll_read_some(&mut self, context: &mut Context, output: Output) -> Poll<io::Result<usize>> {
         match &mut self.stripes {
             Some(stripes) => stripes.poll_read_some(context, &mut self.stream, output),
             None => self.stream.poll_read_some(context, output),
@@ -87,7 +88,7 @@ impl Input {
 
     /// Cancel safe.
     async fn read_some(&mut self, output: &mut [u8]) -> io::Result<usize> {
-        poll_fn(|context| self.poll_read_some(context, output)).await
+        poll_fn(|context| self.poll_read_some(context, Output::Buffer(output))).await
     }
 }
 
@@ -158,9 +159,23 @@ impl FrameReader {
         is_complete.then(|| self.decoder.take_message()).transpose()
     }
 
-    /// Reads at least one byte of the stream, frames included, for a caller with a `FrameDecoder` of its own.
-    pub fn poll_read_bytes(&mut self, context: &mut Context, output: &mut [u8]) -> Poll<io::Result<usize>> {
-        self.input.poll_read_some(context, output)
+    /// Passes 1 to `max_bytes` bytes of the stream, frames included, to a caller with a `FrameDecoder` of its own.
+    /// `handle_bytes` gets them in parts, which may be empty. It must not use a connection, and its error ends this one.
+    pub fn poll_read_bytes(
+        &mut self,
+        context: &mut Context,
+        max_bytes: usize,
+        mut handle_bytes: impl FnMut(&[u8]) -> io::Result<()>,
+    ) -> Poll<io::Result<()>> {
+        let mut result = Ok(());
+        let handle_bytes = &mut |bytes: &[u8]| {
+            if result.is_ok() {
+                result = handle_bytes(bytes);
+            }
+        };
+        let poll = self.input.poll_read_some(context, Output::Callback { max_bytes, handle_bytes });
+        result?;
+        poll.map_ok(drop)
     }
 
     /// Fills `payload`. Not cancel safe.

@@ -12,6 +12,7 @@ mod gcm;
 pub mod monitor;
 pub mod object;
 pub mod object_store;
+mod output;
 pub mod pages;
 pub mod pki;
 mod proxy;

@@ -10,6 +10,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, Interest, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 
+use crate::output::Output;
 use crate::record::{
     HEADER_BYTES, MAX_PLAINTEXT_BYTES, MAX_RECORD_BYTES, OVERHEAD_BYTES, RecordCipher, build_closed_error,
     convert_tls_error, parse_record_length,
@@ -88,6 +89,14 @@ impl Backlog {
         self.bytes.extend_from_slice(bytes);
     }
 
+    /// Keeps the allocation unless `bytes` is empty, because most reads of a busy connection end inside a record.
+    fn replace_bytes(&mut self, bytes: &[u8]) {
+        self.consumed_count = 0;
+        self.bytes.clear();
+        self.append(bytes);
+        self.consume(0);
+    }
+
     fn consume(&mut self, byte_count: usize) {
         self.consumed_count += byte_count;
         if self.consumed_count == self.bytes.len() {
@@ -128,14 +137,13 @@ impl StreamReader {
         (self.socket, self.cipher)
     }
 
-    /// Reads at least one byte into `output`, which must not be empty, and may overwrite the rest.
-    pub fn poll_read_some(&mut self, context: &mut Context, output: &mut [u8]) -> Poll<io::Result<usize>> {
+    /// Reads at least one byte into `output`, which must not be empty.
+    pub fn poll_read_some(&mut self, context: &mut Context, output: Output) -> Poll<io::Result<usize>> {
         CIPHERTEXT_BUFFER.with_borrow_mut(|buffer| self.poll_read(context, buffer, output))
     }
 
-    fn poll_read(&mut self, context: &mut Context, buffer: &mut [u8], output: &mut [u8]) -> Poll<io::Result<usize>> {
-        let mut output_count = self.surplus.get_bytes().len().min(output.len());
-        output[..output_count].copy_from_slice(&self.surplus.get_bytes()[..output_count]);
+    fn poll_read(&mut self, context: &mut Context, buffer: &mut [u8], mut output: Output) -> Poll<io::Result<usize>> {
+        let mut output_count = output.write_bytes(0, self.surplus.get_bytes());
         self.surplus.consume(output_count);
         while output_count == 0 {
             if let Some(failure) = &self.failure {
@@ -144,7 +152,7 @@ impl StreamReader {
             // A read of about the output's size, or of the rest of a longer record, leaves little surplus.
             let partial = self.partial_record.get_bytes();
             let record_length = partial.first_chunk().and_then(|header| parse_record_length(header).ok()).unwrap_or(0);
-            let read_end = buffer.len().min(output.len().max(record_length) + READ_AHEAD_BYTES);
+            let read_end = buffer.len().min(output.get_length().max(record_length) + READ_AHEAD_BYTES);
             let mut received = ReadBuf::new(&mut buffer[partial.len()..read_end]);
             ready!(Pin::new(&mut self.socket).poll_read(context, &mut received))?;
             let filled_count = partial.len() + received.filled().len();
@@ -152,8 +160,7 @@ impl StreamReader {
                 return Poll::Ready(Err(build_closed_error()));
             }
             buffer[..partial.len()].copy_from_slice(partial);
-            self.partial_record.consume(partial.len());
-            self.failure = self.decrypt_records(&mut buffer[..filled_count], output, &mut output_count).err();
+            self.failure = self.decrypt_records(&mut buffer[..filled_count], &mut output, &mut output_count).err();
         }
         Poll::Ready(Ok(output_count))
     }
@@ -161,7 +168,7 @@ impl StreamReader {
     fn decrypt_records(
         &mut self,
         mut ciphertext: &mut [u8],
-        output: &mut [u8],
+        output: &mut Output,
         output_count: &mut usize,
     ) -> Result<(), rustls::Error> {
         while let Some(header) = ciphertext.first_chunk() {
@@ -170,12 +177,13 @@ impl StreamReader {
                 break;
             }
             let (record, rest) = ciphertext.split_at_mut(length);
-            let (byte_count, surplus) = self.cipher.decrypt_record(record, &mut output[*output_count..])?;
-            *output_count += byte_count;
-            self.surplus.append(surplus);
+            let (byte_count, surplus) = self.cipher.decrypt_record(record, output.get_buffer(*output_count))?;
+            let written_count = output.write_bytes(*output_count + byte_count, surplus);
+            *output_count += byte_count + written_count;
+            self.surplus.append(&surplus[written_count..]);
             ciphertext = rest;
         }
-        self.partial_record.append(ciphertext);
+        self.partial_record.replace_bytes(ciphertext);
         Ok(())
     }
 }

@@ -17,6 +17,7 @@ use tokio::task::JoinSet;
 use tokio::task::coop::unconstrained;
 
 use crate::frame::{FrameReader, FrameWriter};
+use crate::output::Output;
 use crate::socket::{grow_receive_buffer, read_tcp_info, wait_until_writable};
 use crate::stream::StreamReader;
 
@@ -179,7 +180,8 @@ impl Stripe {
     /// Returns the offset and the length of the next segment.
     fn poll_header(&mut self, context: &mut Context) -> Poll<io::Result<(u64, usize)>> {
         while self.filled_count < HEADER_BYTES {
-            self.filled_count += ready!(self.stream.poll_read_some(context, &mut self.header[self.filled_count..]))?;
+            self.filled_count +=
+                ready!(self.stream.poll_read_some(context, Output::Buffer(&mut self.header[self.filled_count..])))?;
         }
         let offset = u64::from_le_bytes(*self.header.first_chunk().expect("the header has an offset"));
         let length = u32::from_le_bytes(*self.header.last_chunk().expect("the header has a length"));
@@ -204,7 +206,7 @@ impl StripeReader {
         &mut self,
         context: &mut Context,
         primary: &mut StreamReader,
-        output: &mut [u8],
+        output: Output,
     ) -> Poll<io::Result<usize>> {
         if self.current.is_none() {
             self.current = self.find_segment(context)?;
@@ -212,8 +214,8 @@ impl StripeReader {
         let byte_count = match self.current {
             None => ready!(primary.poll_read_some(context, output))?,
             Some((index, unread_count)) => {
-                let length = unread_count.min(output.len());
-                let byte_count = ready!(self.stripes[index].stream.poll_read_some(context, &mut output[..length]))?;
+                let output = output.limit_length(unread_count);
+                let byte_count = ready!(self.stripes[index].stream.poll_read_some(context, output))?;
                 self.current = (byte_count < unread_count).then(|| (index, unread_count - byte_count));
                 byte_count
             }

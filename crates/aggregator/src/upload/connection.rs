@@ -1,12 +1,10 @@
 //! One site's upload connection: sends the fold's credit and hands it the blocks that come back.
 
-use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
-use std::task::{Poll, ready};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -36,11 +34,6 @@ use crate::sum_source::SumSource;
 const MAX_LANE_REQUEST_DELAY: Duration = Duration::from_millis(10);
 
 static NEXT_CONNECTION_ID: AtomicU64 = AtomicU64::new(0);
-
-thread_local! {
-    /// Holds all that one read of a connection returns. The extra bytes are for the messages between the blocks.
-    static PLAINTEXT_BUFFER: RefCell<Box<[u8]>> = RefCell::new(vec![0; BATCH_BYTES + 1024].into());
-}
 
 struct Upload<'a> {
     node: &'a Arc<Node>,
@@ -208,16 +201,13 @@ impl Upload<'_> {
     async fn receive_replies(&self, reader: &mut FrameReader, geometry: Arc<Geometry>) -> io::Result<()> {
         let uploads = &self.node.uploads;
         let mut parser = ReplyParser::new(geometry, &uploads.block_pool, &self.credit);
+        // The extra bytes are for the messages between the blocks.
+        let max_read_bytes = uploads.get_max_read_bytes().min(BATCH_BYTES + 1024);
         loop {
-            let mut replies = Vec::new();
-            let reading = poll_fn(|context| {
-                PLAINTEXT_BUFFER.with_borrow_mut(|buffer| {
-                    let length = uploads.get_max_read_bytes().min(buffer.len());
-                    let byte_count = ready!(reader.poll_read_bytes(context, &mut buffer[..length]))?;
-                    Poll::Ready(parser.parse_bytes(&buffer[..byte_count], &mut replies))
-                })
-            });
-            let payload_bytes = reading.await?;
+            let (mut replies, mut payload_bytes) = (Vec::new(), 0);
+            let mut parse_bytes =
+                |bytes: &[u8]| parser.parse_bytes(bytes, &mut replies).map(|count| payload_bytes += count);
+            poll_fn(|context| reader.poll_read_bytes(context, max_read_bytes, &mut parse_bytes)).await?;
             if payload_bytes > 0 {
                 uploads.record_ingress(payload_bytes).await;
                 uploads.wire_bytes.fetch_add(payload_bytes as u64, Ordering::Relaxed);
