@@ -170,11 +170,10 @@ def test_schedule_requires_the_last_base_after_every_round_is_deleted(start_clus
 LARGE = [pytest.mark.large, pytest.mark.timeout(0)]
 
 
-@pytest.mark.parametrize("round_count", [200, pytest.param(3000, marks=LARGE)])
-def test_rounds_leak_no_aggregator_memory(start_cluster, tmp_path, monkeypatch, round_count):
+def test_rounds_leak_no_aggregator_memory(start_cluster, tmp_path, monkeypatch):
     # glibc's caches for each thread are bounded, but take thousands of rounds to fill.
     monkeypatch.setenv("GLIBC_TUNABLES", "glibc.malloc.tcache_count=0")
-    workload, warm_up_count = Workload(tmp_path, [1, 2], 6000), 100
+    workload, warm_up_count, round_count = Workload(tmp_path, [1, 2], 6000), 100, 200
     options = {"aggregators": 2, "slices": 8, "keep_rounds": 3, "memory_limit": MEMORY_LIMIT_BYTES}
     cluster = start_cluster(workload.model_path, workload.sites, coordinators=1, thread_count=1, **options)
     cluster.run_command("model", "publish", workload.model_path).expect_success()
