@@ -53,3 +53,11 @@ a new leader's first tick in a round with a cold base; and an opening whose prev
 - The 50,000-round test failed its last check: sending the history to a replaced coordinator took 49 MB against 35 MB.
   A 1 MB batch had thousands of small rows. With 256 rows at most, the same data took 47 MB against 44 MB after a restart.
 - The first driver was `bench --rounds`, at 0.7 s a round.
+
+## A listing that outlived its file
+
+A fault test lost one slice of a cold round: `status` said `healthy`, and the other holder's disk was then wiped. The aggregator had listed the round's directory,
+its verification had deleted one damaged file, and the listing had then put that file into the index. No later loss made the leader check again.
+
+The race is as old as cold rounds. Reading the history outside the leader's lock probably exposed it, because a round now leaves the assignment between two batches
+and is listed again. A listing is now repeated if `lost_sum_count` has changed since it began. A file is always deleted before that count rises, so no order of the two tasks keeps it.

@@ -36,6 +36,22 @@ def test_unverified_copies_do_not_make_the_cluster_healthy(start_cluster, worklo
         workload.check_output(cluster.fetch_round(round_number))
 
 
+def test_copy_that_is_discarded_during_a_listing_is_repaired(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, FAILPOINTS_BINARY, aggregators=3, slices=350)
+    rounds = [workload.run_round(cluster) for _ in range(5)]
+    directory = cluster.get_data_directory("aggregator-0")
+    wait_until(lambda: not list(directory.glob("sums/round-1-*")), "cold round")
+    cluster.kill_nodes("aggregator-0")
+    for path in directory.glob("cold/*/1/*"):
+        flip_bit(path, 4100)
+    # The verification deletes the files after they are listed, and before the listing reaches the index.
+    failpoints = "aggregator-before-verification=sleep(2000);aggregator-after-cold-listing=1*sleep(8000)"
+    cluster.start_nodes("aggregator-0", failpoints=failpoints)
+    cluster.wait_until_healthy()
+    cluster.wipe_disk("aggregator-1")
+    workload.check_output(cluster.fetch_round(rounds[0]))
+
+
 def test_aggregator_without_an_assignment_admits_no_revoked_site(cluster, workload):
     def probe_aggregator(site):
         address = get_node_address(cluster, "aggregator-0")

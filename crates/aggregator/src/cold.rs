@@ -19,7 +19,7 @@ pub async fn maintain_cold_store(node: Arc<Node>) {
     let mut assignments = node.assignment_signal.subscribe();
     loop {
         let eviction = evict_results(&node).await;
-        index_listed_rounds(&node).await;
+        while !try_index_listed_rounds(&node).await {}
         // One round at a time, so that a large deletion delays no download or check.
         if delete_oldest_garbage(&node).await {
             continue;
@@ -77,18 +77,24 @@ fn move_round(node: &Node, round: RoundId, sums: Vec<StoredSum>) -> io::Result<(
     result.and(cold.sync_round(round))
 }
 
-async fn index_listed_rounds(node: &Arc<Node>) {
-    let missing: RoundSet = {
+/// Returns false if a sum was lost meanwhile. The listing may then name its file, which the leader would count as a copy.
+async fn try_index_listed_rounds(node: &Arc<Node>) -> bool {
+    let (missing, lost_sum_count): (RoundSet, u64) = {
         let state = node.state.lock();
-        state.retention.get_listed_rounds() - &state.index.cold.indexed_rounds
+        (state.retention.get_listed_rounds() - &state.index.cold.indexed_rounds, state.index.cold.lost_sum_count)
     };
     let (cold, stored_rounds) = (node.directory.cold.clone(), node.directory.cold.get_rounds() & &missing);
     let mut listings = Vec::new();
     if !stored_rounds.is_empty() {
         let list = move |_: &mut _| Ok(stored_rounds.iter().map(|round| cold.list_sums(RoundId(round))).collect());
         listings = node.run_disk_operation(list).await.unwrap_or_else(|error| vec![Err(error)]);
+        #[cfg(feature = "failpoints")]
+        let _ = tokio::task::spawn_blocking(|| fail::fail_point!("aggregator-after-cold-listing")).await;
     }
     let mut state = node.state.lock();
+    if state.index.cold.lost_sum_count != lost_sum_count {
+        return false;
+    }
     for listing in listings {
         state.has_unreadable_sum |= listing.is_err();
         let sums = listing.inspect_err(|error| tracing::warn!(%error, "cannot list an old round")).unwrap_or_default();
@@ -102,6 +108,7 @@ async fn index_listed_rounds(node: &Arc<Node>) {
         node.report_signal.notify_one();
     }
     state.index.cold.indexed_rounds |= missing;
+    true
 }
 
 /// Returns whether there was a round to delete.
