@@ -1,7 +1,7 @@
 # Independent checks of earlier commits
 
-[promises.md](../docs/promises.md#an-independent-check) has the current one, whose harness is new. At `6a3d681` that harness found aggregators at 102 and 106%
-of a 64 MB cap, which [limiting the arenas](allocator-arenas.md) fixed. The rest of this page is about the harness before it.
+[promises.md](../docs/promises.md#an-independent-check) has the current one, from a third harness. At `6a3d681` the second found aggregators at 102 and 106%
+of a 64 MB cap, which [limiting the arenas](allocator-arenas.md) fixed. Its last run ends this page, which begins with the first.
 
 A second harness, with its own NumPy reference, found no wrong result, lost round or exceeded memory cap. A model wrote it from the documents and
 `--help`, without reading the code or the tests. It is not in this repository. Its checker rejects 25 of 25 altered histories.
@@ -20,3 +20,22 @@ A second harness, with its own NumPy reference, found no wrong result, lost roun
 - **Timing.** Its rules allow 10 s, and skip rounds with machine faults. With `--spool-policy none`, three slow sites of five were dropped
   [in turn](../docs/timers.md#the-deadline), each after its own allowance and overtime. Of 16 live sites on one link of 4 Mbit/s, two got `dropped_silent` instead of `dropped_overtime`.
 - **Not checked:** production sizes, long round trips, confidentiality, key rotation, archives, gateways, upgrades, membership changes, hung disks, clock steps, Flower and the site loop.
+
+## At `081db95`
+
+A second harness, with its own NumPy reference, found no wrong result, lost round or exceeded memory cap at `081db95`. A model wrote it from the documents and
+`--help`, without reading the code or the tests. It is not in this repository. Its checker rejects 13 of 13 altered histories.
+
+| Clusters | Committed rounds | Faults | Checked downloads |
+|---|---|---|---|
+| 12 in network namespaces, with ext4 images in memory | 594, of which 409 with an optimizer and only 3 rebased | 232 of machines, 278 of sites | 11,070 |
+| 1 on six virtual machines | 61 | 26 power losses, 15 of them of all servers, and 13 partitions | 1,610 |
+
+- **Load.** Compression, staleness, rollbacks, PyTorch ranks, schedules, nginx caches, membership changes and restored coordinators.
+- **Machine faults.** Kills, pauses, power loss, partitions, lossy and slow links, failing and corrupt caches, and full, hung, wiped, old or corrupt disks.
+- **Site faults.** Sites die, stall, restart, trickle, change their files, and send invalid, stale or conflicting updates.
+- **Upgrades.** 292 rounds stored by 0.1.0 and 0.2.0 opened whole, with their optimizer state, profiles and invitations.
+- **Memory.** The peak was 80% of a 64 MB cap, without dirty pages. It still rose by about 10 KB a round after 200 rounds; [longer runs](allocator-arenas.md#the-remaining-growth) found no leak.
+- **A wrong reason.** With a site timeout of 5 s, live sites among 15 on one link of 1 or 4 Mbit/s got `dropped_silent` or `dropped_unreachable` instead of `dropped_slow`.
+  [Overload](../docs/overload.md#measured) has the current figures for such links.
+- **Not checked:** production sizes, long round trips, confidentiality, key rotation, archives, gateways, model changes, clock steps, Flower and the site loop.
