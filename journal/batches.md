@@ -29,6 +29,8 @@ On the development machine, equal work varied by 20% in CPU time, which hides ea
 
 The adopted wait is half of the last ping's round trip, up to 10 ms. It had been half of the kernel's minimum, which is 0 on a local network however busy the node is.
 
+Together, at a fifth of the length, they took the CPU time from 58% of 0.2.0's to 54%. The period stayed at 67% of 0.2.0's: 210 s of 311 before, and 206 s of 308 on another machine.
+
 ## What failed
 
 - **Grants of a third of the window, whatever the link.** A segment's 16 sites get their grants together. With 200 MB/s, 300 ms and 1 GB of memory, a simulated round took 60 s
