@@ -146,8 +146,8 @@ impl UploadThreads {
     /// While `is_starved`, leaves the wait for a core out of the period of `interval`. Ticks and pings cost CPU time for
     /// each connection, so at a fixed rate they would leave none for payloads.
     pub fn delay_next_tick(&self, interval: &mut tokio::time::Interval) {
-        let available_fraction = 1.0 - self.0.state.lock().waiting_fraction;
-        if available_fraction < TARGET_UTILIZATION {
+        if self.is_starved() {
+            let available_fraction = 1.0 - self.0.state.lock().waiting_fraction;
             interval.reset_after(interval.period().div_f64(available_fraction.max(1.0 / MAX_INTERVAL_FACTOR)));
         }
     }

@@ -236,7 +236,9 @@ impl<B> Log<B> {
         let is_file_full = file.page_count + max_page_count > FILE_PAGE_COUNT;
         if is_file_full || extent_page_count > 4 * MAX_BATCH_COUNT * self.limits.batch_block_count {
             self.flush_extent(partition, now);
-            self.heads.retain(|other, _| !is_file_full || *other != partition);
+        }
+        if is_file_full {
+            self.heads.remove(&partition);
         }
         self.insert_position(key, row, position);
         if self.index_bytes / self.limits.heap_bytes_per_block > self.index_memory.get_block_count() {

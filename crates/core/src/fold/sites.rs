@@ -93,6 +93,10 @@ impl SiteState {
         (row < self.received_end).then(|| log.find_entry(LogKey::Inputs(self.id), row)).flatten()
     }
 
+    pub fn is_requested_or_logged<B>(&self, log: &Log<B>, row: Row) -> bool {
+        self.is_requested(row) || self.find_logged_block(log, row).is_some()
+    }
+
     pub fn get_proven_digest(&self, slice: SliceIndex) -> Option<Digest> {
         *self.digests.get(&slice)?
     }

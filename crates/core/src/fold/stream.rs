@@ -197,7 +197,7 @@ impl<B: Clone> Stream<B> {
         state.unrequested_start = state.unrequested_start.max(self.get_claimed_end(position));
         loop {
             let row = self.needed_rows.find_row(state.unrequested_start)?;
-            if !state.is_requested(row) && state.find_logged_block(&context.log, row).is_none() {
+            if !state.is_requested_or_logged(&context.log, row) {
                 return Some(row);
             }
             state.unrequested_start = row + 1;
@@ -210,7 +210,7 @@ impl<B: Clone> Stream<B> {
         loop {
             let row = rows.find_row(state.resend_start).filter(|&row| row < end)?;
             state.resend_start = row + 1;
-            if !state.is_requested(row) && state.find_logged_block(&context.log, row).is_none() {
+            if !state.is_requested_or_logged(&context.log, row) {
                 return Some(row);
             }
         }
