@@ -1,7 +1,7 @@
 //! The replicated feature version, which keeps a log entry out of the log until every node can apply it.
 //!
 //! A release that adds a command, or a field that changes a command's effect, raises `get_supported` and names the
-//! command in `get_feature_version`.
+//! command in `get_feature_version`. A new effect of an existing command is gated by `has_feature_version`.
 
 use std::fmt;
 
@@ -30,16 +30,18 @@ impl fmt::Display for FeatureVersion {
 impl FeatureVersion {
     /// What every node that speaks this protocol supports.
     pub const BASELINE: Self = Self(3);
+    /// Release 0.4.0. A new cluster starts with it.
+    pub const V4: Self = Self(4);
 
     pub fn get_supported() -> Self {
-        fail::fail_point!("next-release", |_| Self(4));
-        Self::BASELINE
+        fail::fail_point!("next-release", |_| Self(5));
+        Self::V4
     }
 }
 
 impl Command {
     fn get_feature_version(&self) -> FeatureVersion {
-        fail::fail_point!("next-release", matches!(self, Self::SetMaxWeight { .. }), |_| FeatureVersion(4));
+        fail::fail_point!("next-release", matches!(self, Self::SetMaxWeight { .. }), |_| FeatureVersion(5));
         FeatureVersion::default()
     }
 }
@@ -48,6 +50,11 @@ impl ClusterState {
     /// Returns false while the entries of 0.1.0 or 0.2.0 are applied, which must keep their effect.
     pub fn is_upgraded(&self) -> bool {
         self.feature_version >= FeatureVersion::BASELINE
+    }
+
+    /// Gates each change of a log entry's effect: an entry that precedes `required` keeps the effect that it had.
+    pub fn has_feature_version(&self, required: FeatureVersion) -> bool {
+        self.feature_version >= required
     }
 
     /// Aborts a round that is live across a change of the protocol, because its sites cannot repeat their offers.

@@ -292,7 +292,8 @@ impl ClusterState {
         self.assign_initial_slices(genesis.nodes, genesis.vector.slice_count);
         self.sites = genesis.sites.into_iter().map(|site| (site, Site::default())).collect();
         self.settings = genesis.settings;
-        (self.feature_version, self.actions.pages.is_complete) = (FeatureVersion::BASELINE, true);
+        // The genesis is stored as a snapshot, so no other release applies it.
+        (self.feature_version, self.actions.pages.is_complete) = (FeatureVersion::V4, true);
         self.model = Some(Model { layout: genesis.layout, vector: genesis.vector, origin: RoundId(0), frozen: None });
     }
 
