@@ -96,6 +96,24 @@ class Network:
             match = f"tcp sport {source} tcp dport {destination} meta length > 200"
             self._run_nft(f"add rule inet faults input {match} drop")
 
+    def drop_new_connections(self, ports: Iterable[int]) -> None:
+        """Acts as a stateful firewall: the established connections to `ports` continue."""
+        for port in ports:
+            self._run_nft(f"add rule inet faults input tcp dport {port} ct state new drop")
+
+    def set_mtu(self, mtu_bytes: int) -> None:
+        """Also disables segmentation offload, so that `drop_large_packets` sees single packets."""
+        self._run_command(f"ip link set lo mtu {mtu_bytes} gso_max_segs 1")
+
+    def drop_large_packets(
+        self, name: str, listen_ports: Iterable[int], direction: Literal["send", "receive"], max_bytes: int
+    ) -> None:
+        """Drops the packets above `max_bytes` that the process `name` sends or receives."""
+        flow, end = ("original", "sport") if direction == "send" else ("reply", "dport")
+        dialled = f"ct mark {self._get_group_id(name)} ct direction {flow}"
+        for match in [dialled, *(f"tcp {end} {port}" for port in listen_ports)]:
+            self._run_nft(f"add rule inet faults input {match} meta length > {max_bytes} drop")
+
     def limit_ingress(self, ports: Iterable[int], megabits_per_second: float | None) -> None:
         """Sets the rate of one link that carries all packets to `ports`. None removes the limit."""
         self._limit_rate(f"tcp dport {{ {', '.join(map(str, sorted(ports)))} }}", megabits_per_second)
@@ -107,6 +125,11 @@ class Network:
     def limit_uplink(self, name: str, megabits_per_second: float | None) -> None:
         """Sets the rate at which the process `name` sends on the connections that it dialled."""
         self._limit_rate(f"ct mark {self._get_group_id(name)} ct direction original", megabits_per_second)
+
+    def set_uplink_queue(self, name: str, queue_bytes: int) -> None:
+        """Sets the capacity of the queue of the link that `limit_uplink` created for `name`."""
+        class_id = self._class_ids[f"ct mark {self._get_group_id(name)} ct direction original"]
+        self._run_command(f"tc qdisc replace dev lo parent {class_id} bfifo limit {queue_bytes}")
 
     def limit_path(self, name: str, ports: Iterable[int], megabits_per_second: float) -> None:
         """Like `limit_uplink`, for only the connections to `ports`."""
