@@ -10,9 +10,10 @@ import pytest
 
 from tests.support.cluster import Cluster
 from tests.support.command import EXIT_REFUSED, EXIT_UNAVAILABLE, EXIT_USAGE, Process, wait_until
+from tests.support.distant_sites import count_accepted_connections, start_distant_submit
 from tests.support.network import can_isolate_network
 from tests.support.resources import list_sockets
-from tests.support.workload import WIRE_FRACTION
+from tests.support.workload import WIRE_FRACTION, Workload
 from tests.test_compatibility import prepare_stored_cluster, stored_cluster  # noqa: F401
 from tests.test_compression import get_wire_fraction
 
@@ -59,6 +60,14 @@ async def serve_tunnel(reader, writer):
 async def run_proxy():
     await (await asyncio.start_server(serve_tunnel, "127.0.0.1", 3128)).serve_forever()
 asyncio.run(run_proxy())
+"""
+# `bench-link` routes only 127.0.0.0/8 over its link. This routes the hosts over it instead, and runs "$@".
+ROUTE_HOSTS = 'ip route add 192.0.2.0/24 dev $(ip route | cut -d" " -f3) && ip link set lo up && exec "$@"'
+# Runs "$@" behind a tinyproxy with the configuration file $0.
+START_PROXY = f"""
+setpriv --pdeathsig KILL tinyproxy -d -c "$0" >&2 &
+until ss -Hltn | grep -q {PROXY_ADDRESS}; do sleep 0.05; done
+https_proxy=http://{PROXY_ADDRESS} exec "$@"
 """
 
 pytestmark = pytest.mark.skipif(not can_isolate_network(), reason="needs a network namespace")
@@ -224,6 +233,35 @@ def test_sites_need_only_port_443_of_the_gateway(remote_cluster, start_server, w
     cluster.run_command("renew", site=4).expect_success()
     gateway.kill()
     workload.check_output(cluster.fetch_round(1, site=4))
+
+
+class TestDistantSite:
+    @pytest.fixture
+    def workload(self, tmp_path):
+        return Workload(tmp_path / "updates", [1], element_count=16_000_000)
+
+    @pytest.mark.parametrize("program", ["haproxy", "nginx", "tinyproxy"])
+    def test_relay_closes_no_stripe(self, remote_cluster, start_server, workload, tmp_path, program):
+        cluster, prefix = remote_cluster, ["sh", "-c", ROUTE_HOSTS, "sh"]
+        if program != "tinyproxy":
+            start_gateway(cluster, start_server, program)
+            cluster.run_command("gateway", "set", HOST).expect_success()
+            cluster.run_command("renew", site=1).expect_success()
+        elif shutil.which(program):
+            (tmp_path / "proxy.conf").write_text("Listen 127.0.0.1\nPort 3128\nMaxClients 200\n")
+            prefix += ["sh", "-c", START_PROXY, tmp_path / "proxy.conf"]
+        else:
+            pytest.skip(f"needs {program} on PATH")
+        round_number = cluster.open_round([1], min_sites=1)
+        initial_count = count_accepted_connections(cluster)
+        submit = start_distant_submit(cluster, workload, 1, round_number, prefix)
+        wait_until(
+            lambda: not submit.is_running() or count_accepted_connections(cluster) > initial_count + 150,
+            "end of the upload",
+        )
+        # The upload has 32 stripes, and a gateway doubles the connections.
+        assert 32 <= count_accepted_connections(cluster) - initial_count <= 150
+        workload.check_commit(cluster, round_number, {1: submit})
 
 
 @pytest.mark.parametrize("program", ["haproxy", "nginx"])

@@ -117,6 +117,12 @@ impl FrameReader {
         self.input.stream.get_socket()
     }
 
+    /// Returns the wrapping count of TCP segments that have arrived on the connections that may carry the stream's next
+    /// byte. Returns `None` unless a read is waiting for stripes.
+    pub fn count_awaited_segments(&self) -> Option<io::Result<u32>> {
+        self.input.stripes.as_ref()?.count_awaited_segments(&self.input.stream)
+    }
+
     /// Makes `runtime` drive the connection, whose other half is `writer`.
     pub fn move_to_runtime(
         mut self,
@@ -231,6 +237,12 @@ impl FrameWriter {
     /// Returns the socket, for its options.
     pub fn get_socket(&self) -> &tokio::net::TcpStream {
         self.stream.get_socket()
+    }
+
+    /// Releases the writer, and leaves the connection open until its reader is dropped. Dropping the writer half-closes
+    /// the connection instead, upon which a proxy or a gateway may close the other direction too.
+    pub fn leave_open(self) {
+        self.stream.leave_open();
     }
 
     /// Sets the size of a socket write, which is also the most ciphertext that waits for a full socket.

@@ -201,6 +201,11 @@ impl StreamWriter {
         Self { socket, cipher, unsent: Backlog::default(), write_bytes: DEFAULT_WRITE_BYTES }
     }
 
+    /// Releases this half without the shutdown that dropping it makes.
+    pub fn leave_open(self) {
+        self.socket.forget();
+    }
+
     pub fn set_write_bytes(&mut self, byte_count: usize) {
         self.write_bytes = byte_count.clamp(MAX_RECORD_BYTES, CIPHERTEXT_BUFFER_BYTES);
     }

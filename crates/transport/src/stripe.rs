@@ -195,11 +195,26 @@ pub(crate) struct StripeReader {
     stripes: Vec<Stripe>,
     /// The stripe of the segment that is being read, and the segment's unread bytes.
     current: Option<(usize, usize)>,
+    /// The last read found no bytes.
+    is_waiting: bool,
 }
 
 impl StripeReader {
     pub fn new(arrivals: mpsc::UnboundedReceiver<FrameReader>) -> Self {
-        Self { offset: 0, arrivals, stripes: Vec::new(), current: None }
+        Self { offset: 0, arrivals, stripes: Vec::new(), current: None, is_waiting: false }
+    }
+
+    pub fn count_awaited_segments(&self, primary: &StreamReader) -> Option<io::Result<u32>> {
+        let is_awaited = |(index, stripe): &(usize, &Stripe)| match self.current {
+            Some((current_index, _)) => *index == current_index,
+            None => stripe.filled_count < HEADER_BYTES,
+        };
+        let awaited = self.stripes.iter().enumerate().filter(is_awaited).map(|(_, stripe)| &stripe.stream);
+        (self.is_waiting && !self.stripes.is_empty()).then(|| {
+            awaited.chain([primary]).try_fold(0, |count: u32, stream| {
+                Ok(count.wrapping_add(read_tcp_info(stream.get_socket())?.tcpi_data_segs_in))
+            })
+        })
     }
 
     pub fn poll_read_some(
@@ -208,6 +223,7 @@ impl StripeReader {
         primary: &mut StreamReader,
         output: Output,
     ) -> Poll<io::Result<usize>> {
+        self.is_waiting = true;
         if self.current.is_none() {
             self.current = self.find_segment(context)?;
         }
@@ -220,7 +236,7 @@ impl StripeReader {
                 byte_count
             }
         };
-        self.offset += byte_count as u64;
+        (self.offset, self.is_waiting) = (self.offset + byte_count as u64, false);
         Poll::Ready(Ok(byte_count))
     }
 

@@ -13,9 +13,10 @@ use shardfold_core::fold::RoundFold;
 use shardfold_core::geometry::{Geometry, RoundKind};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{RoundId, SiteId};
-use shardfold_core::protocol::data::{PING_INTERVAL_MS, PUBLISHER_SITE, UploadCommand, UploadCompression};
+use shardfold_core::protocol::data::{
+    OPENING_ROUND_TRIP_COUNT, PING_INTERVAL_MS, PUBLISHER_SITE, UploadCommand, UploadCompression,
+};
 use shardfold_transport::{FrameReader, FrameWriter, read_tcp_info, scale_timeout};
-use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, timeout};
 
@@ -32,6 +33,8 @@ use crate::sum_source::SumSource;
 /// A request for masked lanes waits for others to share its packet, for half of the last ping's round trip and at most
 /// this long. That round trip includes the queues at both ends, so a busy node gets larger batches.
 const MAX_LANE_REQUEST_DELAY: Duration = Duration::from_millis(10);
+/// A striped upload whose next byte does not arrive for this long is closed. It is half of a live site's least timeout.
+const STRIPE_STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 static NEXT_CONNECTION_ID: AtomicU64 = AtomicU64::new(0);
 
@@ -51,7 +54,7 @@ pub async fn serve_upload(
     node: &Arc<Node>,
     identity: Identity,
     round: RoundId,
-    mut reader: FrameReader,
+    reader: FrameReader,
     mut writer: FrameWriter,
 ) -> io::Result<()> {
     let (site, kind) = match identity {
@@ -80,9 +83,10 @@ pub async fn serve_upload(
         Ok(admitted) => admitted,
         Err(error) => return send_reply(&mut writer, Err(error)).await,
     };
+    let reader = Mutex::new(reader);
     let result = tokio::select! {
-        result = upload.send_commands(&mut writer, commands) => result,
-        result = upload.receive_replies(&mut reader, geometry) => result,
+        result = upload.send_commands(&reader, &mut writer, commands) => result,
+        result = upload.receive_replies(&reader, geometry) => result,
     };
     update_state(node, |state| {
         if let Some(live) = upload.get_current_round(state) {
@@ -129,6 +133,7 @@ impl Upload<'_> {
 
     async fn send_commands(
         &self,
+        reader: &Mutex<FrameReader>,
         writer: &mut FrameWriter,
         mut commands: mpsc::UnboundedReceiver<UploadCommand>,
     ) -> io::Result<()> {
@@ -167,7 +172,7 @@ impl Upload<'_> {
                 command = commands.recv() => command,
                 _ = pings.tick() => {
                     self.node.uploads.threads.delay_next_tick(&mut pings);
-                    self.report_fragments(writer.get_socket(), &mut last_arrival)?;
+                    self.report_fragments(&reader.lock(), &mut last_arrival)?;
                     Some(UploadCommand::Ping)
                 }
             };
@@ -178,27 +183,37 @@ impl Upload<'_> {
     /// Tells the fold that a site whose pong is overdue still sends, or that the round trip explains its silence.
     /// `last_arrival` has the kernel's count of received segments, and when it changed. Unlike a read, that count includes
     /// incomplete TLS records and the segments behind a lost one.
-    fn report_fragments(&self, socket: &TcpStream, last_arrival: &mut Option<(u32, Instant)>) -> io::Result<()> {
+    ///
+    /// Fails if stripes have stalled. The site cannot see that, because a stripe carries no message toward it.
+    fn report_fragments(&self, reader: &FrameReader, last_arrival: &mut Option<(u32, Instant)>) -> io::Result<()> {
         let Some(pinged_at) = self.unanswered_pings.lock().front().copied() else {
             *last_arrival = None;
             return Ok(());
         };
-        let (segment_count, now) = (read_tcp_info(socket)?.tcpi_data_segs_in, Instant::now());
+        let (socket, striped_count) = (reader.get_socket(), reader.count_awaited_segments().transpose()?);
+        let (segment_count, now) = (striped_count.unwrap_or(read_tcp_info(socket)?.tcpi_data_segs_in), Instant::now());
         let last_arrival = last_arrival.get_or_insert((segment_count, pinged_at));
         if segment_count != last_arrival.0 {
             *last_arrival = (segment_count, now);
         }
         let path_timeout = scale_timeout(socket, Duration::ZERO)?;
-        if now - last_arrival.1 <= path_timeout
-            && let Some(live) = self.get_current_round(&mut self.node.state.lock())
-        {
+        let (silence, mut state) = (now - last_arrival.1, self.node.state.lock());
+        let Some(live) = self.get_current_round(&mut state) else { return Ok(()) };
+        if silence <= path_timeout {
             live.fold.handle_fragment(self.site, path_timeout);
+        }
+        // Each stall doubles the timeout, so that a site that is only slow completes its blocks.
+        let stall_count = live.stall_counts.get(&self.site).copied().unwrap_or(0);
+        let stall_timeout = STRIPE_STALL_TIMEOUT.max(path_timeout * OPENING_ROUND_TRIP_COUNT.into());
+        if striped_count.is_some() && silence >= stall_timeout * 2u32.saturating_pow(stall_count) {
+            live.stall_counts.insert(self.site, stall_count + 1);
+            return Err(io::Error::new(io::ErrorKind::TimedOut, format!("the stripes have stalled for {silence:?}")));
         }
         Ok(())
     }
 
     /// Each wake-up reads, checks and folds all that has arrived.
-    async fn receive_replies(&self, reader: &mut FrameReader, geometry: Arc<Geometry>) -> io::Result<()> {
+    async fn receive_replies(&self, reader: &Mutex<FrameReader>, geometry: Arc<Geometry>) -> io::Result<()> {
         let uploads = &self.node.uploads;
         let mut parser = ReplyParser::new(geometry, &uploads.block_pool, &self.credit);
         // The extra bytes are for the messages between the blocks.
@@ -207,7 +222,7 @@ impl Upload<'_> {
             let (mut replies, mut payload_bytes) = (Vec::new(), 0);
             let mut parse_bytes =
                 |bytes: &[u8]| parser.parse_bytes(bytes, &mut replies).map(|count| payload_bytes += count);
-            poll_fn(|context| reader.poll_read_bytes(context, max_read_bytes, &mut parse_bytes)).await?;
+            poll_fn(|context| reader.lock().poll_read_bytes(context, max_read_bytes, &mut parse_bytes)).await?;
             if payload_bytes > 0 {
                 uploads.record_ingress(payload_bytes).await;
                 uploads.wire_bytes.fetch_add(payload_bytes as u64, Ordering::Relaxed);

@@ -57,6 +57,8 @@ pub struct LiveRound {
     pub vector: Arc<VectorSpec>,
     pub fold: RoundFold<Block>,
     pub uploads: HashMap<SiteId, UploadHandle>,
+    /// How often each site's stripes have stalled.
+    pub stall_counts: HashMap<SiteId, u32>,
     pub writers: HashMap<TaskId, Arc<TaskWriter>>,
     pub log_files: HashMap<u32, Arc<LogFile>>,
     /// When a sum first found no space. From then on, the fold keeps only what the next checkpoint needs.
@@ -159,6 +161,7 @@ impl Uploads {
                 vector,
                 fold,
                 uploads: HashMap::new(),
+                stall_counts: HashMap::new(),
                 writers: HashMap::new(),
                 log_files: HashMap::new(),
                 disk_filled_at: None,

@@ -63,7 +63,9 @@ impl Stripes {
             set.arrivals.send(reader).is_ok()
         });
         let refusal = Error::new(ErrorCode::NotFound, format!("stream {} takes no further stripe", key.1));
-        send_reply(&mut writer, is_joined.then_some(0).ok_or(refusal)).await
+        send_reply(&mut writer, is_joined.then_some(0).ok_or(refusal)).await?;
+        writer.leave_open();
+        Ok(())
     }
 }
 

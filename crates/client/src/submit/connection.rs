@@ -12,8 +12,10 @@ use shardfold_core::protocol::data::{
 };
 use shardfold_core::protocol::view::Endpoint;
 use shardfold_transport::{
-    Backoff, FrameReader, FrameWriter, RateLimiter, ThrottleDetector, apply_jitter, get_retry_delay, scale_timeout,
+    Backoff, FrameReader, FrameWriter, RateLimiter, ThrottleDetector, apply_jitter, get_retry_delay, read_tcp_info,
+    scale_timeout,
 };
+use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 
@@ -47,6 +49,8 @@ pub(super) struct Liveness {
     has_answered: AtomicBool,
     /// The wait for a handshake permit is not the aggregator's silence.
     is_queued: AtomicBool,
+    /// The site's bytes do not arrive, so the aggregator's messages and handshakes do not show that it is reachable.
+    is_send_stalled: AtomicBool,
 }
 
 fn count_ticks(duration: Duration) -> i32 {
@@ -76,6 +80,33 @@ impl Liveness {
     fn record_answer(&self, expected_silence: Duration) {
         self.silent_tick_count.store(-count_ticks(expected_silence), Ordering::Relaxed);
         self.has_answered.store(true, Ordering::Relaxed);
+    }
+
+    fn record_message(&self) {
+        if !self.is_send_stalled.load(Ordering::Relaxed) {
+            self.record_answer(Duration::ZERO);
+        }
+    }
+
+    /// Returns the delay that the round trip of `socket` explains.
+    fn record_path_timeout(&self, socket: &TcpStream) -> io::Result<Duration> {
+        let path_timeout = scale_timeout(socket, Duration::ZERO)?;
+        self.path_tick_count.store(count_ticks(path_timeout), Ordering::Relaxed);
+        Ok(path_timeout)
+    }
+
+    /// `acknowledged_bytes` is the count of `socket` at its previous ping. The first ping precedes all credit, so it shows nothing.
+    fn record_ping(&self, socket: &TcpStream, acknowledged_bytes: &mut Option<u64>) -> io::Result<()> {
+        let info = read_tcp_info(socket)?;
+        let Some(previous_bytes) = acknowledged_bytes.replace(info.tcpi_bytes_acked) else { return Ok(()) };
+        // Small replies pass a path that loses every full segment.
+        let is_stalled =
+            info.tcpi_retransmits > 0 && info.tcpi_bytes_acked < previous_bytes + u64::from(info.tcpi_snd_mss);
+        self.is_send_stalled.store(is_stalled, Ordering::Relaxed);
+        if is_stalled {
+            self.record_path_timeout(socket)?;
+        }
+        Ok(())
     }
 }
 
@@ -134,7 +165,7 @@ async fn serve_connection(
         Ok(result) => result?,
         Err(_) => opening.await?,
     };
-    liveness.record_answer(Duration::ZERO);
+    liveness.record_message();
     // Commands are read while blocks are sent, so that pings prove liveness even behind a long queue of credit.
     let (sender, receiver) = mpsc::unbounded_channel();
     let block_bytes = session.update.geometry.get_max_block_bytes() as u64;
@@ -159,8 +190,7 @@ async fn read_command(reader: &mut FrameReader, liveness: &Liveness) -> io::Resu
         if let Ok(result) = timeout(LATE_PING_TIME, reader.read_message(MAX_DATA_MESSAGE_BYTES)).await {
             return result;
         }
-        let path_timeout = scale_timeout(reader.get_socket(), Duration::ZERO)?;
-        liveness.path_tick_count.store(count_ticks(path_timeout), Ordering::Relaxed);
+        let path_timeout = liveness.record_path_timeout(reader.get_socket())?;
         if started_at.elapsed() >= SILENCE_TIMEOUT.max(path_timeout) {
             return Err(io::ErrorKind::TimedOut.into());
         }
@@ -174,9 +204,13 @@ async fn read_commands(
     detector: &mut ThrottleDetector,
     min_bytes_per_second: u64,
 ) -> ConnectionResult<Infallible> {
+    let mut acknowledged_bytes = None;
     loop {
         let command = read_command(reader, liveness).await?;
-        liveness.record_answer(Duration::ZERO);
+        if command == UploadCommand::Ping {
+            liveness.record_ping(reader.get_socket(), &mut acknowledged_bytes)?;
+        }
+        liveness.record_message();
         if let UploadCommand::Close(error) = command {
             return Err(Disconnect::Refused(error));
         }

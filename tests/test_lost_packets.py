@@ -1,0 +1,39 @@
+"""A path that loses only some of an upload's packets drops no site."""
+
+import re
+
+from tests.support.command import wait_until
+from tests.support.distant_sites import run_in_network, start_distant_submit
+from tests.support.workload import Workload
+
+
+def find_active_stripe_port(cluster, node):
+    """Returns the site's port of a stripe that carries data. The first connection has sent the most."""
+    selection = " or ".join(f"sport = :{port}" for port in cluster.get_listen_ports(node))
+    text = run_in_network(cluster, "ss", "-HOtni", "state", "established", f"( {selection} ) and dst 10/8")
+    pattern = r":\d+ +\S+:(\d+) .*bytes_sent:(\d+).* bytes_received:(\d+)"
+    flows = sorted((int(sent), int(received), port) for port, sent, received in re.findall(pattern, text))
+    received_bytes, port = max((flow[1:] for flow in flows[:-1]), default=(0, None))
+    return received_bytes > 1_000_000 and port
+
+
+def test_upload_continues_after_one_stripe_is_lost_without_a_reset(start_cluster, tmp_path):
+    workload = Workload(tmp_path / "updates", [1, 2], element_count=16_000_000)
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, aggregators=2, coordinators=1)
+    round_number = cluster.open_round()
+    submits = workload.start_submits(cluster, round_number, [1], max_rate="8MB/s")
+    submits[2] = start_distant_submit(cluster, workload, 2, round_number, max_rate="8MB/s")
+    port = wait_until(lambda: find_active_stripe_port(cluster, "aggregator-0"), "active stripe")
+    for end in ("sport", "dport"):
+        run_in_network(cluster, "nft", f"add rule inet faults input tcp {end} {port} drop")
+    workload.check_commit(cluster, round_number, submits)
+
+
+def test_slices_leave_an_aggregator_that_receives_only_small_packets(start_cluster, tmp_path):
+    workload = Workload(tmp_path / "updates", range(1, 9), element_count=1_000_000)
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, site_timeout="10s")
+    run_in_network(cluster, *["ip", "link", "set", "lo", "mtu", "9000", "gso_max_segs", "1"])
+    for port in cluster.get_listen_ports("aggregator-3"):
+        run_in_network(cluster, "nft", f"add rule inet faults input tcp dport {port} meta length > 8500 drop")
+    round_number = cluster.open_round(cutoff="30s", deadline="60s", max_overtime="60s")
+    workload.check_commit(cluster, round_number, workload.start_submits(cluster, round_number))
