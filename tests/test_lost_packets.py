@@ -10,7 +10,7 @@ from tests.support.workload import Workload
 def find_active_stripe_port(cluster, node):
     """Returns the site's port of a stripe that carries data. The first connection has sent the most."""
     selection = " or ".join(f"sport = :{port}" for port in cluster.get_listen_ports(node))
-    text = run_in_network(cluster, "ss", "-HOtni", "state", "established", f"( {selection} ) and dst 10/8")
+    text = run_in_network(cluster, "ss", "-HOtni", "state", "connected", f"( {selection} ) and dst 10/8")
     pattern = r":\d+ +\S+:(\d+) .*bytes_sent:(\d+).* bytes_received:(\d+)"
     flows = sorted((int(sent), int(received), port) for port, sent, received in re.findall(pattern, text))
     received_bytes, port = max((flow[1:] for flow in flows[:-1]), default=(0, None))
@@ -32,8 +32,8 @@ def test_upload_continues_after_one_stripe_is_lost_without_a_reset(start_cluster
 def test_slices_leave_an_aggregator_that_receives_only_small_packets(start_cluster, tmp_path):
     workload = Workload(tmp_path / "updates", range(1, 9), element_count=1_000_000)
     cluster = start_cluster(workload.model_path, workload.sites, isolated=True, site_timeout="10s")
-    run_in_network(cluster, *["ip", "link", "set", "lo", "mtu", "9000", "gso_max_segs", "1"])
-    for port in cluster.get_listen_ports("aggregator-3"):
-        run_in_network(cluster, "nft", f"add rule inet faults input tcp dport {port} meta length > 8500 drop")
+    cluster.network.set_mtu(9000)
+    node = "aggregator-3"
+    cluster.network.drop_large_packets(node, cluster.get_listen_ports(node), "receive", 8500)
     round_number = cluster.open_round(cutoff="30s", deadline="60s", max_overtime="60s")
     workload.check_commit(cluster, round_number, workload.start_submits(cluster, round_number))

@@ -98,18 +98,3 @@ def test_full_link_that_all_aggregators_share_moves_no_slice(start_cluster, tmp_
         assert moves == []
 
 
-@known_bug("H15", "healthy sites are dropped when one aggregator receives no large packet")
-def test_slices_move_from_an_aggregator_that_receives_no_large_packet(start_cluster, tmp_path):
-    workload = Workload(tmp_path / "updates", range(1, 9), element_count=1_000_000)
-    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, site_timeout="10s")
-    cluster.network.set_mtu(9000)
-    workload.run_round(cluster)
-    node = "aggregator-3"
-    cluster.network.drop_large_packets(node, cluster.get_listen_ports(node), "receive", 8500)
-    round_number = cluster.open_round(cutoff="10s", deadline="40s", max_overtime="40s")
-    submits = workload.start_submits(cluster, round_number)
-    cluster.wait_for_offers(round_number, submits)
-    shown = wait_for_refusal_or_end(cluster, round_number, 110)
-    with check_promise():
-        assert (shown["refused"], shown["state"]) == ([], "committed")
-    workload.check_commit(cluster, round_number, submits)

@@ -83,6 +83,7 @@ async fn serve_connections(listener: TcpListener, router: Router) {
             && let Some((_, oldest)) = connections.pop_front()
         {
             oldest.abort();
+            tasks.join_next().await;
         }
         let connection = http1::Builder::new()
             .keep_alive(false)

@@ -1,6 +1,6 @@
 //! Numbers the owned blocks in the order in which every site sends them and every pass sums them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use super::action::RowAddress;
@@ -12,13 +12,20 @@ pub(super) type Row = u32;
 #[derive(Default)]
 pub(super) struct RowMap {
     slices: Vec<(SliceIndex, Range<Row>)>,
+    distinct_slices: BTreeSet<SliceIndex>,
 }
 
 impl RowMap {
     pub fn append_slice(&mut self, slice: SliceIndex, block_count: u32) -> Range<Row> {
         let start = self.slices.last().map_or(0, |(_, rows)| rows.end);
         self.slices.push((slice, start..start + block_count));
+        self.distinct_slices.insert(slice);
         start..start + block_count
+    }
+
+    /// Returns how many different slices have been assigned.
+    pub fn count_slices(&self) -> usize {
+        self.distinct_slices.len()
     }
 
     /// Returns the address of `row`, and the end of its slice's rows.

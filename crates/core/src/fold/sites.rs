@@ -1,6 +1,6 @@
 //! The fold's side of each site's connection: credit, proofs and faults.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +16,13 @@ use crate::error::{Error, ErrorCode};
 use crate::ids::{SiteId, SliceIndex};
 use crate::protocol::data::UploadCommand;
 use crate::rebase::LaneMask;
+
+/// The leading bytes of a slice checksum's digest, as many as the checksum has.
+type DigestPrefix = [u8; 16];
+
+fn get_prefix(digest: Digest) -> DigestPrefix {
+    *digest.0.first_chunk().expect("a digest has 32 bytes")
+}
 
 /// The offered sites that are neither accepted nor dropped.
 #[derive(Default)]
@@ -57,8 +64,9 @@ pub(super) struct SiteState {
     /// The ends of the highest rows so far.
     requested_end: Row,
     pub received_end: Row,
-    /// For each requested slice, the digest that the site has proven to be part of its offer.
-    digests: BTreeMap<SliceIndex, Option<Digest>>,
+    /// For each requested slice in ascending order, the digest that the site has proven to be part of its offer.
+    /// `slice_memory` charges each entry.
+    digests: Vec<(SliceIndex, Option<DigestPrefix>)>,
 }
 
 #[derive(Clone)]
@@ -97,8 +105,12 @@ impl SiteState {
         self.is_requested(row) || self.find_logged_block(log, row).is_some()
     }
 
-    pub fn get_proven_digest(&self, slice: SliceIndex) -> Option<Digest> {
-        *self.digests.get(&slice)?
+    fn find_digest_index(&self, slice: SliceIndex) -> Result<usize, usize> {
+        self.digests.binary_search_by_key(&slice, |(slice, _)| *slice)
+    }
+
+    pub fn has_proven_digest(&self, slice: SliceIndex, digest: Digest) -> bool {
+        self.find_digest_index(slice).is_ok_and(|index| self.digests[index].1 == Some(get_prefix(digest)))
     }
 
     /// Returns for how long it has held credit without answering any.
@@ -107,9 +119,9 @@ impl SiteState {
     }
 
     pub fn record_proof(&mut self, slice: SliceIndex, slice_count: u32, proof: &SliceProof) {
-        let Some(digest) = self.digests.get_mut(&slice) else { return };
+        let Ok(index) = self.find_digest_index(slice) else { return };
         if proof.is_valid(slice.0, slice_count, self.offer.digest) {
-            *digest = Some(proof.digest);
+            self.digests[index].1 = Some(get_prefix(proof.digest));
         } else {
             self.fault = Some(format!("the digest of slice {slice} is not part of the offered digest"));
         }
@@ -200,7 +212,7 @@ impl Sites {
                 replied_at: now,
                 requested_end: 0,
                 received_end: 0,
-                digests: BTreeMap::new(),
+                digests: Vec::new(),
             }));
         }
         self.ids = ids;
@@ -224,7 +236,7 @@ impl Sites {
         (state.disconnected_at, state.replied_at) = (None, now);
         self.admitted_at = if state.round_trip.is_none() { now } else { self.admitted_at };
         let unproven = state.digests.iter().filter(|(_, digest)| digest.is_none());
-        self.commands.extend(unproven.map(|(&slice, _)| (state.id, UploadCommand::Prove { slice })));
+        self.commands.extend(unproven.map(|&(slice, _)| (state.id, UploadCommand::Prove { slice })));
         self.commands.extend(state.requests.iter().map(|(request, _)| (state.id, build_command(request, map).1)));
     }
 
@@ -239,10 +251,13 @@ impl Sites {
     pub fn send_request(&mut self, index: usize, request: Request, map: &RowMap, memory: &Memory, now: Duration) {
         let (state, (slice, command)) = (&mut self.states[index], build_command(&request, map));
         let (site, is_connected) = (state.id, state.is_connected());
-        state.digests.entry(slice).or_insert_with(|| {
+        if let Err(index) = state.find_digest_index(slice) {
+            if state.digests.len() == state.digests.capacity() {
+                state.digests.reserve_exact(map.count_slices().saturating_sub(state.digests.len()).max(1));
+            }
+            state.digests.insert(index, (slice, None));
             self.commands.extend(is_connected.then_some((site, UploadCommand::Prove { slice })));
-            None
-        });
+        }
         self.commands.extend(is_connected.then_some((site, command)));
         if let Request::Blocks(rows) = &request {
             state.credit.merge_reservation(memory.buffers.reserve_blocks(rows.len()));

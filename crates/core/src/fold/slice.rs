@@ -216,7 +216,7 @@ impl<B: Clone> SliceFold<B> {
         }
         for Contribution { site, checksum, has_spooled_block } in std::mem::take(&mut task.contributions) {
             let state = context.sites.find_state(site).expect("a task's sites are pending");
-            if state.get_proven_digest(slice) != Some(checksum.to_digest()) {
+            if !state.has_proven_digest(slice, checksum.to_digest()) {
                 let cause = format!("the bytes of slice {slice} do not match the offered digest");
                 return Err(Failure::Input(BadInput { site, cause, is_spooled: has_spooled_block }));
             }

@@ -108,7 +108,7 @@ impl Inventory {
 /// Refuses failure domains that would let both copies of a slice share a machine or a rack.
 ///
 /// Loopback addresses are exempt: such a cluster is on one machine, and only emulates several.
-fn check_failure_domains(first: &NodeSpec, second: &NodeSpec) -> std::result::Result<(), String> {
+pub(super) fn check_failure_domains(first: &NodeSpec, second: &NodeSpec) -> std::result::Result<(), String> {
     if first.role != NodeRole::Aggregator || second.role != NodeRole::Aggregator || !are_independent(first, second) {
         return Ok(());
     }

@@ -16,7 +16,7 @@ use shardfold_core::settings::{NodeRole, NodeSpec};
 use shardfold_transport::ca_chain::is_same_cluster;
 
 use super::directory::{ClusterDirectory, NodePlan};
-use super::inventory::Inventory;
+use super::inventory::{Inventory, check_failure_domains};
 use super::options::AggregatorOptions;
 use super::{LocalCluster, build_argument_error};
 use crate::Context;
@@ -193,6 +193,9 @@ fn select_new_plans<'a>(
                  add a node with a new name and remove this one",
                 spec.name
             )));
+        }
+        if members.iter().all(|member| member.name != spec.name) {
+            members.iter().try_for_each(|member| check_failure_domains(member, spec)).map_err(build_argument_error)?;
         }
     }
     Ok(inventory.plans.iter().filter(|plan| !written_names.contains(&plan.spec.name)).collect())
