@@ -151,9 +151,13 @@ def remote_cluster(tmp_path, workload):
 
 
 @pytest.mark.parametrize("failure_domain", ["rack-9", f" {HOST}"])
-def test_added_aggregator_has_the_failure_domain_of_a_member_on_its_host(remote_cluster, tmp_path, failure_domain):
+def test_added_aggregator_has_the_failure_domain_of_a_member_on_its_host(
+    remote_cluster, tmp_path, failure_domain
+):
     cluster, inventory = remote_cluster, tmp_path / "new.toml"
-    inventory.write_text(f'[[aggregator]]\nname = "a3"\naddress = "{HOST}:7406"\nfailure_domain = "{failure_domain}"\n')
+    inventory.write_text(
+        f'[[aggregator]]\nname = "a3"\naddress = "{HOST}:7406"\nfailure_domain = "{failure_domain}"\n'
+    )
     result = cluster.run_command("node", "add", cluster.directory, inventory=inventory)
     result.expect_error(EXIT_USAGE, "failure domains")
     assert {node["name"] for node in cluster.get_status()["nodes"]} == set(NODE_PORTS)

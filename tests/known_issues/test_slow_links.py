@@ -96,5 +96,3 @@ def test_full_link_that_all_aggregators_share_moves_no_slice(start_cluster, tmp_
     moves = poll_until(list_moves, bool, 100)
     with check_promise():
         assert moves == []
-
-

@@ -10,7 +10,7 @@ use shardfold_core::ids::SliceIndex;
 use shardfold_core::layout::Layout;
 use shardfold_core::protocol::view::Download;
 
-use crate::files::{FLAT_TENSOR_NAME, TensorSet};
+use crate::files::{FLAT_TENSOR_NAME, TensorSet, has_unlisted_shards, is_flat_file};
 use crate::parallel::map_parallel;
 use crate::source::{RangeSink, RangeSource, Update};
 
@@ -25,17 +25,19 @@ pub(super) fn open_reference(reference: Update, layout: &Layout) -> Result<Arc<d
     };
     match &tensors.describe_tensors().tensors[..] {
         [vector] if vector.name == FLAT_TENSOR_NAME && vector.byte_count == layout.count_bytes() => {
-            Ok(tensors.into_source())
+            Ok(tensors.bind_flat_vector(layout))
         }
         _ => tensors.bind(layout),
     }
 }
 
-/// Returns whether `path` stores exactly the tensors that a fetch would write, tied ones included. It blocks.
+/// Returns whether `path` differs at most in its tensors' bytes from what a fetch would leave there. It blocks.
 pub(super) fn has_layout(path: &Path, layout: &Layout) -> bool {
-    let list_names = |layout: &Layout| layout.tensors.iter().map(|tensor| tensor.name.clone()).collect::<Vec<_>>();
-    let names = TensorSet::open(path).map(|tensors| list_names(&tensors.describe_tensors()));
-    names.is_ok_and(|names| names == [FLAT_TENSOR_NAME] || names == list_names(layout))
+    let Ok(stored) = TensorSet::open(path).map(|tensors| tensors.describe_tensors()) else { return false };
+    if is_flat_file(path) {
+        return layout.tensors.iter().all(|tensor| tensor.dtype == stored.tensors[0].dtype);
+    }
+    stored.compute_id() == layout.compute_id() && stored.metadata == layout.metadata && !has_unlisted_shards(path)
 }
 
 /// Local bytes in the layout of a result.

@@ -50,6 +50,12 @@ impl TensorSet {
         Arc::new(ExtentSource { storages: self.storages, extents })
     }
 
+    /// Returns the bytes of the set, which is one flat vector of the size of `result`, in the order of `result`.
+    pub(crate) fn bind_flat_vector(self, result: &Layout) -> Arc<dyn RangeSource> {
+        let extents = ExtentMap::from_flat_vector(result, self.tensors[0].location);
+        Arc::new(ExtentSource { storages: self.storages, extents })
+    }
+
     /// Returns the set's bytes in the order of `model`.
     ///
     /// A tied tensor may be stored once or under each name, whichever the model does. The tie must be evident: from

@@ -3,8 +3,10 @@
 //! A wrong choice discards training without any error, so a directory is refused unless the choice is the one that
 //! transformers, PEFT and diffusers make. journal/checkpoint-directories.md lists what each library leaves behind.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use shardfold_core::error::{Error, Result};
 use shardfold_core::layout::Layout;
@@ -17,8 +19,13 @@ const PEFT_STEM: &str = "adapter_model";
 const DIFFUSERS_STEM: &str = "diffusion_pytorch_model";
 /// Stands for the stems of the files that `torch.distributed.checkpoint` writes, one set for each rank.
 const RANK_FILES_STEM: &str = "shard-*-model";
-const PICKLE_NAMES: [&str; 3] = ["pytorch_model.bin", "adapter_model.bin", "diffusion_pytorch_model.bin"];
+const PICKLE_STEMS: [&str; 4] = ["pytorch_model", TRANSFORMERS_STEM, PEFT_STEM, DIFFUSERS_STEM];
+const PICKLE_EXTENSIONS: [&str; 3] = ["bin", "pt", "pth"];
 const PEFT_TENSOR_PREFIX: &str = "base_model.model.";
+/// Some adapters also have tensors that belong to no layer of the model.
+const PEFT_TUNER_PREFIX: &str = "base_model.";
+/// Every prompt-learning adapter has this tensor.
+const PEFT_PROMPT_NAME: &str = "prompt_embeddings";
 
 pub(super) enum InputFiles {
     Single(PathBuf),
@@ -60,6 +67,10 @@ impl Checkpoint {
     fn get_entry_name(&self) -> Option<&String> {
         let first_rank_file = self.shard_names.first().filter(|_| self.stem == RANK_FILES_STEM);
         self.get_current_index().or(self.single_name.as_ref()).or(first_rank_file)
+    }
+
+    fn iterate_file_names(&self) -> impl Iterator<Item = &String> {
+        self.index_name.iter().chain(&self.single_name).chain(&self.shard_names)
     }
 
     /// A variant such as `model.fp16` counts.
@@ -132,7 +143,7 @@ impl CheckpointDirectory {
         Ok(directory)
     }
 
-    pub fn select_input(&self) -> Result<InputFiles> {
+    fn select_checkpoint(&self) -> Result<&Checkpoint> {
         let (library, others): (Vec<_>, Vec<_>) = self.iterate_loadable().partition(|found| found.has_library_stem());
         let checkpoint = match (library.as_slice(), others.as_slice()) {
             ([checkpoint], _) | ([], [checkpoint]) => *checkpoint,
@@ -154,8 +165,19 @@ impl CheckpointDirectory {
                 return Err(self.build_ambiguity_error(&copies));
             }
         }
+        Ok(checkpoint)
+    }
+
+    pub fn select_input(&self) -> Result<InputFiles> {
+        let checkpoint = self.select_checkpoint()?;
+        // A save of the whole model may have replaced a single file that the index lists as one of its shards.
+        let is_shard = |single: &String| {
+            let is_own_tensor = |name: &String| checkpoint.weight_map.get(name).is_none_or(|file| file == single);
+            checkpoint.weight_map.values().any(|name| name == single)
+                && self.read_tensor_names(checkpoint).iter().all(is_own_tensor)
+        };
         match (checkpoint.get_current_index(), &checkpoint.single_name) {
-            (Some(index), Some(single)) if !checkpoint.weight_map.values().any(|name| name == single) => {
+            (Some(index), Some(single)) if !is_shard(single) => {
                 let (single, index) = (self.path.join(single), self.path.join(index));
                 let (single, index) = (single.display(), index.display());
                 let cause = format!("the directory has two checkpoints; name {single} or {index}, or delete one");
@@ -169,21 +191,50 @@ impl CheckpointDirectory {
         }
     }
 
-    /// Fails if a library saved a pickle file after the safetensors files, which then hold older weights.
-    pub fn check_pickle_files(&self) -> Result<()> {
-        let get_modified_at = |name: &String| self.path.join(name).metadata().and_then(|status| status.modified()).ok();
-        let saved_at = self.iterate_loadable().filter_map(|found| get_modified_at(found.get_entry_name()?)).max();
-        let is_pickle = |name: &&String| PICKLE_NAMES.contains(&name.trim_end_matches(".index.json"));
-        match self.file_names.iter().filter(is_pickle).find(|name| get_modified_at(name) > saved_at) {
-            Some(name) if saved_at.is_some() => {
-                let cause = format!(
-                    "{name} is newer than the safetensors files; save with safe_serialization=True, or name the \
-                     .safetensors file or index to submit"
-                );
-                Err(build_file_error(&self.path, cause))
-            }
-            _ => Ok(()),
+    /// Fails if the checkpoint's tensors were saved again after it: in a pickle file, under another stem or in a subdirectory.
+    pub fn check_later_saves(&self) -> Result<()> {
+        let Ok(checkpoint) = self.select_checkpoint() else { return Ok(()) };
+        let saved_at = self.get_saved_at(checkpoint);
+        let is_later_pickle = |name: &&String| is_pickle_name(name) && self.get_modified_at(name) > saved_at;
+        if let Some(name) = self.file_names.iter().find(is_later_pickle).filter(|_| saved_at.is_some()) {
+            let cause = format!(
+                "{name} is newer than the safetensors files; save with safe_serialization=True, or name the \
+                 .safetensors file or index to send"
+            );
+            return Err(build_file_error(&self.path, cause));
         }
+        let tensor_names = LazyCell::new(|| BTreeSet::from_iter(self.read_tensor_names(checkpoint)));
+        let visible_names = self.file_names.iter().filter(|name| !name.starts_with('.'));
+        let children: Vec<_> = visible_names.filter_map(|name| Self::scan(&self.path.join(name)).ok()).collect();
+        for directory in std::iter::once(self).chain(&children) {
+            let is_later_copy = |other: &&Checkpoint| {
+                directory.get_saved_at(other) > saved_at
+                    && directory.read_tensor_names(other).iter().any(|name| tensor_names.contains(name))
+            };
+            if let Some(name) = directory.iterate_loadable().find(is_later_copy).and_then(Checkpoint::get_entry_name) {
+                let cause = format!(
+                    "{} is newer than the directory's checkpoint, and has its tensors; name the file or index to send",
+                    directory.path.join(name).display()
+                );
+                return Err(build_file_error(&self.path, cause));
+            }
+        }
+        Ok(())
+    }
+
+    fn get_modified_at(&self, name: &str) -> Option<SystemTime> {
+        self.path.join(name).metadata().and_then(|status| status.modified()).ok()
+    }
+
+    fn get_saved_at(&self, checkpoint: &Checkpoint) -> Option<SystemTime> {
+        checkpoint.iterate_file_names().filter_map(|name| self.get_modified_at(name)).max()
+    }
+
+    pub fn has_unlisted_shards(&self) -> bool {
+        self.select_checkpoint().is_ok_and(|checkpoint| {
+            let listed_names: BTreeSet<_> = checkpoint.weight_map.values().collect();
+            checkpoint.shard_names.iter().any(|name| !listed_names.contains(name))
+        })
     }
 
     /// Returns the stem of the checkpoint that a result of `layout` replaces, and the names for the result.
@@ -215,8 +266,7 @@ impl CheckpointDirectory {
         let is_replaced =
             |found: &&Checkpoint| found.stem == stem || (found.has_tagged_index() && found.single_name.is_none());
         let replaced = self.checkpoints.iter().filter(is_replaced);
-        let names = replaced.flat_map(|old| old.index_name.iter().chain(&old.single_name).chain(&old.shard_names));
-        names.cloned().collect()
+        replaced.flat_map(Checkpoint::iterate_file_names).cloned().collect()
     }
 
     fn find_replaced(&self, layout: &Layout) -> Result<Option<&Checkpoint>> {
@@ -302,7 +352,32 @@ impl CheckpointDirectory {
 }
 
 fn is_adapter<'a>(tensor_names: impl IntoIterator<Item = &'a String>) -> bool {
-    tensor_names.into_iter().all(|name| name.starts_with(PEFT_TENSOR_PREFIX))
+    let names: Vec<_> = tensor_names.into_iter().collect();
+    names.iter().any(|name| *name == PEFT_PROMPT_NAME)
+        || names.iter().all(|name| name.starts_with(PEFT_TUNER_PREFIX))
+            && names.iter().any(|name| name.starts_with(PEFT_TENSOR_PREFIX))
+}
+
+/// Fails if diffusers would load an index beside `output` instead of that file.
+pub(super) fn check_overriding_index(output: &Path) -> Result<()> {
+    let name = output.file_name().unwrap_or_default().to_string_lossy();
+    let Some(variant) = name.strip_prefix(DIFFUSERS_STEM).and_then(|rest| rest.strip_suffix(".safetensors")) else {
+        return Ok(());
+    };
+    let index_name = format!("{DIFFUSERS_STEM}.safetensors.index{variant}.json");
+    match read_index(&output.with_file_name(&index_name)) {
+        Ok(index) if index.weight_map.values().any(|listed| *listed != name) => {
+            let cause = format!("diffusers would load {index_name} instead; delete that index and its shards first");
+            Err(build_file_error(output, cause))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// A variant and an index count, as in `pytorch_model.bin.index.fp16.json`. Training state such as `optimizer.pt` does not.
+fn is_pickle_name(name: &str) -> bool {
+    let mut parts = name.split('.');
+    parts.next().is_some_and(|stem| PICKLE_STEMS.contains(&stem)) && parts.any(|part| PICKLE_EXTENSIONS.contains(&part))
 }
 
 /// Returns `model.fp16` for `model.safetensors.index.fp16.json`.

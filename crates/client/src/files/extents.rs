@@ -11,6 +11,7 @@ use std::time::SystemTime;
 use rustix::io::{Errno, ReadWriteFlags};
 use shardfold_core::digest::Digest;
 use shardfold_core::error::Result;
+use shardfold_core::layout::{Layout, TensorSpec};
 
 use super::build_file_error;
 use crate::source::RangeSource;
@@ -37,6 +38,25 @@ struct Extent {
 pub(super) struct ExtentMap(Vec<Extent>);
 
 impl ExtentMap {
+    /// Maps `layout` to a vector at `start` that has its tensors in name order, frozen or not.
+    pub fn from_flat_vector(layout: &Layout, start: Location) -> Self {
+        let mut order: Vec<usize> = (0..layout.tensors.len()).collect();
+        order.sort_by_key(|&index| &layout.tensors[index].name);
+        let mut extents = Self::default();
+        extents.append_reordered(&layout.tensors, &order, start);
+        extents
+    }
+
+    /// Appends `tensors`, which are stored from `start` on in the `order` of their indexes. Returns the end offset.
+    pub fn append_reordered(&mut self, tensors: &[TensorSpec], order: &[usize], start: Location) -> u64 {
+        let (mut locations, mut end) = (vec![start; tensors.len()], start);
+        for &index in order {
+            (locations[index], end) = (end, end.add_offset(tensors[index].byte_count));
+        }
+        tensors.iter().zip(locations).for_each(|(tensor, location)| self.append(location, tensor.byte_count));
+        end.offset
+    }
+
     /// Appends `byte_count` bytes that are stored at `location`.
     pub fn append(&mut self, location: Location, byte_count: u64) {
         let start = self.0.last().map_or(0, |last| last.range.end);

@@ -39,7 +39,16 @@ pub fn read_model(path: &Path, copy_globs: &[String], rank_count: Option<u32>) -
 
 /// Fails if `path` is a directory whose latest weights are in a file that `TensorSet::open` does not read.
 pub(crate) fn check_latest_save(path: &Path) -> Result<()> {
-    checkpoint::CheckpointDirectory::scan(path)?.check_pickle_files()
+    checkpoint::CheckpointDirectory::scan(path)?.check_later_saves()
+}
+
+/// Returns whether `path` is a directory whose checkpoint has shards that its index does not list.
+pub(crate) fn has_unlisted_shards(path: &Path) -> bool {
+    checkpoint::CheckpointDirectory::scan(path).is_ok_and(|directory| directory.has_unlisted_shards())
+}
+
+pub(crate) fn is_flat_file(path: &Path) -> bool {
+    path.is_file() && matches!(tensor_set::get_extension(path).as_str(), "npy" | "f32")
 }
 
 /// Returns the layout of one flat F32 vector.

@@ -8,7 +8,7 @@ use shardfold_core::error::Result;
 use shardfold_core::layout::{Layout, TensorSpec};
 
 use super::build_file_error;
-use super::checkpoint::{CheckpointDirectory, OutputNames, format_shard_name};
+use super::checkpoint::{CheckpointDirectory, OutputNames, check_overriding_index, format_shard_name};
 use super::extents::{ExtentMap, Location};
 use super::formats::{self, ParseResult};
 use super::tensor_set::get_extension;
@@ -43,6 +43,7 @@ impl OutputPlan {
         } else if is_file_name && path.exists() && !path.is_file() {
             Err("it is not a regular file".into())
         } else if is_file_name && extension == "safetensors" {
+            check_overriding_index(path)?;
             plan.add_safetensors("output".into(), &layout.tensors, layout)
         } else if is_file_name {
             plan.add_flat_vector(&extension, layout)
@@ -74,14 +75,8 @@ impl OutputPlan {
         order.sort_by_key(|&index| Reverse(bit_sizes[index]));
         let ordered: Vec<_> = order.iter().map(|&index| &tensors[index]).collect();
         let header = formats::encode_safetensors_header(&ordered, &layout.metadata)?;
-        let (mut offsets, mut byte_count) = (vec![0; tensors.len()], header.len() as u64);
-        for index in order {
-            offsets[index] = byte_count;
-            byte_count += tensors[index].byte_count;
-        }
-        for (tensor, offset) in tensors.iter().zip(offsets) {
-            self.extents.append(Location { storage_index: self.files.len(), offset }, tensor.byte_count);
-        }
+        let start = Location { storage_index: self.files.len(), offset: header.len() as u64 };
+        let byte_count = self.extents.append_reordered(tensors, &order, start);
         self.files.push(PlannedFile { name, header, byte_count });
         Ok(())
     }
@@ -100,7 +95,7 @@ impl OutputPlan {
         let header =
             if extension == "npy" { formats::encode_npy_header(descriptor, data_bytes / width)? } else { Vec::new() };
         let offset = header.len() as u64;
-        self.extents.append(Location { storage_index: 0, offset }, data_bytes);
+        self.extents = ExtentMap::from_flat_vector(layout, Location { storage_index: 0, offset });
         self.files.push(PlannedFile { name: "output".into(), header, byte_count: offset + data_bytes });
         Ok(())
     }

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use rustix::io::Errno;
@@ -28,6 +28,7 @@ use crate::source::{RangeSink, RangeSource};
 const PROGRESS_FORMAT_VERSION: u32 = 2;
 const PROGRESS_NAME: &str = "progress";
 const DATA_NAME: &str = "data";
+const CONFLICT_MESSAGE: &str = "another fetch is writing it";
 
 pub(crate) struct StagedOutput {
     path: PathBuf,
@@ -67,17 +68,23 @@ impl StagedOutput {
     fn lock_staging_directory(path: &Path, plan: OutputPlan) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
         let staging_directory = locate_staging_directory(&path);
+        let outer_directory = locate_outer_directory(&path).filter(|outer| *outer != staging_directory);
+        // A process that started before `path` became a directory stages its files beside it.
+        if let Some(Ok(file)) = outer_directory.map(|outer| open_progress_file(&outer, false))
+            && let Err(TryLockError::WouldBlock) = file.try_lock()
+        {
+            return Err(io::Error::other(CONFLICT_MESSAGE));
+        }
         // The files get the permissions of those that they replace only at the end.
         match DirBuilder::new().mode(0o700).create(&staging_directory) {
-            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
-            _ => {}
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => check_ownership(&staging_directory)?,
+            result => result?,
         }
-        let progress_path = staging_directory.join(PROGRESS_NAME);
-        let progress_file = File::options().read(true).append(true).create(true).open(progress_path)?;
+        let progress_file = open_progress_file(&staging_directory, true)?;
         let data_name = match progress_file.try_lock() {
             // A file without links belongs to a process that finished between the open and the lock.
             Ok(()) if progress_file.metadata()?.nlink() > 0 => DATA_NAME.into(),
-            Ok(()) | Err(TryLockError::WouldBlock) => return Err(io::Error::other("another fetch is writing it")),
+            Ok(()) | Err(TryLockError::WouldBlock) => return Err(io::Error::other(CONFLICT_MESSAGE)),
             Err(TryLockError::Error(error)) if is_unsupported(&error) => generate_data_name(),
             Err(TryLockError::Error(error)) => return Err(error),
         };
@@ -89,7 +96,7 @@ impl StagedOutput {
     /// Removes the data directories of other processes. Each is renamed first, so that its process cannot commit a part.
     fn remove_other_data(&self) -> io::Result<()> {
         for entry in self.staging_directory.read_dir()?.collect::<io::Result<Vec<_>>>()? {
-            if entry.file_name() != PROGRESS_NAME && entry.path() != self.data_directory {
+            if entry.file_name().to_string_lossy().starts_with(DATA_NAME) && entry.path() != self.data_directory {
                 let renamed = self.staging_directory.join(generate_data_name());
                 if let Err(error) = fs::rename(entry.path(), &renamed).and_then(|()| fs::remove_dir_all(&renamed)) {
                     tracing::warn!("cannot remove {}: {error}", entry.path().display());
@@ -107,7 +114,7 @@ impl StagedOutput {
         let mut progress = Vec::new();
         self.progress_file.read_to_end(&mut progress)?;
         if let Some(lines) = String::from_utf8_lossy(&progress).strip_prefix(&first_line)
-            && data_directory.exists()
+            && data_directory.symlink_metadata().is_ok_and(|status| status.is_dir())
         {
             self.resumable_slices = lines.lines().filter_map(|line| line.parse().ok()).collect();
         } else {
@@ -218,12 +225,28 @@ impl RangeSource for StagedOutput {
 
 /// An existing directory may be a mount point, so its files are staged inside it.
 fn locate_staging_directory(absolute_path: &Path) -> PathBuf {
-    match absolute_path.file_name() {
-        Some(name) if !absolute_path.is_dir() => {
-            absolute_path.with_file_name(OsString::from_iter([".".as_ref(), name, ".partial".as_ref()]))
-        }
-        _ => absolute_path.join(".shardfold.partial"),
+    let outer_directory = locate_outer_directory(absolute_path).filter(|_| !absolute_path.is_dir());
+    outer_directory.unwrap_or_else(|| absolute_path.join(".shardfold.partial"))
+}
+
+fn locate_outer_directory(absolute_path: &Path) -> Option<PathBuf> {
+    let name = OsString::from_iter([".".as_ref(), absolute_path.file_name()?, ".partial".as_ref()]);
+    Some(absolute_path.with_file_name(name))
+}
+
+/// Fails for a link, and for another user's directory. A new file shows how the file system maps this user.
+fn check_ownership(directory: &Path) -> io::Result<()> {
+    let status = directory.symlink_metadata()?;
+    if status.is_dir() && tempfile::tempfile_in(directory)?.metadata()?.uid() == status.uid() {
+        return Ok(());
     }
+    Err(io::Error::other(format!("{} is not a directory of this user; remove it", directory.display())))
+}
+
+fn open_progress_file(directory: &Path, may_create: bool) -> io::Result<File> {
+    let mut options = File::options();
+    options.read(true).append(true).create(may_create).custom_flags(rustix::fs::OFlags::NOFOLLOW.bits() as i32);
+    options.open(directory.join(PROGRESS_NAME))
 }
 
 fn build_write_error(path: &Path, error: io::Error) -> Error {

@@ -1,0 +1,145 @@
+"""`submit` sends what was trained or refuses, and `fetch` leaves exactly the round and touches nothing else."""
+
+import fcntl
+import json
+import os
+
+import numpy as np
+import pytest
+from safetensors import safe_open
+from safetensors.numpy import load_file, save_file
+
+from tests.support.cluster import Cluster
+from tests.support.command import EXIT_USAGE
+from tests.support.models import INDEX_NAME, save_checkpoint
+
+MODEL = {name: np.full(64, value, np.float32) for value, name in enumerate(["embed", "layer", "norm"], 1)}
+VECTOR = np.concatenate(list(MODEL.values()))
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    """Round 1 is `MODEL`, and round 2 is open."""
+    directory = tmp_path_factory.mktemp("published")
+    save_file(MODEL, directory / "model.safetensors")
+    cluster = Cluster(directory / "cluster")
+    try:
+        cluster.create(directory / "model.safetensors", [1, 2], aggregators=2, coordinators=1)
+        cluster.run_command("model", "publish", directory / "model.safetensors").expect_success()
+        cluster.open_round(cutoff="2h")
+        yield cluster
+    finally:
+        cluster.close()
+
+
+def publish_model(start_cluster, tmp_path, model, **options):
+    path = tmp_path / "published.safetensors"
+    save_file(model, path)
+    cluster = start_cluster(path, [1, 2], aggregators=2, coordinators=1)
+    cluster.run_command("model", "publish", path, **options).expect_success()
+    return cluster
+
+
+def save_in_order(directory, files):
+    for index, (name, tensors) in enumerate(files.items(), 1):
+        (directory / name).parent.mkdir(exist_ok=True)
+        save_file(tensors, directory / name)
+        os.utime(directory / name, (index, index))
+
+
+def expect_refused_submit(cluster, directory, message_part):
+    cluster.start_submit(1, directory, 2).wait_for_exit(30).expect_error(EXIT_USAGE, message_part)
+
+
+def test_flat_output_has_frozen_tensors_in_name_order(start_cluster, tmp_path):
+    cluster = publish_model(start_cluster, tmp_path, MODEL, freeze="embed")
+    cluster.run_round(dict.fromkeys([1, 2], tmp_path / "published.safetensors"))
+    np.save(tmp_path / "permuted.npy", np.roll(VECTOR, -64))
+    for name in ("new.npy", "permuted.npy"):
+        cluster.run_command("fetch", tmp_path / name).expect_success()
+        assert np.load(tmp_path / name).tolist() == VECTOR.tolist()
+    copied = cluster.run_command("fetch", tmp_path / "new.f32", reference=tmp_path / "new.npy")
+    assert copied.expect_success()["wire_bytes"] < VECTOR.nbytes
+    assert (tmp_path / "new.f32").read_bytes() == VECTOR.tobytes()
+
+
+def test_prompt_adapter_replaces_no_whole_model(start_cluster, tmp_path):
+    cluster = publish_model(start_cluster, tmp_path, {"prompt_embeddings": VECTOR})
+    save_in_order(tmp_path / "base", {"model.safetensors": MODEL})
+    cluster.run_command("fetch", tmp_path / "base").expect_error(EXIT_USAGE, "PEFT adapter")
+    assert set(load_file(tmp_path / "base/model.safetensors")) == set(MODEL)
+    cluster.run_command("fetch", tmp_path / "new").expect_success()
+    assert os.listdir(tmp_path / "new") == ["adapter_model.safetensors"]
+
+
+@pytest.mark.parametrize(
+    "later_name",
+    ["policy/model.safetensors", "trained.safetensors", "pytorch_model.fp16.bin", "pytorch_model.bin"],
+)
+def test_later_save_is_refused(cluster, tmp_path, later_name):
+    files = {"model.safetensors": MODEL, later_name: MODEL, "optimizer.safetensors": {"momentum": VECTOR}}
+    save_in_order(tmp_path, files)
+    expect_refused_submit(cluster, tmp_path, f"{later_name} is newer")
+    cluster.run_command("model", "publish", tmp_path).expect_error(EXIT_USAGE, f"{later_name} is newer")
+
+
+def test_earlier_saves_and_training_state_are_ignored(start_cluster, tmp_path):
+    cluster, directory = publish_model(start_cluster, tmp_path, MODEL), tmp_path / "site"
+    trained = {name: 2 * tensor for name, tensor in MODEL.items()}
+    files = dict.fromkeys(["pytorch_model.bin", "checkpoint-1/model.safetensors"], MODEL)
+    state = dict.fromkeys(
+        ["optimizer.safetensors", "optimizer.pt", "training_args.bin"], {"momentum": VECTOR}
+    )
+    save_in_order(directory, files | {"model.safetensors": trained} | state)
+    round_number = cluster.run_round({1: directory, 2: directory})
+    assert np.load(cluster.fetch_round(round_number)).tolist() == (2 * VECTOR).tolist()
+
+
+def test_whole_save_over_a_listed_shard_is_refused(cluster, tmp_path):
+    save_in_order(tmp_path, {"rest.safetensors": {"norm": MODEL["norm"]}, "model.safetensors": MODEL})
+    weight_map = dict.fromkeys(MODEL, "model.safetensors") | {"norm": "rest.safetensors"}
+    (tmp_path / INDEX_NAME).write_text(json.dumps({"weight_map": weight_map}))
+    expect_refused_submit(cluster, tmp_path, "two checkpoints")
+
+
+@pytest.mark.parametrize("link_name", [".output.npy.partial", ".output.npy.partial/progress"])
+def test_fetch_follows_no_link_at_its_staging_path(cluster, tmp_path, link_name):
+    kept_path = tmp_path / "own/run/notes.txt"
+    kept_path.parent.mkdir(parents=True)
+    kept_path.write_text("kept")
+    (tmp_path / link_name).parent.mkdir(exist_ok=True)
+    (tmp_path / link_name).symlink_to(kept_path if link_name.endswith("progress") else tmp_path / "own")
+    cluster.run_command("fetch", tmp_path / "output.npy").expect_error(EXIT_USAGE, "cannot write")
+    assert (kept_path.read_text(), os.listdir(tmp_path / "own")) == ("kept", ["run"])
+
+
+def test_fetch_into_a_new_directory_respects_the_lock_beside_it(cluster, tmp_path):
+    for name in ("output", ".output.partial"):
+        (tmp_path / name).mkdir()
+    with open(tmp_path / ".output.partial/progress", "w") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        cluster.run_command("fetch", tmp_path / "output").expect_error(EXIT_USAGE, "another fetch")
+    cluster.run_command("fetch", tmp_path / "output").expect_success()
+
+
+@pytest.mark.parametrize(("tensors", "metadata"), [(MODEL, {"step": "7"}), ({"vector": VECTOR}, None)])
+def test_output_with_the_same_bytes_and_another_header_is_replaced(cluster, tmp_path, tensors, metadata):
+    save_file(tensors, tmp_path / "output.safetensors", metadata)
+    cluster.run_command("fetch", tmp_path / "output.safetensors").expect_success()
+    with safe_open(tmp_path / "output.safetensors", "numpy") as file:
+        assert (file.keys(), file.metadata() or {}) == (list(MODEL), {})
+
+
+def test_repeated_fetch_deletes_the_shards_that_an_interrupted_one_left(cluster, tmp_path):
+    cluster.run_command("fetch", tmp_path).expect_success()
+    save_file(MODEL, tmp_path / "model-00007-of-00007.safetensors")
+    cluster.run_command("fetch", tmp_path).expect_success()
+    weight_map = json.loads((tmp_path / INDEX_NAME).read_text())["weight_map"]
+    assert set(os.listdir(tmp_path)) == {INDEX_NAME, *weight_map.values()}
+
+
+def test_output_that_a_diffusers_index_overrides_is_refused(cluster, tmp_path):
+    directory = save_checkpoint(tmp_path / "unet", MODEL, 2)
+    (directory / INDEX_NAME).rename(directory / f"diffusion_pytorch_{INDEX_NAME}")
+    result = cluster.run_command("fetch", directory / "diffusion_pytorch_model.safetensors")
+    result.expect_error(EXIT_USAGE, INDEX_NAME)
