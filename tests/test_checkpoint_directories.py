@@ -1,4 +1,4 @@
-"""`submit` sends what was trained or refuses, and `fetch` leaves exactly the round and touches nothing else."""
+"""`submit` sends what was trained or refuses, and `fetch` leaves exactly the round."""
 
 import fcntl
 import json
@@ -15,6 +15,7 @@ from tests.support.models import INDEX_NAME, save_checkpoint
 
 MODEL = {name: np.full(64, value, np.float32) for value, name in enumerate(["embed", "layer", "norm"], 1)}
 VECTOR = np.concatenate(list(MODEL.values()))
+TRAINING_STATE = {"momentum": VECTOR}
 
 
 @pytest.fixture(scope="module")
@@ -77,7 +78,7 @@ def test_prompt_adapter_replaces_no_whole_model(start_cluster, tmp_path):
     ["policy/model.safetensors", "trained.safetensors", "pytorch_model.fp16.bin", "pytorch_model.bin"],
 )
 def test_later_save_is_refused(cluster, tmp_path, later_name):
-    files = {"model.safetensors": MODEL, later_name: MODEL, "optimizer.safetensors": {"momentum": VECTOR}}
+    files = {"model.safetensors": MODEL, later_name: MODEL, "optimizer.safetensors": TRAINING_STATE}
     save_in_order(tmp_path, files)
     expect_refused_submit(cluster, tmp_path, f"{later_name} is newer")
     cluster.run_command("model", "publish", tmp_path).expect_error(EXIT_USAGE, f"{later_name} is newer")
@@ -87,9 +88,7 @@ def test_earlier_saves_and_training_state_are_ignored(start_cluster, tmp_path):
     cluster, directory = publish_model(start_cluster, tmp_path, MODEL), tmp_path / "site"
     trained = {name: 2 * tensor for name, tensor in MODEL.items()}
     files = dict.fromkeys(["pytorch_model.bin", "checkpoint-1/model.safetensors"], MODEL)
-    state = dict.fromkeys(
-        ["optimizer.safetensors", "optimizer.pt", "training_args.bin"], {"momentum": VECTOR}
-    )
+    state = dict.fromkeys(["optimizer.safetensors", "optimizer.pt", "training_args.bin"], TRAINING_STATE)
     save_in_order(directory, files | {"model.safetensors": trained} | state)
     round_number = cluster.run_round({1: directory, 2: directory})
     assert np.load(cluster.fetch_round(round_number)).tolist() == (2 * VECTOR).tolist()
