@@ -1,0 +1,18 @@
+# H19: a lost stripe dropped a healthy site
+
+**Found by** an independent test of distant sites, by a model.
+
+**Symptom.** When one stripe's flow was lost without a reset, as in a NAT, the site got `dropped_silent`.
+
+**Cause.** The site watches only the first connection, on which pings still arrived. The aggregator also counted arriving TCP segments only there, so
+a slow striped upload looked silent.
+
+**Fix.** The aggregator counts the segments of the connections that may carry the stream's next byte. If none arrives for 5 s, or for the time of a
+reconnection on that path, while a pong is overdue, it closes the upload, and the site connects again. The timeout doubles for each site.
+
+**Failed or rejected.** `TCP_USER_TIMEOUT` on the site was not built: it cannot see beyond a proxy. Waiting for a later segment as evidence of a gap
+misses the case in which all later bytes go into the lost stripe.
+
+**Test.** tests/test_lost_packets.py, `test_upload_continues_after_one_stripe_is_lost_without_a_reset`.
+
+**Cost.** A striped site that pauses for over 5 s makes new connections.

@@ -1,0 +1,14 @@
+# L22: `node add` put both copies on one host
+
+**Found by** an independent test of access control, by a model.
+
+**Symptom.** `node add` with an inventory of only the new node accepted a second failure domain on a member's host, and rounds committed with both
+copies there.
+
+**Cause.** Hosts and the spelling of domains were compared only within the inventory file.
+
+**Fix.** Each new node is also compared with the cluster's members, before any node is added.
+
+**Test.** tests/test_firewalls.py, `test_added_aggregator_has_the_failure_domain_of_a_member_on_its_host`.
+
+**Cost.** A host changes its domain only after its aggregators are removed.

@@ -1,0 +1,15 @@
+# M27: `submit DIR` ignored a named adapter
+
+**Found by** an independent test of the client's files, by a model.
+
+**Symptom.** `submit DIR` uploaded the untrained adapter when PEFT had saved a named one in a subdirectory.
+
+**Cause.** Only the directory's own files were considered.
+
+**Fix.** One rule now covers `submit` and `model publish`: a directory is refused if, after its checkpoint, the same tensors were saved under another
+stem or in a subdirectory, or a library's pickle file was saved with any variant.
+
+**Test.** tests/test_checkpoint_directories.py, `test_later_save_is_refused`; `test_earlier_saves_and_training_state_are_ignored` guards the other
+side.
+
+**Cost.** A directory with a later copy of its tensors, such as a second adapter, needs the file's name. The subdirectories are listed.
