@@ -36,10 +36,19 @@ impl Client {
 
     /// Returns the view once the round is committed or aborted.
     pub async fn wait_round(&self, round: RoundId) -> Result<RoundView> {
+        self.poll_round(Request::WaitRound { round, is_observer: true }).await
+    }
+
+    /// Like `wait_round`, and keeps the import of optimizer state into `round` from timing out.
+    pub(crate) async fn wait_import_round(&self, round: RoundId) -> Result<RoundView> {
+        self.poll_round(Request::WaitRound { round, is_observer: false }).await
+    }
+
+    async fn poll_round(&self, request: Request) -> Result<RoundView> {
         let is_final = |response: &Response| {
             !matches!(response, Response::Round(RoundView { state: RoundState::Open | RoundState::Closed, .. }))
         };
-        expect_response!(self.poll_until(Request::WaitRound { round }, is_final).await?, Response::Round(view) => view)
+        expect_response!(self.poll_until(request, is_final).await?, Response::Round(view) => view)
     }
 
     /// Waits for an open round above `after` that invites the caller.

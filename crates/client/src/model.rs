@@ -39,7 +39,7 @@ impl Client {
         client
     }
 
-    async fn get_model_header(&self) -> Result<(ModelName, Arc<VectorSpec>)> {
+    pub(crate) async fn get_model_header(&self) -> Result<(ModelName, Arc<VectorSpec>)> {
         let request_header = async || {
             let response = self.call(Request::GetModel { with_layout: false, round: self.model.round }).await?;
             expect_response!(response, Response::Model { name, vector, .. } => (name, vector))
@@ -66,19 +66,23 @@ impl Client {
         Ok(self.get_model_header().await?.1)
     }
 
-    /// Downloads the list of tensors only if the model is not the last one.
     pub async fn get_model(&self) -> Result<Model> {
+        Ok(self.get_named_model().await?.1)
+    }
+
+    /// Downloads the list of tensors only if the model is not the last one.
+    pub(crate) async fn get_named_model(&self) -> Result<(ModelName, Model)> {
         let last_model = self.model.last_model.lock().clone();
         if let Some((name, model)) = last_model
             && name == self.get_model_header().await?.0
         {
-            return Ok(model);
+            return Ok((name, model));
         }
         let response = self.call(Request::GetModel { with_layout: true, round: self.model.round }).await?;
         let model = expect_response!(response, Response::Model { name, vector, layout: Some(layout), frozen } => {
             (name, Model { origin: name.origin, layout, vector, frozen })
         })?;
-        Ok(self.model.last_model.lock().insert(model).1.clone())
+        Ok(self.model.last_model.lock().insert(model).clone())
     }
 
     /// Returns the tensors that are not frozen.

@@ -10,6 +10,7 @@ use shardfold_core::cluster::{Command, Outcome};
 use shardfold_core::gate::{Ballot, LogPosition};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{NodeName, UnixMillis};
+use shardfold_core::protocol::control::RequestTag;
 
 /// Names one data directory of one coordinator. An ID is never reused, so a lost disk cannot vote twice.
 pub type RaftId = u64;
@@ -32,6 +33,9 @@ pub struct Proposal {
     /// Who requested or decided the command. Entries of version 0.1.0 do not say.
     #[serde(default)]
     pub caller: Option<Identity>,
+    /// Of the operator's request. It has no effect before feature version 4.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tag: Option<RequestTag>,
 }
 
 impl fmt::Display for Proposal {

@@ -76,6 +76,11 @@ impl ErrorCode {
         }
     }
 
+    /// Returns whether the request has no outcome yet, so that a call repeats it.
+    pub fn is_transient(self) -> bool {
+        matches!(self, Self::Unavailable | Self::Overloaded)
+    }
+
     /// Returns whether the same request can succeed later.
     pub fn is_retryable(self) -> bool {
         matches!(self, Self::Unavailable | Self::Overloaded | Self::NotCommitted | Self::RoundInProgress)

@@ -134,7 +134,7 @@ impl StateImport {
                 Request::OpenStateImport { request_id: rand::random(), base, imported_state: self.sums.clone() };
             let round = client.call_for_round(request).await?.round;
             let view = tokio::select! {
-                view = client.wait_round(round) => view?,
+                view = client.wait_import_round(round) => view?,
                 error = self.serve_aggregators(client, round) => {
                     client.change_round(round, RoundChange::Abort).await?;
                     return Err(error);

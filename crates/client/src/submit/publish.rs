@@ -1,12 +1,13 @@
 //! Publishing a file as a round, which can also change the model.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::geometry::{Geometry, RoundKind, VectorSpec};
-use shardfold_core::layout::{LaneType, Layout};
-use shardfold_core::model::{FrozenTensors, MAX_SLICE_COUNT, Model, choose_slice_count};
+use shardfold_core::ids::RoundId;
+use shardfold_core::layout::{LaneType, Layout, TensorSpec};
+use shardfold_core::model::{FrozenTensors, MAX_SLICE_COUNT, Model, ModelName, choose_slice_count};
 use shardfold_core::protocol::control::{Request, RoundChange};
 use shardfold_core::settings::NodeRole;
 
@@ -33,6 +34,9 @@ pub struct ModelChange {
     /// Ignores the optimizer state beside an archived file, which otherwise commits as a second round.
     #[serde(default)]
     pub should_skip_optimizer_state: bool,
+    /// Entries to add to the metadata of the model.
+    #[serde(default)]
+    pub metadata: BTreeMap<String, String>,
 }
 
 struct Publication {
@@ -51,19 +55,21 @@ impl Client {
     /// Like `publish`. The changed model applies from this round on, if it commits.
     pub async fn publish_model(&self, update: Update, change: ModelChange, options: &SubmitOptions) -> Result<Receipt> {
         let state = if change.should_skip_optimizer_state { None } else { open_state(&update).await? };
+        let (name, current) = self.get_named_model().await?;
         let Publication { source, kind, new_model } = match update {
             Update::Source(source) => Publication { source, kind: RoundKind::Publish, new_model: None },
-            update => self.bind_publication(open_tensors(update).await?, change).await?,
+            update => self.bind_publication(open_tensors(update).await?, change, &current).await?,
         };
         let (geometry, layout_id) = match &new_model {
             Some(model) => (model.build_full_geometry(kind), model.vector.layout_id),
-            None => self.get_vector().await.map(|vector| (Geometry::new(&vector, kind), vector.layout_id))?,
+            None => (Geometry::new(&current.vector, kind), current.vector.layout_id),
         };
         let mut import = None;
         if let Some(state) = state {
-            let model = new_model.clone().unwrap_or(self.get_model().await?);
-            import = Some(prepare_import(self, state, &model, &geometry, source.clone()).await?);
+            let model = new_model.as_ref().unwrap_or(&current);
+            import = Some(prepare_import(self, state, model, &geometry, source.clone()).await?);
         }
+        let expected_name = new_model.is_none().then_some(name);
         let new_layout = new_model.as_ref().map(|model| model.layout.clone());
         let prepared = self.prepare_geometry(source, geometry, layout_id, new_layout, 1, &options.progress).await?;
         let request_id = self.generate_request_id().await?;
@@ -74,7 +80,16 @@ impl Client {
             is_f32,
         });
         let round = self.call_for_round(request).await?.round;
-        let result = self.submit_prepared(round, &prepared, options).await;
+        let submitting = async {
+            if let Some(name) = expected_name {
+                self.check_round_model(round, name).await?;
+            }
+            if import.is_some() {
+                self.announce_optimizer_state(round).await?;
+            }
+            self.submit_prepared(round, &prepared, options).await
+        };
+        let result = submitting.await;
         if result.as_ref().is_err_and(|error| !error.code.is_retryable())
             && let Err(error) = self.change_round(round, RoundChange::Abort).await
         {
@@ -84,13 +99,31 @@ impl Client {
         Ok(Receipt { round: import.commit_round(self, receipt.round).await?, has_optimizer_state: true, ..receipt })
     }
 
+    /// Fails if another publish changed the model before `round` opened, which fixed its model.
+    async fn check_round_model(&self, round: RoundId, expected: ModelName) -> Result<()> {
+        let (actual, _) = self.select_model(round).get_model_header().await?;
+        if actual == expected {
+            return Ok(());
+        }
+        let message =
+            format!("round {} changed the model while this publish read its tensors; publish again", actual.origin);
+        Err(Error::new(ErrorCode::Conflict, message))
+    }
+
+    /// Keeps an optimizer from continuing `round`, whose state only the next round has.
+    async fn announce_optimizer_state(&self, round: RoundId) -> Result<()> {
+        match self.change_round(round, RoundChange::MarkStateMissing).await {
+            Err(error) if error.code != ErrorCode::UpgradeRequired => Err(error),
+            _ => Ok(()),
+        }
+    }
+
     /// A file with other values in the frozen tensors introduces the same model again, so that they are published too.
-    async fn bind_publication(&self, tensors: TensorSet, change: ModelChange) -> Result<Publication> {
+    async fn bind_publication(&self, tensors: TensorSet, change: ModelChange, current: &Model) -> Result<Publication> {
         if let Some(count) = change.slice_count.filter(|count| !(1..=MAX_SLICE_COUNT).contains(count)) {
             let message = format!("slices={count}, but must be from 1 to {MAX_SLICE_COUNT}");
             return Err(Error::new(ErrorCode::InvalidArgument, message));
         }
-        let current = self.get_model().await?;
         let (mut model, mut slice_count) = (current.clone(), change.slice_count);
         let is_new_layout = change.is_new_layout || !change.copy_globs.is_empty() || !change.freeze_globs.is_empty();
         if is_new_layout || change.rank_count.is_some() {
@@ -99,12 +132,15 @@ impl Client {
         if is_new_layout {
             let nodes = self.get_directory().await?.0;
             let aggregator_count = nodes.iter().filter(|node| node.role == NodeRole::Aggregator).count() as u32;
-            let (layout, frozen) = build_layouts(&tensors, &change, &model.layout)?;
+            let (layout, frozen) = build_layouts(&tensors, &change, current)?;
             slice_count.get_or_insert(choose_slice_count(&layout, aggregator_count));
             let frozen_count = frozen.count_bytes().min(choose_slice_count(&frozen, aggregator_count).into()) as u32;
             model.frozen =
                 (frozen_count > 0).then(|| FrozenTensors { layout: frozen.into(), slice_count: frozen_count });
             model.layout = layout.into();
+        }
+        if !change.metadata.is_empty() {
+            Arc::make_mut(&mut model.layout).metadata.extend(change.metadata.clone());
         }
         if let Some(slice_count) = slice_count {
             let VectorSpec { block_lane_count, is_output_f32, .. } = *model.vector;
@@ -125,7 +161,7 @@ impl Client {
             _ => error,
         })?;
         let is_changed = change.slice_count.is_some()
-            || model != current
+            || model != *current
             || has_frozen && !self.has_stored_frozen_tensors(&model, kind, source.clone()).await?;
         Ok(Publication { source, kind, new_model: is_changed.then_some(model) })
     }
@@ -162,11 +198,18 @@ fn choose_round_kind(given: &Layout, model: &Model) -> RoundKind {
 }
 
 /// Returns the updated tensors and the frozen ones.
-fn build_layouts(tensors: &TensorSet, change: &ModelChange, previous: &Layout) -> Result<(Layout, Layout)> {
+fn build_layouts(tensors: &TensorSet, change: &ModelChange, previous: &Model) -> Result<(Layout, Layout)> {
     let frozen_names = tensors.match_globs("--freeze", &change.freeze_globs)?;
     let mut copied_names = tensors.match_globs("--copy", &change.copy_globs)?;
     if change.copy_globs.is_empty() {
-        let copied = previous.tensors.iter().filter(|tensor| tensor.lane_type == LaneType::Byte);
+        let given = tensors.describe_tensors().tensors;
+        let unaveraged: HashSet<_> =
+            given.iter().filter(|tensor| tensor.lane_type == LaneType::Byte).map(|tensor| &tensor.name).collect();
+        // A tensor that was copied only because of its dtype is averaged once its dtype allows that.
+        let copied = previous.layout.tensors.iter().filter(|tensor| {
+            tensor.lane_type == LaneType::Byte
+                && (matches!(tensor.dtype.as_str(), "F32" | "BF16" | "F16") || unaveraged.contains(&tensor.name))
+        });
         copied_names.extend(copied.map(|tensor| tensor.name.clone()));
     }
     let mut layout = tensors.build_layout_copying(&(&copied_names | &frozen_names))?;
@@ -175,5 +218,23 @@ fn build_layouts(tensors: &TensorSet, change: &ModelChange, previous: &Layout) -
     if layout.count_bytes() == 0 || !frozen_names.is_empty() && frozen.count_bytes() == 0 {
         return Err(Error::new(ErrorCode::InvalidArgument, "--freeze must match some tensor data, but not all of it"));
     }
+    if previous.vector.is_output_f32 && !change.is_new_layout {
+        restore_update_dtypes(&mut layout, &previous.layout);
+    }
     Ok((layout, frozen))
+}
+
+/// If `layout` has the dtypes of a result under `--output-dtype f32`, gives it those of the updates in `previous`.
+fn restore_update_dtypes(layout: &mut Layout, previous: &Layout) {
+    let is_16_bit = |tensor: &TensorSpec| matches!(tensor.lane_type, LaneType::BF16 | LaneType::F16);
+    if layout.tensors.iter().any(is_16_bit) {
+        return;
+    }
+    let narrow: HashMap<_, _> =
+        previous.tensors.iter().filter(|tensor| is_16_bit(tensor)).map(|tensor| (&tensor.name, tensor)).collect();
+    for tensor in layout.tensors.iter_mut().filter(|tensor| tensor.lane_type == LaneType::F32) {
+        if let Some(&update) = narrow.get(&tensor.name).filter(|update| update.shape == tensor.shape) {
+            tensor.clone_from(update);
+        }
+    }
 }

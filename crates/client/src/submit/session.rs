@@ -14,7 +14,7 @@ use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::data::PING_INTERVAL_MS;
 use shardfold_core::protocol::report::SiteReport;
 use shardfold_core::protocol::view::{Endpoint, SiteOutcome, SiteView};
-use shardfold_transport::{CpuGovernor, RateLimiter};
+use shardfold_transport::{CpuGovernor, RateLimiter, is_handshake_refusal};
 use tokio::sync::{OnceCell, Semaphore, mpsc};
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
@@ -250,7 +250,10 @@ impl Session {
     }
 
     /// Adds what only the site knows to an error from the coordinators.
-    fn explain_failure(&self, error: Error) -> Error {
+    fn explain_failure(&self, mut error: Error) -> Error {
+        if is_handshake_refusal(&error) {
+            error.code = ErrorCode::Unavailable;
+        }
         let addition = match error.code {
             ErrorCode::DroppedBadData => self.update.source.check_unchanged().err().map(|cause| cause.message),
             ErrorCode::Unavailable => Some("the outcome is unknown; repeat the submit to resume or to learn it".into()),

@@ -173,6 +173,9 @@ impl RaftNode {
 
     /// Refuses to remove a voter if the others lack a responsive majority.
     pub async fn check_removal(&self, raft: &Raft, name: &str) -> Result<()> {
+        if self.storage.machine.read_state().get_revocations().removed_nodes.contains(name) {
+            return Ok(());
+        }
         let is_removable = || {
             let metrics = get_metrics(raft);
             let membership = &metrics.membership_config;

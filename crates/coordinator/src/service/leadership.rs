@@ -13,8 +13,8 @@ use shardfold_core::cluster::{ClusterState, Command, Outcome, Resumption};
 use shardfold_core::error::Result;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{RoundId, UnixMillis};
-use shardfold_core::leader::{self, Leader, Step, TICK_INTERVAL_MS, Topic};
-use shardfold_core::protocol::control::Request;
+use shardfold_core::leader::{self, Attempt, Leader, Step, TICK_INTERVAL_MS, Topic};
+use shardfold_core::protocol::control::{Request, RequestTag};
 use tokio::sync::{Mutex, Notify, oneshot, watch};
 use tokio::time::{sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
@@ -122,12 +122,30 @@ impl Leadership {
         tracing::info!(term = self.vote.leader_id.term, "no longer leading");
     }
 
-    /// Returns `Step::Respond` or `Step::Sign`, or `None` if the leadership ends first.
-    pub async fn handle_request(&self, identity: Option<&Identity>, request: &Request, poll_ms: u64) -> Option<Step> {
-        self.ended.run_until_cancelled(self.run_steps(identity, request, poll_ms)).await.flatten()
+    /// Returns `Step::Respond` or `Step::Sign`, or `None` if the leadership ends first. `attempt` is on the boot clock.
+    pub async fn handle_request(
+        &self,
+        identity: Option<&Identity>,
+        request: &Request,
+        attempt: Attempt,
+        poll_ms: u64,
+    ) -> Option<Step> {
+        let attempt = Attempt { sent_after_ms: attempt.sent_after_ms.wrapping_add(self.boot_offset_ms), ..attempt };
+        self.ended.run_until_cancelled(self.run_steps(identity, request, attempt, poll_ms)).await.flatten()
     }
 
-    async fn run_steps(&self, identity: Option<&Identity>, request: &Request, poll_ms: u64) -> Option<Step> {
+    /// Records that the service has refused an operator's change without `handle_request`.
+    pub async fn record_refused_change(&self) {
+        self.update_decisions(|decisions, _, now_ms| decisions.leader.record_decided_change(now_ms)).await;
+    }
+
+    async fn run_steps(
+        &self,
+        identity: Option<&Identity>,
+        request: &Request,
+        attempt: Attempt,
+        poll_ms: u64,
+    ) -> Option<Step> {
         let poll_deadline = tokio::time::Instant::now() + Duration::from_millis(poll_ms);
         if leader::is_linearizable(request) {
             let (sender, receiver) = oneshot::channel();
@@ -146,7 +164,7 @@ impl Leadership {
                 if matches!(request, Request::GetStatus) {
                     decisions.leader.set_coordinator_states(self.raft_node.get_coordinator_states(&self.raft));
                 }
-                let step = decisions.leader.handle_request(state, now_ms, identity, request, may_wait);
+                let step = decisions.leader.handle_attempt(state, now_ms, identity, request, attempt, may_wait);
                 // Subscribing under the lock means that no tick can come between the decision and the wait.
                 let subscription = match &step {
                     Step::Wait(topic) => Some(decisions.topics.entry(topic.clone()).or_default().subscribe()),
@@ -161,7 +179,7 @@ impl Leadership {
                         Command::Enroll { site, .. } => Some(Identity::Site { site, generation: 0 }),
                         _ => identity.cloned(),
                     };
-                    let result = self.propose_command(command, caller).await?;
+                    let result = self.propose_command(command, caller, attempt.tag).await?;
                     if !matches!(request, Request::ReportCertificate(_)) {
                         fail::fail_point!("coordinator-before-reply");
                     }
@@ -226,14 +244,19 @@ impl Leadership {
     }
 
     /// Returns the result of applying `command`, or `None` if its outcome is unknown.
-    async fn propose_command(&self, command: Command, caller: Option<Identity>) -> Option<Result<Outcome>> {
+    async fn propose_command(
+        &self,
+        command: Command,
+        caller: Option<Identity>,
+        tag: Option<RequestTag>,
+    ) -> Option<Result<Outcome>> {
         let is_acceptance = matches!(command, Command::Accept(_));
         if is_acceptance {
             fail::fail_point!("coordinator-before-accept");
         }
         let started_at = Instant::now();
         let response =
-            self.raft.client_write(Proposal { now_ms: self.get_time(), command: Arc::new(command), caller }).await;
+            self.raft.client_write(Proposal { now_ms: self.get_time(), command: Arc::new(command), caller, tag }).await;
         self.metrics.proposal_seconds.observe(started_at.elapsed().as_secs_f64());
         if is_acceptance {
             fail::fail_point!("coordinator-after-accept");
@@ -267,7 +290,7 @@ impl Leadership {
             self.metrics.tick_seconds.observe(duration.as_secs_f64());
             proposals.extend(commands.into_iter().map(|(proposal, command)| async move {
                 let caller = Identity::Coordinator(self.raft_node.name.clone());
-                if let Some(Err(error)) = self.propose_command(command, Some(caller)).await {
+                if let Some(Err(error)) = self.propose_command(command, Some(caller), None).await {
                     tracing::debug!("a decision of the leader no longer applies: {error}");
                 }
                 proposal

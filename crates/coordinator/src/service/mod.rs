@@ -24,12 +24,13 @@ pub use server::serve_connections;
 use shardfold_core::cluster::{Command, FeatureVersion};
 use shardfold_core::error::Result;
 use shardfold_core::identity::Identity;
-use shardfold_core::leader::{Step, build_leaderless_status, compute_site_poll_ms};
+use shardfold_core::leader::{Attempt, Step, build_leaderless_status, compute_site_poll_ms};
 use shardfold_core::protocol::control::{LONG_POLL_MS, Request, Response};
 use shardfold_core::protocol::view::{ClusterStatus, NodeState};
 use shardfold_core::settings::NodeRole;
 use shardfold_transport::receipt::sign_inclusion;
 
+use crate::clock::get_boot_time;
 use crate::consensus::{ClientKind, PeerClient, RaftNode};
 use crate::monitor::Metrics;
 use crate::storage::build_backup_record;
@@ -96,6 +97,15 @@ impl Service {
                 let _ = propose_command_as(&raft_node, Some(caller), command).await;
                 continue;
             }
+            let repair = raft_node.storage.machine.read_state().plan_retention_repair();
+            if let Some(command) = repair {
+                tracing::warn!(
+                    "keeping all rounds, because release 0.1.0 may have lost that setting; run `shardfold settings set \
+                     --keep-rounds` to set a limit again"
+                );
+                let _ = propose_command_as(&raft_node, Some(Identity::AUTHORITY), command).await;
+                continue;
+            }
             raft_node.client_traffic.record_election();
             *self.leadership.write() = Some(leadership.clone());
             self.metrics.leaderships.inc();
@@ -109,11 +119,18 @@ impl Service {
 
     /// `identity` is `None` for a peer without a certificate. `Leader` authorizes every request.
     pub async fn handle_request(&self, identity: Option<&Identity>, request: &Request) -> Response {
-        self.handle_poll(identity, request, LONG_POLL_MS).await
+        let attempt = Attempt { tag: None, sent_after_ms: get_boot_time(), is_repetition: false };
+        self.handle_poll(identity, request, attempt, LONG_POLL_MS).await
     }
 
     /// Like `handle_request`, and waits up to `poll_ms` for a change.
-    async fn handle_poll(&self, identity: Option<&Identity>, request: &Request, poll_ms: u64) -> Response {
+    async fn handle_poll(
+        &self,
+        identity: Option<&Identity>,
+        request: &Request,
+        attempt: Attempt,
+        poll_ms: u64,
+    ) -> Response {
         // Some requests of operators are answered without the leader's authorization.
         if let Some(operator) = identity.filter(|identity| identity.is_operator()) {
             if let Err(error) =
@@ -135,9 +152,12 @@ impl Service {
             return response;
         }
         if let Err(error) = self.check_request(identity, request).await {
+            if request.is_operator_change() {
+                leadership.record_refused_change().await;
+            }
             return Response::Error(error);
         }
-        match leadership.handle_request(identity, request, poll_ms).await {
+        match leadership.handle_request(identity, request, attempt, poll_ms).await {
             None => self.redirect_request(identity, request),
             Some(Step::Respond(Response::Status(mut status))) => {
                 status.warnings.extend(self.get_raft_node().list_warnings());
@@ -212,6 +232,7 @@ impl Service {
         &self,
         identity: Option<&Identity>,
         request: &Request,
+        attempt: Attempt,
         poll_ms: u64,
         relay_client: &mut Option<Box<PeerClient>>,
     ) -> Response {
@@ -221,7 +242,7 @@ impl Service {
         }
         let kind = identity.and_then(ClientKind::from_identity);
         kind.inspect(|&kind| self.raft_node.read().client_traffic.record_request(kind));
-        let response = self.handle_poll(identity, request, poll_ms).await;
+        let response = self.handle_poll(identity, request, attempt, poll_ms).await;
         if let (Some(kind), Response::NotLeader(Some(_))) = (kind, &response)
             && identity.is_some_and(|identity| !self.is_revoked(identity))
         {

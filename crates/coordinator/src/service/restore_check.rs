@@ -42,7 +42,7 @@ pub async fn propose_command(raft_node: &RaftNode, command: TimelineCommand) -> 
 pub async fn propose_command_as(raft_node: &RaftNode, caller: Option<Identity>, command: Command) -> Result<()> {
     let offset_ms = raft_node.storage.machine.read_state().get_clock_offset_ms();
     let now_ms = raft_node.clock.get_reading().now_ms.saturating_add_signed(offset_ms);
-    let proposal = Proposal { caller, now_ms, command: Arc::new(command) };
+    let proposal = Proposal { caller, now_ms, command: Arc::new(command), tag: None };
     let response = raft_node.get_raft().expect("a leader runs Raft").client_write(proposal).await;
     let result = response.ok().and_then(|response| response.data);
     result

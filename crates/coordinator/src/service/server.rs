@@ -8,6 +8,7 @@ use std::time::Duration;
 use serde_bytes::ByteBuf;
 use shardfold_core::error::{Error, ErrorCode};
 use shardfold_core::identity::Identity;
+use shardfold_core::leader::Attempt;
 use shardfold_core::protocol::control::{LONG_POLL_MS, Request, Response};
 use shardfold_transport::{
     Admission, AdmissionLimits, Connection, FrameReader, Listener, MAX_CONTROL_MESSAGE_BYTES, SHORT_QUEUE_TIMEOUT,
@@ -21,6 +22,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::Service;
 use super::connections::Pool;
+use crate::clock::get_boot_time;
 use crate::consensus::PeerSession;
 
 const MAX_ENROLLMENT_BYTES: usize = 16 << 10;
@@ -83,13 +85,15 @@ async fn serve_socket(
     closed: &CancellationToken,
 ) -> io::Result<()> {
     let Admission { socket, socket_permit, mut handshake_permit, .. } = admission;
+    // The client sends its first request with the end of the handshake, so the network can delay both.
+    let accepted_at_ms = get_boot_time();
     let handshake = Box::pin(tls.accept_allowing_anonymous(TcpStream::from_std(socket)?));
     let connection = handshake_permit.run_handshake(handshake).await?;
     drop((socket_permit, handshake_permit));
     let table = &service.connections;
     let Some(identity) = connection.get_peer_identity().cloned() else {
         let _enrollment_pool = table.admit_connection(Pool::Unauthenticated, closed);
-        return serve_requests(connection, service, MAX_ENROLLMENT_BYTES, ENROLLMENT_TIMEOUT).await;
+        return serve_requests(connection, service, accepted_at_ms, MAX_ENROLLMENT_BYTES, ENROLLMENT_TIMEOUT).await;
     };
     let _own_pool = table.admit_connection(Pool::Identity(identity.clone()), closed);
     let (_site_pool, max_bytes) = match identity {
@@ -97,12 +101,13 @@ async fn serve_socket(
         Identity::Site { .. } => (Some(table.admit_connection(Pool::AllSites, closed)), MAX_SITE_REQUEST_BYTES),
         Identity::Operator { .. } | Identity::Aggregator(_) => (None, MAX_CONTROL_MESSAGE_BYTES),
     };
-    serve_requests(connection, service, max_bytes, REQUEST_TIMEOUT).await
+    serve_requests(connection, service, accepted_at_ms, max_bytes, REQUEST_TIMEOUT).await
 }
 
 async fn serve_requests(
     connection: Connection,
     service: &Service,
+    accepted_at_ms: u64,
     max_bytes: usize,
     request_timeout: Duration,
 ) -> io::Result<()> {
@@ -110,6 +115,7 @@ async fn serve_requests(
     let (mut reader, mut writer) = connection.split();
     let mut relay_client = None;
     let mut poll_ms = LONG_POLL_MS;
+    let (mut sent_after_ms, mut is_repetition) = (accepted_at_ms, false);
     loop {
         let response = match timeout(request_timeout, reader.read_message::<Request>(max_bytes)).await? {
             Err(error) if error.kind() == io::ErrorKind::Unsupported => {
@@ -120,10 +126,14 @@ async fn serve_requests(
             }
             request => {
                 let request = request?;
+                let (tag, request) = request.split_tag();
+                let attempt = Attempt { tag, sent_after_ms, is_repetition };
                 service.metrics.requests.inc();
                 match check_hello(service, identity.as_ref(), &reader) {
                     Ok(()) => {
-                        service.handle_remote_request(identity.as_ref(), &request, poll_ms, &mut relay_client).await
+                        service
+                            .handle_remote_request(identity.as_ref(), request, attempt, poll_ms, &mut relay_client)
+                            .await
                     }
                     Err(error) => Response::Error(error),
                 }
@@ -133,6 +143,8 @@ async fn serve_requests(
         if poll_ms != announced_ms {
             writer.queue_message(&Response::PollTime(poll_ms))?;
         }
+        sent_after_ms = get_boot_time();
+        is_repetition = matches!(response, Response::Error(Error { code: ErrorCode::Overloaded, .. }));
         writer.queue_message(&response)?;
         timeout(RESPONSE_TIMEOUT, writer.flush()).await??;
         if identity.as_ref().is_none_or(|identity| service.is_revoked(identity)) {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::lost_revocations::{AccessEvent, Change};
-use super::{ClusterState, Outcome, check_argument};
+use super::{ClusterState, FeatureVersion, Outcome, Site, check_argument};
 use crate::error::{Error, ErrorCode, Result};
 use crate::gateway::build_routed_address;
 use crate::identity::{FIRST_OPERATOR_NAME, Identity, OperatorRevocation};
@@ -183,12 +183,17 @@ impl ClusterState {
         self.certificates.values().filter(|record| !self.revocations.is_revoked(&record.identity))
     }
 
-    /// Returns those who may depend on an earlier CA than the last. A site that can still enroll does not.
+    /// Returns those who may depend on an earlier CA than the last. A site that has yet to enroll does not.
     fn list_outdated_owners(&self) -> Vec<String> {
         let last_index = self.access.trusted_cas.last_index;
         let operators = self.access.operators.iter().filter(|(_, operator)| !operator.is_revoked);
-        let sites =
-            self.sites.iter().filter(|(_, site)| !site.is_revoked && !site.has_open_invitation(self.applied_at_ms));
+        let may_have_key = |id, site: &Site| {
+            self.has_feature_version(FeatureVersion::V4)
+                && (!site.is_only_invited() || self.find_certificate(&self.get_site_identity(id).to_string()).is_some())
+        };
+        let sites = self.sites.iter().filter(|&(&id, site)| {
+            !site.is_revoked && (!site.has_open_invitation(self.applied_at_ms) || may_have_key(id, site))
+        });
         (self.iterate_nodes().map(NodeSpec::build_identity))
             .chain(operators.map(|(name, _)| Identity::build_operator(name, 0)))
             .chain(sites.map(|(&site, _)| self.get_site_identity(site)))

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{ClusterState, Command};
 use crate::error::{Error, ErrorCode, Result};
+use crate::protocol::control::RoundChange;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(transparent)]
@@ -42,7 +43,10 @@ impl FeatureVersion {
 impl Command {
     fn get_feature_version(&self) -> FeatureVersion {
         fail::fail_point!("next-release", matches!(self, Self::SetMaxWeight { .. }), |_| FeatureVersion(5));
-        FeatureVersion::default()
+        match self {
+            Self::ChangeRound { change: RoundChange::MarkStateMissing, .. } => FeatureVersion::V4,
+            _ => FeatureVersion::default(),
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::groups::{MAX_PASS_SIZE, build_groups};
-use super::{Acceptance, ClusterState, OfferLimits, Round, check_argument};
+use super::{Acceptance, ClusterState, FeatureVersion, OfferLimits, Round, check_argument};
 use crate::arithmetic::MAX_WEIGHT;
 use crate::chain::{Offer, RoundShape};
 use crate::error::{Error, ErrorCode, Result};
@@ -172,6 +172,7 @@ impl ClusterState {
             new_model: None,
             deleted_digest: None,
             is_hidden_from_sites: false,
+            is_state_missing: false,
         }
     }
 
@@ -185,6 +186,9 @@ impl ClusterState {
             format!("a round needs 2 aggregators for its two copies, but the cluster has {aggregator_count}")
         })?;
         self.assign_model(&mut round)?;
+        if self.has_feature_version(FeatureVersion::V4) {
+            self.previous_max_staleness = self.get_last_max_staleness();
+        }
         self.last_round = round.shape.round;
         self.rounds.insert(self.last_round, Arc::new(round));
         self.round_opened_at = self.version;
@@ -322,6 +326,7 @@ impl ClusterState {
                 RoundChange::Cutoff => round.close(now_ms),
                 RoundChange::Abort => round.abort("an operator aborted it".into())?,
                 RoundChange::HideFromSites => round.is_hidden_from_sites = true,
+                RoundChange::MarkStateMissing => round.is_state_missing |= round.is_live(),
                 _ => round.is_pinned = change == RoundChange::Pin,
             }
             Ok(())

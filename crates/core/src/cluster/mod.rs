@@ -14,11 +14,13 @@ mod groups;
 mod history;
 mod imports;
 mod lifecycle;
+mod lost_retention;
 mod lost_revocations;
 mod models;
 mod nodes;
 mod position_reports;
 mod recovery;
+mod request_results;
 mod retention;
 mod round;
 mod sites;
@@ -43,6 +45,9 @@ use models::Models;
 pub use nodes::{Node, Registration, Shard};
 pub use position_reports::PositionReports;
 pub use recovery::{Configuration, Recovery, RoundOpening};
+#[cfg(test)]
+pub(crate) use request_results::MAX_RESULT_COUNT;
+use request_results::RequestResults;
 use retention::ColdRounds;
 pub(crate) use retention::MAX_HISTORY_ROUND_COUNT;
 pub use round::Round;
@@ -122,6 +127,14 @@ pub struct ClusterState {
     timelines: Timelines,
     #[serde(default)]
     actions: ActionIndex,
+    #[serde(default)]
+    request_results: RequestResults,
+    /// `get_last_max_staleness` before the last round opened.
+    #[serde(default)]
+    previous_max_staleness: u32,
+    /// See `lost_retention`. It can differ between replicas, so no entry's effect depends on it.
+    #[serde(default)]
+    may_keep_all_rounds: bool,
 }
 
 impl Default for ClusterState {
@@ -154,6 +167,9 @@ impl Default for ClusterState {
             kept_changed_at: Version::default(),
             timelines: Timelines::default(),
             actions: ActionIndex::default(),
+            request_results: RequestResults::default(),
+            previous_max_staleness: 0,
+            may_keep_all_rounds: false,
         }
     }
 }
@@ -169,6 +185,7 @@ impl ClusterState {
             return Err(Error::new(ErrorCode::Unavailable, "the cluster is not initialized yet"));
         }
         self.timelines.admit_command(version, &command)?;
+        self.track_lost_retention(&command);
         match command {
             Command::Timeline(command) => self.apply_timeline_command(previous_version, command)?,
             Command::Register { node, disk, boot_id } => {
@@ -195,7 +212,7 @@ impl ClusterState {
                 let build_round = |state: &Self| state.build_import_round(base, imported_state);
                 return self.open_round(request_id, build_round).map(Outcome::Opened);
             }
-            Command::IssueCertificate { .. } => {}
+            Command::IssueCertificate { identity } => self.record_issuance(&identity),
             Command::ChangeAccess { caller, change } => return self.change_access(&caller, change),
             Command::RecordCertificate(record) => _ = self.certificates.insert(record.identity.to_string(), record),
             Command::Genesis(genesis) => self.apply_genesis(genesis),

@@ -205,7 +205,7 @@ impl ClusterState {
             RoundChange::Pin => _ = self.cold.pinned.insert(id.0),
             RoundChange::Unpin => _ = self.cold.pinned.remove(id.0),
             RoundChange::HideFromSites => _ = self.cold.hidden.insert(id.0),
-            RoundChange::Cutoff | RoundChange::Abort | RoundChange::Delete => {}
+            RoundChange::Cutoff | RoundChange::Abort | RoundChange::Delete | RoundChange::MarkStateMissing => {}
         }
     }
 

@@ -78,6 +78,9 @@ pub struct Round {
     pub deleted_digest: Option<Digest>,
     #[serde(default)]
     pub is_hidden_from_sites: bool,
+    /// The published weights have optimizer state that this round lacks.
+    #[serde(default)]
+    pub is_state_missing: bool,
 }
 
 impl Round {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::lost_revocations::Change;
-use super::{ClusterState, check_argument};
+use super::{ClusterState, FeatureVersion, check_argument};
 use crate::arithmetic::MAX_WEIGHT;
 use crate::digest::Digest;
 use crate::error::{Error, ErrorCode, Result};
@@ -29,11 +29,19 @@ struct StoredInvitation {
     expires_at_ms: UnixMillis,
     /// The certificate request that used the invitation. Only that request can be repeated.
     request_hash: Option<Digest>,
+    /// The site may have a valid certificate from before the invitation.
+    #[serde(default)]
+    has_earlier_key: bool,
 }
 
 impl Site {
     pub fn has_open_invitation(&self, now_ms: UnixMillis) -> bool {
         self.invitation.as_ref().is_some_and(|stored| stored.request_hash.is_none() && now_ms < stored.expires_at_ms)
+    }
+
+    /// Returns whether the site has received nothing but unused invitations since it was added or revoked.
+    pub(super) fn is_only_invited(&self) -> bool {
+        self.invitation.as_ref().is_some_and(|stored| stored.request_hash.is_none() && !stored.has_earlier_key)
     }
 
     pub(super) fn shift_invitation(&mut self, step_ms: i64) {
@@ -72,6 +80,8 @@ impl ClusterState {
             format!("{site_count} sites are above the limit of {MAX_SITE_COUNT}")
         })?;
         for new in new_sites {
+            let has_earlier_key = self.has_feature_version(FeatureVersion::V4)
+                && self.sites.get(&new.site).is_some_and(|site| !site.is_revoked && !site.is_only_invited());
             let site = self.sites.entry(new.site).or_default();
             site.is_revoked = false;
             site.name = new.name.or(site.name.take());
@@ -84,10 +94,20 @@ impl ClusterState {
                     secret_hash: invitation.secret_hash,
                     expires_at_ms: self.applied_at_ms.saturating_add(invitation.valid_for_ms),
                     request_hash: None,
+                    has_earlier_key,
                 });
             }
         }
         Ok(())
+    }
+
+    pub(super) fn record_issuance(&mut self, identity: &Identity) {
+        if let Identity::Site { site, .. } = identity
+            && self.has_feature_version(FeatureVersion::V4)
+            && let Some(invitation) = self.sites.get_mut(site).and_then(|site| site.invitation.as_mut())
+        {
+            invitation.has_earlier_key = true;
+        }
     }
 
     pub(super) fn set_max_weight(&mut self, site: SiteId, max_weight: Option<u64>) -> Result<()> {

@@ -53,6 +53,13 @@ impl ClusterState {
                 base.shape.round
             )
         })?;
+        check_argument(!base.is_state_missing, || {
+            format!(
+                "base {} has archived weights without their optimizer state; continue from the round that adds it, or \
+                 publish again, with --no-optimizer-state to discard it",
+                base.shape.round
+            )
+        })?;
         let is_rounded = !model.vector.is_output_f32
             && model.vector.segments.iter().any(|segment| matches!(segment.lane_type, LaneType::BF16 | LaneType::F16));
         let mut kinds = vec![SumKind::Final];

@@ -136,10 +136,17 @@ impl ClusterState {
         round.base.or_else(|| (round.shape.kind == RoundKind::Average).then(find_previous_commit)?)
     }
 
+    /// Returns the `max_staleness` of the last round that invited sites. A rollback or a publish has none of its own.
+    pub(super) fn get_last_max_staleness(&self) -> u32 {
+        let has_sites = |round: &Round| round.shape.kind == RoundKind::Average && !round.invited.is_empty();
+        let last_round = self.rounds.get(&self.last_round).filter(|round| has_sites(round));
+        last_round.map_or(self.previous_max_staleness, |round| round.update_rules.max_staleness)
+    }
+
     /// Returns `keep_rounds`, raised so that a site can finish downloading any base that is still valid.
     pub(crate) fn get_kept_round_limit(&self) -> Option<u32> {
         let scheduled_staleness = self.schedule.as_ref().map_or(0, |schedule| schedule.options.max_staleness);
-        let last_staleness = self.rounds.get(&self.last_round).map_or(0, |round| round.update_rules.max_staleness);
+        let last_staleness = self.get_last_max_staleness();
         Some(self.settings.keep_rounds?.max(scheduled_staleness.max(last_staleness).saturating_add(1)))
     }
 }

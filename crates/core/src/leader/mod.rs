@@ -7,6 +7,7 @@ mod access;
 mod aggregators;
 mod archives;
 mod assignment;
+mod attempts;
 mod authorization;
 mod capacity;
 mod clock;
@@ -20,6 +21,7 @@ mod outages;
 mod outliers;
 mod placement;
 mod progress;
+mod publisher;
 mod records;
 mod releases;
 mod replicas;
@@ -37,6 +39,7 @@ mod warnings;
 use std::collections::{BTreeMap, BTreeSet};
 
 use aggregators::Aggregators;
+pub use attempts::Attempt;
 use clock::Clock;
 use cold::ColdMonitor;
 pub use cold::list_requested_cold_rounds;
@@ -128,6 +131,8 @@ pub struct Leader {
     name: NodeName,
     clock: Clock,
     pending_resumption: Option<outages::PendingResumption>,
+    /// When an operator's change was last decided. An earlier leader may have decided one until this one began.
+    last_change_at_ms: UnixMillis,
     /// The state that `aggregators` and `live` reflect.
     synced_version: Option<Version>,
     /// The last round, and whether it was live, at `synced_version`.
@@ -136,6 +141,8 @@ pub struct Leader {
     has_urgent_work: bool,
     aggregators: Aggregators,
     live: Option<LiveState>,
+    /// The opening of the live round, or the last heartbeat of the operator who imports its optimizer state.
+    publisher_seen_at: u64,
     placement_timers: PlacementTimers,
     replication: Replication,
     cold: ColdMonitor,
@@ -158,12 +165,14 @@ impl Leader {
             name,
             clock: Clock::new(now_ms),
             pending_resumption: None,
+            last_change_at_ms: now_ms,
             synced_version: None,
             synced_round: (state.last_round, false),
             ticked_version: state.version,
             has_urgent_work: true,
             aggregators: Aggregators::new(seed),
             live: None,
+            publisher_seen_at: 0,
             placement_timers: PlacementTimers::default(),
             replication: Replication::default(),
             cold: ColdMonitor::default(),
@@ -284,6 +293,7 @@ impl Leader {
         if self.synced_round != current_round {
             self.synced_round = current_round;
             self.finish_round(state);
+            self.publisher_seen_at = now;
             self.live = live_round.map(|round| LiveState::new(state, round, previous.is_none(), &self.clock));
             self.changed_topics.insert(Topic::Rounds);
             self.aggregators.mark_all_assignments_changed();
@@ -341,6 +351,7 @@ impl Leader {
         }
         if is_review_due {
             self.review_round(state, round);
+            self.review_publisher(state, round);
         }
         if (is_changed || self.aggregators.is_inventory_changed)
             && !self.proposals_in_flight.contains(&ProposalId::Accept)

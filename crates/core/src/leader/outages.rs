@@ -53,6 +53,7 @@ impl Leader {
             (&mut self.live, state.get_live_round(), pending.deadline_at_ms)
         {
             live.deadline_at_ms = round.deadline_at_ms.saturating_add(live.deadline_at_ms.saturating_sub(previous_ms));
+            self.publisher_seen_at = self.clock.get_now();
             live.sites.restart_timeouts(self.clock.get_now());
             self.aggregators.expect_late_reports(self.clock.get_now());
         }

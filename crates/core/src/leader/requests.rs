@@ -223,8 +223,11 @@ impl Leader {
             Request::GetRound { round } => {
                 respond(Response::Round(build_round_view(&*state.load_round(*round)?, identity)))
             }
-            Request::WaitRound { round } => {
+            Request::WaitRound { round, is_observer } => {
                 let round = &*state.load_round(*round)?;
+                if round.is_live() && identity.is_operator() && !is_observer {
+                    self.publisher_seen_at = self.clock.get_now();
+                }
                 wait_or_respond(may_wait && round.is_live(), Topic::Rounds, || {
                     Response::Round(build_round_view(round, identity))
                 })
@@ -339,6 +342,7 @@ impl Leader {
             Request::PollMetadata(_)
             | Request::ReadMetadata { .. }
             | Request::Relay { .. }
+            | Request::Tagged { .. }
             | Request::InstallAuthority { .. } => {
                 return Err(Error::new(ErrorCode::Unauthorized, format!("{identity} may not make this request")));
             }

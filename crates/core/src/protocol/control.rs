@@ -1,7 +1,7 @@
 //! The calls to a coordinator. A connection carries one `Request` and its `Response` at a time.
 //!
-//! Every request is safe to repeat after an unknown outcome. Those that are not idempotent by nature carry a random
-//! `request_id`. A call named `Poll` or `Wait` returns when its result changes, or unchanged after `LONG_POLL_MS`.
+//! Every request is safe to repeat after an unknown outcome: an operator's change is `Tagged`, and the others are
+//! idempotent in any order. A call named `Poll` or `Wait` returns when its result changes, or unchanged after `LONG_POLL_MS`.
 
 use std::sync::Arc;
 
@@ -56,8 +56,12 @@ pub enum Request {
     PollSite { round: RoundId, known_serial: u64, report: SiteReport },
     /// Replies `Round`. A site sees only its own ID in the lists.
     GetRound { round: RoundId },
-    /// Replies `Round`, early if the round ends.
-    WaitRound { round: RoundId },
+    /// Replies `Round`, early if the round ends. Without `is_observer`, it is the heartbeat of an import of optimizer state.
+    WaitRound {
+        round: RoundId,
+        #[serde(default)]
+        is_observer: bool,
+    },
     /// Replies `Round` for an open round above `after` that invites the caller, or `Pending`.
     WaitNextRound { after: RoundId },
     /// Replies `Rounds` with the newest `MAX_PAGE_LENGTH` rounds, oldest first.
@@ -78,6 +82,8 @@ pub enum Request {
     Enroll { site: SiteId, secret: String, request_pem: String },
 
     // Operators.
+    /// One attempt of an operator's change. Every attempt with the ID of `tag` gets the result of the first logged one.
+    Tagged { tag: RequestTag, request: Box<Request> },
     /// Replies `Round`.
     OpenRound { request_id: u64, options: RoundOptions },
     /// Opens a publish round, of `RoundKind::PublishF32` if `is_f32`. Replies `Round`.
@@ -160,6 +166,49 @@ pub enum Request {
     FailStep { result: SumName, lane: u64 },
     /// Replies `Assignment`, or `Pending`.
     PollAssignment { holder: Holder, cursor: AssignmentCursor },
+}
+
+impl Request {
+    /// Returns whether applying this request late, or a second time, could undo another one.
+    pub fn is_operator_change(&self) -> bool {
+        matches!(
+            self,
+            Self::OpenRound { .. }
+                | Self::OpenPublish { .. }
+                | Self::ChangeModel { .. }
+                | Self::OpenRollback { .. }
+                | Self::ChangeRound { .. }
+                | Self::OpenStateImport { .. }
+                | Self::ChangeArchive { .. }
+                | Self::SetSchedule(_)
+                | Self::SetSettings { .. }
+                | Self::SetUpdateLimit { .. }
+                | Self::AddSites(_)
+                | Self::SetMaxWeight { .. }
+                | Self::RevokeSite { .. }
+                | Self::AddOperator { .. }
+                | Self::ChangeAccess(_)
+                | Self::AddNode(_)
+                | Self::DrainNode { .. }
+                | Self::RemoveNode { .. }
+        )
+    }
+
+    pub fn split_tag(&self) -> (Option<RequestTag>, &Self) {
+        match self {
+            Self::Tagged { tag, request } => (request.is_operator_change().then_some(*tag), request),
+            request => (None, request),
+        }
+    }
+}
+
+/// Also stored in the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestTag {
+    /// Random, and equal in all attempts of one request.
+    pub id: u64,
+    /// The time since the first attempt was sent.
+    pub age_ms: u64,
 }
 
 /// A random number that separates the concurrent downloads of one identity.
@@ -268,6 +317,8 @@ pub enum RoundChange {
     Delete,
     /// Only operators may download the result, for example to add noise and publish that.
     HideFromSites,
+    /// The live round publishes weights whose optimizer state follows in a later round.
+    MarkStateMissing,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -198,6 +198,7 @@ pub async fn run_model_command(command: ModelCommand, context: &Context) -> Comm
                 slice_count: slices,
                 rank_count,
                 should_skip_optimizer_state: no_optimizer_state,
+                ..Default::default()
             };
             (file, change, transfer)
         }

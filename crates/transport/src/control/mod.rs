@@ -5,15 +5,16 @@ mod silence;
 use std::borrow::Cow;
 use std::collections::HashMap;
 use std::io;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use shardfold_config::Profile;
+use shardfold_core::cluster::FeatureVersion;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::NodeName;
-use shardfold_core::protocol::control::{LONG_POLL_MS, Request, Response};
+use shardfold_core::protocol::control::{LONG_POLL_MS, Request, RequestTag, Response};
 use shardfold_core::protocol::view::{ClusterStatus, NodeState};
 use shardfold_core::settings::{NodeRole, NodeSpec};
 use tokio::time::Instant;
@@ -40,6 +41,9 @@ const MAX_BACKOFF: Duration = Duration::from_millis(500);
 const BUSY_REPLIES_PER_ENDPOINT: u32 = 8;
 const RELAY_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_IDLE_CONNECTION_COUNT: usize = 4;
+const CERTIFICATE_REFUSAL: &str = "a certificate is expired, has a retired CA or belongs to another cluster";
+const PROTOCOL_REFUSAL: &str =
+    concat!("the cluster shares no protocol with shardfold ", env!("CARGO_PKG_VERSION"), "; upgrade the older side");
 
 type Channel = (FrameReader, FrameWriter);
 
@@ -61,6 +65,8 @@ struct State {
     /// A leader that this node cannot reach, to which the followers relay its requests.
     relayed_leader: Option<NodeName>,
     leader_probe: Option<AbortOnDropHandle<()>>,
+    /// A coordinator has answered, so the proxy setting is right, and a later refusal by the proxy is an outage.
+    has_response: bool,
 }
 
 struct Endpoint {
@@ -122,6 +128,7 @@ impl ControlClient {
             added_poll_time: Duration::ZERO,
             relayed_leader: None,
             leader_probe: None,
+            has_response: false,
         };
         Self { dialer, state: Arc::new(Mutex::new(state)) }
     }
@@ -160,6 +167,8 @@ impl ControlClient {
         let mut leaderless_statuses = Vec::new();
         // The endpoint in the last `NotLeader`, until the next timeout.
         let mut named_leader: Option<Option<usize>> = None;
+        let first_attempt = OnceLock::new();
+        let build_request = || tag_request(build_request(), &first_attempt);
         loop {
             let (index, address, adaptive_timeout, channel) = {
                 let mut state = self.state.lock();
@@ -188,6 +197,7 @@ impl ControlClient {
             let (response_time, mut next_response) = (attempted_at.elapsed(), None);
             let result = match result {
                 Ok((response, mut channel)) => {
+                    self.state.lock().has_response = true;
                     if next_request.is_some() {
                         next_response = self.read_response(&address, &mut channel.0, timeout).await.ok();
                     }
@@ -206,7 +216,7 @@ impl ControlClient {
                     leader_index = leader.map(|node| self.state.lock().find_or_add_endpoint(self.get_address(&node)));
                     named_leader = Some(leader_index);
                 }
-                Ok(Response::Error(error)) if matches!(error.code, ErrorCode::Unavailable | ErrorCode::Overloaded) => {
+                Ok(Response::Error(error)) if error.code.is_transient() => {
                     failure.description = format!("{address}: {error}");
                     leader_index = (error.code == ErrorCode::Overloaded).then_some(index);
                 }
@@ -233,7 +243,7 @@ impl ControlClient {
                         endpoint.timed_out_at = Some(Instant::now());
                         endpoint.peak_response_time = timeout.min(MAX_ADAPTIVE_TIMEOUT / 2);
                     }
-                    failure.refusal = classify_refusal(&error);
+                    failure.refusal = classify_refusal(&error, self.state.lock().has_response);
                     failure.description = format!("{address}: {error}");
                 }
             }
@@ -327,9 +337,19 @@ impl ControlClient {
         next_request: Option<&Request>,
         timeout: Duration,
     ) -> io::Result<(Response, Channel)> {
-        std::iter::once(request).chain(next_request).try_for_each(|request| channel.1.queue_message(request))?;
-        run_with_timeout(timeout, "the request", channel.1.flush()).await?;
-        Ok((self.read_response(address, &mut channel.0, timeout).await?, channel))
+        // A coordinator of release 0.3.0 refuses a tag, and its hello arrives only with its first response.
+        let lacks_tags = |reader: &FrameReader| {
+            reader.get_peer_hello().is_some_and(|hello| hello.feature_version < FeatureVersion::V4)
+        };
+        loop {
+            let sent = if lacks_tags(&channel.0) { request.split_tag().1 } else { request };
+            std::iter::once(sent).chain(next_request).try_for_each(|request| channel.1.queue_message(request))?;
+            run_with_timeout(timeout, "the request", channel.1.flush()).await?;
+            let response = self.read_response(address, &mut channel.0, timeout).await?;
+            if !matches!(sent, Request::Tagged { .. }) || !lacks_tags(&channel.0) || next_request.is_some() {
+                return Ok((response, channel));
+            }
+        }
     }
 
     /// `timeout` applies to each fragment of the response, so that a large one can cross a slow link.
@@ -390,6 +410,16 @@ impl ControlClient {
     }
 }
 
+/// Tags an operator's change. `first_attempt` has the call's ID, and the time at which it first sent the request.
+fn tag_request<'a>(request: Cow<'a, Request>, first_attempt: &OnceLock<(u64, Instant)>) -> Cow<'a, Request> {
+    if !request.is_operator_change() {
+        return request;
+    }
+    let &(id, sent_at) = first_attempt.get_or_init(|| (rand::random(), Instant::now()));
+    let tag = RequestTag { id, age_ms: sent_at.elapsed().as_millis() as u64 };
+    Cow::Owned(Request::Tagged { tag, request: Box::new(request.into_owned()) })
+}
+
 /// Ends the relay once `leader`, the endpoint `index`, accepts a connection.
 async fn probe_leader(state: Weak<Mutex<State>>, dialer: Dialer, leader: NodeSpec, index: usize) {
     while state.upgrade().is_some_and(|state| state.lock().relayed_leader.is_some()) {
@@ -437,26 +467,24 @@ fn merge_statuses(mut merged: ClusterStatus, mut other: ClusterStatus) -> Cluste
 }
 
 /// Returns the code and summary of a handshake failure that no retry can fix.
-fn classify_refusal(error: &io::Error) -> Option<(ErrorCode, &'static str)> {
+fn classify_refusal(error: &io::Error, has_response: bool) -> Option<(ErrorCode, &'static str)> {
     use rustls::AlertDescription::{
         BadCertificate, CertificateExpired, DecryptError, NoApplicationProtocol, UnknownCA,
     };
     if error.get_ref()?.is::<crate::proxy::ProxySettingError>() {
-        return Some((ErrorCode::InvalidArgument, "the proxy setting is wrong"));
+        return (!has_response).then_some((ErrorCode::InvalidArgument, "the proxy setting is wrong"));
     }
     match error.get_ref()?.downcast_ref()? {
         rustls::Error::InvalidCertificate(_)
         | rustls::Error::AlertReceived(BadCertificate | CertificateExpired | DecryptError | UnknownCA) => {
-            Some((ErrorCode::Unauthorized, "a certificate is expired, has a retired CA or belongs to another cluster"))
+            Some((ErrorCode::Unauthorized, CERTIFICATE_REFUSAL))
         }
-        rustls::Error::AlertReceived(NoApplicationProtocol) => Some((
-            ErrorCode::UpgradeRequired,
-            concat!(
-                "the cluster shares no protocol with shardfold ",
-                env!("CARGO_PKG_VERSION"),
-                "; upgrade the older side"
-            ),
-        )),
+        rustls::Error::AlertReceived(NoApplicationProtocol) => Some((ErrorCode::UpgradeRequired, PROTOCOL_REFUSAL)),
         _ => None,
     }
+}
+
+/// Returns whether a call failed with `error` in the TLS handshakes, so that it is no coordinator's answer to the request.
+pub fn is_handshake_refusal(error: &Error) -> bool {
+    [CERTIFICATE_REFUSAL, PROTOCOL_REFUSAL].iter().any(|summary| error.message.starts_with(summary))
 }

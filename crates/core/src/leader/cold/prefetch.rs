@@ -37,7 +37,7 @@ pub fn list_requested_cold_rounds(state: &ClusterState, identity: &Identity, req
         Request::Offer { round, .. }
         | Request::PollSite { round, .. }
         | Request::GetRound { round }
-        | Request::WaitRound { round }
+        | Request::WaitRound { round, .. }
         | Request::ExplainRound { round }
         | Request::GetReceipt { round, .. }
         | Request::ChangeRound { round, .. }

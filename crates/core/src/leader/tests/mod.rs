@@ -1,5 +1,6 @@
 //! Tests of the leader against scripted aggregators. The simulator tests it against real fold engines.
 
+mod attempts;
 mod capacity;
 mod deadline;
 mod placement;

@@ -1,0 +1,33 @@
+//! Repairs a `keep_rounds` of `all` that only the leader of release 0.1.0 applied.
+//!
+//! That release encoded `all` like an unchanged setting, in the log and between coordinators. Its entries keep that
+//! effect, and the first leader of a later release logs `all` again before retention runs.
+
+use super::{ClusterState, Command};
+use crate::ids::TimelineId;
+
+impl ClusterState {
+    /// Collects the evidence in `command`, which is about to be applied.
+    pub(super) fn track_lost_retention(&mut self, command: &Command) {
+        // Every later release begins a timeline before it serves.
+        let is_first_release = !self.is_upgraded() && self.timelines.current == TimelineId::default();
+        match command {
+            Command::SetSettings { keep_rounds: Some(Some(0)), .. } => {}
+            Command::SetSettings { keep_rounds: Some(_), .. } | Command::ExpireRounds(_) => {
+                self.may_keep_all_rounds = false;
+            }
+            Command::SetSettings { .. } if is_first_release => self.may_keep_all_rounds = true,
+            // A snapshot hides the entry, but not the rounds that the leader kept because of it.
+            Command::Timeline(_) if is_first_release => {
+                self.may_keep_all_rounds |= !self.list_expirable_rounds(1, |_| true).is_empty();
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns the entry that a leader must log before it serves, if any.
+    pub fn plan_retention_repair(&self) -> Option<Command> {
+        (self.may_keep_all_rounds && self.settings.keep_rounds.is_some())
+            .then_some(Command::SetSettings { site_timeout_ms: None, keep_rounds: Some(None) })
+    }
+}

@@ -1,0 +1,78 @@
+use super::*;
+use crate::cluster::{FeatureVersion, MAX_RESULT_COUNT};
+use crate::leader::Attempt;
+use crate::protocol::control::RequestTag;
+
+fn build_attempt(harness: &Harness, id: Option<u64>) -> Attempt {
+    Attempt {
+        tag: id.map(|id| RequestTag { id, age_ms: 0 }),
+        sent_after_ms: harness.fixture.now_ms,
+        is_repetition: false,
+    }
+}
+
+/// Returns the error code of the response.
+fn set_keep_rounds(harness: &mut Harness, count: u32, attempt: Attempt) -> Option<ErrorCode> {
+    harness.fixture.now_ms += 1;
+    let Fixture { state, now_ms } = &mut harness.fixture;
+    let request = Request::SetSettings { site_timeout_ms: None, keep_rounds: Some(Some(count)) };
+    let error = match harness.leader.handle_attempt(
+        state,
+        *now_ms,
+        Some(&Identity::FIRST_OPERATOR),
+        &request,
+        attempt,
+        false,
+    ) {
+        Step::Propose(command) => {
+            state.apply_request(Version(state.version.0 + 1), *now_ms, command, attempt.tag).err()
+        }
+        Step::Respond(Response::Error(error)) => Some(error),
+        _ => None,
+    };
+    error.map(|error| error.code)
+}
+
+#[test]
+fn overtaken_attempt_applies_only_if_it_is_repeated_promptly() {
+    let mut harness = Harness::new(1, 2, 2);
+    let delayed = build_attempt(&harness, None);
+    assert_eq!(set_keep_rounds(&mut harness, 9, delayed), None);
+    assert_eq!(set_keep_rounds(&mut harness, 1, delayed), Some(ErrorCode::Overloaded));
+    let repeated = Attempt { is_repetition: true, ..delayed };
+    assert_eq!(set_keep_rounds(&mut harness, 8, repeated), None);
+    harness.run_for(2000);
+    assert_eq!(set_keep_rounds(&mut harness, 1, repeated), Some(ErrorCode::Overloaded));
+    harness.replace_leader();
+    assert_eq!(set_keep_rounds(&mut harness, 1, repeated), Some(ErrorCode::Overloaded));
+    assert_eq!(harness.fixture.state.settings.keep_rounds, Some(8));
+}
+
+#[test]
+fn retry_gets_the_first_result_or_an_unknown_outcome() {
+    let mut harness = Harness::new(1, 2, 2);
+    let first_sent_at_ms = harness.fixture.now_ms;
+    for id in 1..=MAX_RESULT_COUNT as u32 + 1 {
+        let attempt = build_attempt(&harness, Some(id.into()));
+        assert_eq!(set_keep_rounds(&mut harness, id, attempt), None);
+        let tag = Some(RequestTag { id: 1, age_ms: harness.fixture.now_ms + 1 - first_sent_at_ms });
+        let retry = Attempt { tag, ..build_attempt(&harness, None) };
+        let expected = (id as usize > MAX_RESULT_COUNT).then_some(ErrorCode::Unavailable);
+        assert_eq!(set_keep_rounds(&mut harness, 1, retry), expected);
+        assert_eq!(harness.fixture.state.settings.keep_rounds, Some(id));
+    }
+}
+
+#[test]
+fn duplicate_entry_is_skipped_from_feature_version_4() {
+    for (feature_version, expected) in [(FeatureVersion::BASELINE, 1), (FeatureVersion::V4, 2)] {
+        let Fixture { mut state, now_ms } = Fixture::new(1, 2, 2);
+        state.feature_version = feature_version;
+        for count in [1, 2, 1] {
+            let command = Command::SetSettings { site_timeout_ms: None, keep_rounds: Some(Some(count)) };
+            let tag = Some(RequestTag { id: count.into(), age_ms: 0 });
+            state.apply_request(Version(state.version.0 + 1), now_ms, command, tag).unwrap();
+        }
+        assert_eq!(state.settings.keep_rounds, Some(expected));
+    }
+}
