@@ -41,7 +41,7 @@ pub struct Group {
     pub last_site: SiteId,
     /// The pass's sum is synced and replicated, so that its sites can be accepted. The last group always is.
     pub is_checkpoint: bool,
-    /// The group is one unreliable site. Later passes request nothing until its bytes are in.
+    /// The group is one site that earlier rounds dropped. Set only below feature version 4, and read only by 0.3.0.
     pub is_barrier: bool,
 }
 
@@ -54,6 +54,10 @@ pub struct RoundShape {
     /// How many sums the step makes of the last pass's totals. With 0 there is no step, and that pass yields the result.
     #[serde(default)]
     pub step_output_count: u32,
+    /// A checkpoint group without contributing sites has a pass if its upstream is no checkpoint, so that no more passes
+    /// lie between two checkpoints than the disks were checked for. Set from feature version 4 on.
+    #[serde(default)]
+    pub has_empty_checkpoints: bool,
 }
 
 /// A site that has offered in a round.
@@ -104,7 +108,7 @@ pub struct Pass {
     pub upstream: Option<SumName>,
     pub group_index: u32,
     pub group: Group,
-    /// In ID order. Only the final pass can have none; it then only divides.
+    /// In ID order. Only a checkpoint can have none; it then only copies or divides.
     pub sites: Vec<(SiteId, Offer)>,
     /// The weight of this pass's sites and of all earlier ones.
     pub total_weight: u64,
@@ -114,8 +118,8 @@ pub struct Pass {
 
 /// Returns the passes over `members` that are neither dropped nor `excluded`, as if no other site will offer.
 ///
-/// A group without contributing sites has no pass, except the last group, whose pass is the final one. The chain is
-/// empty when no site contributes.
+/// A group without contributing sites has no pass, except the last group, whose pass is the final one, and those that
+/// `has_empty_checkpoints` covers. The chain is empty when no site contributes.
 pub fn build_chain(shape: &RoundShape, members: &Members, excluded: &[SiteId]) -> Vec<Pass> {
     let mut chain: Vec<Pass> = Vec::new();
     let mut members = members.iter().peekable();
@@ -132,11 +136,14 @@ pub fn build_chain(shape: &RoundShape, members: &Members, excluded: &[SiteId]) -
             }
         }
         let is_final = group_index + 1 == shape.groups.len();
-        if !sites.is_empty() || (is_final && !chain.is_empty()) {
+        let is_checkpoint_due =
+            |upstream: &Pass| shape.has_empty_checkpoints && group.is_checkpoint && !upstream.group.is_checkpoint;
+        if !sites.is_empty() || chain.last().is_some_and(|upstream| is_final || is_checkpoint_due(upstream)) {
+            // A pass without sites must not have the name of its upstream.
             let (kind, prefix) = match (is_final, shape.step_output_count) {
+                (false, _) if sites.is_empty() => (SumKind::Partial, Digest::hash_parts(&[b"checkpoint", &prefix.0])),
                 (false, _) => (SumKind::Partial, prefix),
                 (true, 0) => (SumKind::Final, prefix),
-                // A last pass without sites would otherwise have the name of its upstream.
                 (true, _) => (SumKind::Partial, Digest::hash_parts(&[b"totals", &prefix.0])),
             };
             let name = SumName { round: shape.round, kind, prefix };

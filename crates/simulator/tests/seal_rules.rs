@@ -67,8 +67,13 @@ impl Driver {
         let mut random = rand_pcg::Pcg64Mcg::seed_from_u64(0);
         let updates = [(); 2].map(|()| Update::generate(&geometry, &mut random, false));
         let groups = [0, 1].map(|site| Group { last_site: SiteId(site), is_checkpoint: site == 1, is_barrier: false });
-        let shape =
-            RoundShape { round: RoundId(1), kind: RoundKind::Average, groups: groups.into(), step_output_count: 0 };
+        let shape = RoundShape {
+            round: RoundId(1),
+            kind: RoundKind::Average,
+            groups: groups.into(),
+            step_output_count: 0,
+            has_empty_checkpoints: true,
+        };
         let build_member = |site: u64| {
             (SiteId(site), Member { offer: updates[site as usize].offer, is_dropped: false, changed_at: Version(1) })
         };

@@ -17,7 +17,7 @@ use crate::settings::NodeSpec;
 use crate::statistics::UpdateStatistics;
 use crate::step::GradientBase;
 
-/// A site that was dropped in this many consecutive rounds gets a barrier group.
+/// Below feature version 4, a site that was dropped in this many consecutive rounds gets a barrier group.
 const UNRELIABLE_DROP_COUNT: u32 = 2;
 const PUBLISH_CUTOFF_MS: u64 = 10 * 60 * 1000;
 const PUBLISH_DEADLINE_MS: u64 = 7 * 24 * 3600 * 1000;
@@ -135,11 +135,19 @@ impl ClusterState {
     }
 
     fn assemble_round(&self, kind: RoundKind, invited: Vec<SiteId>, options: &RoundOptions) -> Round {
-        let is_unreliable =
-            |site| self.sites.get(&site).is_some_and(|site| site.consecutive_drop_count >= UNRELIABLE_DROP_COUNT);
+        let has_v4 = self.has_feature_version(super::FeatureVersion::V4);
+        let is_unreliable = |site| {
+            !has_v4 && self.sites.get(&site).is_some_and(|site| site.consecutive_drop_count >= UNRELIABLE_DROP_COUNT)
+        };
         let groups = build_groups(&invited, options.pass_size, self.is_upgraded(), is_unreliable);
         Round {
-            shape: RoundShape { round: RoundId(self.last_round.0 + 1), kind, groups, step_output_count: 0 },
+            shape: RoundShape {
+                round: RoundId(self.last_round.0 + 1),
+                kind,
+                groups,
+                step_output_count: 0,
+                has_empty_checkpoints: has_v4,
+            },
             request_id: None,
             state: RoundState::Open,
             base: options.base,

@@ -249,16 +249,21 @@ fn keep_accepted_site_when_dropped_or_revoked() {
 }
 
 #[test]
-fn remove_pass_whose_sites_are_all_dropped() {
-    let mut fixture = open_round_of_four();
-    fixture.offer_updates(1..=4);
-    fixture.drop_site(2);
-    fixture.drop_site(4);
-    let chain = fixture.build_chain();
-    assert_eq!(chain.iter().map(|pass| pass.group_index).collect::<Vec<_>>(), [0, 2, 3]);
-    assert!(chain.iter().all(|pass| pass.upstream != Some(pass.name)));
-    fixture.accept_pass(2);
-    assert_eq!((fixture.get_round().state, fixture.get_round().accepted_count), (RoundState::Committed, 2));
+fn remove_pass_whose_sites_are_all_dropped_unless_a_checkpoint_is_due() {
+    for (feature_version, dropped_sites, expected) in
+        [(3, [2, 4], &[0, 2, 3][..]), (4, [2, 4], &[0, 1, 2, 3]), (4, [1, 2], &[2, 3]), (4, [3, 4], &[0, 1, 3])]
+    {
+        let mut fixture = Fixture::new(4, 3, 2);
+        fixture.state.feature_version = FeatureVersion(feature_version);
+        fixture.open_round(build_options(Some(1)));
+        fixture.offer_updates(1..=4);
+        dropped_sites.into_iter().for_each(|site| fixture.drop_site(site));
+        let chain = fixture.build_chain();
+        assert_eq!(chain.iter().map(|pass| pass.group_index).collect::<Vec<_>>(), expected);
+        assert!(chain.iter().all(|pass| pass.upstream != Some(pass.name)));
+        fixture.accept_pass(chain.len() - 1);
+        assert_eq!((fixture.get_round().state, fixture.get_round().accepted_count), (RoundState::Committed, 2));
+    }
 }
 
 #[test]
@@ -335,14 +340,17 @@ fn open_one_round_for_a_repeated_request() {
 }
 
 #[test]
-fn give_barrier_group_to_site_dropped_twice() {
-    let mut fixture = Fixture::new(3, 2, 2);
-    for group_count in [1, 1, 3] {
-        fixture.open_round(build_options(None));
-        assert_eq!(fixture.get_round().shape.groups.len(), group_count);
-        fixture.offer_updates(1..=3);
-        fixture.drop_site(2);
-        fixture.accept_pass(fixture.build_chain().len() - 1);
+fn give_barrier_group_to_site_dropped_twice_only_below_feature_version_4() {
+    for (feature_version, group_counts) in [(3, [1, 1, 3]), (4, [1, 1, 1])] {
+        let mut fixture = Fixture::new(3, 2, 2);
+        fixture.state.feature_version = FeatureVersion(feature_version);
+        for group_count in group_counts {
+            fixture.open_round(build_options(None));
+            assert_eq!(fixture.get_round().shape.groups.len(), group_count);
+            fixture.offer_updates(1..=3);
+            fixture.drop_site(2);
+            fixture.accept_pass(fixture.build_chain().len() - 1);
+        }
     }
 }
 

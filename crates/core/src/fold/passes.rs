@@ -154,7 +154,7 @@ impl Chain {
     fn merge_passes(&mut self, first_checkpoint: u32, max_site_count: usize) {
         for mut pass in std::mem::take(&mut self.passes) {
             let is_mergeable = |last: &mut Pass| {
-                !(last.group.is_checkpoint || last.group.is_barrier || pass.group.is_barrier)
+                !last.group.is_checkpoint
                     && last.group_index > first_checkpoint
                     && last.sites.len() + pass.sites.len() <= max_site_count
             };

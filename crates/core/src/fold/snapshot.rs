@@ -39,7 +39,6 @@ pub(super) struct PassStatus {
     pub unstarted_row_count: usize,
     pub unwritten_row_count: usize,
     pub is_runnable: bool,
-    pub is_barrier: bool,
     /// A site of this pass or of an earlier one can still offer.
     pub expects_offers: bool,
     /// All its sites are among those that should be connected.
@@ -170,7 +169,6 @@ fn describe_passes<B: Clone>(context: &Context<B>, sums: &Sums<B>, intake: &Inta
         unstarted_row_count: rows.count_rows(0..Row::MAX),
         unwritten_row_count: rows.count_rows(0..Row::MAX),
         is_runnable: pass.group_index < chain.runnable_group_count,
-        is_barrier: pass.group.is_barrier,
         expects_offers: chain.first_undecided_group.is_some_and(|index| index <= pass.group_index),
         are_sites_targeted: true,
     };

@@ -308,21 +308,18 @@ impl Scheduler {
     fn assess_passes(&self, snapshot: &Snapshot, stalled: &[bool], grants: &mut Grants) -> Vec<Assessment> {
         // The rows that the previous pass cannot supply for now.
         let mut withheld_count = if snapshot.is_checkpoint_missing { snapshot.row_count } else { 0 };
-        let (mut expected_drop_count, mut follows_barrier, mut follows_rebase) = (0.0, false, false);
+        let (mut expected_drop_count, mut follows_rebase) = (0.0, false);
         let mut assessments = Vec::new();
         for pass in &snapshot.passes {
             let (segments, unstarted_count) = (&snapshot.segments[pass.segments.clone()], pass.unstarted_row_count);
             let is_stalled = stalled[pass.segments.clone()].contains(&true) && pass.unwritten_row_count > 0;
             let has_lead = segments.iter().any(|segment| segment.lead_row_count > 0);
             expected_drop_count += f64::from(is_stalled);
-            let may_rebase =
-                pass.are_sites_targeted && expected_drop_count < PROVISIONAL_DROP_COUNT && !follows_barrier;
+            let may_rebase = pass.are_sites_targeted && expected_drop_count < PROVISIONAL_DROP_COUNT;
             let is_blocked = unstarted_count > 0
                 && (!pass.is_runnable || is_stalled || unstarted_count <= withheld_count || (has_lead && !may_rebase));
             follows_rebase |= has_lead;
-            follows_barrier |= pass.is_barrier && unstarted_count > 0;
-            withheld_count =
-                if follows_barrier { snapshot.row_count } else { usize::from(is_blocked) * unstarted_count };
+            withheld_count = usize::from(is_blocked) * unstarted_count;
             let sites = segments.iter().flat_map(|segment| &snapshot.sites[segment.sites.clone()]);
             let unsent_counts = sites.map(|site| site.unsent_count);
             expected_drop_count +=
