@@ -23,7 +23,7 @@ def test_unverified_copies_do_not_make_the_cluster_healthy(start_cluster, worklo
     for path in [*directory.glob("cold/*/1/*"), *directory.glob("sums/round-4-*")]:
         flip_bit(path, 4100)
     cluster.start_nodes("aggregator-0", failpoints="aggregator-before-verification=pause")
-    wait_for_warning(cluster, "being verified after a restart of aggregator-0")
+    wait_for_warning(cluster, "being verified on aggregator-0")
     removal = cluster.run_command("node", "remove", "aggregator-1", leader_timeout="3s")
     removal.expect_error(EXIT_UNAVAILABLE)
     assert not cluster.get_status()["healthy"]

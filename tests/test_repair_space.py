@@ -58,3 +58,30 @@ def test_repairs_of_expiring_rounds_leave_space_for_the_next_round(start_cluster
     cluster.start_nodes("aggregator-0")
     cluster.wait_until_healthy()
     workload.run_round(cluster)
+
+
+@pytest.mark.parametrize(
+    ("slice_count", "element_count", "keep_rounds", "disk_limit"),
+    [(48, 3_000_000, 3, "52MB"), (512, 512 * 16384, 4, "165MB")],
+    ids=["hot", "cold"],
+)
+def test_repairs_that_do_not_fit_block_no_repair_of_a_pinned_round(
+    start_cluster, tmp_path, slice_count, element_count, keep_rounds, disk_limit
+):
+    workload = Workload(tmp_path / "updates", [1, 2], element_count)
+    options = {"slices": slice_count, "keep_rounds": keep_rounds, "disk_limit": disk_limit}
+    cluster = start_cluster(workload.model_path, workload.sites, coordinators=1, aggregators=3, **options)
+    cluster.run_command("round", "pin", workload.run_round(cluster)).expect_success()
+    for _ in range(3):
+        cluster.run_round(workload.paths)
+    cluster.wait_until_healthy()
+    cluster.kill_nodes("aggregator-0")
+    directory = cluster.get_data_directory("aggregator-1")
+    wait_until(
+        lambda: len([*directory.glob("cold/0/1/*"), *directory.glob("sums/round-1-*")]),
+        "repair of the pinned round",
+        lambda file_count: file_count == slice_count,
+        timeout_seconds=90,
+    )
+    cluster.kill_nodes("aggregator-2")
+    workload.check_output(cluster.fetch_round(1))

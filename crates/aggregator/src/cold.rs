@@ -41,11 +41,13 @@ pub fn find_durable_sum(node: &Node, key: SumKey) -> Option<StoredSum> {
 }
 
 async fn evict_results(node: &Arc<Node>) -> io::Result<()> {
-    let cold = node.directory.cold.clone();
+    let (cold, _guard) = (node.directory.cold.clone(), node.eviction_lock.lock().await);
     let mut sums = {
         let state = &mut *node.state.lock();
         state.index.cold.indexed_rounds &= state.retention.get_listed_rounds();
-        let mut sums = state.index.remove_sums(|name| state.retention.is_unlisted_result(name));
+        let mut sums = state
+            .index
+            .remove_sums(|name| state.retention.is_unlisted_result(name) && cold.can_store_round(name.round));
         sums.retain(|stored| stored.is_durable() && !stored.is_cold());
         // Under the lock, so that no report counts this space as free.
         sums.iter().for_each(|stored| cold.add_used_bytes(stored, 1));

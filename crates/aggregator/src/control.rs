@@ -161,6 +161,10 @@ fn apply_assignment(node: &Node, state: &mut State, assignment: Assignment) {
         node.step_order.send_replace(assignment.step.map(Arc::new));
     }
     state.surplus_replica_bytes = assignment.surplus_replica_bytes;
+    if assignment.verification_id != 0 && state.index.cold.verification_id != Some(assignment.verification_id) {
+        state.index.cold.verification_id = Some(assignment.verification_id);
+        state.request_verification();
+    }
     node.copies.set_orders(assignment.copies, assignment.replicas);
     if let Some(revocations) = assignment.revocations {
         if revocations != state.revocations {

@@ -66,7 +66,11 @@ impl Collector for NodeCollector {
             ("disk_available_bytes", "Disk space that a round may use", resources.disk_available_bytes as f64),
             ("spool_bytes", "Disk space set aside for the spool", resources.spool_bytes as f64),
             ("upload_connections", "Connected sites", upload_count as f64),
-            ("disk_failing", "1 after a recent failed write or sync", f64::from(resources.is_disk_failing)),
+            (
+                "disk_failing",
+                "1 from a failed write or sync until a probe succeeds",
+                f64::from(resources.is_disk_failing),
+            ),
         ];
         for (name, help, value) in counters {
             let counter = ConstCounter::new(value);
@@ -83,7 +87,7 @@ impl Collector for NodeCollector {
 fn check_health(node: &Node) -> Result<(), String> {
     let state = node.state.lock();
     if state.is_disk_failing() {
-        Err("a write or sync failed recently".into())
+        Err("a write or sync failed, and no probe of the disk has succeeded since".into())
     } else if state.reported_at.is_none_or(|time| time.elapsed() > MAX_REPORT_AGE) {
         Err("no leader takes this aggregator's reports".into())
     } else {

@@ -26,8 +26,8 @@ use crate::store::{DataDirectory, DiskLimitError, StoredSum, SumIndex};
 use crate::upload::state::{LiveRound, Uploads};
 use crate::upload::threads::UploadThreads;
 
-/// How long a failed write or sync marks the disk as failing.
-const DISK_FAILURE_DURATION: Duration = Duration::from_secs(10);
+/// A disk is probed once it has had no failure for this long.
+pub const DISK_FAILURE_DURATION: Duration = Duration::from_secs(10);
 /// An operation that takes this long marks the disk as failing, so that the slices move.
 const DISK_HANG_DURATION: Duration = Duration::from_secs(20);
 /// How long a request may wait for an assignment that its sender has already seen the effect of.
@@ -55,6 +55,8 @@ pub struct Node {
     pub step_order: watch::Sender<Option<Arc<StepOrder>>>,
     /// Sums that the fold suspects of damage, for the scrubber.
     pub scrub_requests: mpsc::UnboundedSender<StoredSum>,
+    /// Locked while sums are neither in the index nor in `cold/`.
+    pub eviction_lock: tokio::sync::Mutex<()>,
     pub state: Mutex<State>,
     disk_permits: Arc<Semaphore>,
 }
@@ -76,9 +78,17 @@ pub struct State {
     pub surplus_replica_bytes: u64,
     pub reported_at: Option<Instant>,
     pub has_unreadable_sum: bool,
-    disk_failed_at: Option<Instant>,
-    /// The last failure was for lack of space.
-    pub was_disk_full: bool,
+    /// Only a successful probe clears it.
+    pub disk_failure: Option<DiskFailure>,
+    /// Changes when the verification of all sums must start over.
+    pub verification_signal: watch::Sender<()>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct DiskFailure {
+    pub failed_at: Instant,
+    /// Every failure since the last successful probe was for lack of space.
+    pub is_full: bool,
 }
 
 /// The last measurements, which take system calls and so are made outside the lock.
@@ -131,6 +141,7 @@ impl Node {
             report_signal: Notify::new(),
             step_order: watch::Sender::new(None),
             assignment_signal: watch::Sender::new(()),
+            eviction_lock: Default::default(),
             state: Mutex::default(),
             scrub_requests,
             directory,
@@ -188,7 +199,7 @@ impl Node {
     pub fn record_disk_failure(&self, error: &io::Error) {
         // The leader has planned for `disk_limit`, so caches hold the missing space and are about to release it.
         let is_at_limit = error.get_ref().is_some_and(|cause| cause.is::<DiskLimitError>());
-        // A repair waits for that. As a failure it would make the leader distrust every copy on this disk.
+        // A repair waits for that. As a failure it would make the leader move the slices.
         if is_at_limit && self.state.lock().round.is_none() {
             return;
         }
@@ -202,8 +213,9 @@ impl Node {
             }
         }
         if error.kind() != io::ErrorKind::StorageFull || !has_spool {
-            state.disk_failed_at = Some(Instant::now());
-            state.was_disk_full = error.kind() == io::ErrorKind::StorageFull;
+            let is_full =
+                error.kind() == io::ErrorKind::StorageFull && state.disk_failure.is_none_or(|failure| failure.is_full);
+            state.disk_failure = Some(DiskFailure { failed_at: Instant::now(), is_full });
         }
     }
 }
@@ -229,7 +241,13 @@ async fn start_blocking<T: Send + 'static>(
 
 impl State {
     pub fn is_disk_failing(&self) -> bool {
-        self.disk_failed_at.is_some_and(|time| time.elapsed() < DISK_FAILURE_DURATION)
+        self.disk_failure.is_some()
+    }
+
+    /// Reports the sums as unverified until the scrubber has read all of them again.
+    pub fn request_verification(&mut self) {
+        self.index.cold.unverified_round_count = self.index.cold.unverified_round_count.max(1);
+        self.verification_signal.send_replace(());
     }
 
     /// Indexes a newly sealed sum, or deletes it if it became garbage meanwhile. Returns whether it is kept.

@@ -49,7 +49,7 @@ pub fn describe_resources(node: &Node, state: &State) -> Resources {
         spool_bytes: fold.map_or(0, |fold| fold.get_spool_bytes()),
         is_spooling: fold.is_some_and(|fold| fold.is_spooling()),
         is_disk_failing: state.is_disk_failing(),
-        is_disk_full: state.is_disk_failing() && state.was_disk_full,
+        is_disk_full: state.disk_failure.is_some_and(|failure| failure.is_full),
         has_unreadable_sum: state.has_unreadable_sum,
         unreachable_peers: node.copies.list_unreachable_peers(),
         memory_limit_bytes: node.config.memory_limit,

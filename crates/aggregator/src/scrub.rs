@@ -1,4 +1,5 @@
-//! Verifies stored sums against their digests: at start-up, at a reader's request, and in the background.
+//! Verifies stored sums against their digests: one at a reader's request, and all of them slowly in the background.
+//! All are verified at once after a start, a disk failure or a lost sum, and when the leader asks.
 //!
 //! A sum that fails leaves the index. The next report lacks it, and the leader orders a new copy. Its file is deleted
 //! only if it is proven wrong: one that cannot be read may be the last copy, and the next start tries it again.
@@ -13,11 +14,12 @@ use anyhow::Context;
 use shardfold_core::chain::SumKind;
 use shardfold_core::fold::ContentHasher;
 use shardfold_core::ids::{RoundId, RoundSet};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 use crate::budget::DISK_CHUNK_BYTES;
+use crate::disk_probe::probe_disk;
 use crate::node::{Node, State};
-use crate::store::{StoredSum, SumReader};
+use crate::store::{StoredSum, SumReader, delete_file, is_damage, is_read_failure};
 use crate::upload::dispatch::update_state;
 
 /// After each sum the scrubber rests this many times as long as it worked.
@@ -27,15 +29,6 @@ const CYCLE_PAUSE: Duration = Duration::from_secs(10);
 /// A start indexes the newest rounds of `sums/` until both limits are reached, which the leader's hot rounds never do.
 const START_FILE_COUNT: usize = 8192;
 const START_ROUND_COUNT: usize = 8;
-
-/// Returns whether `error` shows that the file is missing or damaged, as opposed to a shortage in this process.
-fn is_damage(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
-}
-
-fn is_read_failure(error: &io::Error) -> bool {
-    error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error())
-}
 
 fn record_unreadable_sum(state: &mut State, path: &Path, error: &io::Error) {
     tracing::warn!(?path, %error, "skipping an unreadable sum");
@@ -48,7 +41,7 @@ async fn read_sum_file(node: &Node, path: PathBuf) -> anyhow::Result<Option<Stor
         Ok(sum) => return Ok(Some(StoredSum::from_file(&node.directory, sum, path))),
         Err(error) if is_damage(&error) => {
             tracing::warn!(?path, %error, "deleting a damaged sum");
-            std::fs::remove_file(&path)?;
+            delete_file(&path);
         }
         Err(error) if is_read_failure(&error) => record_unreadable_sum(&mut node.state.lock(), &path, &error),
         Err(error) => return Err(error).with_context(|| format!("cannot read {}", path.display())),
@@ -100,28 +93,39 @@ pub async fn load_sums(node: &Arc<Node>) -> anyhow::Result<UnverifiedSums> {
             node.state.lock().index.insert_sum(stored);
         }
     }
-    let mut sums = list_sums(node);
+    let mut sums = list_sums(&node.state.lock());
     let newest_count = sums.partition_point(|stored| stored.sum.key.name.round == sums[0].sum.key.name.round);
     let mut unverified = sums.split_off(newest_count);
     for stored in sums {
-        if !try_scrub_sum(node, &stored).await {
+        if try_scrub_sum(node, &stored).await.is_err() {
             unverified.insert(0, stored);
         }
     }
-    let mut rounds = node.directory.cold.get_rounds();
-    rounds.extend(unverified.iter().map(|stored| stored.sum.key.name.round.0));
-    node.state.lock().index.cold.unverified_round_count = rounds.len();
-    Ok(UnverifiedSums { rounds, hot_sums: unverified })
+    let state = &mut *node.state.lock();
+    state.has_unreadable_sum |= node.directory.cold.has_unreadable_path();
+    state.index.cold.verification_id = Some(0);
+    Ok(UnverifiedSums::new(node, state, unverified))
 }
 
-/// What an earlier process has stored. A disk that has just returned is the most likely to be damaged.
+/// What one verification has to read.
 pub struct UnverifiedSums {
     rounds: RoundSet,
     /// Newest round first.
     hot_sums: Vec<StoredSum>,
+    /// Changes when a later verification replaces this one.
+    requests: watch::Receiver<()>,
 }
 
-async fn verify_stored_rounds(node: &Arc<Node>, UnverifiedSums { rounds, hot_sums }: UnverifiedSums) {
+impl UnverifiedSums {
+    fn new(node: &Node, state: &mut State, hot_sums: Vec<StoredSum>) -> Self {
+        let mut rounds = node.directory.cold.get_rounds();
+        rounds.extend(hot_sums.iter().map(|stored| stored.sum.key.name.round.0));
+        state.index.cold.unverified_round_count = rounds.len();
+        Self { rounds, hot_sums, requests: state.verification_signal.subscribe() }
+    }
+}
+
+async fn verify_stored_rounds(node: &Arc<Node>, UnverifiedSums { rounds, hot_sums, requests }: UnverifiedSums) {
     #[cfg(feature = "failpoints")]
     let _ = tokio::task::spawn_blocking(|| fail::fail_point!("aggregator-before-verification")).await;
     let mut hot_sums = hot_sums.into_iter().peekable();
@@ -130,26 +134,41 @@ async fn verify_stored_rounds(node: &Arc<Node>, UnverifiedSums { rounds, hot_sum
             scrub_until_decided(node, &stored).await;
         }
         // This listing comes second, so it has any file that has moved before its verification.
-        let cold_sums = loop {
-            let cold = node.directory.cold.clone();
-            match node.run_disk_operation(move |_| cold.list_sums(round)).await {
-                Err(error) if !is_read_failure(&error) => tracing::warn!(%round, %error, "cannot list an old round"),
-                listing => break listing.unwrap_or_default(),
-            }
-            tokio::time::sleep(READ_RETRY_DELAY).await;
-        };
-        for stored in cold_sums {
+        for stored in list_cold_sums(node, round).await {
             scrub_until_decided(node, &stored).await;
         }
-        node.state.lock().index.cold.unverified_round_count -= 1;
+        let mut state = node.state.lock();
+        if requests.has_changed().is_ok_and(|is_replaced| !is_replaced) {
+            state.index.cold.unverified_round_count -= 1;
+        }
     }
     node.report_signal.notify_one();
 }
 
-/// Leaves half of the time to a live round.
+/// A round whose directory is unreadable is reported as lost, and has no sums.
+async fn list_cold_sums(node: &Arc<Node>, round: RoundId) -> Vec<StoredSum> {
+    loop {
+        let cold = node.directory.cold.clone();
+        let error = match node.run_disk_operation(move |_| cold.list_sums(round)).await {
+            Ok(sums) => return sums,
+            Err(error) => error,
+        };
+        tracing::warn!(%round, %error, "cannot list an old round");
+        if is_read_failure(&error) {
+            let _ = probe_disk(node).await;
+            let mut state = node.state.lock();
+            state.has_unreadable_sum = true;
+            state.index.cold.lost_sum_count += u64::from(node.directory.cold.record_unreadable_round(round));
+            return Vec::new();
+        }
+        tokio::time::sleep(READ_RETRY_DELAY).await;
+    }
+}
+
+/// Leaves half of the time to a live round. Reads nothing from a failed disk, whose recovery starts a new verification.
 async fn scrub_until_decided(node: &Arc<Node>, stored: &StoredSum) {
     let mut started_at = Instant::now();
-    while !try_scrub_sum(node, stored).await {
+    while has_disk_failed(node) || try_scrub_sum(node, stored).await.is_err() {
         tokio::time::sleep(READ_RETRY_DELAY).await;
         started_at = Instant::now();
     }
@@ -158,24 +177,50 @@ async fn scrub_until_decided(node: &Arc<Node>, stored: &StoredSum) {
     }
 }
 
-/// Returns the durable sums, newest round first.
-fn list_sums(node: &Node) -> Vec<StoredSum> {
-    node.state.lock().index.iterate_sums().rev().filter(|stored| stored.is_durable()).cloned().collect()
+fn has_disk_failed(node: &Node) -> bool {
+    node.state.lock().disk_failure.is_some_and(|failure| !failure.is_full)
 }
 
-pub async fn run_scrubber(node: Arc<Node>, unverified: UnverifiedSums) {
-    verify_stored_rounds(&node, unverified).await;
+/// Returns the durable sums, newest round first.
+fn list_sums(state: &State) -> Vec<StoredSum> {
+    state.index.iterate_sums().rev().filter(|stored| stored.is_durable()).cloned().collect()
+}
+
+pub async fn run_scrubber(node: Arc<Node>, mut unverified: UnverifiedSums) {
+    loop {
+        let mut requests = unverified.requests.clone();
+        let scrub_all = async {
+            verify_stored_rounds(&node, unverified).await;
+            scrub_in_background(&node).await;
+        };
+        tokio::select! {
+            () = scrub_all => {}
+            _ = requests.changed() => {}
+        }
+        let _guard = node.eviction_lock.lock().await;
+        let state = &mut *node.state.lock();
+        let hot_sums = list_sums(state);
+        unverified = UnverifiedSums::new(&node, state, hot_sums);
+    }
+}
+
+async fn scrub_in_background(node: &Arc<Node>) {
     loop {
         tokio::time::sleep(CYCLE_PAUSE).await;
-        let cold = &node.directory.cold;
-        let cold_sums =
-            cold.get_rounds().into_iter().rev().flat_map(|id| cold.list_sums(RoundId(id)).unwrap_or_default());
-        for stored in list_sums(&node).into_iter().chain(cold_sums) {
-            if node.state.lock().retention.is_kept_result(&stored.sum.key.name) {
-                let started_at = Instant::now();
-                scrub_sum(&node, &stored).await;
-                tokio::time::sleep(started_at.elapsed() * REST_FACTOR).await;
-            }
+        let hot_sums = list_sums(&node.state.lock());
+        scrub_kept_results(node, hot_sums).await;
+        for round in node.directory.cold.get_rounds().into_iter().rev().map(RoundId) {
+            scrub_kept_results(node, list_cold_sums(node, round).await).await;
+        }
+    }
+}
+
+async fn scrub_kept_results(node: &Arc<Node>, sums: Vec<StoredSum>) {
+    for stored in sums {
+        if !has_disk_failed(node) && node.state.lock().retention.is_kept_result(&stored.sum.key.name) {
+            let started_at = Instant::now();
+            scrub_sum(node, &stored).await;
+            tokio::time::sleep(started_at.elapsed() * REST_FACTOR).await;
         }
     }
 }
@@ -188,29 +233,42 @@ pub async fn serve_scrub_requests(node: Arc<Node>, mut requests: mpsc::Unbounded
     }
 }
 
+/// A disk that has lost one sum may have lost others, so they are unverified from the same report on.
 pub async fn scrub_sum(node: &Arc<Node>, stored: &StoredSum) {
-    try_scrub_sum(node, stored).await;
+    if let Ok(Some(error)) = find_sum_error(node, stored).await {
+        discard_sum(node, stored, error, State::request_verification);
+    }
 }
 
-/// Returns false after an error that says nothing about the file.
-async fn try_scrub_sum(node: &Arc<Node>, stored: &StoredSum) -> bool {
+/// Is part of a verification of all sums, so a loss starts no further one.
+async fn try_scrub_sum(node: &Arc<Node>, stored: &StoredSum) -> io::Result<()> {
+    if let Some(error) = find_sum_error(node, stored).await? {
+        discard_sum(node, stored, error, |_| {});
+    }
+    Ok(())
+}
+
+/// Returns why the sum is damaged or unreadable, if it is. Fails after an error that says nothing about the file.
+async fn find_sum_error(node: &Arc<Node>, stored: &StoredSum) -> io::Result<Option<io::Error>> {
     let mut result = verify_sum(node, stored).await;
     if result.as_ref().is_err_and(is_read_failure) {
+        // No sum of a failed disk counts. Each stays indexed for the verification that follows a recovery.
+        if has_disk_failed(node) || (probe_disk(node).await.is_err() && has_disk_failed(node)) {
+            return result.map(|()| None);
+        }
         tokio::time::sleep(READ_RETRY_DELAY).await;
         result = verify_sum(node, stored).await;
     }
     match result {
-        Ok(()) => {}
-        Err(error) if is_damage(&error) || is_read_failure(&error) => discard_sum(node, stored, error),
-        Err(error) => {
+        Err(error) if !is_damage(&error) && !is_read_failure(&error) => {
             tracing::warn!(path = ?stored.get_path(), %error, "cannot verify a sum");
-            return false;
+            Err(error)
         }
+        result => Ok(result.err()),
     }
-    true
 }
 
-fn discard_sum(node: &Arc<Node>, stored: &StoredSum, error: io::Error) {
+fn discard_sum(node: &Arc<Node>, stored: &StoredSum, error: io::Error, handle_loss: impl FnOnce(&mut State)) {
     let (key, path) = (stored.sum.key, stored.get_path());
     // A cold file must leave the listings before the leader learns of the loss.
     match stored.is_cold() {
@@ -227,6 +285,7 @@ fn discard_sum(node: &Arc<Node>, stored: &StoredSum, error: io::Error) {
             return;
         }
         state.index.cold.lost_sum_count += 1;
+        handle_loss(state);
         if is_damage(&error) {
             tracing::warn!(?path, %error, "deleting a damaged sum");
             stored.clone().delete();

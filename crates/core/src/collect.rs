@@ -98,6 +98,7 @@ mod tests {
                 copies: vec![],
                 replicas: vec![],
                 surplus_replica_bytes: 0,
+                verification_id: 0,
             };
             retention.apply_assignment(&assignment, [live].into());
             assert_eq!(

@@ -67,6 +67,7 @@ pub(crate) struct Memory {
     has_unverified_sums: bool,
     pub has_unverified_damage: bool,
     lost_sum_count: u64,
+    verification_id: u64,
     pub cursor: AssignmentCursor,
     retention: Retention,
     copy_orders: Vec<CopyOrder>,
@@ -172,6 +173,10 @@ impl Simulation {
         (memory.cursor, memory.copy_orders) = (assignment.cursor, assignment.copies);
         let garbage: Vec<_> = disk.sums.extract_if(.., |key, _| memory.retention.is_garbage(&key.name)).collect();
         garbage.into_iter().for_each(|(key, _)| self.check_deletion(index, key));
+        if ![0, self.aggregators[index].memory.verification_id].contains(&assignment.verification_id) {
+            self.aggregators[index].memory.verification_id = assignment.verification_id;
+            self.scrub_sums(index);
+        }
         self.run_engine(index);
         for connection in self.aggregators[index].memory.waiting_connections.clone().into_values() {
             self.admit_connection(connection);
@@ -203,6 +208,7 @@ impl Simulation {
                 indexed_rounds: memory.retention.get_listed_rounds().clone(),
                 lost_sum_count: memory.lost_sum_count,
                 unverified_round_count: memory.has_unverified_sums.into(),
+                verification_id: Some(memory.verification_id),
             },
             added: sums.values().filter(is_new).copied().collect(),
             removed: reported.iter().flat_map(BTreeMap::keys).filter(|key| !sums.contains_key(key)).copied().collect(),

@@ -17,6 +17,7 @@ use shardfold_core::ids::{RoundId, RoundSet};
 use shardfold_core::protocol::assignment::HeldSum;
 
 use super::index::{Location, StoredSum};
+use super::is_read_failure;
 
 const ROUNDS_PER_DIRECTORY: u64 = 1000;
 /// With this many unreadable files the disk is failing, and no cold file counts as a copy until the next start.
@@ -59,17 +60,28 @@ fn list_entries<T>(directory: &Path, parse: impl Fn(&str) -> Option<T>) -> io::R
 impl ColdStore {
     pub(super) fn open(path: PathBuf) -> io::Result<Self> {
         let list_numbers = |directory: &Path| list_entries(directory, |name| name.parse::<u64>().ok());
-        let mut rounds = RoundSet::new();
+        let (mut rounds, mut unreadable_paths) = (RoundSet::new(), HashSet::new());
         for (_, directory) in list_numbers(&path)? {
-            rounds.extend(list_numbers(&directory)?.into_iter().map(|(round, _)| round));
+            match list_numbers(&directory) {
+                Err(error) if is_read_failure(&error) => {
+                    tracing::warn!(?directory, %error, "skipping an unreadable directory");
+                    unreadable_paths.insert(directory);
+                }
+                entries => rounds.extend(entries?.into_iter().map(|(round, _)| round)),
+            }
         }
-        Ok(Self { path, rounds: Mutex::new(rounds), used_bytes: AtomicI64::new(0), unreadable_paths: Mutex::default() })
+        let (rounds, unreadable_paths) = (Mutex::new(rounds), Mutex::new(unreadable_paths));
+        Ok(Self { path, rounds, used_bytes: AtomicI64::new(0), unreadable_paths })
     }
 
     /// Reads every round's directory. Call it once, before any change.
     pub fn measure_used_bytes(self: &Arc<Self>) -> io::Result<()> {
         for round in self.get_rounds() {
-            self.list_files(RoundId(round))?.iter().for_each(|stored| self.add_used_bytes(stored, 1));
+            match self.list_files(RoundId(round)) {
+                // The verification reports it.
+                Err(error) if is_read_failure(&error) => {}
+                sums => sums?.iter().for_each(|stored| self.add_used_bytes(stored, 1)),
+            }
         }
         Ok(())
     }
@@ -113,6 +125,22 @@ impl ColdStore {
 
     pub fn record_unreadable_file(&self, path: &Path) {
         self.unreadable_paths.lock().insert(path.to_owned());
+    }
+
+    /// Returns whether the round's directory counted as readable until now.
+    pub fn record_unreadable_round(&self, round: RoundId) -> bool {
+        let mut unreadable = self.unreadable_paths.lock();
+        unreadable.len() < MAX_UNREADABLE_COUNT && unreadable.insert(self.get_round_path(round))
+    }
+
+    /// A result stays in `sums/` if its round's directory, or that directory's parent, was unreadable.
+    pub fn can_store_round(&self, round: RoundId) -> bool {
+        let unreadable = self.unreadable_paths.lock();
+        !self.get_round_path(round).ancestors().any(|path| unreadable.contains(path))
+    }
+
+    pub fn has_unreadable_path(&self) -> bool {
+        !self.unreadable_paths.lock().is_empty()
     }
 
     /// Moves a durable sum out of `sums/`. The caller counts its space. A crash leaves it in one of the directories.

@@ -13,7 +13,7 @@ use shardfold_core::ids::DiskId;
 
 use super::cold::ColdStore;
 use super::record::{decode_record, encode_record};
-use super::work_file::{list_own_files, open_direct};
+use super::work_file::{delete_file, list_own_files, open_direct};
 use crate::buffer::PAGE_BYTES;
 
 /// The file system keeps this much free, or a twentieth of its size if that is less.
@@ -72,7 +72,7 @@ impl DataDirectory {
             File::open(path.join(".."))?.sync_all()?;
         }
         fs::create_dir_all(&work_path)?;
-        list_own_files(&work_path)?.try_for_each(|path| fs::remove_file(path?))?;
+        list_own_files(&work_path)?.try_for_each(|path| path.map(|path| delete_file(&path)))?;
         root.sync_all()?;
         open_direct(File::options().read(true), &record_path).context("its file system does not support direct I/O")?;
         let cold = Arc::new(ColdStore::open(path.join("cold"))?);

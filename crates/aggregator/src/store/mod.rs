@@ -7,6 +7,7 @@ mod charge;
 mod cold;
 mod directory;
 mod index;
+mod read_error;
 mod record;
 mod sum_file;
 #[cfg(test)]
@@ -16,5 +17,6 @@ mod work_file;
 pub use charge::DiskLimitError;
 pub use directory::DataDirectory;
 pub use index::{StoredSum, SumIndex};
-pub use sum_file::{SumReader, SumWriter};
-pub use work_file::{WorkFile, read_pages};
+pub use read_error::{is_damage, is_read_failure};
+pub use sum_file::{SumReader, SumWriter, write_probe};
+pub use work_file::{WorkFile, delete_file, read_pages};

@@ -49,6 +49,24 @@ fn write_slices_at(file: &File, mut slices: &mut [IoSlice], offset: u64) -> io::
     Ok(written_count)
 }
 
+/// Writes, syncs and reads one page with direct I/O, and syncs `sums/`.
+pub fn write_probe(directory: &Arc<DataDirectory>, staging: &mut Buffer) -> io::Result<()> {
+    let (work_file, expected) = (WorkFile::new(directory, "spool-probe"), rand::random::<u8>() | 1);
+    let (file, page) = (work_file.open()?, &mut staging.get_pages_mut()[..PAGE_BYTES]);
+    page.fill(expected);
+    inject_fault("aggregator-write")?;
+    file.write_all_at(page, 0)?;
+    inject_fault("aggregator-fsync")?;
+    file.sync_data()?;
+    File::open(&directory.sums_path)?.sync_all()?;
+    page.fill(0);
+    file.read_exact_at(page, 0)?;
+    match page.iter().all(|&byte| byte == expected) {
+        true => Ok(()),
+        false => Err(io::Error::other("the disk returns other bytes than were written")),
+    }
+}
+
 /// Appends a sum's content, while other threads read what is already written.
 pub struct SumWriter {
     key: SumKey,

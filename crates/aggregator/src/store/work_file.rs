@@ -25,14 +25,17 @@ pub fn read_pages(file: &File, pages: &mut [IoSliceMut], offset: u64) -> io::Res
 pub(super) fn delete_in_background(path: PathBuf, on_deleted: impl FnOnce() + Send + 'static) {
     let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
     runtime.spawn_blocking(move || {
-        match fs::remove_file(&path) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => {
-                tracing::warn!(?path, %error, "cannot delete a file")
-            }
-            _ => {}
-        }
+        delete_file(&path);
         on_deleted();
     });
+}
+
+/// Only logs an error, because a file with a corrupt inode can never be deleted.
+pub fn delete_file(path: &Path) {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => tracing::warn!(?path, %error, "cannot delete a file"),
+        _ => {}
+    }
 }
 
 /// Returns the files of `directory` that have the name of a `WorkFile`. The rest may be a user's, and is never touched.

@@ -50,6 +50,7 @@ impl Leader {
             copies: aggregator.copies.clone(),
             replicas: self.aggregators.list_replicas(aggregator),
             surplus_replica_bytes: self.aggregators.count_surplus_replica_bytes(aggregator),
+            verification_id: aggregator.verification_id,
         }
     }
 

@@ -12,13 +12,15 @@ use super::live::LiveState;
 use crate::chain::{Pass, SumKey, SumName};
 use crate::cluster::{Acceptance, ClusterState};
 use crate::digest::Digest;
-use crate::ids::{RoundId, SliceIndex};
+use crate::ids::{RoundId, RoundSet, SliceIndex};
 use crate::protocol::assignment::{CopyOrder, HeldSum};
 use crate::protocol::report::SUM_FILE_OVERHEAD_BYTES;
 
 /// How many repairs one aggregator is ordered to receive, between rounds and during one.
 const IDLE_REPAIR_LIMIT: usize = 8;
 const BUSY_REPAIR_LIMIT: usize = 1;
+/// Most plans try only the most urgent repairs. This often a plan tries all, because those may fit on no disk.
+const REPAIR_SCAN_INTERVAL_MS: u64 = 400;
 /// No further checkpoint gets orders while this many sums are being copied. Each tick and each assignment costs time in
 /// proportion to the orders, so an unlimited backlog would slow down the copies that reduce it.
 const MAX_CHECKPOINT_TRANSFER_COUNT: usize = 2048;
@@ -41,6 +43,7 @@ pub(super) struct Replication {
     /// The sealed sums of the live round that lack a copy, or may. While one slice lags, many others have theirs.
     pending_keys: BTreeSet<SumKey>,
     last_checked_round: RoundId,
+    next_scan_at: u64,
 }
 
 /// Returns every slice of the sum, and then those of its optimizer state.
@@ -112,7 +115,9 @@ impl Planner<'_> {
             Purpose::Repair { order_limit, .. } => (None, order_limit),
         };
         let copies = aggregators.iterate_valid_copies(key, digest);
-        let Some(source) = copies.clone().min_by_key(|copy| !aggregators[copy.holder].can_store()) else { return };
+        let Some(source) = copies.clone().min_by_key(|copy| !aggregators[copy.holder].are_copies_counted()) else {
+            return;
+        };
         if aggregators.is_replicated(key, digest) {
             return;
         }
@@ -134,6 +139,9 @@ impl Planner<'_> {
         if is_overdue || transfer.destinations.is_empty() {
             let is_candidate = |index: AggregatorIndex| {
                 let order_count = self.orders.get(&index).map_or(0, Vec::len);
+                if order_count >= order_limit {
+                    return false;
+                }
                 let ordered_bytes = (order_count as u64 + 1) * (source.byte_count + SUM_FILE_OVERHEAD_BYTES);
                 let aggregator = &aggregators[index];
                 let free_bytes = match purpose {
@@ -148,8 +156,7 @@ impl Planner<'_> {
                 };
                 let has_space = free_bytes >= ordered_bytes
                     && aggregator.slices.len() + aggregator.replica_count < aggregator.get_slice_limit();
-                order_count < order_limit
-                    && (Some(index) == preferred || has_space)
+                (Some(index) == preferred || has_space)
                     && self.can_receive(index, key, digest)
                     && !transfer.destinations.contains(&index)
             };
@@ -273,6 +280,7 @@ impl Leader {
     pub(super) fn order_copies(&mut self, state: &ClusterState) {
         self.update_repair_keys(state);
         let Self { aggregators, replication, cold, .. } = self;
+        aggregators.extend_verifications(self.clock.get_now());
         if let Some(round) = state.get_live_round() {
             let costs = *aggregators.replica_plan.costs.get_or_insert_with(|| SliceCosts::new(state, &round.shape));
             aggregators.plan_replicas(costs);
@@ -304,22 +312,37 @@ impl Leader {
             let costs = SliceCosts::new(state, &state.predict_round_shape());
             share_count * (costs.owner_bytes + costs.replica_bytes)
         });
-        let describe_repair = |key: SumKey| {
-            let leaves_space = state.get_live_round().is_none() && state.is_round_expiring(key.name.round);
-            Purpose::Repair { order_limit, reserved_bytes: if leaves_space { *next_round_bytes } else { 0 } }
+        let find_digest =
+            |&key: &SumKey| (key, find_kept_digest(state, key).expect("repair_keys has only kept slices"));
+        let mut running = Vec::from_iter(
+            replication.transfers.keys().rev().filter(|key| replication.repair_keys.contains(key)).map(find_digest),
+        );
+        running.extend(cold.repairs.iter().filter(|(key, _)| replication.transfers.contains_key(key)));
+        let expiring_rounds = LazyCell::new(|| {
+            let mut rounds = RoundSet::from_iter(state.iterate_hot_results().map(|(round, _)| round.shape.round.0));
+            rounds.extend(cold.listed_results.iter().map(|name| name.round.0));
+            rounds.retain(|id| state.is_round_expiring(RoundId(id)));
+            rounds
+        });
+        let is_waiting = |key: &SumKey, is_expiring| {
+            may_start_repairs
+                && expiring_rounds.contains(key.name.round.0) == is_expiring
+                && !replication.transfers.contains_key(key)
+                && aggregators.iterate_copies(*key).next().is_some()
         };
-        let running = replication.transfers.keys().rev().filter(|key| replication.repair_keys.contains(key));
-        let waiting = replication.repair_keys.iter().rev().filter(|key| !replication.transfers.contains_key(key));
-        let has_source = |key: &&SumKey| may_start_repairs && aggregators.iterate_copies(**key).next().is_some();
-        for &key in running.chain(waiting.filter(has_source).take(order_limit * planner.ring.len())) {
-            let digest = find_kept_digest(state, key).expect("repair_keys has only kept slices");
-            planner.replicate_sum(key, digest, describe_repair(key));
+        let waiting = [false, true].into_iter().flat_map(|is_expiring| {
+            let hot = replication.repair_keys.iter().rev().filter(move |key| is_waiting(key, is_expiring));
+            hot.map(find_digest)
+                .chain(cold.repairs.iter().copied().filter(move |(key, _)| is_waiting(key, is_expiring)))
+        });
+        let mut waiting_count = order_limit * planner.ring.len();
+        if planner.now >= replication.next_scan_at {
+            (waiting_count, replication.next_scan_at) = (usize::MAX, planner.now + REPAIR_SCAN_INTERVAL_MS);
         }
-        let is_running = |key: &SumKey| replication.transfers.contains_key(key);
-        let running = cold.repairs.iter().filter(|(key, _)| is_running(key));
-        let waiting = cold.repairs.iter().filter(|(key, _)| may_start_repairs && !is_running(key));
-        for &(key, digest) in running.chain(waiting.take(order_limit * planner.ring.len())) {
-            planner.replicate_sum(key, digest, describe_repair(key));
+        for (key, digest) in running.into_iter().chain(waiting.take(waiting_count)) {
+            let leaves_space = state.get_live_round().is_none() && expiring_rounds.contains(key.name.round.0);
+            let reserved_bytes = if leaves_space { *next_round_bytes } else { 0 };
+            planner.replicate_sum(key, digest, Purpose::Repair { order_limit, reserved_bytes });
         }
 
         let Planner { transfers, mut orders, .. } = planner;

@@ -240,7 +240,7 @@ impl LiveState {
 fn find_matching_copies(aggregators: &Aggregators, key: SumKey, changed_at: Version) -> Option<[SumCopy; 2]> {
     let copies = aggregators.iterate_copies(key).filter(|copy| {
         let holder = &aggregators[copy.holder];
-        holder.can_store() && holder.applied_version >= changed_at
+        holder.are_copies_counted() && holder.applied_version >= changed_at
     });
     copies.clone().find_map(|first| {
         let matching = copies.clone().filter(|copy| copy.digest == first.digest);

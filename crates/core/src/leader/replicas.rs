@@ -1,7 +1,6 @@
 //! Whether a sum has enough copies, and which aggregator gets the next one.
 
 use super::aggregators::{AggregatorIndex, Aggregators};
-use super::explain::format_list;
 use crate::chain::SumKey;
 use crate::digest::Digest;
 use crate::failure_domain::{are_independent, has_independent_pair};
@@ -12,27 +11,24 @@ use crate::settings::NodeSpec;
 const REPLICA_FANOUT: usize = 8;
 
 impl Aggregators {
-    /// Returns the holders whose copies count: those that are up, are not draining and have a working disk.
+    /// Returns the holders that are up and whose disks have not failed.
+    pub(super) fn iterate_readable_holders(
+        &self,
+        key: SumKey,
+        digest: Digest,
+    ) -> impl Iterator<Item = AggregatorIndex> {
+        self.iterate_valid_copies(key, digest)
+            .map(|copy| copy.holder)
+            .filter(|&index| self[index].are_copies_readable())
+    }
+
     fn iterate_counted_holders(&self, key: SumKey, digest: Digest) -> impl Iterator<Item = &NodeSpec> {
         let holders = self.iterate_valid_copies(key, digest).map(|copy| &self[copy.holder]);
-        holders.filter(|holder| holder.can_store()).map(|holder| &holder.spec)
+        holders.filter(|holder| holder.are_copies_counted()).map(|holder| &holder.spec)
     }
 
     pub(super) fn is_replicated(&self, key: SumKey, digest: Digest) -> bool {
         has_independent_pair(self.iterate_counted_holders(key, digest))
-    }
-
-    /// Describes the aggregators, other than `excluded`, that may report damaged copies. Such copies delay repairs, so
-    /// that a restart copies nothing, but they must not justify giving up another copy.
-    pub(super) fn describe_unverified_copies(&self, excluded: Option<AggregatorIndex>) -> Option<String> {
-        let entries = self.iterate_entries().filter(|&(index, _)| Some(index) != excluded).map(|(_, entry)| entry);
-        let verifying = entries.filter(|entry| entry.is_up() && entry.cold.unverified_round_count > 0);
-        let list = format_list(
-            verifying.map(|entry| format!("{} ({} rounds left)", entry.spec.name, entry.cold.unverified_round_count)),
-        )?;
-        Some(format!(
-            "copies are still being verified after a restart of {list}; replace no disk until `status` is healthy"
-        ))
     }
 
     /// Returns whether a copy on `destination` would be the first that counts in its failure domain.
@@ -65,7 +61,8 @@ impl Aggregators {
         let is_remote = |index: &AggregatorIndex| are_independent(&self[*index].spec, &holder.spec);
         let (before, after) = ring.split_at(ring.partition_point(|&index| index < source));
         // A copy that is about to be given up does not constrain the failure domain.
-        let successors = after.iter().chain(before).copied().filter(|index| !holder.can_store() || is_remote(index));
+        let successors =
+            after.iter().chain(before).copied().filter(|index| !holder.are_copies_counted() || is_remote(index));
         // Neighbors in one failure domain have the same successors, and start at different ones.
         let offset = before.iter().rev().take_while(|index| !is_remote(index)).count();
         let rank = holder.slices.binary_search(&slice).unwrap_or(slice.0 as usize);

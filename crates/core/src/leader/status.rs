@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::Leader;
-use super::aggregators::{Aggregator, AggregatorIndex, Liveness};
+use super::aggregators::{AggregatorIndex, Liveness};
 use super::archives::list_archives;
 use super::copies::iterate_digests;
 use super::explain::{LISTED_COUNT, list_logged_findings};
@@ -94,8 +94,9 @@ impl Leader {
         let mut nodes = list_logged_nodes(state);
         for node in &mut nodes {
             node.version = self.node_hellos.get(&node.name).map(|hello| hello.release.clone());
-            if let Some(aggregator) = self.aggregators.find_index(&node.name).map(|index| &self.aggregators[index]) {
-                node.state = self.get_aggregator_state(state, aggregator);
+            if let Some(index) = self.aggregators.find_index(&node.name) {
+                let aggregator = &self.aggregators[index];
+                node.state = self.get_aggregator_state(state, index);
                 node.resources.clone_from(&aggregator.resources);
                 node.site_ingress_rate = aggregator.get_site_ingress_rate();
             } else {
@@ -106,7 +107,8 @@ impl Leader {
         nodes
     }
 
-    fn get_aggregator_state(&self, state: &ClusterState, aggregator: &Aggregator) -> NodeState {
+    fn get_aggregator_state(&self, state: &ClusterState, index: AggregatorIndex) -> NodeState {
+        let aggregator = &self.aggregators[index];
         if !aggregator.is_draining {
             return match aggregator.liveness {
                 Liveness::Up if aggregator.is_disk_failing() => NodeState::DiskFailing,
@@ -115,30 +117,45 @@ impl Leader {
                 Liveness::Down => NodeState::Down,
             };
         }
-        // The sums of an aggregator that is not up are unknown.
-        let is_replaced = |(key, digest)| {
-            (aggregator.is_up() && !aggregator.sums.contains(&key)) || self.aggregators.is_replicated(key, digest)
-        };
         let is_drained = aggregator.slices.is_empty()
-            && iterate_required_sums(state).all(is_replaced)
-            && (self.aggregators.find_index(&aggregator.spec.name)).is_some_and(|index| {
-                self.cold.is_drained(&self.aggregators, index)
-                    && self.aggregators.describe_unverified_copies(Some(index)).is_none()
-            });
+            && self.are_copies_replaced(state, index)
+            && self.aggregators.describe_unverified_copies(Some(index)).is_none();
         if is_drained { NodeState::Drained } else { NodeState::Draining }
     }
 
-    /// Refuses to remove an aggregator that has, or may have, the last copy of a sum.
-    pub(super) fn check_removal(&self, state: &ClusterState, index: AggregatorIndex) -> Result<()> {
+    /// Returns whether two failure domains hold each sum that the aggregator has, or may have, without it.
+    fn are_copies_replaced(&self, state: &ClusterState, index: AggregatorIndex) -> bool {
+        let aggregator = &self.aggregators[index];
+        let is_replaced = |(key, digest)| !aggregator.may_have_sum(key) || self.aggregators.is_replicated(key, digest);
+        !aggregator.are_copies_counted()
+            && iterate_required_sums(state).all(is_replaced)
+            && self.cold.is_drained(&self.aggregators, index)
+    }
+
+    /// Refuses to remove an aggregator unless each of its sums keeps two copies, or one that was read after the request.
+    pub(super) fn check_removal(&mut self, state: &ClusterState, index: AggregatorIndex) -> Result<()> {
+        if let Err(error) = self.check_last_copies(state, index) {
+            if error.code == ErrorCode::Conflict {
+                self.aggregators.cancel_removal(index);
+            }
+            return Err(error);
+        }
+        if !self.are_copies_replaced(state, index) {
+            self.aggregators.prepare_removal(index, self.clock.get_now());
+        }
+        let unverified = self.aggregators.describe_unverified_copies(Some(index));
+        unverified.map_or(Ok(()), |message| Err(Error::new(ErrorCode::Unavailable, message)))
+    }
+
+    /// Fails if the aggregator has, or may have, the last readable copy of a sum.
+    fn check_last_copies(&self, state: &ClusterState, index: AggregatorIndex) -> Result<()> {
         let aggregator = &self.aggregators[index];
         let is_last_copy = |&(key, digest): &(SumKey, Digest)| {
-            (!aggregator.is_up() || aggregator.sums.contains(&key))
-                && self.aggregators.iterate_valid_copies(key, digest).all(|copy| copy.holder == index)
+            aggregator.may_have_sum(key)
+                && self.aggregators.iterate_readable_holders(key, digest).all(|holder| holder == index)
         };
         let Some((key, _)) = iterate_required_sums(state).find(is_last_copy) else {
-            self.cold.check_removal(&self.aggregators, index)?;
-            let unverified = self.aggregators.describe_unverified_copies(Some(index));
-            return unverified.map_or(Ok(()), |message| Err(Error::new(ErrorCode::Unavailable, message)));
+            return self.cold.check_removal(&self.aggregators, index);
         };
         let message = format!(
             "{} may have the last copy of slice {} of round {}; drain it first, or use --force to give up that round",

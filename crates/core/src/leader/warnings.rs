@@ -86,7 +86,7 @@ impl Leader {
         }
         let unreadable_keys = self.replication.repair_keys.iter().filter(|&&key| {
             find_kept_digest(state, key)
-                .is_some_and(|digest| self.aggregators.iterate_valid_copies(key, digest).next().is_none())
+                .is_some_and(|digest| self.aggregators.iterate_readable_holders(key, digest).next().is_none())
         });
         let mut rounds = self.cold.findings.collect_unreadable_rounds();
         rounds.extend(unreadable_keys.map(|key| key.name.round.0));

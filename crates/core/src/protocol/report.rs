@@ -48,8 +48,11 @@ pub struct ColdInventory {
     pub indexed_rounds: RoundSet,
     /// How many durable sums this process has found damaged, missing or unreadable, whether reported or not.
     pub lost_sum_count: u64,
-    /// How many rounds have sums that an earlier process wrote and this one has yet to verify, reported or not.
+    /// How many rounds have sums, reported or not, that the running verification has yet to read.
     pub unverified_round_count: u64,
+    /// The last `Assignment::verification_id` that started a verification, or 0. Release 0.3.0 starts none, and sends `None`.
+    #[serde(default)]
+    pub verification_id: Option<u64>,
 }
 
 impl ColdInventory {
@@ -68,9 +71,9 @@ pub struct Resources {
     pub spool_bytes: u64,
     /// Whether inputs are kept on disk in this round.
     pub is_spooling: bool,
-    /// A write or fsync failed recently. The aggregator gets no slices or copies while this is set.
+    /// A write or fsync failed, and no probe has succeeded since. The aggregator gets no slices or copies.
     pub is_disk_failing: bool,
-    /// That failure was for lack of space.
+    /// Each of those failures was for lack of space, so the stored sums still count.
     pub is_disk_full: bool,
     /// The inventory lacks a file that could not be read. The next start tries it again.
     pub has_unreadable_sum: bool,

@@ -3,6 +3,7 @@
 mod liveness;
 mod reports;
 mod speed;
+mod verification;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut, RangeInclusive};
@@ -54,6 +55,10 @@ pub(super) struct Aggregator {
     has_complete_inventory: bool,
     pub sums: BTreeSet<SumKey>,
     pub cold: ColdInventory,
+    /// The last verification that this leader has asked of it, or 0.
+    pub verification_id: u64,
+    /// Until when the other aggregators' verification is recent enough for its removal.
+    removal_expires_at: u64,
     pub applied_version: Version,
     pub resources: Option<Resources>,
     pub object_secret: Option<Secret>,
@@ -102,10 +107,28 @@ impl Aggregator {
     }
 
     pub fn may_have_unreported_sum(&self) -> bool {
-        !self.is_up() || self.resources.as_ref().is_some_and(|resources| resources.has_unreadable_sum)
+        !self.are_copies_readable() || self.resources.as_ref().is_some_and(|resources| resources.has_unreadable_sum)
+    }
+
+    pub fn may_have_sum(&self, key: SumKey) -> bool {
+        self.may_have_unreported_sum() || self.sums.contains(&key)
+    }
+
+    /// Returns whether its disk fails for another reason than a lack of space.
+    pub fn has_disk_failed(&self) -> bool {
+        self.resources.as_ref().is_some_and(|resources| resources.is_disk_failing && !resources.is_disk_full)
+    }
+
+    pub fn are_copies_readable(&self) -> bool {
+        self.is_up() && !self.has_disk_failed()
     }
 
     /// Returns whether its copies count toward the two that a sum needs.
+    pub fn are_copies_counted(&self) -> bool {
+        self.are_copies_readable() && !self.is_draining
+    }
+
+    /// Returns whether it may receive further sums.
     pub fn can_store(&self) -> bool {
         self.is_up() && !self.is_draining && !self.is_disk_failing()
     }
@@ -239,6 +262,7 @@ impl Aggregators {
     }
 
     pub fn sync_nodes(&mut self, state: &ClusterState, now: u64) {
+        let mut draining_indexes = Vec::new();
         for node in state.nodes.values().filter(|node| node.spec.role == NodeRole::Aggregator) {
             let index = self.find_index(&node.spec.name).unwrap_or_else(|| {
                 self.entries.push(Aggregator::new(node.spec.clone(), self.seed | 1, now));
@@ -249,6 +273,7 @@ impl Aggregators {
             if self[index].is_draining != node.is_draining {
                 self[index].is_draining = node.is_draining;
                 self.mark_sums_changed(index);
+                draining_indexes.extend(node.is_draining.then_some(index));
             }
             let holder = node.get_holder();
             if self[index].holder != holder {
@@ -263,6 +288,7 @@ impl Aggregators {
             self.indexes.remove(&self.entries[index.0].spec.name);
             (self[index].is_removed, self[index].liveness) = (true, Liveness::Down);
         }
+        draining_indexes.into_iter().for_each(|index| self.request_verification(index));
         self.sync_owners(state);
     }
 

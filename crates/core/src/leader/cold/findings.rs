@@ -12,7 +12,7 @@ pub(in crate::leader) enum Finding {
     UnderReplicated {
         slice_count: u64,
     },
-    /// No aggregator that is up has one of the slices.
+    /// One of the slices has no readable copy.
     Unreadable,
     /// An under-replicated slice has a source.
     Repairable,
@@ -69,14 +69,14 @@ impl Findings {
 fn check_round(manifest: &Acceptance, aggregators: &Aggregators) -> BTreeSet<Finding> {
     let (mut findings, mut slice_count) = (BTreeSet::new(), 0);
     for (key, digest) in iterate_digests(manifest).filter(|&(key, digest)| !aggregators.is_replicated(key, digest)) {
-        let holders: Vec<_> = aggregators.iterate_valid_copies(key, digest).map(|copy| copy.holder).collect();
         slice_count += 1;
-        match holders[..] {
+        match aggregators.iterate_readable_holders(key, digest).collect::<Vec<_>>()[..] {
             [] => _ = findings.insert(Finding::Unreadable),
             [holder] => _ = findings.insert(Finding::LastCopy(holder)),
             _ => {}
         }
-        findings.extend(holders.into_iter().flat_map(|holder| [Finding::RequiredCopy(holder), Finding::Repairable]));
+        let holders = aggregators.iterate_valid_copies(key, digest).map(|copy| copy.holder);
+        findings.extend(holders.flat_map(|holder| [Finding::RequiredCopy(holder), Finding::Repairable]));
     }
     findings.extend((slice_count > 0).then_some(Finding::UnderReplicated { slice_count }));
     findings

@@ -59,7 +59,7 @@ impl Batch {
         let mut entries = aggregators.iterate_entries().map(|(_, entry)| entry).filter(|entry| entry.is_up());
         !rounds.is_empty()
             && entries
-                .all(|entry| rounds.is_subset(&entry.cold.indexed_rounds) || is_overdue && entry.is_disk_failing())
+                .all(|entry| rounds.is_subset(&entry.cold.indexed_rounds) || is_overdue && entry.has_disk_failed())
     }
 }
 
@@ -76,8 +76,9 @@ pub(super) struct ColdMonitor {
     unchecked: RoundSet,
     /// The fingerprint to which `unchecked` and `findings` refer.
     fingerprint: u64,
-    /// The last fingerprint with which every round was replicated. An aggregator that was only late restores it.
-    replicated_fingerprint: Option<u64>,
+    /// The last fingerprint with which every round was replicated, and those rounds. An aggregator that was only late
+    /// restores it.
+    replicated: Option<(u64, RoundSet)>,
     check_batch: Batch,
     repair_batch: Batch,
     /// Since when the repair batch has been reported and has had no copy order.
@@ -90,7 +91,9 @@ pub(super) struct ColdMonitor {
 fn compute_fingerprint(aggregators: &Aggregators) -> u64 {
     let mut hasher = DefaultHasher::new();
     for (_, entry) in aggregators.iterate_entries().filter(|(_, entry)| entry.is_up()) {
-        (&entry.holder, entry.can_store(), entry.cold.lost_sum_count).hash(&mut hasher);
+        (&entry.holder, entry.is_draining, entry.has_disk_failed()).hash(&mut hasher);
+        // A verification reads the files that exist, so only a check finds those that do not.
+        (entry.cold.lost_sum_count, entry.verification_id).hash(&mut hasher);
     }
     hasher.finish()
 }
@@ -116,7 +119,7 @@ impl ColdMonitor {
             return Err(Error::new(ErrorCode::Unavailable, message));
         }
         let is_at_risk = |finding| match finding {
-            Finding::Unreadable => !aggregators[index].is_up(),
+            Finding::Unreadable => aggregators[index].may_have_unreported_sum(),
             _ => finding == Finding::LastCopy(index),
         };
         let Some(round) = self.findings.collect_rounds(is_at_risk).max() else { return Ok(()) };
@@ -129,7 +132,8 @@ impl ColdMonitor {
 
     /// Returns whether every cold slice that the aggregator has, or may have, is replicated without it.
     pub fn is_drained(&self, aggregators: &Aggregators, index: AggregatorIndex) -> bool {
-        let is_required = |finding| !aggregators[index].is_up() || finding == Finding::RequiredCopy(index);
+        let is_required =
+            |finding| aggregators[index].may_have_unreported_sum() || finding == Finding::RequiredCopy(index);
         self.count_unchecked_rounds(aggregators) == 0 && self.findings.collect_rounds(is_required).is_empty()
     }
 
@@ -137,14 +141,16 @@ impl ColdMonitor {
     pub fn sync_rounds(&mut self, state: &ClusterState, aggregators: &Aggregators) {
         let kept = &state.cold.kept;
         let mut evicted = kept - &self.kept;
-        if !aggregators.is_any_unknown() && evicted.len() <= 2 * state.get_batch_round_count() as u64 {
+        if !aggregators.is_any_unknown()
+            && self.fingerprint == compute_fingerprint(aggregators)
+            && evicted.len() <= 2 * state.get_batch_round_count() as u64
+        {
             let is_replicated = |manifest: Acceptance| {
                 iterate_digests(&manifest).all(|(key, digest)| aggregators.is_replicated(key, digest))
             };
             let find_manifest = |id| state.history.is_in_memory(id).then(|| state.load_manifest(id))?;
             evicted.retain(|id| !find_manifest(RoundId(id)).is_some_and(is_replicated));
         }
-        self.replicated_fingerprint.take_if(|_| !evicted.is_empty());
         self.unchecked = (evicted | &self.unchecked) & kept;
         self.findings.remove_rounds(&(&self.kept - kept));
         for batch in [&mut self.check_batch, &mut self.repair_batch] {
@@ -159,8 +165,8 @@ impl ColdMonitor {
         let fingerprint = compute_fingerprint(aggregators);
         if std::mem::replace(&mut self.fingerprint, fingerprint) != fingerprint {
             self.findings = Findings::default();
-            if self.replicated_fingerprint == Some(fingerprint) {
-                self.unchecked.clear();
+            if let Some((_, rounds)) = self.replicated.as_ref().filter(|(replicated, _)| *replicated == fingerprint) {
+                self.unchecked = &self.kept - rounds;
             } else {
                 self.check_batch.position.take_if(|_| self.unchecked.is_empty());
                 self.unchecked.clone_from(&self.kept);
@@ -170,9 +176,9 @@ impl ColdMonitor {
             self.unchecked -= self.findings.check_rounds(std::mem::take(&mut self.check_batch.manifests), aggregators);
         }
         if self.unchecked.is_empty() && self.findings.is_empty() {
-            self.replicated_fingerprint = Some(fingerprint);
+            self.replicated = Some((fingerprint, self.kept.clone()));
         } else {
-            self.replicated_fingerprint.take_if(|replicated| *replicated == fingerprint);
+            self.replicated.take_if(|(replicated, _)| *replicated == fingerprint);
         }
         if self.check_batch.manifests.is_empty() {
             if !self.unchecked.is_empty() {

@@ -2,6 +2,7 @@
 
 mod attempts;
 mod capacity;
+mod copies;
 mod deadline;
 mod placement;
 mod requests;
@@ -21,7 +22,9 @@ use crate::identity::Identity;
 use crate::ids::{SiteId, SliceIndex, Version};
 use crate::protocol::assignment::{Assignment, AssignmentCursor, HeldSum};
 use crate::protocol::control::{Request, Response};
-use crate::protocol::report::{AggregatorReport, REPORT_INTERVAL_MS, Resources, RoundProgress, SiteReport, SumChanges};
+use crate::protocol::report::{
+    AggregatorReport, ColdInventory, REPORT_INTERVAL_MS, Resources, RoundProgress, SiteReport, SumChanges,
+};
 use crate::protocol::view::{ClusterStatus, SiteView};
 
 /// What an aggregator puts in its reports.
@@ -32,6 +35,7 @@ struct Script {
     /// `None` follows the state.
     applied_version: Option<Version>,
     sums: BTreeSet<SumKey>,
+    cold: ColdInventory,
     resources: Resources,
     progress: RoundProgress,
     /// The mean bytes per second since the opening, in a timed round.
@@ -100,7 +104,7 @@ impl Harness {
             holder: self.fixture.get_holder(index),
             sequence: self.sequence,
             applied_version: script.applied_version.unwrap_or(state.version),
-            sums: SumChanges { is_complete: true, added, ..SumChanges::default() },
+            sums: SumChanges { is_complete: true, added, cold: script.cold.clone(), ..SumChanges::default() },
             resources: script.resources.clone(),
             progress: Some(RoundProgress { round: state.last_round, ..script.progress.clone() }),
         }

@@ -1,0 +1,17 @@
+//! What the error of a read says about its file.
+
+use std::io;
+
+use rustix::io::Errno;
+
+/// Returns whether `error` proves that the file is missing or has wrong bytes.
+pub fn is_damage(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
+}
+
+/// Returns whether the file system refuses a file that may be intact. File systems differ in the codes for that (`EIO`,
+/// `EBADMSG`, `EUCLEAN`, `ESTALE`), so every code counts that is not for a shortage of this process or machine.
+pub fn is_read_failure(error: &io::Error) -> bool {
+    let shortages = [Errno::MFILE, Errno::NFILE, Errno::NOMEM, Errno::AGAIN, Errno::INTR];
+    !is_damage(error) && Errno::from_io_error(error).is_some_and(|code| !shortages.contains(&code))
+}

@@ -1,0 +1,69 @@
+//! Which copies count, and where further ones are ordered.
+
+use super::*;
+
+fn try_removal(harness: &mut Harness, index: usize) -> Option<ErrorCode> {
+    harness.get_error_code(&Identity::FIRST_OPERATOR, Request::RemoveNode { node: get_name(index), force: false })
+}
+
+#[test]
+fn check_the_rounds_that_became_cold_while_an_aggregator_was_silent() {
+    let mut harness = Harness::new(2, 5, 512);
+    harness.scripts.iter_mut().for_each(|script| _ = script.cold.indexed_rounds.insert_range(1..100));
+    let set_running = |harness: &mut Harness, indexes: [usize; 2]| {
+        harness.scripts.iter_mut().enumerate().for_each(|(index, script)| script.is_silent = !indexes.contains(&index));
+        harness.run_for(16_000);
+    };
+    let run_rounds = |harness: &mut Harness, indexes: [usize; 2]| {
+        for _ in 0..8 {
+            harness.start_round(None);
+            let name = harness.fixture.build_chain()[0].name;
+            for index in indexes {
+                harness.scripts[index].sums.extend((0..512).map(|slice| SumKey { name, slice: SliceIndex(slice) }));
+            }
+            harness.run_for(REPORT_INTERVAL_MS);
+        }
+    };
+    set_running(&mut harness, [0, 2]);
+    run_rounds(&mut harness, [0, 2]);
+    assert_eq!(harness.get_status().under_replicated_slice_count, Some(0));
+    set_running(&mut harness, [0, 4]);
+    run_rounds(&mut harness, [0, 4]);
+    set_running(&mut harness, [0, 2]);
+    assert_eq!(harness.get_status().under_replicated_slice_count, Some(8 * 512));
+}
+
+#[test]
+fn count_the_copies_on_a_full_disk_and_not_those_on_a_failed_one() {
+    for (is_disk_full, expected) in [(false, Some(ErrorCode::Conflict)), (true, None)] {
+        let mut harness = Harness::new(2, 3, 3);
+        harness.run_round();
+        harness.scripts[2].resources.is_disk_failing = true;
+        harness.scripts[2].resources.is_disk_full = is_disk_full;
+        harness.run_for(REPORT_INTERVAL_MS);
+        assert_eq!(try_removal(&mut harness, 0), expected);
+    }
+}
+
+#[test]
+fn remove_an_aggregator_only_after_a_recent_verification() {
+    let mut harness = Harness::new(2, 3, 3);
+    harness.run_round();
+    let verify_sums = |harness: &mut Harness, duration_ms| {
+        for unverified_round_count in [1, 0] {
+            for index in 1..3 {
+                let verification_id = Some(harness.get_assignment(index).verification_id);
+                harness.scripts[index].cold =
+                    ColdInventory { verification_id, unverified_round_count, ..Default::default() };
+            }
+            harness.run_for(REPORT_INTERVAL_MS + unverified_round_count * duration_ms);
+        }
+    };
+    verify_sums(&mut harness, 0);
+    assert_eq!(try_removal(&mut harness, 0), Some(ErrorCode::Unavailable));
+    verify_sums(&mut harness, 0);
+    harness.run_for(11 * 60_000);
+    assert_eq!(try_removal(&mut harness, 0), Some(ErrorCode::Unavailable));
+    verify_sums(&mut harness, 11 * 60_000);
+    assert_eq!(try_removal(&mut harness, 0), None);
+}

@@ -1,0 +1,21 @@
+# K1: a copy was given up while the other had an unread bit flip
+
+**Found by** the random fault harness, with seed 104.
+
+**Symptom.** Bits flipped in the sums of a running aggregator, and `status` stayed `healthy` until the scrubber read them. Wiping or removing the
+other holder in that time lost the round.
+
+**Cause.** Nothing read the remaining copy before the other was given up.
+
+**Fix.** A drain, and a removal that leaves any sum with fewer than two copies, give the other aggregators a new `verification_id`. Each reads all its
+sums and reports the ID. The node is `drained`, or removed, only after that. A verification permits its removal for 10 minutes. An aggregator of 0.3.0
+reports no ID, and is not waited for.
+
+**Test.** `test_removal_verifies_the_remaining_copies`, `test_drain_leaves_two_verified_copies`, and
+`remove_an_aggregator_only_after_a_recent_verification`.
+
+**Other attempts.** A disk that is wiped or lost without notice, seconds after a flip on the other holder, still loses the slice. That is two disk
+failures, and no fix exists with two copies: only a read shows a flip, and a bit can flip between any read and the wipe.
+
+**Cost.** A drain or such a removal takes as long as the fullest other disk takes to read, and twice that during a round. A new leader repeats it for
+a node that is still draining or drained.

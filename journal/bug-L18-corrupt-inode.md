@@ -1,0 +1,16 @@
+# L18: a corrupt inode was never repaired
+
+**Found by** an independent test of storage, by a model.
+
+**Symptom.** After one bit of an ext4 inode flipped, `open` returned `EBADMSG`. The aggregator did not start, or its verification never ended. A
+running aggregator kept the sum in its reports.
+
+**Cause.** Only `EIO` counted as an unreadable file. Every other code was taken for a shortage in the process, and was retried or fatal.
+
+**Fix.** The shortages are listed, and every other code of the file system makes the file unreadable. The same holds for directories in `cold/`, whose
+repairs then stay in `sums/`. A file that cannot be deleted no longer stops a start.
+
+**Test.** `test_corrupt_inode_is_repaired`: a hot file, with and without a restart, a cold file, and both levels of cold directories.
+
+**Cost.** None measured. An unreadable file keeps its space until the file system is repaired. An unreadable `disk` file or top-level directory still
+stops the start, with its error.

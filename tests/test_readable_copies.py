@@ -1,0 +1,109 @@
+"""A copy counts for `status`, repair, drain and removal only while it is known to be readable."""
+
+import errno
+import time
+
+import pytest
+
+from tests.support.command import EXIT_REFUSED, wait_until
+from tests.support.disk_errors import DiskErrors
+from tests.support.disks import flip_bit
+
+NODE = "aggregator-0"
+
+
+def get_node_state(cluster, name):
+    return next(node["state"] for node in cluster.get_status()["nodes"] if node["name"] == name)
+
+
+def start_cluster_with_round(start_cluster, workload, is_cold, **options):
+    """Commits round 1, and if `is_cold`, deletes the later rounds that have made it cold."""
+    options = {"aggregators": 3, "coordinators": 1, "slices": 350 if is_cold else 6, **options}
+    cluster = start_cluster(workload.model_path, workload.sites, **options)
+    workload.run_round(cluster)
+    if is_cold:
+        for _ in range(4):
+            cluster.run_command("model", "publish", workload.model_path).expect_success()
+        wait_until(lambda: not list(cluster.directory.glob("nodes/*/data/sums/round-1-*")), "cold round")
+        for round_number in range(2, 6):
+            cluster.run_command("round", "delete", round_number).expect_success()
+    return cluster
+
+
+def list_round_files(cluster, node):
+    directory = cluster.get_data_directory(node)
+    return sorted([*directory.glob("sums/round-1-*"), *directory.glob("cold/0/1/*")])
+
+
+def add_full_aggregator(cluster):
+    """Adds a failure domain that permits a removal, and has no space for a repair."""
+    cluster.run_command("node", "add", cluster.directory, disk_limit="1kB").expect_success()
+
+
+@pytest.mark.parametrize("is_cold", [False, True], ids=["hot", "cold"])
+def test_failed_disk_has_no_copies_until_it_works_again(start_cluster, workload, is_cold):
+    cluster = start_cluster_with_round(start_cluster, workload, is_cold, aggregators=2)
+    add_full_aggregator(cluster)
+    errors = DiskErrors(cluster, NODE)
+    errors.fail_path(cluster.get_data_directory(NODE), errno.EIO)
+    wait_until(lambda: get_node_state(cluster, NODE) == "disk_failing", "failing disk", timeout_seconds=60)
+    cluster.run_command("node", "remove", "aggregator-1").expect_error(EXIT_REFUSED, "last copy")
+    # Longer than the interval between two probes.
+    deadline = time.monotonic() + 12
+    while time.monotonic() < deadline:
+        assert get_node_state(cluster, NODE) == "disk_failing"
+        time.sleep(0.1)
+
+    flipped_bit = flip_bit(list_round_files(cluster, NODE)[0], 4096)
+    errors.clear_errors()
+    cluster.wait_until_healthy()
+    assert not flipped_bit.is_present()
+    cluster.wipe_disk("aggregator-1")
+    workload.check_output(cluster.fetch_round(1))
+
+
+@pytest.mark.parametrize(
+    ("is_cold", "pattern", "is_restarted"),
+    [
+        (False, "sums/round-1-*", True),
+        (False, "sums/round-1-*", False),
+        (True, "cold/0/1/*", True),
+        (True, "cold/0/1", True),
+        (True, "cold/0", True),
+    ],
+)
+def test_corrupt_inode_is_repaired(start_cluster, workload, is_cold, pattern, is_restarted):
+    cluster = start_cluster_with_round(start_cluster, workload, is_cold, aggregators=2, disk_limit="1GB")
+    errors = DiskErrors(cluster, NODE)
+    old_paths = set(list_round_files(cluster, NODE))
+    errors.fail_path(min(cluster.get_data_directory(NODE).glob(pattern)), errno.EBADMSG)
+    if is_restarted:
+        cluster.kill_nodes(NODE)
+        cluster.start_nodes(NODE)
+    wait_until(lambda: set(list_round_files(cluster, NODE)) - old_paths, "new copy", timeout_seconds=60)
+    cluster.wait_until_healthy()
+    cluster.wipe_disk("aggregator-1")
+    workload.check_output(cluster.fetch_round(1))
+
+
+@pytest.mark.parametrize("is_cold", [False, True], ids=["hot", "cold"])
+def test_removal_verifies_the_remaining_copies(start_cluster, workload, is_cold):
+    cluster = start_cluster_with_round(start_cluster, workload, is_cold)
+    # After a start, the background scrub pauses for 10 s.
+    cluster.kill_nodes(NODE)
+    cluster.start_nodes(NODE)
+    cluster.wait_until_healthy()
+    for path in list_round_files(cluster, NODE):
+        flip_bit(path, 4096)
+    wait_until(lambda: cluster.run_command("node", "remove", "aggregator-1").exit_code == 0, "removal")
+    cluster.wipe_disk("aggregator-1")
+    workload.check_output(cluster.fetch_round(1))
+
+
+def test_drain_leaves_two_verified_copies(start_cluster, workload):
+    cluster = start_cluster_with_round(start_cluster, workload, is_cold=False)
+    for path in list_round_files(cluster, "aggregator-1"):
+        flip_bit(path, 4096)
+    cluster.run_command("node", "drain", NODE, "--wait").expect_success()
+    cluster.kill_nodes(NODE, "aggregator-2")
+    workload.check_output(cluster.fetch_round(1))
