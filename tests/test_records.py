@@ -84,6 +84,7 @@ def test_receipt_is_checked_offline_and_names_no_other_site(cluster, workload, t
         **{"round": round_number, "site": 1, "weight": workload.weights[1], "base": None},
         **{"update_digest": record["sites"][0]["digest"], "result_digest": record["result_digest"]},
         **{"committed_at_ms": record["ended_at_ms"], "vector": statement["vector"]},
+        "model_digest": statement["model_digest"],
     }
     cluster.kill_nodes(*cluster.list_nodes())
 

@@ -182,6 +182,7 @@ class Inclusion(TypedDict):
     committed_at_ms: int
     result_digest: str | None
     vector: dict[str, Any]
+    model_digest: str
 
 
 class SignedReceipt(TypedDict):

@@ -14,7 +14,6 @@ use shardfold_transport::{
     ControlClient, ExpectedPeer, FrameReader, FrameWriter, RateLimiter, TlsContext, TrafficClass,
 };
 
-use crate::access::SiteRenewal;
 use crate::control::ReloadingControl;
 use crate::model::ModelCache;
 use crate::ranks::RankGroup;
@@ -35,7 +34,6 @@ pub struct Client {
     pub(crate) profile_id: Digest,
     /// Set during a collective call.
     pub(crate) ranks: Option<Arc<RankGroup>>,
-    pub(crate) renewal: Option<Arc<SiteRenewal>>,
     pub(crate) model: ModelCache,
 }
 
@@ -68,15 +66,7 @@ impl Client {
             profile.credentials.ca_certificate.as_bytes(),
             tls.get_identity().to_string().as_bytes(),
         ]);
-        Ok(Self {
-            tls,
-            control,
-            profile_id,
-            timeout: DEFAULT_TIMEOUT,
-            ranks: None,
-            renewal: None,
-            model: ModelCache::default(),
-        })
+        Ok(Self { tls, control, profile_id, timeout: DEFAULT_TIMEOUT, ranks: None, model: ModelCache::default() })
     }
 
     /// Sets how long a call waits for a leader, or a fetch for a holder, before it fails with `Unavailable`.
@@ -107,11 +97,13 @@ impl Client {
     }
 
     pub(crate) async fn connect_aggregator(&self, endpoint: &Endpoint) -> io::Result<(FrameReader, FrameWriter)> {
+        self.control.prepare_dial().await;
         connect_endpoint(&self.tls, endpoint).await
     }
 
     /// Connects for a download, which a busy aggregator admits after uploads.
     pub(crate) async fn connect_holder(&self, endpoint: &Endpoint) -> io::Result<(FrameReader, FrameWriter)> {
+        self.control.prepare_dial().await;
         connect_endpoint(&self.tls.clone().with_traffic_class(TrafficClass::Reader), endpoint).await
     }
 }

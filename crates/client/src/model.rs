@@ -58,7 +58,7 @@ impl Client {
         if let Some(Response::Model { name, vector, .. }) = header {
             self.model.header.set((name, vector)).unwrap_or_default();
         }
-        self.renew_due_certificate().await;
+        self.control.renew_due_certificate().await;
         expect_response!(response, Response::Round(view) => view)
     }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::geometry::{Geometry, RoundKind};
 use shardfold_core::ids::{RoundId, SiteId, Version};
+use shardfold_core::model::Model;
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::records::{ActionRecord, Inclusion, RecordGaps, RoundRecord, SignedReceipt};
 use shardfold_transport::receipt::verify_signature;
@@ -46,11 +47,26 @@ pub async fn verify_receipt(
 ) -> Result<Inclusion> {
     let inclusion = verify_signature(&receipt, ca_certificate, retired_ca_count)?;
     let Some(update) = update else { return Ok(inclusion) };
-    let Inclusion { round, site, weight, update_digest, ref vector, .. } = inclusion;
-    let model = receipt.model.filter(|model| model.layout.compute_id() == vector.layout_id).ok_or_else(|| {
+    let Inclusion { round, site, weight, update_digest, ref vector, model_digest, .. } = inclusion;
+    let is_signed = |model: &Model| {
+        model.layout.compute_id() == vector.layout_id
+            && model_digest.is_none_or(|digest| digest == model.compute_binding_digest())
+    };
+    let mut model = receipt.model.filter(is_signed).ok_or_else(|| {
         Error::new(ErrorCode::VerificationFailed, "the receipt's model is missing, or is not the signed one")
     })?;
-    let source = bind_update(open_tensors(update).await?, &model).await?;
+    let mut has_unsigned_parts = false;
+    if model_digest.is_none() {
+        let metadata = std::mem::take(&mut Arc::make_mut(&mut model.layout).metadata);
+        has_unsigned_parts = model.frozen.take().is_some() || !metadata.is_empty();
+    }
+    let source = bind_update(open_tensors(update).await?, &model).await.map_err(|mut error| {
+        if has_unsigned_parts && error.code == ErrorCode::LayoutMismatch {
+            error.message +=
+                "; a receipt without model_digest proves no frozen or tied tensor, so run `receipt get` again";
+        }
+        error
+    })?;
     let geometry = Arc::new(Geometry::new(vector, RoundKind::Average));
     let scan = scan_update(source, geometry.clone(), geometry.iterate_slices().collect(), weight).await?;
     let tree = scan.ok().map(|scans| build_digest_tree(&scans));

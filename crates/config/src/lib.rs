@@ -1,6 +1,7 @@
 //! Node configuration files, profiles and units.
 
 mod file;
+mod file_lock;
 mod identity_file;
 mod node;
 mod profile;
@@ -11,6 +12,7 @@ pub use file::{
     FORMAT_VERSION, build_file_error, load_versioned, parse_toml, quote_path, read_limited_text, read_text,
     save_versioned, write_private_file,
 };
+pub use file_lock::FileLock;
 pub use identity_file::IdentityFile;
 pub use node::{AggregatorConfig, CoordinatorConfig, SpoolPolicy};
 pub use profile::{Credentials, Profile};

@@ -56,6 +56,14 @@ impl Model {
         ModelName { origin: self.origin, definition: Digest::hash_parts(&[&encoded]), frozen_digest }
     }
 
+    /// Hashes all that decides which tensors an update may have: the layouts' IDs, and the ties in their metadata.
+    /// Stored receipts have this digest, so its encoding must not change.
+    pub fn compute_binding_digest(&self) -> Digest {
+        let layouts = std::iter::once(&self.layout).chain(self.frozen.iter().map(|frozen| &frozen.layout));
+        let parts: Vec<_> = layouts.map(|layout| (layout.compute_id(), &layout.metadata)).collect();
+        Digest::hash_parts(&[b"binding", &serde_json::to_vec(&parts).expect("a model is plain data")])
+    }
+
     /// Returns this model with the dtypes that the result of a round of `kind` has.
     pub fn apply_result_dtypes(mut self, kind: RoundKind) -> Self {
         if self.vector.is_result_widened(kind) {

@@ -30,7 +30,12 @@ impl Context {
 
     /// Returns a client with the profile's identity. It connects on its first call.
     pub fn create_client(&self) -> Result<Client> {
-        Client::load_profile(self.get_profile_path()?).map(|client| self.apply_timeout(client))
+        self.load_client(self.get_profile_path()?)
+    }
+
+    /// The client follows the file at `profile_path`.
+    pub fn load_client(&self, profile_path: &Path) -> Result<Client> {
+        Client::load_profile(profile_path).map(|client| self.apply_timeout(client))
     }
 
     pub fn create_client_for(&self, profile: &Profile) -> Result<Client> {

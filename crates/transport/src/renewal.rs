@@ -1,10 +1,10 @@
 //! Renews the credentials of a running process. They are saved to its file before they are used or reported.
 
 use std::convert::Infallible;
-use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, SystemTime};
 
-use shardfold_config::{Credentials, IdentityFile, build_file_error};
+use shardfold_config::{Credentials, FileLock, IdentityFile, build_file_error};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::protocol::access::{CertificateRecord, TrustedCas};
 use shardfold_core::protocol::control::{Request, Response};
@@ -17,8 +17,9 @@ use crate::{ControlClient, TlsContext};
 /// Half of a certificate's validity, so a site that runs once a year never expires.
 const RENEWAL_MARGIN: Duration = Duration::from_secs(365 * 86_400);
 const NODE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
-const FAILURE_DELAY: Duration = Duration::from_secs(60);
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 impl ControlClient {
     /// Generates a key, and sends the request that `build_request` makes of its PEM certificate request.
@@ -93,7 +94,23 @@ async fn run_blocking<T: Send + 'static>(operation: impl FnOnce() -> Result<T> +
     result.map_err(|error| Error::new(ErrorCode::Unavailable, error.to_string()))?
 }
 
-/// Keeps a `TlsContext` and the file that it was loaded from current.
+/// Waits up to `timeout` until no other process changes the file at `path`.
+pub async fn lock_file(path: &Path, timeout: Duration) -> Result<FileLock> {
+    let started_at = Instant::now();
+    loop {
+        let owned_path = path.to_owned();
+        if let Some(lock) = run_blocking(move || FileLock::try_acquire(&owned_path)).await? {
+            return Ok(lock);
+        }
+        if started_at.elapsed() >= timeout {
+            let message = format!("another command is changing {}; run this again once it has ended", path.display());
+            return Err(Error::new(ErrorCode::Unavailable, message));
+        }
+        tokio::time::sleep(LOCK_POLL_INTERVAL).await;
+    }
+}
+
+/// Keeps a `TlsContext`, the coordinators' addresses and the file that they were loaded from current.
 pub struct Renewer {
     path: PathBuf,
     tls: TlsContext,
@@ -111,20 +128,27 @@ impl Renewer {
     }
 
     pub async fn run_checks(&self) -> Infallible {
+        let mut warned_at: Option<Instant> = None;
         loop {
             tokio::time::sleep(NODE_CHECK_INTERVAL).await;
             if let Err(error) = self.check_credentials().await
                 && !error.code.is_retryable()
+                && warned_at.is_none_or(|time| time.elapsed() >= WARNING_INTERVAL)
             {
                 tracing::warn!("cannot renew the certificate: {error}");
-                tokio::time::sleep(FAILURE_DELAY).await;
+                warned_at = Some(Instant::now());
             }
         }
     }
 
+    /// Adopts the credentials and the coordinators that another process has saved.
+    pub async fn reload_file(&self) -> Result<()> {
+        self.load_file().await.map(drop)
+    }
+
     /// Adopts a renewal by another process, reports the certificate, renews it if due, and drops retired CAs.
     pub async fn check_credentials(&self) -> Result<()> {
-        let loaded = self.load_file().await.map(drop);
+        let loaded = self.reload_file().await;
         let trusted = self.report_certificate().await?;
         // A retirement applies even if the file cannot be read or written.
         let lock = self.file_lock.lock().await;
@@ -143,7 +167,7 @@ impl Renewer {
         }
         file.credentials.retired_ca_count = file.credentials.retired_ca_count.max(trusted.first_index);
         if file != stored {
-            self.save_file(file).await?;
+            self.save_file(stored, file).await?;
             self.report_certificate().await?;
         }
         Ok(())
@@ -151,9 +175,14 @@ impl Renewer {
 
     /// Makes `authority`, which must descend from the present one, a coordinator's CA.
     pub async fn install_authority(&self, authority: &CertificateAuthority) -> Result<()> {
-        let (_lock, mut file) = self.load_file().await?;
+        let (_lock, stored) = self.load_file().await?;
+        let mut file = stored.clone();
         renew_with_authority(&mut file, authority)?;
-        self.save_file(file).await
+        // A read-only file receives the CA by the deployment of a renewed copy.
+        if read_authority(&stored)?.is_some_and(|own| own.get_private_key_pem() == authority.get_private_key_pem()) {
+            return Ok(());
+        }
+        self.save_file(stored, file).await
     }
 
     async fn report_certificate(&self) -> Result<TrustedCas> {
@@ -162,30 +191,49 @@ impl Renewer {
 
     async fn load_file(&self) -> Result<(tokio::sync::MutexGuard<'_, ()>, IdentityFile)> {
         let (lock, path) = (self.file_lock.lock().await, self.path.clone());
-        let (file, used) = (run_blocking(move || IdentityFile::load(&path)).await?, self.tls.get_credentials());
+        // Opening a FIFO again would block.
+        let loading = run_blocking(move || match path.metadata() {
+            Ok(metadata) if !metadata.is_file() => Err(build_file_error("renew", &path, "it is not a regular file")),
+            _ => IdentityFile::load(&path),
+        });
+        let (file, used) = (loading.await?, self.tls.get_credentials());
         let record = describe_credentials(&file.credentials)?;
-        if record.identity != *self.tls.get_identity()
-            || !is_same_cluster(&file.credentials.ca_certificate, &used.ca_certificate)
-        {
+        // Each renewal gives an operator a new generation, which its display form omits.
+        let identity = self.tls.get_identity();
+        let is_same_owner = record.identity == *identity
+            || identity.is_operator() && record.identity.to_string() == identity.to_string();
+        if !is_same_owner || !is_same_cluster(&file.credentials.ca_certificate, &used.ca_certificate) {
             return Err(build_file_error("renew", &self.path, "it now has the certificate of another identity"));
         }
-        if !describe_credentials(&used)?.is_newer_than(&record)
-            && file.credentials.retired_ca_count >= used.retired_ca_count
-        {
-            self.adopt_file(&file)?;
+        self.control.add_coordinator_addresses(&file.coordinators);
+        let used_record = describe_credentials(&used)?;
+        if used_record.identity != record.identity || !used_record.is_newer_than(&record) {
+            self.adopt_file(file.clone())?;
         }
         Ok((lock, file))
     }
 
-    async fn save_file(&self, file: IdentityFile) -> Result<()> {
-        let path = self.path.clone();
-        self.adopt_file(&run_blocking(move || file.update_file(&path).map(|()| file)).await?)
+    /// Fails if another process has replaced `stored`, so that this write undoes none of its changes.
+    async fn save_file(&self, stored: IdentityFile, file: IdentityFile) -> Result<()> {
+        let (lock, path) = (lock_file(&self.path, CALL_TIMEOUT).await?, self.path.clone());
+        let saving = run_blocking(move || {
+            let _lock = lock;
+            if IdentityFile::load(&path)? != stored {
+                let message = format!("another process has changed {} meanwhile", path.display());
+                return Err(Error::new(ErrorCode::Unavailable, message));
+            }
+            file.update_file(&path).map(|()| file)
+        });
+        self.adopt_file(saving.await?)
     }
 
-    fn adopt_file(&self, file: &IdentityFile) -> Result<()> {
-        if file.credentials != self.tls.get_credentials() {
+    fn adopt_file(&self, mut file: IdentityFile) -> Result<()> {
+        let used = self.tls.get_credentials();
+        // A read-only file lacks a retirement that this process has applied.
+        file.credentials.retired_ca_count = file.credentials.retired_ca_count.max(used.retired_ca_count);
+        if file.credentials != used {
             self.tls.replace_credentials(&file.credentials)?;
-            self.replacements.send_replace(Some(file.clone()));
+            self.replacements.send_replace(Some(file));
             tracing::info!("using the new credentials in {}", self.path.display());
         }
         Ok(())

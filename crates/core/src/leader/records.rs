@@ -111,7 +111,7 @@ pub(super) fn build_inclusion(
         }
         _ => return Err(Error::new(ErrorCode::NotFound, format!("round {id} has no update of site {site}"))),
     }
-    let offer = round.members[&site].offer;
+    let (offer, model) = (round.members[&site].offer, state.find_model(id));
     Ok(Inclusion {
         round: id,
         site,
@@ -120,6 +120,7 @@ pub(super) fn build_inclusion(
         base: round.get_member_base(site),
         committed_at_ms: round.ended_at_ms,
         result_digest: round.compute_result_digest().filter(|_| !round.is_hidden_from_sites),
-        vector: state.find_model(id).vector,
+        model_digest: Some(model.compute_binding_digest()),
+        vector: model.vector,
     })
 }

@@ -89,6 +89,9 @@ pub struct Inclusion {
     pub result_digest: Option<Digest>,
     /// What is needed to compute `update_digest` again.
     pub vector: Arc<VectorSpec>,
+    /// `Model::compute_binding_digest`. Releases up to 0.3.0 did not sign it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub model_digest: Option<Digest>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -55,7 +55,7 @@ pub async fn run_backup_command(command: BackupCommand, context: &Context) -> Co
 /// Returns the file's size. It replaces an earlier backup only when it is whole and synced.
 async fn create_backup(path: &Path, context: &Context) -> Result<u64> {
     let profile = Profile::load(context.get_profile_path()?)?;
-    let client = context.create_client_for(&profile)?;
+    let client = context.create_client()?;
     let build_error = |error: std::io::Error| build_file_error("write", path, error);
     let directory = std::path::absolute(path).map_err(build_error)?.with_file_name("");
     let mut file = tempfile::NamedTempFile::new_in(&directory).map_err(build_error)?;

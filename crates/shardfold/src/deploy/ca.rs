@@ -8,10 +8,11 @@ use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::protocol::access::{AccessChange, AccessView, MAX_LINK_COUNT, TrustedCas};
 use shardfold_core::settings::NodeRole;
 use shardfold_transport::ca_chain::{CaChain, is_same_cluster};
+use shardfold_transport::renewal::lock_file;
 
 use super::build_argument_error;
 use super::directory::{load_authority, save_authority};
-use super::renew::renew_file;
+use super::renew::{LOCK_TIMEOUT, renew_file};
 use crate::Context;
 
 #[derive(Subcommand)]
@@ -37,7 +38,7 @@ pub async fn run_ca_command(command: CaCommand, context: &Context) -> Result<()>
     let trusted = client.get_access().await?.trusted_cas;
     client.report_certificate().await?;
     match command {
-        CaCommand::Rotate { authority } => rotate_ca(&authority, trusted, context).await?,
+        CaCommand::Rotate { authority } => rotate_ca(&authority, context).await?,
         CaCommand::Status => {}
         CaCommand::Retire { force } => {
             if CaChain::parse(&client.get_credentials().ca_certificate)?.count_cas() <= trusted.last_index {
@@ -46,6 +47,7 @@ pub async fn run_ca_command(command: CaCommand, context: &Context) -> Result<()>
             client.change_access(AccessChange::RetireCa { retired_count: trusted.last_index, force }).await?;
             // `receipt verify` is offline, and learns of the retirement only from the profile.
             let path = context.get_profile_path()?;
+            let _lock = lock_file(path, LOCK_TIMEOUT).await?;
             let mut file = shardfold_config::IdentityFile::load(path)?;
             file.credentials.retired_ca_count = trusted.last_index;
             file.update_file(path)?;
@@ -66,8 +68,10 @@ pub async fn run_ca_command(command: CaCommand, context: &Context) -> Result<()>
 }
 
 /// The key is saved before it is sent, and the rotation is logged last, so running it again resumes it.
-async fn rotate_ca(authority_path: &Path, trusted: TrustedCas, context: &Context) -> Result<()> {
+async fn rotate_ca(authority_path: &Path, context: &Context) -> Result<()> {
+    let _lock = lock_file(authority_path, LOCK_TIMEOUT).await?;
     let (client, mut authority) = (context.create_client()?, load_authority(authority_path)?);
+    let trusted = client.get_access().await?.trusted_cas;
     let mut ca_count = CaChain::parse(authority.get_certificate_pem())?.count_cas();
     if ca_count <= trusted.last_index
         || !is_same_cluster(authority.get_certificate_pem(), &client.get_credentials().ca_certificate)

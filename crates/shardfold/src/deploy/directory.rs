@@ -7,7 +7,9 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use shardfold_aggregator::choose_thread_count;
-use shardfold_config::{AggregatorConfig, CoordinatorConfig, FORMAT_VERSION, Profile, load_versioned, save_versioned};
+use shardfold_config::{
+    AggregatorConfig, CoordinatorConfig, FORMAT_VERSION, FileLock, Profile, load_versioned, save_versioned,
+};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{NodeName, SiteId};
@@ -15,8 +17,10 @@ use shardfold_core::layout::Layout;
 use shardfold_core::settings::{Genesis, NodeRole, NodeSpec};
 use shardfold_core::slice_memory::{check_slice_limits, compute_slice_limit};
 use shardfold_transport::pki::CertificateAuthority;
+use shardfold_transport::renewal::lock_file;
 
 use super::options::{AggregatorOptions, ClusterOptions};
+use super::renew::LOCK_TIMEOUT;
 use super::{build_argument_error, build_file_error};
 
 pub const CONFIG_FILE_NAME: &str = "config.toml";
@@ -90,6 +94,11 @@ impl ClusterDirectory {
 
     pub fn load_authority(&self) -> Result<CertificateAuthority> {
         load_authority(&self.path.join(AUTHORITY_FILE_NAME))
+    }
+
+    /// Excludes other commands that add nodes, which could choose the same name or failure domain.
+    pub async fn lock_nodes(&self) -> Result<FileLock> {
+        lock_file(&self.path.join(NODES_DIRECTORY_NAME), LOCK_TIMEOUT).await
     }
 
     /// Returns the names of the nodes that have a configuration file, in no particular order.

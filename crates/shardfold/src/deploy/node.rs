@@ -7,7 +7,6 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, Subcommand};
 use serde_json::json;
 use shardfold_client::Client;
-use shardfold_config::Profile;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::gateway::split_address;
 use shardfold_core::ids::NodeName;
@@ -105,6 +104,7 @@ async fn fetch_node_state(client: &Client, name: &str) -> Result<NodeState> {
 async fn add_nodes(arguments: AddArguments, context: &Context) -> Result<()> {
     let directory = ClusterDirectory::new(&arguments.directory)?;
     let authority = directory.load_authority()?;
+    let _lock = directory.lock_nodes().await?;
     // SHARDFOLD_PROFILE may name a site, or another cluster than DIR.
     let is_suitable = |client: &Client| {
         client.get_identity().is_operator()
@@ -112,7 +112,7 @@ async fn add_nodes(arguments: AddArguments, context: &Context) -> Result<()> {
     };
     let client = match context.create_client().ok().filter(is_suitable) {
         Some(client) => client,
-        None => context.create_client_for(&Profile::load(&directory.get_operator_profile_path())?)?,
+        None => context.load_client(&directory.get_operator_profile_path())?,
     };
     // The files come second, so that a refused node leaves none.
     let add_node = async |plan: &NodePlan| {

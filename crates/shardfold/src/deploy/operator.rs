@@ -39,11 +39,13 @@ pub async fn run_operator_command(command: OperatorCommand, context: &Context) -
         OperatorCommand::Add { name, output, authority } => {
             let path = output.unwrap_or_else(|| format!("operator-{name}.toml").into());
             refuse_existing_output(&path)?;
-            let mut caller = Profile::load(context.get_profile_path()?)?;
-            if let Some(authority_path) = authority {
+            let client = if let Some(authority_path) = authority {
+                let mut caller = Profile::load(context.get_profile_path()?)?;
                 caller.credentials = load_authority(&authority_path)?.issue_credentials(&Identity::AUTHORITY)?;
-            }
-            let client = context.create_client_for(&caller)?;
+                context.create_client_for(&caller)?
+            } else {
+                context.create_client()?
+            };
             let coordinators =
                 list_coordinator_addresses(&client.get_directory().await?.0, |node| &node.public_address);
             let profile = Profile::new(coordinators, client.add_operator(name.clone()).await?);

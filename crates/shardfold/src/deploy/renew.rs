@@ -1,6 +1,7 @@
 //! `shardfold renew`: replaces the key and certificate in a profile or a node's configuration file.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use clap::Args;
 use serde_json::json;
@@ -8,12 +9,15 @@ use shardfold_config::{IdentityFile, Profile};
 use shardfold_core::error::{Error, Result};
 use shardfold_core::protocol::access::AccessChange;
 use shardfold_transport::pki::{self, CertificateAuthority, CertificateInfo};
-use shardfold_transport::renewal::{read_authority, renew_with_authority};
+use shardfold_transport::renewal::{lock_file, read_authority, renew_with_authority};
 
 use super::directory::{list_coordinator_addresses, load_authority};
 use super::identity_file::IdentityFileArguments;
 use crate::Context;
 use crate::output::format_time;
+
+/// How long a command waits for another that changes the same file.
+pub(super) const LOCK_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Args)]
 pub struct RenewArguments {
@@ -44,6 +48,8 @@ pub async fn renew_file(
     authority: Option<CertificateAuthority>,
     context: &Context,
 ) -> Result<CertificateInfo> {
+    // Held until the confirmation, which revokes any certificate that a concurrent renewal would have saved.
+    let _lock = lock_file(path, LOCK_TIMEOUT).await?;
     let mut file = IdentityFile::load(path)?;
     let create_client = |file: &IdentityFile| {
         context.create_client_for(&Profile::new(file.coordinators.clone(), file.credentials.clone()))
@@ -67,7 +73,10 @@ pub async fn renew_file(
                 )
             })?;
         }
-        renewed_client.report_certificate().await?;
+        // A node reports the certificate once it uses it. This file may be a copy that is not deployed yet.
+        if !identity.is_node() {
+            renewed_client.report_certificate().await?;
+        }
     }
     pki::read_certificate(&file.credentials.certificate)
 }

@@ -99,7 +99,7 @@ fn parse_weight_limit(text: &str) -> std::result::Result<WeightLimit, String> {
 pub async fn run_site_command(command: SiteCommand, context: &Context) -> Result<()> {
     let profile_path = context.get_profile_path()?;
     let profile = Profile::load(profile_path)?;
-    let client = context.create_client_for(&profile)?;
+    let client = context.create_client()?;
     let ca_certificate = &profile.credentials.ca_certificate;
     match command {
         SiteCommand::Add { sites, output_directory, attributes } => {

@@ -138,6 +138,12 @@ impl ControlClient {
         self.state.lock().endpoints.iter().map(|endpoint| endpoint.address.clone()).collect()
     }
 
+    /// Adds those of `addresses` that are new. The known ones stay, because running calls refer to them by index.
+    pub fn add_coordinator_addresses(&self, addresses: &[String]) {
+        let mut state = self.state.lock();
+        addresses.iter().for_each(|address| _ = state.find_or_add_endpoint(address));
+    }
+
     /// Sends `request` to the leader. Cancel safe, though the request may have taken effect.
     ///
     /// Connection failures, redirects and the errors `Unavailable` and `Overloaded` are retried. After `retry_for`

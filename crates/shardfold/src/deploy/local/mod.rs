@@ -229,7 +229,8 @@ impl LocalCluster {
         stop_nodes(&self.load_nodes()?)
     }
 
-    /// Plans a node with the next unused index. An aggregator gets the resources of the newest one.
+    /// Plans the member that an interrupted `node add` has left without files, or else a node with the next unused index.
+    /// An aggregator gets the resources of the newest one.
     pub(super) fn plan_next_node(&self, role: NodeRole, members: &[NodeSpec]) -> Result<NodePlan> {
         let nodes = self.load_nodes()?;
         let mut used_addresses = Vec::new();
@@ -242,6 +243,17 @@ impl LocalCluster {
             Some(node) => AggregatorOptions::from(&AggregatorConfig::load(&node.get_config_path())?),
             None => AggregatorOptions::default(),
         };
+        used_addresses
+            .extend(members.iter().filter_map(|member| member.private_address.parse::<std::net::SocketAddr>().ok()));
+        let lacks_files = |member: &&NodeSpec| member.role == role && nodes.iter().all(|node| node.name != member.name);
+        if let Some(member) = members.iter().find(lacks_files)
+            && let Ok(listen) = member.private_address.parse()
+        {
+            // A gateway hides the member's own public address.
+            let spec = NodeSpec { public_address: member.private_address.clone(), ..member.clone() };
+            let monitor_listen = Some(AddressAllocator::new(&used_addresses).allocate_address()?);
+            return Ok(NodePlan { spec, listen, monitor_listen, resources, core_share: None });
+        }
         let names = nodes.iter().map(|node| &node.name).chain(members.iter().map(|member| &member.name));
         let indices = names.filter_map(|name| parse_node_name(name)).filter(|(other_role, _)| *other_role == role);
         let index = indices.map(|(_, index)| index + 1).max().unwrap_or(0);
