@@ -46,6 +46,17 @@ def test_import_outlasts_the_loss_of_an_aggregator_and_the_leader(create_cluster
     continue_training(second, first.expected_rounds[3], publish, ADAM)
 
 
+def test_archive_keeps_the_number_of_adam_steps(create_cluster, tmp_path):
+    federation = Federation(create_cluster, tmp_path)
+    cluster, url = federation.cluster, archive_two_steps(federation, "steps", ADAM)
+    continue_training(
+        federation, federation.expected_rounds[3], cluster.start_command("model", "publish", url), ADAM
+    )
+    url = cluster.run_command("archive", f"s3://{BUCKET}/steps").expect_success()["url"]
+    cluster.run_command("model", "publish", url).expect_success()
+    assert [cluster.show_round(round_number)["imported_step_count"] for round_number in (5, 8)] == [2, 3]
+
+
 def test_state_of_a_model_with_frozen_tensors_is_published(create_cluster, store, tmp_path):
     first, second = Federation(create_cluster, tmp_path), Federation(create_cluster, tmp_path)
     first.cluster.run_command(

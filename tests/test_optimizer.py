@@ -48,7 +48,9 @@ class Federation:
                 updates, WEIGHTS, is_output_f32=self.is_output_f32, **options
             )
         return [
-            self.cluster.start_submit(site, path, round_number, weight=WEIGHTS[site], base=base)
+            self.cluster.start_submit(
+                site, path, round_number, weight=WEIGHTS[site], base=base, updates=options["updates"]
+            )
             for site, path in self.paths.items()
         ]
 
@@ -106,6 +108,39 @@ def test_changes_below_half_a_unit_in_the_last_place_accumulate(start_cluster, t
     assert_same_tensors(fetched, reference.result)
     # In exact arithmetic, the 20 steps add 22.55 units.
     assert set(fetched["weight"].view(np.uint16) - np.ones(1, dtype).view(np.uint16)) == {23}
+
+
+@pytest.mark.parametrize("dtype", [BFLOAT16, np.float16])
+def test_rounding_of_a_float32_download_is_not_a_gradient(start_cluster, tmp_path, dtype):
+    """One site has a quarter of the weight, and adds one unit in the last place to its rounded download."""
+    result, weights = np.ones(100, dtype), {1: 1, 2: 3}
+    model_path = save_models(tmp_path, {0: {"weight": result}})[0]
+    cluster = start_cluster(model_path, weights, coordinators=1, aggregators=2, slices=2, output_dtype="f32")
+    cluster.run_command("model", "publish", model_path).expect_success()
+    for base in range(1, 9):
+        bits = result.astype(dtype).view(np.uint16)
+        paths = save_models(
+            tmp_path, {site: {"weight": (bits + (site == 1)).view(dtype)} for site in weights}
+        )
+        round_number = cluster.run_round(paths, weights, base=base, optimizer="sgd", momentum=0)
+        result = load_file(cluster.fetch_round(round_number, ".safetensors"))["weight"]
+    assert set(result.astype(dtype).view(np.uint16) - np.ones(1, dtype).view(np.uint16)) == {2}
+
+
+def test_stale_deltas_leave_no_negative_variance(start_cluster, tmp_path):
+    def build_tensors(*values):
+        return {name: np.float32(values) for name in ("norm.running_mean", "norm.running_var")}
+
+    paths = save_models(tmp_path, {0: build_tensors(1, 1), 1: build_tensors(-0.75, -0.25)})
+    cluster = start_cluster(paths[0], [1], coordinators=1, aggregators=2, slices=2)
+    cluster.run_command("model", "publish", paths[0]).expect_success()
+    for base in (1, 2):
+        round_number = cluster.open_round(base=base, min_sites=1, max_staleness=1, **NESTEROV)
+        cluster.submit_update(1, paths[1], round_number, base=1).expect_success()
+    result = load_file(cluster.fetch_round(3, ".safetensors"))
+    assert result["norm.running_mean"].tolist() == [-0.5, 0.5]
+    assert result["norm.running_var"].tolist() == [0.25, 0.5]
+    cluster.run_command("verify", 3, f"--update=1={paths[1]}").expect_success()
 
 
 def test_no_step_adds_to_the_default_globs(federation):

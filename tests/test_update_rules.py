@@ -36,7 +36,7 @@ def test_site_that_downloads_while_it_uploads_is_in_every_scheduled_round(start_
         assert opened["stale_bases"] == [stale for stale in (base - 1, base - 2) if stale >= 1]
         if base == 4:
             cluster.kill_nodes(cluster.get_leader())
-            assert get_refusal(workload, cluster, 1, base + 1, base=1) == "stale_base"
+            assert get_refusal(workload, cluster, 1, base + 1, base=1, updates="deltas") == "stale_base"
         output_path = cluster.get_output_path()
         fetch = cluster.start_command("fetch", output_path, round=base, max_rate=rate, site=1)
         bases = {1: max(base - 2, 1), 2: max(base - 1, 1), 3: base, 4: base}
@@ -85,6 +85,15 @@ def test_update_of_the_other_kind_is_refused(cluster, workload):
         cluster.run_command("model", "rollback", round_number).expect_success()["round"],
     ]:
         cluster.run_command("round", "open", base=base, **NESTEROV).expect_error(EXIT_USAGE, "mean of deltas")
+
+
+def test_round_that_states_its_kind_refuses_an_undeclared_update(cluster, workload):
+    for kind in ("deltas", "weights"):
+        round_number = cluster.open_round(updates=kind)
+        assert get_refusal(workload, cluster, 1, round_number, updates=None) == "update_kind_mismatch"
+        workload.check_commit(
+            cluster, round_number, workload.start_submits(cluster, round_number, updates=kind)
+        )
 
 
 def test_outliers_are_named_to_operators_only(cluster, workload):

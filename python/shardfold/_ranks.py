@@ -46,14 +46,22 @@ def find_local_address(remote_host: str) -> str:
 class Collective:
     """One call that every rank of `exchange` makes with its own `tensors`."""
 
-    def __init__(self, tensors: Mapping[str, Any], exchange: Exchange) -> None:
+    def __init__(self, tensors: Mapping[str, Any], exchange: Exchange, owner_id: str) -> None:
         self.exchange = exchange
+        self._owner_id = owner_id
         self._tensors = tensors
         self._positions: list[Position] = []
 
     def check_equal_arguments(self, call: str, encode_arguments: Callable[[], str]) -> None:
-        first, *others = self.exchange.gather_results(f"the collective {call}", encode_arguments)
-        for rank, other in enumerate(others, 1):
+        (first_owner, first), *others = self.exchange.gather_results(
+            f"the collective {call}", lambda: (self._owner_id, encode_arguments())
+        )
+        for rank, (owner, other) in enumerate(others, 1):
+            if owner != first_owner:
+                raise build_argument_error(
+                    f"ranks 0 and {rank} of the group have the profiles of different sites or clusters; make "
+                    "the same calls in the same order on every rank"
+                )
             if other != first:
                 raise build_argument_error(
                     f"rank 0 passed {first} and rank {rank} {other}; pass the site's values on every rank"

@@ -3,16 +3,18 @@
 Neither library is imported to recognize a value: a caller that holds one has imported it already.
 """
 
+import ctypes
 import json
 import math
 import os
 import sys
-from collections.abc import Callable, Iterator, Mapping, Sequence
+import zlib
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeAlias, Union
 
 from shardfold import _native
-from shardfold.errors import InvalidInputError, build_argument_error
+from shardfold.errors import InvalidInputError, LayoutMismatchError, build_argument_error
 from shardfold.views import ModelDescription, TensorSpec
 
 if TYPE_CHECKING:
@@ -97,6 +99,62 @@ def identify_memory(tensor: Any) -> object:
     return tensor.device, address, tensor.dtype, tensor.shape, tensor.stride()
 
 
+def locate_memory(tensor: Any) -> tuple[str, int, int]:
+    """Returns an address space, and a range of it that covers the elements of the nonempty `tensor`."""
+    if not is_instance(tensor, "torch", "Tensor"):
+        space, address, strides = "cpu", tensor.ctypes.data, tensor.strides
+    elif address := tensor.data_ptr():
+        space, strides = str(tensor.device), [stride * tensor.itemsize for stride in tensor.stride()]
+    else:
+        return f"storage {tensor.untyped_storage()._cdata}", 0, 1
+    extents = [(size - 1) * stride for size, stride in zip(tensor.shape, strides, strict=True)]
+    start = address + sum(extent for extent in extents if extent < 0)
+    return space, start, start + sum(map(abs, extents)) + tensor.itemsize
+
+
+def find_shared_groups(tensors: Mapping[str, Any]) -> list[list[str]]:
+    """Returns the groups of names whose tensors may have elements in common."""
+    ranges = sorted(
+        (locate_memory(tensor), name) for name, tensor in tensors.items() if 0 not in tensor.shape
+    )
+    groups: list[list[str]] = []
+    group_end = ("", 0)
+    for (space, start, end), name in ranges:
+        if (space, start) >= group_end:
+            groups.append([])
+        groups[-1].append(name)
+        group_end = max(group_end, (space, end))
+    return [group for group in groups if len(group) > 1]
+
+
+def view_bytes(buffer: Any) -> memoryview:
+    """The caller keeps the contiguous `buffer` allocated. Neither library exports BF16 as a Python buffer."""
+    address = buffer.data_ptr() if is_instance(buffer, "torch", "Tensor") else buffer.ctypes.data
+    return memoryview(
+        (ctypes.c_ubyte * buffer.nbytes).from_address(address) if buffer.nbytes else bytearray()
+    )
+
+
+def compute_checksum(buffers: Iterable[Any]) -> int:
+    """`buffers` are contiguous, and in host memory."""
+    checksum = 0
+    for buffer in buffers:
+        checksum = zlib.crc32(view_bytes(buffer), checksum)
+    return checksum
+
+
+def build_sharing_error(names: Sequence[str]) -> LayoutMismatchError:
+    message = f"the tensors {names[:8]} share memory, but the round has different values in them; untie them"
+    return LayoutMismatchError(message, "layout_mismatch")
+
+
+def build_copy_error(name: str) -> InvalidInputError:
+    return build_argument_error(
+        f"tensor {name!r} is a temporary copy, as in the state dict of FullyShardedDataParallel, so writing "
+        "it changes no model; pass the module to SiteLoop, or load the result of fetch_state_dict"
+    )
+
+
 def check_torch_tensor(name: str, tensor: "torch.Tensor") -> None:
     import torch
 
@@ -119,6 +177,7 @@ class HostTensors:
     A tensor on another device is copied to a buffer in host memory, one for each set of tied tensors. A
     target is copied too, because its values are the download's reference. With `skip_frozen`, the frozen
     tensors of `describe_model()` get buffers that are never read or written, and so occupy no memory.
+    `mapped_path` names the file of which contiguous `tensors` are a memory mapping.
     """
 
     def __init__(
@@ -128,15 +187,17 @@ class HostTensors:
         is_target: bool = False,
         describe_model: Callable[[], ModelDescription] | None = None,
         skip_frozen: bool = False,
+        mapped_path: Path | None = None,
     ) -> None:
         self._is_target = is_target
         self._owners: list[Tensor] = []
         self._torch_tensors: dict[str, torch.Tensor] = {}
         self._buffers: dict[str, torch.Tensor] = {}
         self.views = {name: self._build_view(name, tensor) for name, tensor in name_tensors(tensors).items()}
+        self.shared_groups = find_shared_groups(name_tensors(tensors)) if is_target else []
         if any(map(is_on_device, self._torch_tensors.values())):
             self._stage_device_tensors(describe_model() if describe_model else None, skip_frozen)
-        self.native = _native.TensorSet(list(self.views.items()), self._owners)
+        self.native = _native.TensorSet(list(self.views.items()), self._owners, mapped_path)
 
     def _build_view(self, name: object, tensor: Any) -> TensorView:
         if not isinstance(name, str):
@@ -146,6 +207,8 @@ class HostTensors:
         elif is_instance(tensor, "numpy", "generic") and not self._is_target:
             view = self._build_array_view(name, tensor[...])
         elif is_instance(tensor, "torch", "Tensor"):
+            if self._is_target and getattr(tensor, "_has_been_cloned", False):  # FullyShardedDataParallel
+                raise build_copy_error(name)
             tensor = self._torch_tensors[name] = tensor.detach()
             view = self._build_torch_view(name, tensor)
         else:
@@ -207,8 +270,15 @@ class HostTensors:
 
     def copy_buffers_to_devices(self) -> None:
         """Copies only the buffers that the download wrote."""
-        for name in self._buffers.keys() & self.native.list_modified_names():
+        names = self._buffers.keys() & self.native.list_modified_names()
+        for name in names:
             self._torch_tensors[name].copy_(self._buffers[name])
+        for group in (sorted(names.intersection(group)) for group in self.shared_groups):
+            if len(group) > 1 and (
+                compute_checksum(self._torch_tensors[name].cpu().contiguous() for name in group)
+                != compute_checksum(self._buffers[name].contiguous() for name in group)
+            ):
+                raise build_sharing_error(group)
 
     def mark_modified(self) -> None:
         """Makes autograd refuse a backward pass that needs the overwritten values."""
@@ -269,7 +339,12 @@ def open_update(update: Update) -> Path | HostTensors:
     if not isinstance(update, str | os.PathLike):
         return HostTensors(update)
     path = Path(update)
-    return HostTensors(load_pickle_checkpoint(path)) if path.suffix in PICKLE_SUFFIXES else path
+    if path.suffix not in PICKLE_SUFFIXES:
+        return path
+    tensors = dict(name_tensors(load_pickle_checkpoint(path)))
+    views = HostTensors(tensors).views
+    copies = {view: tensors[name].contiguous() for name, view in views.items()}
+    return HostTensors({name: copies[view] for name, view in views.items()}, mapped_path=path)
 
 
 def convert_update(update: Update) -> Path | _native.TensorSet:

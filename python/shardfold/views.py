@@ -35,6 +35,7 @@ class ModelDescription(TypedDict):
     tensors: list[TensorSpec]
     frozen: list[TensorSpec]
     tied: dict[str, str]
+    metadata: dict[str, str]
 
 
 class Refusal(TypedDict):
@@ -96,6 +97,8 @@ class RoundView(_RoundBase):
     accepted: list[int]
     refused: list[Refusal]
     abort_reason: str | None
+    is_hidden_from_sites: bool
+    imported_step_count: int
 
 
 class RoundSummary(_RoundBase):

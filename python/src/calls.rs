@@ -20,6 +20,7 @@ use shardfold_core::step::OptimizerOptions;
 pub enum Call {
     DescribeModel { round: Option<RoundId> },
     GetRound { round: RoundId },
+    CountAdamSteps { round: RoundId },
     ListRounds {},
     ListRoundRecords { after: RoundId },
     ListActions { after: Version },
@@ -75,6 +76,7 @@ pub async fn run_call(client: Client, call: Call) -> Result<Value> {
         Call::DescribeModel { round: None } => describe_model(&client.get_model().await?),
         Call::DescribeModel { round: Some(round) } => describe_model(&client.select_model(round).get_model().await?),
         Call::GetRound { round } => json!(client.get_round(round).await?),
+        Call::CountAdamSteps { round } => json!(client.count_adam_steps(round).await?),
         Call::ListRounds {} => json!(client.list_rounds().await?),
         Call::ListRoundRecords { after } => json!(client.list_round_records(after).await?),
         Call::ListActions { after } => json!(client.list_actions(after).await?),
@@ -111,7 +113,8 @@ fn describe_model(model: &Model) -> Value {
     let mut tied = layout.metadata.clone();
     tied.retain(|name, stored_name| !names.contains(name) && names.contains(&*stored_name));
     let frozen = model.frozen.as_ref().map_or(json!([]), |frozen| describe_tensors(&frozen.layout));
-    json!({"origin": model.origin, "tensors": describe_tensors(&model.layout), "frozen": frozen, "tied": tied})
+    let tensors = describe_tensors(&model.layout);
+    json!({"origin": model.origin, "tensors": tensors, "frozen": frozen, "tied": tied, "metadata": layout.metadata})
 }
 
 /// Returns a list of `shardfold.views.TensorSpec`.

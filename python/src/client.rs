@@ -10,7 +10,7 @@ use serde_json::json;
 use shardfold_client::{
     FetchOptions, ModelChange, Progress, SubmitOptions, Until, Update, WritableTensor, verify_receipt,
 };
-use shardfold_config::{parse_duration, parse_rate};
+use shardfold_config::{Profile, parse_duration, parse_rate};
 use shardfold_core::error::Result;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{RoundId, SiteId};
@@ -49,10 +49,12 @@ async fn fetch_into_tensors(
     result: shardfold_client::RoundResult,
     targets: Vec<WritableTensor>,
     mut options: FetchOptions,
+    shared_groups: Vec<Vec<String>>,
 ) -> Result<()> {
     let sink = result.bind_targets(targets.clone())?;
-    options.reference.get_or_insert_with(|| convert_to_update(targets));
-    client.fetch_to_sink(&result, sink, &options).await
+    options.reference.get_or_insert_with(|| convert_to_update(targets.clone()));
+    client.fetch_to_sink(&result, sink, &options).await?;
+    client.check_shared_memory(&result, targets.into_iter().map(|(tensor, _)| tensor).collect(), &shared_groups).await
 }
 
 impl Location<'_> {
@@ -95,6 +97,8 @@ struct DownloadArguments {
     max_rate: Option<String>,
     is_uncompressed: bool,
     cache: Option<String>,
+    /// The names of the targets whose memory overlaps on any rank.
+    shared_groups: Vec<Vec<String>>,
 }
 
 #[pyclass(frozen, module = "shardfold._native")]
@@ -129,6 +133,7 @@ pub struct Client {
     /// `None` only during `drop`.
     state: Option<(shardfold_client::Client, Runtime)>,
     process_id: u32,
+    profile_path: PathBuf,
 }
 
 #[pymethods]
@@ -146,7 +151,7 @@ impl Client {
             })
         };
         let client = build_client().map_err(convert_error)?;
-        Ok(Self { state: Some((client, runtime)), process_id: std::process::id() })
+        Ok(Self { state: Some((client, runtime)), process_id: std::process::id(), profile_path })
     }
 
     /// Whether this process is a fork of the one that created the client. Such a client must not be called.
@@ -161,6 +166,11 @@ impl Client {
             Identity::Site { site, .. } => Some(site.0),
             _ => None,
         }
+    }
+
+    #[getter]
+    fn get_owner_id(&self) -> PyResult<String> {
+        Ok(json!(self.get_state().0.compute_owner_id().map_err(convert_error)?).to_string())
     }
 
     #[getter]
@@ -232,14 +242,14 @@ impl Client {
     ) -> PyResult<()> {
         let (reference, _reference_lease) = reference.as_ref().map(Location::build_update).unzip();
         let py = result.py();
-        let DownloadArguments { max_rate, is_uncompressed, cache } = parse_arguments(options)?;
+        let DownloadArguments { max_rate, is_uncompressed, cache, shared_groups } = parse_arguments(options)?;
         let max_rate = parse_max_rate(max_rate)?;
         let options = FetchOptions { max_rate, reference, is_uncompressed, cache, ..Default::default() };
         let (client, result, progress) = (self.clone_client(), result.0.clone(), options.progress.clone());
         match target {
             Participant::Rank(arguments) => {
                 let (rank, _lease) = arguments.build_rank()?;
-                let call = |client, tensors| fetch_into_tensors(client, result, tensors, options);
+                let call = |client, tensors| fetch_into_tensors(client, result, tensors, options, shared_groups);
                 self.wait_for_future(py, async move { client.run_collective(rank, call).await }, &progress, on_poll)
             }
             Participant::Process(Location::Path(path)) => {
@@ -248,7 +258,7 @@ impl Client {
             }
             Participant::Process(Location::Memory(set)) => {
                 let lease = set.get().acquire_lease();
-                let future = fetch_into_tensors(client, result, lease.build_tensors(), options);
+                let future = fetch_into_tensors(client, result, lease.build_tensors(), options, shared_groups);
                 self.wait_for_future(py, future, &progress, on_poll)
             }
         }
@@ -257,7 +267,9 @@ impl Client {
     fn verify_receipt(&self, py: Python<'_>, receipt: &str, source: Option<Location<'_>>) -> PyResult<String> {
         let (receipt, client) = (parse_arguments(receipt)?, self.clone_client());
         let (update, _lease) = source.as_ref().map(Location::build_update).unzip();
-        let credentials = client.get_credentials().clone();
+        // `ca retire` changes the profile of a running client.
+        let (own, stored) = (client.get_credentials(), Profile::load(&self.profile_path).map(|file| file.credentials));
+        let credentials = stored.ok().filter(|stored| stored.retired_ca_count > own.retired_ca_count).unwrap_or(own);
         let future = async move {
             verify_receipt(receipt, &credentials.ca_certificate, credentials.retired_ca_count, update).await
         };

@@ -1,5 +1,9 @@
 //! Copies byte ranges, in row-major order, from and to a tensor with any strides.
 
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+
 /// More rows than an L1 cache has ways would evict each other when their length is a power of two.
 const TILE_ROW_COUNT: usize = 8;
 
@@ -38,6 +42,18 @@ impl StridedMemory {
             // SAFETY: The run lies in the tensor, and `index + byte_count` in the buffer.
             unsafe { copy_bytes(run, destination.add(index), byte_count) }
         });
+    }
+
+    /// Like `read_bytes`, through this process's `memory_file`. A page that a truncation has removed from a mapped file
+    /// then gives an error, where a load would raise SIGBUS. Each run costs a system call.
+    pub fn read_mapped_bytes(&self, memory_file: &File, offset: usize, buffer: &mut [u8]) -> io::Result<()> {
+        let mut result = Ok(());
+        self.visit_runs(offset, buffer.len(), |run, index, byte_count| {
+            if result.is_ok() {
+                result = memory_file.read_exact_at(&mut buffer[index..][..byte_count], run.addr() as u64);
+            }
+        });
+        result
     }
 
     /// # Safety

@@ -48,7 +48,7 @@ def run_training(grid, context):
     result = strategy.start(grid, initial_arrays, 3, train_config=ConfigRecord(config))
 
     # A second run continues from the cluster's model without holding it. One node has no examples.
-    config = {"names": ["embedding"], "weights": [1, 0, 2], "failures": []}
+    config = {"names": list(initial_arrays), "weights": [1, 0, 2], "failures": []}
     second_result = ShardfoldFedAvg(fetch_results=False, **options).start(
         grid, ArrayRecord(), 1, train_config=ConfigRecord(config)
     )

@@ -7,6 +7,7 @@ import subprocess
 
 import numpy as np
 import pytest
+from support import wait_until
 
 import shardfold
 
@@ -43,3 +44,19 @@ def test_client_reports_that_its_proxy_needs_a_password(own_cluster, tmp_path, m
                 shardfold.Client(profile).wait_for_next_round(after=0)
         finally:
             proxy.kill()
+
+
+def test_running_client_refuses_a_receipt_of_a_retired_ca(own_cluster):
+    operator, profile = own_cluster.connect_operator(), own_cluster.operator_profile
+    round = operator.open_round([1], min_sites=1)["round"]
+    own_cluster.connect_site(1).submit({"weight": np.ones(8, np.float32)}, round)
+    receipt = operator.get_receipt(round, site=1)
+    shardfold.run_command("ca", "rotate", authority=own_cluster.directory / "authority.toml", profile=profile)
+    for site in (1, 2):
+        own_cluster.connect_site(site).list_rounds()
+    wait_until(lambda: not shardfold.run_command("ca", "status", profile=profile)["outdated"])
+    assert operator.verify_receipt(receipt)["round"] == round
+    shardfold.run_command("ca", "retire", profile=profile)
+    with pytest.raises(shardfold.ShardfoldError) as raised:
+        operator.verify_receipt(receipt)
+    assert raised.value.code == "verification_failed"

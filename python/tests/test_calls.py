@@ -108,10 +108,15 @@ def test_update_kinds_outliers_and_limits():
         for set_limit in (operator.set_max_norm, operator.set_max_magnitude):
             set_limit(np.float32(10))
             with pytest.raises(shardfold.ValueLimitError):
-                client.submit(values[5], round)
+                client.submit(values[5], round, updates="deltas")
             set_limit(None)
         with ThreadPoolExecutor(len(values)) as executor:
-            list(executor.map(lambda site: cluster.connect_site(site).submit(values[site], round), values))
+            list(
+                executor.map(
+                    lambda site: cluster.connect_site(site).submit(values[site], round, updates="deltas"),
+                    values,
+                )
+            )
         view = operator.get_round(round)
         assert view["offers"][0] == {"site": 1, "weight": 1, "base": None, "norm": 2, "max_magnitude": 1}
         assert {outlier["site"] for outlier in view["outliers"]} == {5}

@@ -169,12 +169,12 @@ def test_differential_privacy_wrappers_and_mod(tmp_path):
         start_flower(tmp_path, cluster) as run_app,
     ):
         results = np.load(run_app("privacy", source))
-        # The publication, a mean that the wrapper skipped, a mean that got noise, and then local noise.
-        views = [cluster.connect_operator().get_round(round) for round in range(1, 6)]
+        # The publication, a skipped mean, one that got noise, its publication, and a second run.
+        views = [cluster.connect_operator().get_round(round) for round in range(1, 7)]
     assert [view["accepted"] for view in views[1:3]] == [[2, 3], [1, 2, 3]]
-    assert [view["is_deleted"] for view in views] == [False, True, True, False, False]
+    assert [view["is_deleted"] for view in views] == [False, True, True, False, False, False]
     assert views[1]["deadline_at_ms"] - views[1]["opened_at_ms"] == 2 * 1000 * 1000
-    assert views[4]["accepted"] == SITES
+    assert views[5]["accepted"] == SITES
     # Each of the 800 values grows by 1, and that update is clipped to the norm 10.
     expected = 1 + 10 / 800**0.5
     assert abs(results["central"].mean() - expected) < 0.02

@@ -1,12 +1,15 @@
 """Frozen tensors, ties and resumed runs, with Flower's messages delivered inside the test process."""
 
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from copy import deepcopy
 
 import numpy as np
 import pytest
 from flwr.app import Array, ArrayRecord, Context, Error, Message, MetricRecord, RecordDict
+from flwr.serverapp.strategy import DifferentialPrivacyClientSideFixedClipping
 from flwr.supercore.task_identity import TaskIdentity
+from support import TIMEOUT_SECONDS, wait_until
 
 import shardfold
 from shardfold.flower import ShardfoldFedAdam, ShardfoldFedAvg, offload_arrays
@@ -23,7 +26,13 @@ class LocalGrid:
     def get_node_ids(self):
         return SITES
 
+    def assign_message_ids(self, messages):
+        for message in messages:
+            message.metadata.__dict__["_message_id"] = str(message.metadata.dst_node_id)
+        return [message.metadata.message_id for message in messages]
+
     def send_and_receive(self, messages, timeout=None):
+        self.assign_message_ids(messages)
         with ThreadPoolExecutor(len(SITES)) as executor:
             return list(executor.map(self.deliver_message, map(deepcopy, messages)))
 
@@ -36,7 +45,6 @@ class LocalGrid:
 
     def deliver_message(self, message):
         site = message.metadata.dst_node_id
-        message.metadata.__dict__["_message_id"] = str(site)
         config = {"shardfold-profile": str(self.cluster.get_site_profile(site))}
         try:
             return offload_arrays(message, Context(1, site, config, RecordDict(), {}), self.train_model)
@@ -107,3 +115,130 @@ def test_resumed_adam_continues_its_bias_correction(cluster):
     operator = cluster.connect_operator()
     operator.roll_back(operator.get_status()["latest_committed_round"] - 1)
     assert grid.run_strategy({}, 1, ShardfoldFedAdam) == expected
+
+
+def test_resumed_run_has_the_order_of_the_initial_arrays(cluster):
+    def increment_first_array(arrays):
+        name = next(iter(arrays))
+        return {name: arrays[name] + 1}
+
+    arrays, grid = build_ones("encoder", "head"), LocalGrid(cluster, increment_first_array)
+    cluster.connect_operator().publish(arrays, new_layout=True)
+    grid.run_strategy(arrays, 1)
+    assert list(grid.run_strategy({}, 1).items()) == [("encoder", 3), ("head", 1)]
+
+
+def test_run_without_a_recorded_order_takes_that_of_the_replies(cluster):
+    class PositionalGrid(LocalGrid):
+        def train_model(self, message, context):
+            encoder, head = message.content["arrays"].to_numpy_ndarrays()
+            message.content["arrays"] = build_record({"encoder": encoder + 1, "head": head + 1})
+            return super().train_model(message, context)
+
+    calls = []
+    grid = PositionalGrid(cluster, lambda arrays: calls.append(arrays) or {})
+    arrays = {"encoder": np.full(3, 100, np.float32), "head": np.full(3, 500, np.float32)}
+    cluster.connect_operator().publish(arrays, new_layout=True)
+    assert list(grid.run_strategy({}, 3).items()) == [("encoder", 103), ("head", 503)]
+    assert len(calls) == 4 * len(SITES)
+
+
+def run_with_noise(grid, round_count):
+    strategy = ShardfoldFedAvg(profile=grid.cluster.operator_profile, fraction_evaluate=0.0)
+    wrapper = DifferentialPrivacyClientSideFixedClipping(strategy, 0.001, 10.0, len(SITES))
+    result = wrapper.start(grid, ArrayRecord(), round_count)
+    return {name: array.numpy() for name, array in result.arrays.items()}
+
+
+def test_noise_leaves_frozen_tensors_unchanged(cluster):
+    operator = cluster.connect_operator()
+    origin = operator.publish(build_ones("student", "teacher"), freeze="teacher")["round"]
+    assert (run_with_noise(LocalGrid(cluster, add_teacher), 2)["teacher"] == 1).all()
+    assert (operator.fetch_arrays()[1]["teacher"] == 1).all()
+    assert operator.describe_model()["origin"] == origin
+
+
+def test_last_mean_is_published_with_its_noise(cluster):
+    cluster.connect_operator().publish(build_ones("student", "teacher"), new_layout=True)
+    result = run_with_noise(LocalGrid(cluster, add_teacher), 1)
+    assert 0 < np.abs(result["student"] - 2).max() < 0.1
+    np.testing.assert_equal(cluster.connect_site(1).fetch_arrays()[1], result)
+
+
+def test_run_resumes_from_the_round_before_a_hidden_mean(cluster):
+    operator, arrays = cluster.connect_operator(), build_ones("student", "teacher")
+    shardfold.run_command("settings", "set", keep_rounds=1, profile=cluster.operator_profile)
+    operator.publish(arrays, new_layout=True)
+    for _ in range(2):
+        round = operator.hide_round(operator.open_round([1], min_sites=1)["round"])["round"]
+        cluster.connect_site(1).submit({name: 7 * array for name, array in arrays.items()}, round)
+    wait_until(lambda: operator.get_round(round - 1)["is_deleted"])
+    assert LocalGrid(cluster, add_teacher).run_strategy({}, 1) == {"student": 2, "teacher": 1}
+
+
+def test_run_outlasts_an_outage_above_the_connect_timeout(cluster):
+    restart = threading.Timer(33, shardfold.run_command, ["local", "start", cluster.directory])
+
+    def stop_cluster():
+        shardfold.run_command("local", "stop", cluster.directory)
+        restart.start()
+
+    def train_until_outage(arrays):
+        barrier.wait(TIMEOUT_SECONDS)
+        return {"student": arrays["student"] + 1}
+
+    class PollingGrid(LocalGrid):
+        """The strategy's first poll of the round follows the stop."""
+
+        def push_messages(self, messages):
+            self.future = executor.submit(LocalGrid.send_and_receive, self, messages)
+            return self.assign_message_ids(messages)
+
+        def pull_messages(self, _message_ids):
+            if restart.ident is None:
+                barrier.wait(TIMEOUT_SECONDS)
+                return []
+            return self.future.result()
+
+    barrier = threading.Barrier(len(SITES) + 1, stop_cluster)
+    with ThreadPoolExecutor(1) as executor:
+        assert PollingGrid(cluster, train_until_outage).run_strategy(build_ones("student"), 1) == {
+            "student": 2
+        }
+    restart.join()
+
+
+def test_run_goes_on_without_a_revoked_site(cluster):
+    cluster.connect_operator().revoke_site(2)
+    grid = LocalGrid(cluster, lambda arrays: {"student": arrays["student"] + 1})
+    assert grid.run_strategy(build_ones("student"), 2, min_sites=1) == {"student": 3}
+
+
+def test_changed_result_does_not_reset_the_optimizer_state(cluster):
+    class ResettingAdam(ShardfoldFedAdam):
+        def aggregate_train(self, server_round, replies):
+            return build_record(build_ones("student")), super().aggregate_train(server_round, replies)[1]
+
+    grid = LocalGrid(cluster, lambda arrays: {"student": arrays["student"] + 1})
+    with pytest.raises(shardfold.InvalidInputError, match="optimizer's state"):
+        grid.run_strategy(build_ones("student"), 2, ResettingAdam)
+
+
+def test_node_with_an_operator_profile_is_left_out(cluster):
+    cluster.get_site_profile(2).write_text(cluster.operator_profile.read_text())
+    grid = LocalGrid(cluster, lambda arrays: {"student": arrays["student"] + 1})
+    assert grid.run_strategy(build_ones("student"), 1, min_sites=1) == {"student": 2}
+
+
+def test_run_does_not_resume_from_a_mean_of_deltas(cluster):
+    round = cluster.connect_operator().open_round([1], min_sites=1, updates="deltas")["round"]
+    cluster.connect_site(1).submit(build_ones("student"), round, updates="deltas")
+    with pytest.raises(shardfold.InvalidInputError, match="mean of deltas"):
+        LocalGrid(cluster, lambda arrays: arrays).run_strategy({}, 1)
+
+
+def test_float16_model_trains_from_float32_results(cluster):
+    arrays = {"student": np.ones(8, np.float16)}
+    with shardfold.LocalCluster(arrays, SITES, aggregators=2, coordinators=1, output_dtype="f32") as widened:
+        grid = LocalGrid(widened, lambda arrays: {"student": arrays["student"] + 1})
+        assert grid.run_strategy(arrays, 2) == {"student": 3}

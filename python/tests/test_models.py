@@ -2,7 +2,7 @@
 
 import pytest
 import torch
-from support import assert_same_tensors
+from support import assert_same_tensors, build_model
 
 import shardfold
 from shardfold import views
@@ -42,3 +42,13 @@ def test_one_client_follows_a_new_layout_with_frozen_tensors_and_checks_its_rece
     assert client.verify_receipt(receipt, trained) == receipt["statement"]
     with pytest.raises(shardfold.ShardfoldError, match="is not the one"):
         client.verify_receipt(receipt, new)
+
+
+def test_frozen_tensor_of_a_live_state_dict_keeps_its_tie():
+    state = build_model(1).state_dict()
+    with shardfold.LocalCluster(state, [1], aggregators=2, coordinators=1) as cluster:
+        operator = cluster.connect_operator()
+        operator.publish(state, freeze="embedding.*")
+        model = operator.describe_model()
+    assert model["tied"] == {"head.weight": "embedding.weight"}
+    assert "head.weight" not in [spec["name"] for spec in model["tensors"] + model["frozen"]]

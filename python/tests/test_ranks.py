@@ -1,5 +1,6 @@
 """Sites whose ranks are processes in a gloo group."""
 
+import gc
 import multiprocessing
 import os
 import resource
@@ -7,7 +8,8 @@ import signal
 import tempfile
 import threading
 import time
-from concurrent.futures import ProcessPoolExecutor
+import weakref
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
 from contextlib import suppress
 
@@ -26,7 +28,7 @@ from support import (
     remove_tied_name,
     wait_until,
 )
-from torch.distributed.fsdp import fully_shard
+from torch.distributed.fsdp import FullyShardedDataParallel, fully_shard
 from torch.distributed.tensor import DTensor, Partial, Replicate, Shard, distribute_tensor, init_device_mesh
 from torch.distributed.tensor.parallel import ColwiseParallel, RowwiseParallel, parallelize_module
 from torch.distributed.tensor.placement_types import _StridedShard
@@ -435,3 +437,181 @@ def test_relayed_upload_keeps_its_bits_and_each_rank_its_rate_limit(start_ranks)
         seconds = max(wait_for_results(start_ranks(3, publish_with_rate_limit, operator, values, max_rate)))
         assert seconds > 2.75 * len(values) / (3 * max_rate)
         assert_same_tensors(operator.fetch_state_dict()[1], {"values": values})
+
+
+def run_fsdp1_site(client, round):
+    network = FullyShardedDataParallel(build_network(9), device_id=torch.device("cpu"), use_orig_params=True)
+    state, group = network.state_dict(), distributed.group.WORLD
+    with pytest.raises(shardfold.InvalidInputError, match="temporary copy"):
+        client.fetch_into(state, group=group)
+    with shardfold.SiteLoop(client, network, group=group, last_round=round) as loop:
+        for _ in loop:
+            network(torch.arange(5)).square().sum().backward()
+            torch.optim.SGD(network.parameters(), lr=0.1).step()
+            loop.submit()
+
+
+def test_fsdp1_module_is_loaded_by_the_loop_and_refused_as_a_target(start_ranks):
+    network = build_network(0)
+    with shardfold.LocalCluster(network.state_dict(), [1], aggregators=2, coordinators=1) as cluster:
+        operator = cluster.connect_operator()
+        round = operator.open_round(base=operator.publish(network.state_dict())["round"], min_sites=1)[
+            "round"
+        ]
+        wait_for_results(start_ranks(2, run_fsdp1_site, cluster.connect_site(1), round))
+        network(torch.arange(5)).square().sum().backward()
+        torch.optim.SGD(network.parameters(), lr=0.1).step()
+        for name, tensor in operator.fetch_state_dict(round)[1].items():
+            torch.testing.assert_close(tensor, network.state_dict()[name])
+
+
+def fetch_after_restart(operator, rounds):
+    """Processes that torchrun restarts have no state of their own, and a store with the earlier keys."""
+    for round in rounds:
+        state = distribute_state(9, (2,))
+        with pytest.raises(shardfold.InvalidInputError, match=f'rank 0 passed .*"round": {round}'):
+            operator.fetch_into(state, round + distributed.get_rank())
+        distributed.barrier()
+        shardfold._exchange._state_by_group.clear()
+    assert operator.fetch_into(state, round) == round
+    assert_same_tensors(gather_state(state), build_model(2).state_dict())
+
+
+def test_restarted_ranks_ignore_the_keys_of_their_predecessors(operator, start_ranks):
+    rounds = [operator.publish(build_model(seed).state_dict())["round"] for seed in (1, 2)]
+    wait_for_results(start_ranks(2, fetch_after_restart, operator, rounds))
+
+
+def share_one_group(clients):
+    rank, group = distributed.get_rank(), distributed.group.WORLD
+    first, second = ({f"stage{rank}": torch.zeros(4096)} for _ in clients)
+    with pytest.raises(shardfold.InvalidInputError, match="different sites or clusters"):
+        clients[rank].fetch_into(first, group=group)
+
+    def fetch_on_another_thread(_progress):
+        with (
+            ThreadPoolExecutor(1) as executor,
+            pytest.raises(shardfold.InvalidInputError, match="two threads"),
+        ):
+            executor.submit(clients[0].fetch_into, second, group=group).result()
+
+    clients[0].fetch_into(first, group=group, progress=fetch_on_another_thread)
+    with (
+        shardfold.SiteLoop(clients[1], first, group=group) as first_loop,
+        shardfold.SiteLoop(clients[0], second, group=group) as second_loop,
+    ):
+        next(zip(first_loop, second_loop, strict=True))
+    return [stage[f"stage{rank}"].unique().tolist() for stage in (first, second)]
+
+
+def build_stages(value):
+    return {f"stage{rank}": torch.full((4096,), float(value)) for rank in range(2)}
+
+
+@pytest.fixture
+def stage_cluster():
+    """A cluster whose round 1 is `build_stages(1)`."""
+    with shardfold.LocalCluster(build_stages(0), [1, 2], aggregators=2, coordinators=1) as cluster:
+        cluster.connect_operator().publish(build_stages(1))
+        yield cluster
+
+
+def test_calls_and_loops_on_one_group_are_not_mixed(stage_cluster, start_ranks):
+    with shardfold.LocalCluster(build_stages(0), [1], aggregators=2, coordinators=1) as other_cluster:
+        other_cluster.connect_operator().publish(build_stages(2))
+        for cluster in (stage_cluster, other_cluster):
+            cluster.connect_operator().open_round(base=1, min_sites=1)
+        clients = [stage_cluster.connect_site(1), other_cluster.connect_site(1)]
+        assert wait_for_results(start_ranks(2, share_one_group, clients)) == [[[2], [1]]] * 2
+
+
+def move_between_machines(client, operator, directory):
+    """Rank 1 returns to the update of the first launch, while rank 0 has that of the second."""
+    rank = distributed.get_rank()
+    for machines, delta in [("ab", 3), ("ac", 300), ("ab", 30000)]:
+        stage, options = torch.zeros(4096), {"state_directory": directory / machines[rank], "last_round": 3}
+        with (
+            suppress(InterruptedError),
+            shardfold.SiteLoop(
+                client, {f"stage{rank}": stage}, group=distributed.group.WORLD, **options
+            ) as loop,
+        ):
+            if (delta, rank) == (30000, 0):
+                operator.open_round([1], base=1, min_sites=1, optimizer=SUM_OF_DELTAS)
+            for _ in loop:
+                stage += delta
+                loop.submit()
+                if delta != 30000:
+                    raise InterruptedError
+        distributed.barrier()
+
+
+def test_parts_of_two_saved_updates_are_not_combined(stage_cluster, start_ranks, tmp_path):
+    operator = stage_cluster.connect_operator()
+    operator.abort_round(operator.open_round(base=1, optimizer=SUM_OF_DELTAS, max_staleness=1)["round"])
+    wait_for_results(start_ranks(2, move_between_machines, stage_cluster.connect_site(1), operator, tmp_path))
+    assert_same_tensors(operator.fetch_state_dict(3)[1], build_stages(30001))
+
+
+def submit_different_copies(client):
+    """Rank 1 has a copy of the tensor of rank 0."""
+    rank, copy = distributed.get_rank(), torch.zeros(4096)
+    model = {f"stage{rank}": torch.zeros(4096)} | ({"head": copy} if rank else {})
+    with shardfold.SiteLoop(client, model, group=distributed.group.WORLD, tied={"head": "stage0"}) as loop:
+        next(iter(loop))
+        model[f"stage{rank}"] += 1
+        with pytest.raises(shardfold.LayoutMismatchError, match="'head' differs from 'stage0'"):
+            loop.submit()
+        copy += 1
+        loop.submit()
+
+
+def test_loop_compares_tied_copies_across_ranks(stage_cluster, start_ranks):
+    operator = stage_cluster.connect_operator()
+    operator.open_round([1], base=1, min_sites=1)
+    wait_for_results(start_ranks(2, submit_different_copies, stage_cluster.connect_site(1)))
+    assert_same_tensors(operator.fetch_state_dict(2)[1], build_stages(2))
+
+
+def is_refused_update_released(client):
+    gc.disable()
+    update = {f"stage{distributed.get_rank()}": torch.zeros(4096)}
+    [reference] = map(weakref.ref, update.values())
+    with suppress(shardfold.InvalidInputError):
+        client.submit(update, 1, weight=0.5, group=distributed.group.WORLD)
+    del update
+    return reference() is None
+
+
+def test_error_of_the_ranks_retains_no_update(cluster, start_ranks):
+    assert wait_for_results(start_ranks(2, is_refused_update_released, cluster.connect_site(1))) == [
+        True,
+        True,
+    ]
+
+
+def fetch_with_a_paused_rank(operator):
+    """Rank 1 has no tensor, and is stopped once it has downloaded its share for rank 0."""
+    rank, process_ids, paused_at = distributed.get_rank(), [0, 0], []
+    distributed.all_gather_object(process_ids, os.getpid())
+
+    def pause_rank(progress):
+        if rank == 1 and progress.phase == "finished" and not paused_at:
+            paused_at.append(time.monotonic())
+            time.sleep(0.2)
+            os.kill(os.getpid(), signal.SIGSTOP)
+
+    target, options = {} if rank else build_model(1).state_dict(), {"max_rate": None if rank else 1e5}
+    try:
+        operator.fetch_into(target, group=distributed.group.WORLD, progress=pause_rank, **options)
+    finally:
+        if rank == 0:
+            time.sleep(8)
+            os.kill(process_ids[1], signal.SIGCONT)
+    return [time.monotonic() - started_at > 10 for started_at in paused_at]
+
+
+def test_rank_that_resumes_after_the_end_of_a_call_learns_its_success(operator, start_ranks):
+    operator.publish(build_model(2).state_dict())
+    operator = shardfold.Operator(operator.profile, connect_timeout=10)
+    assert wait_for_results(start_ranks(2, fetch_with_a_paused_rank, operator)) == [[], [True]]

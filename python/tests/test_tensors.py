@@ -57,6 +57,15 @@ def test_pickle_checkpoint_is_submitted(operator, tmp_path):
     assert_same_tensors(operator.fetch_state_dict()[1], remove_tied_name(state))
 
 
+def test_pickle_that_is_truncated_during_its_upload_is_an_invalid_file(operator, tmp_path):
+    path = tmp_path / "model.pt"
+    torch.save(build_model(4).state_dict(), path)
+    with pytest.raises(shardfold.InvalidInputError, match=r"model\.pt was truncated"):
+        operator.publish(
+            path, max_rate=5e4, progress=lambda event: event.transferred_bytes and path.write_bytes(b"")
+        )
+
+
 def test_pickle_from_before_pytorch_1_6_is_refused(operator, tmp_path):
     """PyTorch cannot load this format with `weights_only=True`."""
     torch.save(build_model(4).state_dict(), tmp_path / "old.pt", _use_new_zipfile_serialization=False)

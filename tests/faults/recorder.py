@@ -51,7 +51,7 @@ class Recorder:
     ) -> int:
         """Opens the next round. An attempt whose outcome is unknown is looked up before it is repeated."""
         start, options = time.time(), {"base": base, **(step or {}), **options}
-        self._declaration = {"base": base, "updates": step and step["updates"]}
+        self._declaration = {"base": base, "updates": options.get("updates")}
 
         def try_open() -> int | None:
             result = self.cluster.run_command("round", "open", sites=sites, min_sites=min_sites, **options)

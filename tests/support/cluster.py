@@ -41,6 +41,7 @@ class Cluster:
         self.environment: dict[str, str] = {}
         self.clocks = WallClocks(directory.with_name(f"{directory.name}-clocks"))
         self._processes: list[Process] = []
+        self._update_kinds: dict[int, object] = {}
 
     def create(self, model: Path, sites: Iterable[int] | str, **options: object) -> "Cluster":
         arguments = format_options({"like": model, "sites": sites, **options})
@@ -93,7 +94,10 @@ class Cluster:
         return self.start_command(*arguments, site=site, **options).wait_for_exit(timeout_seconds)
 
     def open_round(self, sites: Iterable[int] | None = None, **options: object) -> int:
-        return self.run_command("round", "open", sites=sites, **options).expect_success()["round"]
+        """Its `updates` option becomes the default of `start_submit` for the round."""
+        round_number = self.run_command("round", "open", sites=sites, **options).expect_success()["round"]
+        self._update_kinds[round_number] = options.get("updates")
+        return round_number
 
     def show_round(self, round_number: int) -> dict[str, Any]:
         return self.run_command("round", "show", round_number).expect_success()
@@ -113,6 +117,7 @@ class Cluster:
 
     def start_submit(self, site: int, update: Path, round_number: int, **options: object) -> Process:
         options = {"round": round_number, "progress_interval": "50ms", **options}
+        options.setdefault("updates", self._update_kinds.get(round_number))
         return self.start_command("submit", update, site=site, **options)
 
     def submit_update(self, site: int, update: Path, round_number: int, **options: object) -> Result:

@@ -26,9 +26,10 @@ class ExpectedRound:
             served_base = self.result[name].astype(np.float32)
             base = self.master_weights.get(name, served_base)
             if name.endswith("running_var"):
-                result = mean if updates == "weights" else base + mean
+                result = mean if updates == "weights" else np.where(base + mean < 0, base, base + mean)
             else:
-                gradient = served_base - mean if updates == "weights" else -mean
+                rounded_base = served_base.astype(dtype).astype(np.float32)
+                gradient = rounded_base - mean if updates == "weights" else -mean
                 step = self._compute_step(stepped.moments, name, gradient, optimizer, constants)
                 result = base - constants["learning_rate"] * step
             stepped.master_weights[name] = np.asarray(result)

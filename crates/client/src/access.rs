@@ -4,11 +4,13 @@ use std::path::Path;
 use std::time::Duration;
 
 use shardfold_config::{Credentials, IdentityFile, Profile};
+use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
 use shardfold_core::protocol::access::{AccessChange, AccessView};
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::settings::NodeSpec;
+use shardfold_transport::ca_chain::CaChain;
 use shardfold_transport::pki::{CertificateAuthority, describe_credentials};
 use shardfold_transport::renewal::renew_credentials;
 
@@ -30,6 +32,12 @@ impl Client {
 
     pub fn get_credentials(&self) -> Credentials {
         self.tls.get_credentials()
+    }
+
+    /// Identifies this identity in this cluster. No renewal or rotation of the CA changes it.
+    pub fn compute_owner_id(&self) -> Result<Digest> {
+        let first_ca = CaChain::parse(&self.get_credentials().ca_certificate)?.encode_first_ca();
+        Ok(Digest::hash_parts(&[first_ca.as_bytes(), self.get_identity().to_string().as_bytes()]))
     }
 
     /// Replaces the credentials in `file`, which has this client's identity. It writes nothing.

@@ -17,6 +17,7 @@ use shardfold_transport::{
 use crate::control::ReloadingControl;
 use crate::model::ModelCache;
 use crate::ranks::RankGroup;
+use crate::step_count::StepCountCache;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a call that has already reached the cluster waits out an outage of the coordinators.
@@ -35,6 +36,7 @@ pub struct Client {
     /// Set during a collective call.
     pub(crate) ranks: Option<Arc<RankGroup>>,
     pub(crate) model: ModelCache,
+    pub(crate) step_count: StepCountCache,
 }
 
 /// Extracts the expected variant from a `Response`.
@@ -66,7 +68,15 @@ impl Client {
             profile.credentials.ca_certificate.as_bytes(),
             tls.get_identity().to_string().as_bytes(),
         ]);
-        Ok(Self { tls, control, profile_id, timeout: DEFAULT_TIMEOUT, ranks: None, model: ModelCache::default() })
+        Ok(Self {
+            tls,
+            control,
+            profile_id,
+            timeout: DEFAULT_TIMEOUT,
+            ranks: None,
+            model: ModelCache::default(),
+            step_count: StepCountCache::default(),
+        })
     }
 
     /// Sets how long a call waits for a leader, or a fetch for a holder, before it fails with `Unavailable`.

@@ -18,6 +18,7 @@ mod ranks;
 mod records;
 mod reference;
 mod source;
+mod step_count;
 mod stripes;
 mod submit;
 mod verify;

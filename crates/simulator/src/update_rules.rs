@@ -70,6 +70,7 @@ impl Simulation {
     /// Declares a kind in `update`, and returns the base that `site` declares. Some are invalid.
     pub(crate) fn draw_declaration(&mut self, round: &Round, site: SiteId, update: &mut Update) -> Option<RoundId> {
         if !self.uses_update_rules() || round.shape.kind.is_publish() {
+            update.offer.updates = round.update_rules.is_kind_required.then(|| round.get_update_kind());
             return round.base;
         }
         // A repeated request can be logged without the limit, after the site has learned of its refusal and exited.

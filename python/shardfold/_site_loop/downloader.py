@@ -78,7 +78,8 @@ class Downloader:
         self, shards: Shards, previous: Base | None, round: int | None, after: int | None
     ) -> Base:
         client, group = self._worker.client, self._worker.group
-        result = client._find_common_result(client._start_collective(shards, group), round, after, None)
+        with client._start_collective(shards, group) as collective:
+            result = client._find_common_result(collective, round, after, None)
         description = self.description = client.describe_model(result.round)
         is_new_model = previous is None or previous.description["origin"] != description["origin"]
         has_frozen = is_new_model and not self._skip_frozen
@@ -89,5 +90,10 @@ class Downloader:
         for name, values in previous.tensors.items() if previous else ():
             if name in buffers and describe_tensor(name, values) == describe_tensor(name, buffers[name]):
                 copy_values(buffers[name], values)
-        client._write_result(result, buffers, client._start_collective(buffers, group), **self._options)
+        with client._start_collective(buffers, group) as collective:
+            if collective:
+                collective.exchange.gather_results("the check of frozen tensors", model.check_frozen_shapes)
+            else:
+                model.check_frozen_shapes()
+            client._write_result(result, buffers, collective, **self._options)
         return Base(result.round, client.get_round(result.round)["opened_at_ms"], description, buffers)

@@ -1,40 +1,56 @@
 """The training thread's side of the site loop."""
 
+import secrets
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import Future
 from contextlib import ExitStack, suppress
 from itertools import chain
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal, Self, TypeAlias, Union
+from typing import TYPE_CHECKING, Any, Literal, Self, TypeAlias, Union, cast
 
 from shardfold._arguments import Rate, convert_weight
 from shardfold._progress import ProgressOption
+from shardfold._ranks import Collective
 from shardfold._sharding import Shards, find_group, select_shards
+from shardfold._site_loop.copies import check_tied_copies
 from shardfold._site_loop.downloader import Base, Downloader
+from shardfold._site_loop.frozen import FrozenTensors
 from shardfold._site_loop.model import LocalModel, list_model_tensors
 from shardfold._site_loop.rounds import (
     check_result_kind,
     find_newest_round,
+    find_round,
     forecast_round,
+    has_valid_start,
+    is_awaiting_offer,
+    is_downloadable,
     is_live,
     list_bases,
 )
 from shardfold._site_loop.updates import PendingUpdate, UpdateHeader, UpdateStore
-from shardfold._site_loop.uploader import Uploader, decline_round
+from shardfold._site_loop.uploader import Uploader
 from shardfold._site_loop.worker import WAIT_TIMEOUT_SECONDS, Cancelled, Worker, logger
-from shardfold._tensors import FilePath, Tensors
+from shardfold._tensors import FilePath, Tensors, is_instance
 from shardfold._ties import check_ties
 from shardfold.client import Client
-from shardfold.errors import AbortedError, LayoutMismatchError, build_argument_error
-from shardfold.views import ModelDescription, Receipt, UpdateKind
+from shardfold.errors import (
+    AbortedError,
+    LayoutMismatchError,
+    RefusedError,
+    UnavailableError,
+    build_argument_error,
+)
+from shardfold.views import ModelDescription, Receipt, RoundView, UpdateKind
 
 if TYPE_CHECKING:
     import torch
     from torch.distributed import ProcessGroup
 
 SiteModel: TypeAlias = Union["torch.nn.Module", Tensors, Callable[[], Tensors]]
-Action: TypeAlias = tuple[Literal["finish_upload", "finish_download", "download", "train", "stop"], Any]
+Action: TypeAlias = tuple[
+    Literal["finish_upload", "finish_download", "download", "reload", "train", "stop"], Any
+]
 
 
 class SiteLoop:
@@ -82,6 +98,8 @@ class SiteLoop:
         self._skip_frozen = skip_frozen
         self._tied = dict(tied or {})
         self._transfer_options = {"max_rate": max_rate, "progress": progress}
+        if group is None and is_instance(model, "torch.distributed.fsdp", "FullyShardedDataParallel"):
+            raise build_argument_error("a FullyShardedDataParallel model needs group= with the site's ranks")
         self._group = find_group(list_model_tensors(model)) if group is None else group
         self._cleanup: ExitStack | None = None
 
@@ -92,22 +110,25 @@ class SiteLoop:
         self._uploads: deque[tuple[PendingUpdate, Future[Receipt | None]]] = deque()
         self._committed_updates: list[PendingUpdate] = []
         # While an iteration has not submitted: its kind of update, and the deltas added to its base.
-        self._iteration: tuple[UpdateKind, list[Shards]] | None = None
-        self._worker = Worker(self._client, self._group, "loop")
+        self._iteration: tuple[UpdateKind, list[PendingUpdate]] | None = None
+        # The round of an iteration that has not submitted, until the site has declined it.
+        self._unsubmitted_round: int | None = None
+        self._frozen = FrozenTensors()
+        self._resized_origin: int | None = None
+        loop_id = self._loop_id = self._agree_on_loop_id()
+        self._worker = Worker(self._client, self._group, f"{loop_id}/loop")
         # Each change in a transfer cancels the current wait of this worker.
         self._waiter = Worker(self._client, None, "wait")
-        if self._worker.exchange:
-            self._worker.exchange.share_credentials()  # It uses the group, which other threads must not.
         options, on_change = self._transfer_options, self._waiter.cancellation.set
         with ExitStack() as cleanup:
-            worker = Worker(self._client, self._group, "upload")
+            worker = Worker(self._client, self._group, f"{loop_id}/upload")
             self._uploader = Uploader(worker, self._open_store(cleanup), self._last_round, options, on_change)
             cleanup.callback(self._uploader.close)
             for update in self._uploader.restore_updates():
                 logger.info("Resuming the update that was trained from round %d", update.header.base)
                 self._uploads.append((update, self._uploader.start_upload(update, is_saved=True)))
             self._serial = max((update.header.serial for update, _ in self._uploads), default=0)
-            worker = Worker(self._client, self._group, "download")
+            worker = Worker(self._client, self._group, f"{loop_id}/download")
             self._downloader = Downloader(worker, self._tied, self._skip_frozen, options, on_change)
             cleanup.callback(self._downloader.close)
             self._start_download()
@@ -119,6 +140,9 @@ class SiteLoop:
         with cleanup or ExitStack():
             while self._uploads and exception_class is None:
                 self._finish_upload()
+            if self._unsubmitted_round and exception_class is None and self._worker.rank == 0:
+                with suppress(RefusedError, AbortedError, UnavailableError):
+                    self._client.decline_round(self._unsubmitted_round)
 
     def __iter__(self) -> Iterator[int]:
         if self._cleanup is None:
@@ -130,13 +154,14 @@ class SiteLoop:
                 case "finish_download", _:
                     self._finish_download()
                 case "download", round:
-                    self._downloader.cancel_download()
-                    self._worker.run_on_all_ranks("the cancellation of a download", lambda: None)
+                    self._cancel_download()
                     self._start_download(round)
-                case "train", (kind, open_round):
-                    yield self._load_base(kind)
-                    if self._iteration and open_round:
-                        decline_round(self._worker, open_round)
+                case "reload", _:
+                    self._reload_model()
+                case "train", (kind, round, serials):
+                    if base := self._load_base(kind, serials):
+                        self._unsubmitted_round = round
+                        yield base.round
                     self._iteration = None
                 case _:
                     return
@@ -154,14 +179,38 @@ class SiteLoop:
                 f"the ranks passed the weights {[weight, *other_weights]}; pass the site's on every rank"
             )
             raise build_argument_error(message)
-        base, (kind, deltas) = self._base, self._iteration
-        tensors = self._match_model(base).build_update(base.tensors, deltas, kind == "deltas")
-        self._serial, self._iteration = self._serial + 1, None
+        base, (kind, parents) = self._base, self._iteration
+        model = self._match_model(base)
+        check_tied_copies(self._worker, model)
+        tensors = model.build_update(base.tensors, [parent.tensors for parent in parents], kind == "deltas")
+        self._serial, self._iteration, self._unsubmitted_round = self._serial + 1, None, None
         origin = base.description["origin"]
         header = UpdateHeader(self._serial, self._site, weight, kind, base.round, base.opened_at_ms, origin)
+        header.loop_id, header.parent_serials = self._loop_id, [parent.header.serial for parent in parents]
         update = PendingUpdate(header, tensors)
         reference = base.tensors if kind == "weights" and self._group is None else None
         self._uploads.append((update, self._uploader.start_upload(update, reference)))
+
+    def _agree_on_loop_id(self) -> str:
+        """Returns a random ID, which separates this loop's exchanges and saved updates from any other's."""
+        worker = Worker(self._client, self._group, "start")
+        if worker.exchange is None:
+            return secrets.token_hex(8)
+        with worker.exchange.reserve_channel():
+            collective = Collective({}, worker.exchange, self._client._get_native().owner_id)
+            collective.check_equal_arguments("loop", lambda: f"skip_frozen={self._skip_frozen}")
+            worker.exchange.share_credentials()  # It uses the group, which other threads must not.
+            return worker.exchange.gather_results("the start of a loop", lambda: secrets.token_hex(8))[0]
+
+    def _detect_temporary_tensors(self, base: Base) -> bool:
+        """Returns whether the model must be loaded with `load_state_dict`."""
+        name = self._match_model(base).find_temporary_name(self._match_model(base), base.tensors)
+        if name is not None and not hasattr(self.model, "load_state_dict"):
+            raise build_argument_error(
+                f"model returns a new copy of {name!r} each time, so the loop cannot load it; return the "
+                "tensors themselves, or pass an object with state_dict and load_state_dict"
+            )
+        return name is not None
 
     def _select_shards(self) -> Shards:
         return select_shards(list_model_tensors(self.model))
@@ -188,32 +237,78 @@ class SiteLoop:
             return "finish_upload", None
         if self._downloader.future.done():
             return "finish_download", None
-        if self._base is not None:
-            # An update that moves on after this line only makes the forecast later than necessary.
-            pending_rounds = [update.header.round for update, _ in self._uploads]
-            known_round = max(self._known_round, self._downloaded_round, *filter(None, pending_rounds))
-            newest = find_newest_round(self._client, known_round)
-            self._known_round = newest["round"]
-            round, bases = forecast_round(newest, list_bases(self._client, newest), pending_rounds)
-            if self._last_round is not None and round > self._last_round:
-                if not self._uploads:
-                    return "stop", None
-            elif self._base.round in bases:
-                check_result_kind(newest)
-                check_result_kind(self._client.get_round(self._base.round))
-                return "train", (newest["updates"], round if round == newest["round"] else None)
-            elif bases and bases[0] <= self._downloaded_round and bases[0] != self._requested_round:
-                return "download", bases[0]
-            elif not bases and not self._uploads:
-                with suppress(Cancelled, AbortedError):
-                    client = self._waiter.client
-                    wait_for_change = client.wait_for_round if is_live(newest) else client.wait_for_next_round
-                    self._known_round = wait_for_change(newest["round"], timeout=WAIT_TIMEOUT_SECONDS)[
-                        "round"
-                    ]
-                raise TimeoutError
+        if self._base is not None and (action := self._select_action(self._base)):
+            return action
         self._waiter.cancellation.wait(WAIT_TIMEOUT_SECONDS)
         raise TimeoutError
+
+    def _select_action(self, base: Base) -> Action | None:
+        """Returns None to wait for a change in a transfer."""
+        pending_rounds = [update.header.round for update, _ in self._uploads]
+        known_round = max(self._known_round, self._downloaded_round, *filter(None, pending_rounds))
+        newest = find_newest_round(self._client, known_round)
+        if newest is None:
+            return "reload", None
+        self._known_round = newest["round"]
+        # The uploader is about to learn the outcome of any other round, which decides what is pending.
+        undecided_round = newest["round"] if is_live(newest) and not newest["refused"] else None
+        has_changed = pending_rounds != [update.header.round for update, _ in self._uploads]
+        if has_changed or set(pending_rounds) - {None, undecided_round}:
+            return None
+        if self._unsubmitted_round and not self._uploads and newest["round"] >= self._unsubmitted_round:
+            with suppress(RefusedError, AbortedError):
+                self._client.decline_round(self._unsubmitted_round)
+            self._unsubmitted_round = None
+            raise TimeoutError
+        newest_bases = list_bases(self._client, newest)
+        round, bases = forecast_round(newest, newest_bases, pending_rounds)
+        if self._unsubmitted_round:
+            bases = []
+        elif self._last_round is not None and round > self._last_round:
+            return None if self._uploads else ("stop", None)
+        if base.round in bases:
+            base_view = find_round(self._client, base.round)
+            if base_view is None or base_view["opened_at_ms"] != base.opened_at_ms:
+                return "reload", None
+            check_result_kind(newest)
+            check_result_kind(base_view)
+            later_commits = bases[: bases.index(base.round)]
+            serials = [
+                update.header.serial
+                for update in self._committed_updates
+                if update.header.round in later_commits
+            ]
+            serials += self._list_acceptable_serials(newest, newest_bases, pending_rounds)
+            return "train", (newest["updates"], round, serials)
+        for candidate in bases:
+            if is_downloadable(find_round(self._client, candidate)):
+                is_skipped = candidate <= self._downloaded_round and candidate != self._requested_round
+                return ("download", candidate) if is_skipped else None
+        if self._uploads:
+            return None
+        if not self._unsubmitted_round and is_awaiting_offer(newest):
+            logger.warning("Declining round %d: none of its bases %s can be downloaded", round, bases)
+            self._unsubmitted_round = round
+            raise TimeoutError
+        with suppress(Cancelled, AbortedError, RefusedError):
+            client = self._waiter.client
+            wait_for_change = client.wait_for_round if is_live(newest) else client.wait_for_next_round
+            self._known_round = wait_for_change(newest["round"], timeout=WAIT_TIMEOUT_SECONDS)["round"]
+        raise TimeoutError
+
+    def _list_acceptable_serials(
+        self, newest: RoundView, newest_bases: list[int], pending_rounds: list[int | None]
+    ) -> list[int]:
+        """Returns the uploads that `newest` has, or that it or a later round will accept."""
+        serials: list[int] = []
+        earlier_rounds: list[int | None] = []
+        for (update, _), round in zip(self._uploads, pending_rounds, strict=True):
+            header, bases = update.header, forecast_round(newest, newest_bases, earlier_rounds).bases
+            is_valid = round is not None or has_valid_start(self._client, header, newest["round"], bases)
+            if is_valid and not self._uploader.has_diverged(header):
+                serials.append(header.serial)
+                earlier_rounds.append(round)
+        return serials
 
     def _finish_upload(self) -> None:
         update, future = self._uploads.popleft()
@@ -233,24 +328,24 @@ class SiteLoop:
         after = self._downloaded_round if round is None else None
         self._downloader.start_download(self._select_shards(), self._base, round=round, after=after)
 
-    def _wait_for_download(self) -> Base:
-        """Resizes the model at most once for each model of the cluster."""
-        resized_origin = None
-        while True:
-            try:
-                return self._downloader.future.result()
-            except LayoutMismatchError as error:
-                description = self._downloader.description
-                self._check_ties(description)
-                if self._resize is None or description["origin"] == resized_origin:
-                    error.add_note(
-                        "SiteLoop follows a new layout if its resize= function adapts the model to it."
-                    )
-                    raise
-            logger.info("Resizing the model to that of round %d", description["origin"])
-            resized_model, resized_origin = self._resize(description), description["origin"]
-            self.model, self._base = self.model if resized_model is None else resized_model, None
-            self._start_download(self._requested_round)
+    def _cancel_download(self) -> None:
+        self._downloader.cancel_download()
+        self._worker.run_on_all_ranks("the cancellation of a download", lambda: None)
+
+    def _reload_model(self, round: int | None = None) -> None:
+        """Forgets the base, and downloads `round` or the latest one with its frozen tensors."""
+        self._cancel_download()
+        self._base, self._downloaded_round = None, self._downloaded_round if round else 0
+        self._start_download(round)
+
+    def _resize_model(self, error: LayoutMismatchError, description: ModelDescription) -> None:
+        """Raises `error` if the model was already resized for `description`."""
+        if self._resize is None or description["origin"] == self._resized_origin:
+            error.add_note("SiteLoop follows a new layout if its resize= function adapts the model to it.")
+            raise error
+        logger.info("Resizing the model to that of round %d", description["origin"])
+        resized_model, self._resized_origin = self._resize(description), description["origin"]
+        self.model = self.model if resized_model is None else resized_model
 
     def _check_ties(self, description: ModelDescription) -> None:
         if self._tied:
@@ -258,13 +353,29 @@ class SiteLoop:
             check_ties(self._tied, set(chain(*names)), description)
 
     def _finish_download(self) -> None:
-        base = self._wait_for_download()
+        try:
+            base = self._downloader.future.result()
+        except LayoutMismatchError as error:
+            self._check_ties(self._downloader.description)
+            self._resize_model(error, self._downloader.description)
+            return self._reload_model(self._requested_round)
+        except RefusedError as error:
+            if error.code != "expired":
+                raise
+            return self._start_download() if self._base else self._reload_model()
         if self._base is None:
             self._check_ties(base.description)
-        frozen_names = base.tensors.keys() & {spec["name"] for spec in base.description["frozen"]}
-        if frozen_names:
-            self._match_model(base).load_values(
-                Shards({name: base.tensors.pop(name) for name in frozen_names}, {})
+        if self._base is None or self._base.description["origin"] != base.description["origin"]:
+            flags = self._worker.run_on_all_ranks(
+                "the model check", lambda: self._detect_temporary_tensors(base)
+            )
+            self._has_temporary_tensors = any(flags)
+            names = base.tensors.keys() & {spec["name"] for spec in base.description["frozen"]}
+            frozen = {name: base.tensors.pop(name) for name in names}
+            base = base._replace(tensors=Shards(base.tensors, base.tensors.parts))
+            self._worker.run_on_all_ranks(
+                "the load of frozen tensors",
+                lambda: self._frozen.record_values(self._load_values(base, frozen, []), frozen),
             )
         self._base, self._downloaded_round = base, max(self._downloaded_round, base.round)
         self._committed_updates = [
@@ -272,9 +383,21 @@ class SiteLoop:
             for update in self._committed_updates
             if (update.header.round or 0) > self._downloaded_round
         ]
-        self._start_download()
+        return self._start_download()
 
-    def _load_base(self, kind: UpdateKind) -> int:
+    def _load_values(self, base: Base, values: Mapping[str, Any], deltas: list[Shards]) -> LocalModel:
+        """Returns the model's tensors after the load."""
+        tensors = list_model_tensors(self.model)
+        model = LocalModel(select_shards(tensors), base.description, self._tied)
+        model.load_values(values, deltas)
+        if not self._has_temporary_tensors:
+            return model
+        cast(Any, self.model).load_state_dict(tensors)
+        del tensors, model
+        return self._match_model(base)
+
+    def _load_base(self, kind: UpdateKind, serials: list[int]) -> Base | None:
+        """Adds the deltas of the updates `serials`. Returns None if the model must be downloaded again."""
         base = self._base
         assert base is not None
         updates = [*self._committed_updates, *(update for update, _ in self._uploads)]
@@ -283,16 +406,34 @@ class SiteLoop:
             "the selection of deltas",
             lambda: [
                 self._apply_pending
+                and update.header.serial in serials
                 and kind == update.header.kind == "deltas"
-                and (update.header.round or base.round + 1) > base.round
                 and update.header.model_origin == base.description["origin"]
                 and (update.tensors.keys(), update.tensors.parts) == (base.tensors.keys(), base.tensors.parts)
                 for update in updates
             ],
         )
-        deltas = [
-            update.tensors for update, *flags in zip(updates, *flags_by_rank, strict=True) if all(flags)
-        ]
-        self._match_model(base).load_values(base.tensors, deltas)
-        self._iteration = kind, deltas
-        return base.round
+        parents = [update for update, *flags in zip(updates, *flags_by_rank, strict=True) if all(flags)]
+
+        def load_and_detect_changes() -> bool:
+            values, deltas = {**self._frozen.buffers, **base.tensors}, [parent.tensors for parent in parents]
+            model = self._load_values(base, values, deltas)
+            model.check_shared_memory(values, deltas)
+            if self._has_temporary_tensors and (
+                names := model.list_different_names(model.compute_expected_checksums(values, values, deltas))
+            ):
+                message = (
+                    f"load_state_dict did not keep the values of {names[:8]}; the model ties or rounds them"
+                )
+                raise LayoutMismatchError(message, "layout_mismatch")
+            return self._frozen.detect_changes(model)
+
+        try:
+            if not any(self._worker.run_on_all_ranks("the load of the model", load_and_detect_changes)):
+                self._iteration = kind, parents
+                return base
+            logger.warning("Training changed frozen tensors; downloading them again, and keeping a copy")
+        except LayoutMismatchError as error:
+            self._resize_model(error, base.description)
+        self._reload_model(base.round)
+        return None

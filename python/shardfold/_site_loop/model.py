@@ -1,14 +1,19 @@
 """Moves values between the site's model and buffers in host memory. A buffer has its tensor's library."""
 
 import math
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from itertools import chain
 from typing import Any
 
 from shardfold._sharding import Shards
 from shardfold._tensors import (
     allocate_array,
     allocate_torch_tensor,
+    build_sharing_error,
+    check_torch_tensor,
+    compute_checksum,
     convert_dtype,
+    find_shared_groups,
     get_library_dtype,
     identify_memory,
     is_instance,
@@ -16,7 +21,7 @@ from shardfold._tensors import (
     name_tensors,
 )
 from shardfold._ties import index_specs
-from shardfold.errors import build_argument_error
+from shardfold.errors import LayoutMismatchError, build_argument_error
 from shardfold.views import ModelDescription, TensorSpec
 
 FLOAT_DTYPES = ("F16", "BF16", "F32", "F64")
@@ -81,6 +86,12 @@ def sum_blocks(terms: Sequence[Any], block: tuple[Any, ...]) -> Any:
     return total
 
 
+def convert_blocks(terms: Sequence[Any], dtype_name: str) -> Iterator[Any]:
+    """Yields the sum of `terms` in contiguous blocks of host memory."""
+    terms = [term.cpu() if is_on_device(term) else term for term in terms]
+    return (convert_tensor(sum_blocks(terms, block), dtype_name) for block in iterate_blocks(terms[0].shape))
+
+
 class LocalModel:
     """This rank's tensors, matched to the cluster's model. Buffers have the names that the cluster stores."""
 
@@ -106,23 +117,47 @@ class LocalModel:
 
     def allocate_buffers(self, result_specs: Sequence[TensorSpec], has_frozen: bool) -> Shards:
         """Returns a download's target. It has the local names and shapes, so the download checks them."""
-        dtypes = {spec["name"]: spec["dtype"] for spec in result_specs if spec["is_averaged"]}
+        dtypes = {spec["name"]: spec["dtype"] for spec in result_specs}
         buffers = {}
         for stored_name, (name, *_) in self._local_names.items():
             if has_frozen or stored_name not in self.frozen_names:
                 spec = self._local_specs[name].copy()
-                if spec["is_averaged"]:
+                model_dtype = self._get_spec(stored_name)["dtype"]
+                is_wider = spec["dtype"] in ("F32", "F64") and model_dtype in ("F16", "BF16", "F32")
+                if is_wider or spec["dtype"] == model_dtype:
                     spec["dtype"] = dtypes.get(stored_name, spec["dtype"])
                 buffers[stored_name] = allocate_buffer(spec, is_torch_tensor(self._shards[name]))
         return Shards(buffers, self.parts)
 
-    def load_values(self, base: Shards, deltas: Sequence[Shards] = ()) -> None:
+    def check_frozen_shapes(self) -> None:
+        """A download does not check the tensors that it skips."""
+        for stored_name in self.frozen_names & self._local_names.keys():
+            name, expected = self._local_names[stored_name][0], self._specs[stored_name]["shape"]
+            parts = self.parts.get(stored_name)
+            shape = parts[0].tensor_shape if parts else self._local_specs[name]["shape"]
+            if shape != expected:
+                message = f"the frozen tensor {name!r} has the shape {shape} instead of {expected}"
+                raise LayoutMismatchError(message, "layout_mismatch")
+
+    def find_temporary_name(self, other: "LocalModel", stored_names: Iterable[str]) -> str | None:
+        """Returns a name that has different memory in `other`, a second listing of the same model."""
+        for name in chain.from_iterable(self._local_names[stored_name] for stored_name in stored_names):
+            tensor = self._shards[name]
+            if 0 not in tensor.shape and identify_memory(tensor) != identify_memory(other._shards[name]):
+                return name
+        return None
+
+    def load_values(self, base: Mapping[str, Any], deltas: Sequence[Shards] = ()) -> None:
         """Sets the tensors that `base` has to `base` plus `deltas`."""
         for stored_name in base:
             names, values = self._local_names[stored_name], base[stored_name]
             tensors = [self._shards[name] for name in names]
-            if deltas and self._get_spec(stored_name)["is_averaged"]:
-                terms, values = [term[stored_name] for term in (base, *deltas)], tensors[0]
+            for name, tensor in zip(names, tensors, strict=True):
+                if is_torch_tensor(tensor):
+                    check_torch_tensor(name, tensor.detach())
+            terms = self._list_terms(stored_name, base, deltas)
+            if len(terms) > 1:
+                values = tensors[0]
                 if is_on_device(values):
                     values = allocate_torch_tensor(self._local_specs[names[0]])
                 for block in iterate_blocks(values.shape):
@@ -130,6 +165,58 @@ class LocalModel:
             for tensor in {identify_memory(tensor): tensor for tensor in reversed(tensors)}.values():
                 if tensor is not values:
                     copy_values(tensor, values)
+
+    def check_shared_memory(self, base: Mapping[str, Any], deltas: Sequence[Shards]) -> None:
+        """Fails if `load_values` has overwritten one stored tensor with another."""
+        stored_names = {name: stored_name for stored_name in base for name in self._local_names[stored_name]}
+        for group in find_shared_groups({name: self._shards[name] for name in stored_names}):
+            names = sorted({stored_names[name] for name in group})
+            if len(names) > 1 and self.list_different_names(
+                self.compute_expected_checksums(names, base, deltas)
+            ):
+                raise build_sharing_error(names)
+
+    def compute_expected_checksums(
+        self, stored_names: Iterable[str], base: Mapping[str, Any], deltas: Sequence[Shards] = ()
+    ) -> dict[str, int]:
+        """Returns the checksums that the tensors have after `load_values(base, deltas)`."""
+        return {
+            name: compute_checksum(self._convert_blocks(name, self._list_terms(name, base, deltas)))
+            for name in stored_names
+        }
+
+    def list_different_names(self, checksums: Mapping[str, int]) -> list[str]:
+        """Returns the stored names of which a local tensor does not have its checksum."""
+        return [
+            stored_name
+            for stored_name, checksum in checksums.items()
+            if any(
+                compute_checksum(self._convert_blocks(stored_name, [self._shards[name]])) != checksum
+                for name in self._local_names[stored_name]
+            )
+        ]
+
+    def list_copied_names(self) -> list[str]:
+        """Returns the updated tensors that have a copy here, under another name and in other memory."""
+        return [
+            stored_name
+            for stored_name, names in self._local_names.items()
+            if names != [stored_name] and stored_name not in self.frozen_names
+            if names[0] != stored_name or len({identify_memory(self._shards[name]) for name in names}) > 1
+        ]
+
+    def summarize_shards(self, stored_names: Iterable[str]) -> list[tuple[str, str, str, int]]:
+        """Returns the stored name, name, position and checksum of each local tensor."""
+        return [
+            (
+                stored_name,
+                name,
+                str(self._shards.parts.get(name)),
+                compute_checksum(self._convert_blocks(stored_name, [self._shards[name]])),
+            )
+            for stored_name in stored_names
+            for name in self._local_names.get(stored_name, ())
+        ]
 
     def build_update(self, base: Shards, deltas: Sequence[Shards], is_delta: bool) -> Shards:
         """Returns a copy of the tensors, or their change since `load_values(base, deltas)`."""
@@ -152,6 +239,13 @@ class LocalModel:
             else:
                 update[stored_name] = convert_tensor(tensor, get_library_dtype(spec), copy=True)
         return Shards(update, self.parts)
+
+    def _list_terms(self, stored_name: str, base: Mapping[str, Any], deltas: Sequence[Shards]) -> list[Any]:
+        is_averaged = self._get_spec(stored_name)["is_averaged"]
+        return [base[stored_name], *(delta[stored_name] for delta in deltas if is_averaged)]
+
+    def _convert_blocks(self, stored_name: str, terms: Sequence[Any]) -> Iterator[Any]:
+        return convert_blocks(terms, get_library_dtype(self._local_specs[self._local_names[stored_name][0]]))
 
     def _get_spec(self, stored_name: str) -> TensorSpec:
         return self._specs.get(stored_name) or self._local_specs[self._local_names[stored_name][0]]

@@ -1,8 +1,10 @@
 """Decides from the recent rounds which one an update can enter, and whether a base is recent enough."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from itertools import takewhile
 from typing import NamedTuple
 
+from shardfold._site_loop.updates import UpdateHeader
 from shardfold.client import Client
 from shardfold.errors import RefusedError, build_argument_error
 from shardfold.views import RoundView
@@ -26,7 +28,7 @@ def is_invited(view: RoundView) -> bool:
 
 
 def check_result_kind(view: RoundView) -> None:
-    if view["updates"] == "deltas" and view["optimizer"] is None and not view["is_rollback"]:
+    if view["updates"] == "deltas" and view["optimizer"] is None:
         raise build_argument_error(
             f"round {view['round']} commits a mean of deltas, which is not a model; open rounds with an "
             "optimizer, such as --optimizer sgd --momentum 0"
@@ -42,22 +44,66 @@ def find_round(client: Client, round: int) -> RoundView | None:
         return None
 
 
-def find_newest_round(client: Client, known_round: int) -> RoundView:
-    view = client.get_round(known_round)
-    while not is_live(view) and (following := find_round(client, view["round"] + 1)):
-        view = following
+def is_downloadable(view: RoundView | None) -> bool:
+    if view is None or view["state"] != "committed":
+        return False
+    return not view["is_deleted"] and not view["is_hidden_from_sites"]
+
+
+def is_lost(client: Client, round: int) -> bool:
+    """Returns whether `round` has no record although its number is used, as after a partial recovery."""
+    try:
+        client.get_round(round)
+    except RefusedError as error:
+        return error.code == "expired"
+    return False
+
+
+def iterate_earlier_rounds(client: Client, round: int) -> Iterator[RoundView]:
+    """Yields the rounds below `round`, newest first. A recovery can leave any gap in the numbers."""
+    while (round := round - 1) > 0:
+        if view := find_round(client, round):
+            yield view
+        else:
+            round = 1 + max(
+                (item["round"] for item in client.list_rounds() if item["round"] < round), default=0
+            )
+
+
+def find_newest_round(client: Client, known_round: int) -> RoundView | None:
+    """A restore can have removed `known_round`, and even all rounds."""
+    view = next(iterate_earlier_rounds(client, known_round + 1), None)
+    try:
+        while view and not is_live(view):
+            view = client.get_round(view["round"] + 1)
+    except RefusedError as error:
+        if error.code == "expired":
+            return client.get_round(max(summary["round"] for summary in client.list_rounds()))
+        if error.code != "not_found":
+            raise
     return view
 
 
 def list_bases(client: Client, view: RoundView) -> list[int]:
     """Returns the rounds that an update for `view` may be trained from, newest first.
 
-    A round without a base accepts any update, but only one from the preceding commit belongs in its mean.
+    A round without a base accepts any update, but only one from the latest result belongs in its mean.
     """
     if view["base"] is not None:
         return [view["base"], *view["stale_bases"]]
-    earlier_views = filter(None, (find_round(client, round) for round in range(view["round"] - 1, 0, -1)))
-    return next(([earlier["round"]] for earlier in earlier_views if earlier["state"] == "committed"), [])
+    views = iterate_earlier_rounds(client, view["round"]) if is_awaiting_offer(view) else ()
+    return next(([earlier["round"]] for earlier in views if is_downloadable(earlier)), [])
+
+
+def has_valid_start(client: Client, header: UpdateHeader, newest_round: int, bases: list[int]) -> bool:
+    """Returns whether a round that accepts `bases` continues the model that the update was trained from.
+
+    That model had the deltas of the update's parents, and a rollback can have discarded their rounds.
+    """
+    if header.base not in bases or not header.parent_serials:
+        return header.base in bases
+    views = takewhile(lambda view: view["round"] > header.base, iterate_earlier_rounds(client, newest_round))
+    return all(view["round"] in bases for view in views if view["state"] == "committed" and view["accepted"])
 
 
 class Forecast(NamedTuple):

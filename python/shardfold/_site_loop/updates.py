@@ -1,17 +1,18 @@
 """Updates whose outcome is not known yet, and the files that keep them across a restart."""
 
-import ctypes
 import fcntl
 import json
 import os
+import zlib
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
-from dataclasses import asdict, dataclass
+from contextlib import ExitStack, contextmanager
+from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Any
 
 from shardfold._sharding import Part, Shards
 from shardfold._site_loop.model import allocate_buffer, describe_tensor, is_torch_tensor
+from shardfold._tensors import compute_checksum, view_bytes
 from shardfold.errors import InvalidInputError
 from shardfold.views import UpdateKind
 
@@ -31,6 +32,10 @@ class UpdateHeader:
     round: int | None = None
     """The round that may have the offer. It is saved before the offer, and changes only once that round has
     certainly left the update out, so no update enters two results."""
+    loop_id: str = ""
+    """Random, because a restart reuses serials. It is empty in the files of release 0.3.0."""
+    parent_serials: list[int] = field(default_factory=list)
+    """The updates whose deltas were added to `base` before the training."""
 
 
 @dataclass
@@ -39,34 +44,48 @@ class PendingUpdate:
     tensors: Shards
 
 
-def view_bytes(buffer: Any) -> memoryview:
-    """The caller keeps the contiguous `buffer` allocated. Neither library exports BF16 as a Python buffer."""
-    address = buffer.data_ptr() if is_torch_tensor(buffer) else buffer.ctypes.data
-    return memoryview(
-        (ctypes.c_ubyte * buffer.nbytes).from_address(address) if buffer.nbytes else bytearray()
-    )
+class DamagedUpdateError(Exception):
+    """The files of an update are not those that were saved."""
+
+
+# `lockf` excludes only other processes. Each entry has a process ID, and a directory's device and inode.
+_stores_by_directory: dict[tuple[int, int, int], "UpdateStore"] = {}
+
+
+def compute_header_checksum(fields: dict[str, Any]) -> int:
+    return zlib.crc32(json.dumps(fields, sort_keys=True).encode())
 
 
 class UpdateStore:
-    """One rank's updates, as `SERIAL.tensors` and `SERIAL.json`. An update exists once the latter does."""
+    """One rank's updates, as `SERIAL.tensors` and `SERIAL.json`. An update exists once the latter does.
+
+    `SERIAL.json` has the header, and the checksums of itself and of the other file. Release 0.3.0 saved none.
+    """
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
-        with self._convert_errors():
+        # By serial: the checksums of the tensor file's first line, and of the rest.
+        self._tensor_checksums: dict[int, list[int]] = {}
+        with ExitStack() as cleanup, self._convert_errors():
             directory.mkdir(0o700, parents=True, exist_ok=True)
             self._descriptor = os.open(directory, os.O_RDONLY)
-            self._lock_file = (directory / "lock").open("w")
-        try:
-            # A data loader's processes can outlive a kill, and would inherit the lock of `flock`.
-            fcntl.lockf(self._lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except OSError as error:
-            self.close()
-            message = f"cannot lock {directory}: {error}; each running site needs its own state_directory"
-            raise InvalidInputError(message, "invalid_file") from error
+            cleanup.callback(os.close, self._descriptor)
+            status = os.fstat(self._descriptor)
+            key = os.getpid(), status.st_dev, status.st_ino
+            try:
+                if _stores_by_directory.setdefault(key, self) is not self:
+                    raise OSError("another loop of this process uses it")
+                cleanup.callback(_stores_by_directory.pop, key)
+                lock_file = cleanup.enter_context((directory / "lock").open("w"))
+                # A data loader's processes can outlive a kill, and would inherit the lock of `flock`.
+                fcntl.lockf(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except OSError as error:
+                message = f"cannot lock it: {error}; each running site needs its own state_directory"
+                raise OSError(message) from error
+            self._cleanup = cleanup.pop_all()
 
     def close(self) -> None:
-        self._lock_file.close()
-        os.close(self._descriptor)
+        self._cleanup.close()
 
     @contextmanager
     def _convert_errors(self) -> Iterator[None]:
@@ -85,7 +104,9 @@ class UpdateStore:
             os.fsync(self._descriptor)
 
     def save_header(self, header: UpdateHeader) -> None:
-        self._replace_file(f"{header.serial}.json", [json.dumps(asdict(header)).encode()])
+        fields = {**asdict(header), "tensor_checksums": self._tensor_checksums[header.serial]}
+        fields["checksum"] = compute_header_checksum(fields)
+        self._replace_file(f"{header.serial}.json", [json.dumps(fields).encode()])
 
     def save_update(self, update: PendingUpdate) -> None:
         """The tensor file is one line of JSON that describes the buffers, followed by their bytes."""
@@ -93,22 +114,48 @@ class UpdateStore:
         specs = [(describe_tensor(name, buffer), is_torch_tensor(buffer)) for name, buffer in tensors.items()]
         line = json.dumps([specs, tensors.parts]).encode() + b"\n"
         self._replace_file(f"{update.header.serial}.tensors", [line, *map(view_bytes, tensors.values())])
+        self._tensor_checksums[update.header.serial] = [zlib.crc32(line), compute_checksum(tensors.values())]
         self.save_header(update.header)
 
     def list_serials(self) -> list[int]:
         return sorted(int(path.stem) for path in self.directory.glob("*.json") if path.stem.isdecimal())
 
     def load_update(self, serial: int) -> PendingUpdate:
-        with self._convert_errors(), (self.directory / f"{serial}.tensors").open("rb") as file:
-            header = UpdateHeader(**json.loads((self.directory / f"{serial}.json").read_bytes()))
-            specs, parts = json.loads(file.readline())
+        """Raises `DamagedUpdateError` unless both files are intact."""
+        with self._convert_errors():
+            try:
+                return self._read_update(serial)
+            except (FileNotFoundError, ValueError, TypeError, LookupError) as error:
+                raise DamagedUpdateError(
+                    f"update {serial} in {self.directory} is damaged: {error}"
+                ) from error
+
+    def _read_update(self, serial: int) -> PendingUpdate:
+        fields = dict(json.loads((self.directory / f"{serial}.json").read_bytes()))
+        expected_checksums = None
+        if "loop_id" in fields:
+            if fields.pop("checksum") != compute_header_checksum(fields):
+                raise ValueError("its header does not match its checksum")
+            expected_checksums = fields.pop("tensor_checksums")
+        header = UpdateHeader(**fields)
+        if header.serial != serial:
+            raise ValueError(f"its header has the serial {header.serial}")
+        with (self.directory / f"{serial}.tensors").open("rb") as file:
+            line = file.readline()
+            if expected_checksums and zlib.crc32(line) != expected_checksums[0]:
+                raise ValueError("its list of tensors does not match its checksum")
+            specs, parts = json.loads(line)
             buffers = {spec["name"]: allocate_buffer(spec, is_torch) for spec, is_torch in specs}
             if any(file.readinto(view_bytes(buffer)) < buffer.nbytes for buffer in buffers.values()):
-                raise ValueError(f"{serial}.tensors is truncated; delete {serial}.json to discard the update")
+                raise ValueError("its tensors are truncated")
+        self._tensor_checksums[serial] = [zlib.crc32(line), compute_checksum(buffers.values())]
+        if expected_checksums not in (None, self._tensor_checksums[serial]):
+            raise ValueError("its tensors do not match their checksum")
         parts = {name: [Part(*part) for part in parts[name]] for name in parts}
         return PendingUpdate(header, Shards(buffers, parts))
 
     def delete_update(self, serial: int) -> None:
+        self._tensor_checksums.pop(serial, None)
         with self._convert_errors():
             for suffix in ("json", "tensors", "json.partial", "tensors.partial"):
                 (self.directory / f"{serial}.{suffix}").unlink(missing_ok=True)

@@ -3,11 +3,12 @@
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
+from dataclasses import asdict
 from typing import Any
 
 from shardfold._sharding import Shards
-from shardfold._site_loop.rounds import find_round, is_awaiting_offer, list_bases
-from shardfold._site_loop.updates import PendingUpdate, UpdateHeader, UpdateStore
+from shardfold._site_loop.rounds import find_round, has_valid_start, is_awaiting_offer, is_lost, list_bases
+from shardfold._site_loop.updates import DamagedUpdateError, PendingUpdate, UpdateHeader, UpdateStore
 from shardfold._site_loop.worker import WAIT_TIMEOUT_SECONDS, Worker, logger
 from shardfold.errors import (
     AbortedError,
@@ -45,6 +46,7 @@ class Uploader:
         self._on_change = on_change
         # The site cannot offer to this round or an earlier one.
         self._used_round = 0
+        self._diverged_serials: set[int] = set()
         self._saves = ThreadPoolExecutor(1, "shardfold-save")
         self._uploads = ThreadPoolExecutor(1, "shardfold-upload")
 
@@ -55,33 +57,53 @@ class Uploader:
         self._saves.shutdown()
 
     def restore_updates(self) -> list[PendingUpdate]:
-        """Returns the updates that every rank has saved."""
+        """Returns the updates of which every rank has an intact part, and deletes the others."""
         store, worker = self._store, self._worker
         if store is None:
             return []
         serials = set.intersection(*map(set, worker.run_on_all_ranks("the update list", store.list_serials)))
-        updates: list[PendingUpdate] = []
+        loaded: list[PendingUpdate | None] = []
 
-        def load_updates() -> list[int]:
-            updates[:] = map(store.load_update, sorted(serials))
-            for header in (update.header for update in updates):
-                base = find_round(worker.client, header.base)
-                if (header.site, header.base_opened_at_ms) != (
-                    worker.client.site,
-                    base and base["opened_at_ms"],
-                ):
-                    raise build_argument_error(
-                        f"{store.directory} has an update of another site or cluster (site {header.site}, "
-                        f"base {header.base}); delete it or pass another state_directory"
-                    )
-            store.retain_updates(serials)
-            return [update.header.round or 0 for update in updates]
+        def load_updates() -> list[dict[str, Any]]:
+            loaded[:] = [self._load_update(store, serial) for serial in sorted(serials)]
+            return [asdict(update.header) if update else {} for update in loaded]
 
-        # A kill can leave an earlier round, which has left the update out, in the files of some ranks.
-        rounds_by_rank = worker.run_on_all_ranks("the restore of updates", load_updates)
-        for index, update in enumerate(updates):
-            update.header.round = max(rounds[index] for rounds in rounds_by_rank) or None
+        updates, headers_by_rank = [], worker.run_on_all_ranks("the restore of updates", load_updates)
+        for update, *headers in zip(loaded, *headers_by_rank, strict=True):
+            # A kill can leave an earlier round, which has left the update out, in the files of some ranks.
+            round = max(header.pop("round", None) or 0 for header in headers)
+            if update and all(header == headers[0] for header in headers):
+                update.header.round = round or None
+                updates.append(update)
+            elif update:
+                logger.warning(
+                    "Discarding saved update %d: another rank lacks its part", update.header.serial
+                )
+        serials = {update.header.serial for update in updates}
+        worker.run_on_all_ranks("the deletion of updates", lambda: store.retain_updates(serials))
         return updates
+
+    def _load_update(self, store: UpdateStore, serial: int) -> PendingUpdate | None:
+        try:
+            update = store.load_update(serial)
+        except DamagedUpdateError as error:
+            logger.warning("Discarding a saved update: %s", error)
+            return None
+        client, header = self._worker.client, update.header
+        base = find_round(client, header.base)
+        if header.site == client.site and base is None and is_lost(client, header.base):
+            logger.warning("Discarding saved update %d: the cluster lost round %d", serial, header.base)
+            return None
+        if (header.site, header.base_opened_at_ms) != (client.site, base and base["opened_at_ms"]):
+            raise build_argument_error(
+                f"{store.directory} has an update of another site or cluster (site {header.site}, "
+                f"base {header.base}); delete it or pass another state_directory"
+            )
+        return update
+
+    def has_diverged(self, header: UpdateHeader) -> bool:
+        """Returns whether the update, or one that it was trained on top of, is above a value limit."""
+        return any(serial in self._diverged_serials for serial in (header.serial, *header.parent_serials))
 
     def start_upload(
         self, update: PendingUpdate, reference: Shards | None = None, *, is_saved: bool = False
@@ -113,23 +135,35 @@ class Uploader:
     def _select_round(self, header: UpdateHeader) -> int | str:
         """Returns the open round that accepts the update, or the reason why none will."""
         client = self._worker.client
+        last_round_reason = f"last_round={self._last_round} takes no further offer"
         while True:
             if self._last_round is not None:
                 last_view = find_round(client, self._last_round)
                 if last_view and not is_awaiting_offer(last_view):
-                    return f"last_round={self._last_round} takes no further offer"
+                    return last_round_reason
             view = client.wait_for_next_round(self._used_round, timeout=WAIT_TIMEOUT_SECONDS)
-            if is_awaiting_offer(view) and (self._last_round is None or view["round"] <= self._last_round):
+            if self._last_round is not None and view["round"] > self._last_round:
+                return last_round_reason
+            if is_awaiting_offer(view):
                 break
             self._used_round = view["round"]
         bases = list_bases(client, view)
         if header.base not in bases or header.kind != view["updates"]:
             return f"round {view['round']} takes {view['updates']} from the rounds {bases}"
+        base = find_round(client, header.base)
+        if base is None or base["opened_at_ms"] != header.base_opened_at_ms:
+            return "a restore of the cluster has discarded that round"
+        if not has_valid_start(client, header, view["round"], bases):
+            return "they continue a delta that a rollback has discarded"
         return view["round"]
 
     def _submit_until_decided(self, update: PendingUpdate, reference: Shards | None) -> Receipt | None:
         worker, store, header = self._worker, self._store, update.header
         while True:
+            if header.round is None and self.has_diverged(header):
+                self._diverged_serials.add(header.serial)
+                cause = "they continue a delta that was above a limit"
+                break
             selection = header.round or worker.run_on_first_rank(
                 "the round selection", lambda: self._select_round(header)
             )
@@ -145,7 +179,9 @@ class Uploader:
                 return self._submit_update(update, selection, reference)
             except (RefusedError, AbortedError) as error:
                 cause = str(error)
-                if error.code in ("value_limit", "conflict", "expired"):
+                if error.code == "value_limit":
+                    self._diverged_serials.add(header.serial)
+                if error.code in ("value_limit", "conflict", "expired", "not_found"):
                     decline_round(worker, selection)
                     break
                 if not isinstance(error, MissedRoundError | AbortedError) and error.code != "declined":
@@ -154,10 +190,10 @@ class Uploader:
                 "Round %d does not include the update from round %d: %s", selection, header.base, cause
             )
             self._used_round, header.round = selection, None
+            self._on_change()
         logger.warning(
             "Discarding the %s that were trained from round %d: %s", header.kind, header.base, cause
         )
-        header.round = None
         return None
 
     def _submit_update(self, update: PendingUpdate, round: int, reference: Shards | None) -> Receipt:

@@ -3,8 +3,8 @@
 import json
 import math
 import os
-from collections.abc import Callable, Mapping
-from contextlib import AbstractContextManager, nullcontext
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from copy import copy
 from functools import partial
 from itertools import chain
@@ -24,6 +24,7 @@ from shardfold._exchange import Exchange
 from shardfold._progress import PollCallback, ProgressOption, build_timeout_check, report_progress
 from shardfold._ranks import Collective, RankArguments
 from shardfold._sharding import find_group
+from shardfold._state_dicts import check_storages, watch_storages
 from shardfold._tensors import (
     PICKLE_SUFFIXES,
     FilePath,
@@ -115,16 +116,18 @@ class Client:
 
         return run_checks
 
-    def _start_collective(self, tensors: Update, group: "ProcessGroup | None") -> Collective | None:
-        """Returns None unless `group` is given or `tensors` holds a DTensor."""
+    @contextmanager
+    def _start_collective(self, tensors: Update, group: "ProcessGroup | None") -> Iterator[Collective | None]:
+        """Yields None unless `group` is given or `tensors` holds a DTensor."""
         named_tensors = name_tensors(tensors)
         group = find_group(named_tensors) if group is None else group
         if group is None:
-            return None
-        timeout_seconds = self._get_native().rank_timeout_seconds
-        return Collective(
-            named_tensors, Exchange(group, self._channel, timeout_seconds, self._check_cancellation)
-        )
+            yield None
+            return
+        native = self._get_native()
+        exchange = Exchange(group, self._channel, native.rank_timeout_seconds, self._check_cancellation)
+        with exchange.reserve_channel():
+            yield Collective(named_tensors, exchange, native.owner_id)
 
     def close(self) -> None:
         """Releases the connections and threads once running calls end. A later call connects again."""
@@ -183,20 +186,21 @@ class Client:
             )
 
         opening: AbstractContextManager[Path | _native.TensorSet | RankArguments]
-        if collective := self._start_collective(update, group):
-            collective.check_equal_arguments("upload", encode_options)
-            opening = collective.connect_ranks(collective.view_parts(view_tensors))
-        elif isinstance(update, str | os.PathLike):
-            opening = nullcontext(convert_update(update))
-        else:
-            opening = nullcontext(view_tensors(update).native)
-        with opening as source, report_progress(progress, description) as on_poll:
-            receipt = self._get_native().upload(
-                source,
-                self._convert_reference(reference, options.get("round")),
-                encode_options(),
-                self._add_cancellation(on_poll),
-            )
+        with self._start_collective(update, group) as collective:
+            if collective:
+                collective.check_equal_arguments("upload", encode_options)
+                opening = collective.connect_ranks(collective.view_parts(view_tensors))
+            elif isinstance(update, str | os.PathLike):
+                opening = nullcontext(convert_update(update))
+            else:
+                opening = nullcontext(view_tensors(update).native)
+            with opening as source, report_progress(progress, description) as on_poll:
+                receipt = self._get_native().upload(
+                    source,
+                    self._convert_reference(reference, options.get("round")),
+                    encode_options(),
+                    self._add_cancellation(on_poll),
+                )
         return cast(Receipt, json.loads(receipt))
 
     def submit(
@@ -278,10 +282,16 @@ class Client:
         max_rate: Rate | None,
         progress: ProgressOption,
         reference: Update | None = None,
+        shared_groups: Sequence[list[str]] = (),
     ) -> int:
         source = self._convert_reference(reference, result.round)
         options = encode_arguments(
-            {"max_rate": format_rate(max_rate), "is_uncompressed": not self.compression, "cache": self.cache}
+            {
+                "max_rate": format_rate(max_rate),
+                "is_uncompressed": not self.compression,
+                "cache": self.cache,
+                "shared_groups": shared_groups,
+            }
         )
         with report_progress(progress, f"fetch round {result.round}") as on_poll:
             self._get_native().download(result, target, source, options, self._add_cancellation(on_poll))
@@ -342,17 +352,24 @@ class Client:
         the model's metadata does. With DTensors or a `group`, the call is collective, as in `submit`.
         """
         tied, names = dict(sorted((tied or {}).items())), list(name_tensors(target))
-        if collective := self._start_collective(target, group):
-            arguments = {"round": round, "after": after, "skip_frozen": skip_frozen, "tied": tied}
-            collective.check_equal_arguments("download", lambda: encode_arguments(arguments))
+        with self._start_collective(target, group) as collective:
+            if collective:
+                arguments = {"round": round, "after": after, "skip_frozen": skip_frozen, "tied": tied}
+                collective.check_equal_arguments("download", lambda: encode_arguments(arguments))
+                if tied:
+                    names = list(chain(*collective.exchange.gather_results("the name exchange", names.copy)))
+            result = self._find_common_result(collective, round, after, timeout)
+            result = result.skip_frozen_tensors() if skip_frozen else result
             if tied:
-                names = list(chain(*collective.exchange.gather_results("the name exchange", names.copy)))
-        result = self._find_common_result(collective, round, after, timeout)
-        result = result.skip_frozen_tensors() if skip_frozen else result
-        if tied:
-            check_ties(tied, names, self.describe_model(result.round))
-            result = result.add_ties(tied)
-        return self._write_result(result, target, collective, max_rate, progress, reference, skip_frozen)
+                check_ties(tied, names, self.describe_model(result.round))
+                result = result.add_ties(tied)
+            written_names = self._write_result(
+                result, target, collective, max_rate, progress, reference, skip_frozen
+            )
+        storages = watch_storages(target, written_names)
+        del target, collective
+        check_storages(storages)
+        return result.round
 
     def _write_result(
         self,
@@ -363,16 +380,20 @@ class Client:
         progress: ProgressOption,
         reference: Update | None = None,
         skip_frozen: bool = False,
-    ) -> int:
+    ) -> set[str]:
+        """Returns the names of the tensors that it has written."""
         describe_model = partial(self.describe_model, result.round)
         view_tensors = partial(
             HostTensors, is_target=True, describe_model=describe_model, skip_frozen=skip_frozen
         )
         tensors = collective.view_parts(view_tensors) if collective else view_tensors(target)
+        groups = tensors.shared_groups
+        if collective:
+            groups = list(chain(*collective.exchange.gather_results("the tie exchange", groups.copy)))
         opening = collective.connect_ranks(tensors) if collective else nullcontext(tensors.native)
         try:
             with opening as native_target:
-                self._download(result, native_target, max_rate, progress, reference)
+                self._download(result, native_target, max_rate, progress, reference, groups)
             tensors.copy_buffers_to_devices()
         except BaseException as error:
             if tensors.native.list_modified_names():
@@ -383,7 +404,7 @@ class Client:
             raise
         finally:
             tensors.mark_modified()
-        return result.round
+        return tensors.native.list_modified_names()
 
     def _fetch_new(
         self,

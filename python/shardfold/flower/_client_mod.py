@@ -1,13 +1,22 @@
 """The ClientApp's side."""
 
 from collections.abc import Callable, Mapping
+from copy import deepcopy
+from logging import WARNING
 from typing import Any, cast
 
 from flwr.app import ArrayRecord, ConfigRecord, Context, Message, RecordDict
+from flwr.common import log
 
 from shardfold.client import Client
 from shardfold.errors import build_argument_error
-from shardfold.flower._records import RECORD_KEY, fetch_record, view_record
+from shardfold.flower._records import (
+    OUTAGE_TIMEOUT,
+    RECORD_KEY,
+    fetch_record,
+    list_widened_names,
+    view_record,
+)
 
 PROFILE_KEY = "shardfold-profile"
 
@@ -17,6 +26,15 @@ def _get_weight(content: RecordDict, weight_key: str) -> int:
     if len(weights) != 1 or isinstance(weights[0], list) or not float(weights[0]).is_integer():
         raise build_argument_error(f"the reply has {weight_key}={weights}; expected one integer metric")
     return int(weights[0])
+
+
+def _list_array_names(reply: Message) -> list[str]:
+    return [name for record in reply.content.array_records.values() for name in record]
+
+
+def _connect_after_training(client: Client) -> Client:
+    """A node that cannot reach the cluster fails before it trains. Any other waits out an outage."""
+    return Client(client.profile, connect_timeout=OUTAGE_TIMEOUT)
 
 
 def offload_arrays(
@@ -31,17 +49,36 @@ def offload_arrays(
     settings = cast(Mapping[str, Any], message.content.pop(RECORD_KEY))
     with Client(cast(str | None, context.node_config.get(PROFILE_KEY))) as client:
         if "base" not in settings:
+            if client.site is None:
+                raise build_argument_error(
+                    f"{client.profile} is an operator's profile; training needs a site's"
+                )
             # Text, because a site ID can exceed Flower's signed integers.
             return Message(
                 RecordDict({RECORD_KEY: ConfigRecord({"site": str(client.site)})}), reply_to=message
             )
 
         stored_names = dict(zip(settings["names"], settings["stored-names"], strict=True))
+        records_before = deepcopy(dict(message.content))
         base_record = fetch_record(client, settings["base"], stored_names)
+        widened_names = list_widened_names(base_record, client.describe_model(settings["base"]))
         message.content[settings["arrays-key"]] = base_record
         reply = call_next(message, context)
         if "round" not in settings or reply.has_error():
             return reply
+        reply_names = _list_array_names(reply)
+        is_reordered = reply_names != list(stored_names) and set(reply_names) == stored_names.keys()
+        if is_reordered and settings.get("is-order-presumed"):
+            # Flower's own strategies send the arrays in the replies' order, and apps read them by position.
+            log(WARNING, "Training again with the arrays in the order of the ClientApp's reply")
+            del reply
+            stored_names = {name: stored_names[name] for name in reply_names}
+            base_record = fetch_record(_connect_after_training(client), settings["base"], stored_names)
+            message.content = RecordDict({**records_before, settings["arrays-key"]: base_record})
+            reply = call_next(message, context)
+            if reply.has_error():
+                return reply
+            reply.content[RECORD_KEY] = ConfigRecord({"names": reply_names})
 
         records = reply.content.array_records
         if len(records) != 1:
@@ -50,9 +87,10 @@ def offload_arrays(
         weight = _get_weight(reply.content, settings["weight-key"])
         if weight != 0:
             update = view_record(record, stored_names, settings["declared-names"])
+            update |= {name: update[name].astype("float16") for name in update.keys() & widened_names}
             # A ClientApp can release the base's arrays to save memory, or reply with the same record.
             has_base = base_record is not record and len(base_record) == len(stored_names)
-            client.submit(
+            _connect_after_training(client).submit(
                 update,
                 settings["round"],
                 weight=weight,

@@ -38,24 +38,13 @@ class ShardfoldFedAdam(ShardfoldFedAvg):
     ) -> None:
         super().__init__(**options)
         self.eta, self.eta_l, self.beta_1, self.beta_2, self.tau = eta, eta_l, beta_1, beta_2, tau
-        self._step_count_by_round: dict[int | None, int] = {None: 0}
-
-    def _count_steps(self, base: int | None) -> int:
-        """Returns the number of Adam steps in the optimizer state of the cluster's round `base`."""
-        step_count, round = 0, base
-        while round is not None and round not in self._step_count_by_round:
-            view = self.operator.get_round(round)
-            is_adam = view["optimizer"] is not None and "adam" in view["optimizer"]["algorithm"]
-            step_count += is_adam
-            round = view["base"] if is_adam or view["is_rollback"] else None
-        return self._step_count_by_round.setdefault(base, step_count + self._step_count_by_round[round])
 
     def build_optimizer(self, server_round: int) -> Optimizer:
         """The cluster has no bias correction, so Flower's is part of each round's learning rate.
 
         It follows the state on the cluster, which outlives a run, and not `server_round`.
         """
-        step = self._count_steps(self._base) + 1
+        step = self._waiting_operator._call("count_adam_steps", round=self._base) + 1
         correction = math.sqrt(1 - self.beta_2 ** (step + 1)) / (1 - self.beta_1 ** (step + 1))
         return Optimizer(
             "adam",

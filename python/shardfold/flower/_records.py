@@ -1,6 +1,7 @@
 """Converts between Flower's records and the cluster's tensors."""
 
 import io
+import json
 import math
 from collections.abc import Collection, Mapping
 from logging import WARNING
@@ -18,6 +19,10 @@ from shardfold.views import ModelDescription
 
 # The key of the `ConfigRecord` that the strategy and the mod exchange.
 RECORD_KEY = "shardfold"
+# The outage of the coordinators that a running `submit` outlasts.
+OUTAGE_TIMEOUT = "1h"
+# The entry of the model's metadata that has the JSON of `find_stored_names` for the initial arrays.
+ORDER_KEY = "shardfold.flower_arrays"
 
 
 def _view_array(array: Array) -> NDArray[Any]:
@@ -81,8 +86,27 @@ def find_stored_names(
     return stored_names
 
 
+def read_stored_names(model: ModelDescription) -> dict[str, str] | None:
+    """Returns what an earlier run has recorded, unless the model's tensors have changed since."""
+    stored_names: dict[str, str] = json.loads(model["metadata"].get(ORDER_KEY, "{}"))
+    return stored_names if set(stored_names.values()) == index_specs(model).keys() else None
+
+
+def build_resumed_names(model: ModelDescription, tied: Mapping[str, str]) -> dict[str, str]:
+    """Like `find_stored_names`, for a run without initial arrays."""
+    # Flower names the arrays of a list "0", "1" and so on.
+    names = sorted([*index_specs(model), *tied], key=lambda name: (len(name), name))
+    return (read_stored_names(model) or {}) | {name: tied.get(name, name) for name in names}
+
+
 def fetch_record(client: Client, round: int, stored_names: Mapping[str, str]) -> ArrayRecord:
     _, arrays = client.fetch_arrays(round, progress=False)
     # Each array is released once it is serialized, so that only one exists twice.
     stored = {name: Array(arrays.pop(name)) for name in list(arrays)}
     return ArrayRecord({name: stored[stored_name] for name, stored_name in stored_names.items()})
+
+
+def list_widened_names(record: ArrayRecord, model: ModelDescription) -> list[str]:
+    """Returns the float16 tensors that `record` has as float32, because of `--output-dtype f32`."""
+    names = [spec["name"] for spec in model["tensors"] if spec["dtype"] == "F16" and spec["name"] in record]
+    return [name for name in names if record[name].dtype == "float32"]

@@ -1,25 +1,36 @@
 """The ServerApp's side."""
 
+import json
 import weakref
 from collections.abc import Iterable, Mapping
 from contextlib import ExitStack, suppress
 from logging import INFO, WARNING
 from typing import Any, cast
 
-from flwr.app import ArrayRecord, ConfigRecord, Message, MessageType, MetricRecord, RecordDict
+from flwr.app import Array, ArrayRecord, ConfigRecord, Message, MessageType, MetricRecord, RecordDict
 from flwr.common import log
 from flwr.serverapp import Grid
 from flwr.serverapp.strategy import FedAvg, Result
 
+from shardfold._site_loop.rounds import check_result_kind, is_downloadable
 from shardfold._tensors import FilePath
 from shardfold._ties import check_ties, index_specs
 from shardfold.client import Operator
 from shardfold.errors import AbortedError, ShardfoldError, build_argument_error
 from shardfold.flower._grid import observe_grid
-from shardfold.flower._records import RECORD_KEY, fetch_record, find_stored_names, view_record
+from shardfold.flower._records import (
+    ORDER_KEY,
+    OUTAGE_TIMEOUT,
+    RECORD_KEY,
+    build_resumed_names,
+    fetch_record,
+    find_stored_names,
+    read_stored_names,
+    view_record,
+)
 from shardfold.flower._wrappers import inspect_callers
 from shardfold.optimizer import Optimizer
-from shardfold.views import RoundView
+from shardfold.views import ModelDescription, RoundView
 
 
 def _end_round(operator: Operator, round: int, is_hidden: bool) -> None:
@@ -29,6 +40,11 @@ def _end_round(operator: Operator, round: int, is_hidden: bool) -> None:
     if is_hidden:
         with suppress(ShardfoldError):
             operator.delete_round(round)
+
+
+def _has_moments(view: RoundView) -> bool:
+    algorithm = view["optimizer"]["algorithm"] if view["optimizer"] else {}
+    return any(constants.get("momentum") != 0 for constants in algorithm.values())
 
 
 class ShardfoldFedAvg(FedAvg):
@@ -52,6 +68,8 @@ class ShardfoldFedAvg(FedAvg):
     ) -> None:
         super().__init__(*arguments, **options)
         self.operator = Operator(profile)
+        # For the calls of a run that has reached the cluster.
+        self._waiting_operator = Operator(profile, connect_timeout=OUTAGE_TIMEOUT)
         self.min_sites = min_sites
         self.fetch_results = fetch_results
         self.tied = dict(tied or {})
@@ -67,7 +85,10 @@ class ShardfoldFedAvg(FedAvg):
         self._base_data: dict[str, bytes] = {}
         self._stored_names: dict[str, str] = {}
         self._declared_ties: dict[str, str] = {}
+        self._is_order_presumed = False
         self._adds_noise = False
+        # The frozen arrays of the last mean, before a wrapper added noise to them.
+        self._frozen_arrays: dict[str, Array] = {}
 
     def start(self, *arguments: Any, **options: Any) -> Result:
         """Runs `FedAvg.start`. `timeout` is each round's cutoff, and its deadline is twice that.
@@ -85,10 +106,10 @@ class ShardfoldFedAvg(FedAvg):
         """Sites reply after acceptance, which needs the cutoff if another site failed before its offer."""
         if self._open_round is None:
             return
-        view = self.operator.get_round(self._open_round)
+        view = self._waiting_operator.get_round(self._open_round)
         pending_sites = {self._site_by_node.get(node) for node in pending_nodes}
         if view["state"] == "open" and pending_sites <= set(view["offered"]):
-            self.operator.cut_off_round(self._open_round)
+            self._waiting_operator.cut_off_round(self._open_round)
 
     def _set_base(self, round: int, arrays: ArrayRecord) -> None:
         self._base = round
@@ -97,26 +118,68 @@ class ShardfoldFedAvg(FedAvg):
     def _publish_if_changed(self, arrays: ArrayRecord) -> int:
         """Returns the committed round that holds `arrays`."""
         is_unchanged = self._base_data == {name: array.data for name, array in arrays.items()}
-        if self._base is not None and is_unchanged and not self.operator.get_round(self._base)["is_deleted"]:
-            return self._base
-        model = self.operator.describe_model()
+        if self._base is not None and is_unchanged:
+            view = self._waiting_operator.get_round(self._base)
+            if not view["is_deleted"] and not view["is_hidden_from_sites"] and self._base != self._open_round:
+                return self._base
+        elif self._base is not None and _has_moments(self._waiting_operator.get_round(self._base)):
+            raise build_argument_error(
+                f"a wrapper changed the result of round {self._base}, and publishing that would discard the "
+                "optimizer's state; use ShardfoldFedAvg, or make the change in the ClientApp"
+            )
+        model = self._waiting_operator.describe_model()
         check_ties(self.tied, arrays or self.tied, model)
         tied = self._declared_ties = model["tied"] | self.tied
         if arrays:
             # Only the initial arrays show the ties, because noise makes the copies differ.
             if self._base is None or list(arrays) != list(self._stored_names):
                 self._stored_names = find_stored_names(arrays, model, tied)
+                self._is_order_presumed = False
             stored = view_record(arrays, self._stored_names, arrays if self._adds_noise else tied)
-            base = self.operator.publish(stored, progress=False)["round"]
-        elif latest_round := self.operator.get_status()["latest_committed_round"]:
-            # Flower names the arrays of a list "0", "1" and so on, and relies on their order.
-            names = sorted([*index_specs(model), *tied], key=lambda name: (len(name), name))
-            self._stored_names = {name: tied.get(name, name) for name in names}
-            base = latest_round
+            base = self._publish_arrays(stored, model)
         else:
-            raise build_argument_error("initial_arrays is empty and the cluster has no committed round")
+            self._stored_names = build_resumed_names(model, tied)
+            self._is_order_presumed = read_stored_names(model) is None
+            base = self._find_latest_visible_round()
         self._set_base(base, arrays)
         return base
+
+    def _publish_arrays(self, stored: Mapping[str, Any], model: ModelDescription) -> int:
+        """Also records the order of the arrays, if a resumed run would otherwise have another."""
+        resumed_names = build_resumed_names(model, self._declared_ties)
+        is_same_order = list(resumed_names.items()) == list(self._stored_names.items())
+        # A change of the metadata needs the frozen tensors.
+        is_recorded = not is_same_order and stored.keys() == index_specs(model).keys()
+        metadata = {ORDER_KEY: json.dumps(self._stored_names)} if is_recorded else {}
+        change = {"is_new_layout": False, "freeze_globs": [], "copy_globs": [], "metadata": metadata}
+        return self._waiting_operator._upload(
+            stored, None, False, "publish", change=change, until="committed"
+        )["round"]
+
+    def _find_latest_visible_round(self) -> int:
+        """A ServerApp that was killed can leave a hidden mean, which has no noise."""
+        summaries = self._waiting_operator.list_rounds()
+        kept = [
+            item["round"] for item in summaries if item["state"] == "committed" and not item["is_deleted"]
+        ]
+        for round in sorted(kept, reverse=True):
+            view = self._waiting_operator.get_round(round)
+            if is_downloadable(view):
+                check_result_kind(view)
+                return round
+        raise build_argument_error("initial_arrays is empty and the cluster has no committed round")
+
+    def _finish_round(self, arrays: ArrayRecord) -> None:
+        """Publishes a mean to which a wrapper has added noise, and only then deletes the original."""
+        with self._round_cleanup:
+            if self._open_round is None:
+                return
+            if self._base == self._open_round:
+                # This is the record that `evaluate_fn` and the result get.
+                for name in self._frozen_arrays.keys() & arrays.keys():
+                    arrays[name] = self._frozen_arrays[name]
+                self._publish_if_changed(arrays)
+            _end_round(self._waiting_operator, self._open_round, self._adds_noise)
 
     def _identify_sites(self, nodes: set[int], grid: Grid, timeout_seconds: float) -> None:
         """Asks new nodes for their site IDs. Flower's node IDs are random."""
@@ -138,6 +201,7 @@ class ShardfoldFedAvg(FedAvg):
                 "names": list(self._stored_names),
                 "stored-names": list(self._stored_names.values()),
                 "declared-names": list(self._declared_ties),
+                "is-order-presumed": self._is_order_presumed,
                 "arrays-key": self.arrayrecord_key,
                 "weight-key": self.weighted_by_key,
             }
@@ -147,13 +211,15 @@ class ShardfoldFedAvg(FedAvg):
         self, server_round: int, arrays: ArrayRecord, config: ConfigRecord, grid: Grid
     ) -> Iterable[Message]:
         """Publishes `arrays` unless the cluster has them, and opens a round for the sampled nodes' sites."""
-        self._round_cleanup.close()
+        if server_round == 1:
+            self._base = None
+        self._finish_round(arrays)
         timeout_seconds, adds_noise = inspect_callers()
         if adds_noise and not self.fetch_results:
             raise build_argument_error("fetch_results=False leaves the wrapper no mean to add noise to")
         self._adds_noise = adds_noise
         if server_round == 1:
-            self._base = None
+            self.operator.get_status()  # Fails after the default timeout if the cluster is unreachable.
         if adds_noise and self.build_optimizer(server_round):
             raise build_argument_error("the wrapper's noise is calibrated for a mean, not an optimizer step")
         messages = list(super().configure_train(server_round, ArrayRecord(), config, grid))
@@ -162,15 +228,18 @@ class ShardfoldFedAvg(FedAvg):
         settings = self._build_settings(arrays)
         self._identify_sites({message.metadata.dst_node_id for message in messages}, grid, timeout_seconds)
         message_by_site: dict[int, Message] = {}
+        valid_sites = {info["site"] for info in self._waiting_operator.list_sites() if not info["is_revoked"]}
         for message in messages:
             node = message.metadata.dst_node_id
             site = self._site_by_node.get(node)
-            if site is not None and message_by_site.setdefault(site, message) is not message:
+            if site is not None and site not in valid_sites:
+                log(WARNING, "Node %d is left out: site %d is revoked or not in the cluster", node, site)
+            elif site is not None and message_by_site.setdefault(site, message) is not message:
                 log(WARNING, "Node %d is left out: another node has the profile of site %d", node, site)
         if len(message_by_site) < self.min_sites:
             log(WARNING, "Skipping the round: %d sites, min_sites=%d", len(message_by_site), self.min_sites)
             return []
-        round = settings["round"] = self.operator.open_round(
+        round = settings["round"] = self._waiting_operator.open_round(
             message_by_site,
             cutoff=timeout_seconds,
             deadline=2 * timeout_seconds,
@@ -184,7 +253,7 @@ class ShardfoldFedAvg(FedAvg):
         self._round_cleanup.callback(_end_round, self.operator, round, adds_noise)
         self._round_cleanup.enter_context(observe_grid(grid, self._cut_off_when_decided))
         if adds_noise:
-            self.operator.hide_round(round)
+            self._waiting_operator.hide_round(round)
         for message in message_by_site.values():
             message.content[RECORD_KEY] = settings
         return list(message_by_site.values())
@@ -197,15 +266,27 @@ class ShardfoldFedAvg(FedAvg):
             return None, None
         valid_replies, _ = self._check_and_log_replies(replies, is_train=True)
         self._cut_off_when_decided(set())
-        with self._round_cleanup:
+        for reply in valid_replies:
+            if record := reply.content.pop(RECORD_KEY, None):
+                self._stored_names = {name: self._stored_names[name] for name in cast(Any, record)["names"]}
+            self._is_order_presumed = False
+        with ExitStack() as cleanup:
+            cleanup.enter_context(self._round_cleanup)
             try:
-                view = self.operator.wait_for_round(self._open_round)
+                view = self._waiting_operator.wait_for_round(self._open_round)
             except AbortedError as error:
                 log(WARNING, "The model is unchanged: shardfold %s", error)
                 return None, None
             arrays = ArrayRecord()
             if self.fetch_results:
-                arrays = fetch_record(self.operator, view["round"], self._stored_names)
+                arrays = fetch_record(self._waiting_operator, view["round"], self._stored_names)
+            if self._adds_noise:
+                frozen = self._waiting_operator.describe_model(view["round"])["frozen"]
+                names = {spec["name"] for spec in frozen}
+                self._frozen_arrays = {
+                    name: arrays[name] for name in arrays if self._stored_names[name] in names
+                }
+                cleanup.pop_all()
         self.rounds[server_round] = view
         log(INFO, "shardfold round %d committed with %d sites", view["round"], len(view["accepted"]))
         self._set_base(view["round"], arrays)
@@ -221,7 +302,7 @@ class ShardfoldFedAvg(FedAvg):
         self, server_round: int, arrays: ArrayRecord, config: ConfigRecord, grid: Grid
     ) -> Iterable[Message]:
         """Tells the sampled nodes which round to fetch."""
-        self._round_cleanup.close()
+        self._finish_round(arrays)
         messages = list(super().configure_evaluate(server_round, ArrayRecord(), config, grid))
         if messages:
             settings = self._build_settings(arrays)

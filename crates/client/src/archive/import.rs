@@ -21,7 +21,9 @@ use shardfold_core::settings::NodeRole;
 use shardfold_core::step::ImportedSum;
 use tokio::time::{sleep, timeout};
 
-use super::state_file::{RESULT_KEY, ResultIdentity, VARIABLES, build_state_name, combine_digests, list_state_tensors};
+use super::state_file::{
+    RESULT_KEY, ResultIdentity, STEP_COUNT_KEY, VARIABLES, build_state_name, combine_digests, list_state_tensors,
+};
 use super::{SILENCE_TIMEOUT, StoredObject, URL_PREFIX};
 use crate::client::{Client, MAX_DATA_MESSAGE_BYTES};
 use crate::files::TensorSet;
@@ -115,13 +117,16 @@ pub(crate) async fn prepare_import(
     let variables = VARIABLES.iter().filter(|(_, prefix)| stored.iter().any(|tensor| tensor.name.starts_with(prefix)));
     let kinds: Vec<_> = variables.map(|&(kind, _)| kind).collect();
     let layout = Layout { tensors: list_state_tensors(&model.layout, &kinds), metadata: Default::default() };
+    let step_count = state.metadata.get(STEP_COUNT_KEY).map_or(Ok(0), |text| text.parse()).map_err(|error| {
+        add_skip_advice(Error::new(ErrorCode::InvalidFile, format!("{}: {STEP_COUNT_KEY}: {error}", state.origin)))
+    })?;
     // Other frozen or copied tensors fail both checks, and this one names them.
     let source = run_blocking(move || state.bind(&layout)).await.map_err(add_skip_advice)?;
     is_paired?;
     let mut sums = Vec::new();
     for (index, kind) in kinds.into_iter().enumerate() {
         let ranges = geometry.iterate_slices().map(|slice| get_state_range(&geometry, index, slice)).collect();
-        sums.push(ImportedSum { kind, slice_digests: hash_ranges(source.clone(), ranges).await? });
+        sums.push(ImportedSum { kind, slice_digests: hash_ranges(source.clone(), ranges).await?, step_count });
     }
     Ok(StateImport { source, geometry, sums })
 }

@@ -154,7 +154,9 @@ impl Client {
         }
         let layout: &Layout = match content {
             Content::Result => &result.layout,
-            Content::OptimizerState => &build_state_layout(&result.clone().skip_frozen_tensors()),
+            Content::OptimizerState => {
+                &build_state_layout(&result.clone().skip_frozen_tensors(), self.count_adam_steps(result.round).await?)
+            }
         };
         let parts = plan_parts(layout, &slices).map_err(|cause| Error::new(ErrorCode::InvalidArgument, cause))?;
         let upload = Upload {

@@ -16,6 +16,8 @@ pub(super) const VARIABLES: [(SumKind, &str); 4] = [
 ];
 /// The metadata entry with the JSON of `ResultIdentity`.
 pub(super) const RESULT_KEY: &str = "shardfold.result";
+/// The metadata entry with the result of `count_adam_steps`. Release 0.3.0 did not write it.
+pub(super) const STEP_COUNT_KEY: &str = "shardfold.adam_step_count";
 
 /// Identifies the result that the state belongs to, without its frozen tensors.
 #[derive(Serialize, Deserialize)]
@@ -51,7 +53,7 @@ pub(super) fn list_state_tensors(layout: &Layout, kinds: &[SumKind]) -> Vec<Tens
 }
 
 /// `result` has no frozen tensors.
-pub(super) fn build_state_layout(result: &RoundResult) -> Layout {
+pub(super) fn build_state_layout(result: &RoundResult, step_count: u64) -> Layout {
     let RoundResult { download, geometry, .. } = result;
     let identity = ResultIdentity {
         digest: combine_digests(geometry.iterate_slices().map(|slice| download.slices[slice.0 as usize].digest)),
@@ -60,6 +62,10 @@ pub(super) fn build_state_layout(result: &RoundResult) -> Layout {
             .collect(),
     };
     let kinds: Vec<_> = download.state.iter().map(|(name, _)| name.kind).collect();
-    let metadata = [(RESULT_KEY.to_owned(), serde_json::json!(identity).to_string())].into();
+    let metadata = [
+        (RESULT_KEY.to_owned(), serde_json::json!(identity).to_string()),
+        (STEP_COUNT_KEY.to_owned(), step_count.to_string()),
+    ]
+    .into();
     Layout { tensors: list_state_tensors(&result.layout, &kinds), metadata }
 }

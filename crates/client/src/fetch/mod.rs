@@ -9,6 +9,7 @@ mod local;
 mod rate;
 mod receiver;
 mod scheduler;
+mod shared_memory;
 mod slices;
 mod stream;
 mod transfer;
@@ -38,7 +39,7 @@ use crate::model::append_frozen_tensors;
 use crate::parallel::run_blocking;
 use crate::progress::{Phase, Progress};
 use crate::ranks::WritableTensor;
-use crate::source::{RangeSink, RangeSource, Update};
+use crate::source::{MemoryTensor, RangeSink, RangeSource, Update};
 
 #[derive(Clone, Default)]
 pub struct FetchOptions {
@@ -90,10 +91,14 @@ impl RoundResult {
 
     /// Returns the sink that overwrites `targets`. Those of skipped frozen tensors stay as they are.
     pub fn bind_targets(&self, targets: Vec<WritableTensor>) -> Result<Arc<dyn RangeSink>> {
-        let is_skipping = self.layout.tensors.len() == self.model.layout.tensors.len();
-        let names = targets.iter().filter(|_| is_skipping).map(|(tensor, _)| &tensor.name).collect();
-        let layout = append_frozen_tensors(&self.layout, &self.model, &names);
+        let layout = self.build_target_layout(targets.iter().map(|(tensor, _)| tensor));
         bind_targets(targets, &layout)
+    }
+
+    fn build_target_layout<'a>(&self, targets: impl Iterator<Item = &'a MemoryTensor>) -> Layout {
+        let is_skipping = self.layout.tensors.len() == self.model.layout.tensors.len();
+        let names = targets.filter(|_| is_skipping).map(|tensor| &tensor.name).collect();
+        append_frozen_tensors(&self.layout, &self.model, &names)
     }
 }
 

@@ -14,6 +14,7 @@ mod targets;
 mod tensor_set;
 #[cfg(test)]
 mod tests;
+mod ties;
 
 use std::collections::BTreeMap;
 use std::fmt::Display;

@@ -54,6 +54,17 @@ pub(crate) struct RankGroup {
     outcome: SetOnce<Result<()>>,
 }
 
+/// Like `timeout`, but a pause of this process counts as one `PING_INTERVAL`, because it says nothing about the peer.
+async fn wait_while_running<T>(duration: Duration, future: impl Future<Output = T>) -> Option<T> {
+    let mut future = std::pin::pin!(future);
+    for _ in 0..duration.as_millis().div_ceil(PING_INTERVAL.as_millis()) {
+        if let Ok(output) = timeout(PING_INTERVAL, &mut future).await {
+            return Some(output);
+        }
+    }
+    None
+}
+
 impl RankGroup {
     /// Dropping the returned tasks closes the links.
     pub(super) async fn connect(
@@ -103,13 +114,16 @@ impl RankGroup {
         let sending = async {
             loop {
                 let message = timeout(PING_INTERVAL, outgoing.recv()).await.ok().flatten();
-                writer.send_message(&message.unwrap_or(Message::Ping)).await?;
+                if writer.send_message(&message.unwrap_or(Message::Ping)).await.is_err() {
+                    // The reader fails too, after the outcome that the peer may have sent before it closed.
+                    return std::future::pending().await;
+                }
             }
         };
         let receiving = async {
             loop {
-                let message = timeout(silence_timeout, reader.read_message(MAX_MESSAGE_BYTES)).await;
-                match message.map_err(|_| io::Error::other(format!("it sent nothing for {silence_timeout:?}")))?? {
+                let message = wait_while_running(silence_timeout, reader.read_message(MAX_MESSAGE_BYTES)).await;
+                match message.ok_or_else(|| io::Error::other(format!("it sent nothing for {silence_timeout:?}")))?? {
                     Message::Ping => {}
                     Message::Gather(json) => gathered.send(json).unwrap_or_default(),
                     Message::Report(report) => self.upload.record_report(peer, report),
@@ -169,6 +183,8 @@ impl RankGroup {
     }
 
     /// Runs `work` until any rank fails. Rank 0 reports the first failure to all, because it causes the others.
+    ///
+    /// `work` ends with a gather, so its success proves that of every rank's call, whichever rank is lost afterward.
     pub(super) async fn agree_on_outcome<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let result = tokio::select! {
             result = work => result,
@@ -185,6 +201,7 @@ impl RankGroup {
         } else if let Err(error) = own_outcome {
             self.send_message(0, Message::Failure(error));
         }
-        self.outcome.wait().await.clone().and(result)
+        let outcome = self.outcome.wait().await.clone();
+        result.map_err(|error| outcome.err().unwrap_or(error))
     }
 }

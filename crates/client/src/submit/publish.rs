@@ -215,6 +215,7 @@ fn build_layouts(tensors: &TensorSet, change: &ModelChange, previous: &Model) ->
     let mut layout = tensors.build_layout_copying(&(&copied_names | &frozen_names))?;
     let frozen = layout.tensors.extract_if(.., |tensor| frozen_names.contains(&tensor.name)).collect();
     let frozen = Layout { tensors: frozen, metadata: Default::default() };
+    tensors.record_ties(&mut layout, &frozen, &previous.build_full_layout());
     if layout.count_bytes() == 0 || !frozen_names.is_empty() && frozen.count_bytes() == 0 {
         return Err(Error::new(ErrorCode::InvalidArgument, "--freeze must match some tensor data, but not all of it"));
     }

@@ -59,12 +59,19 @@ impl<'a> StepReplay<'a> {
         let mut outputs = [(); 3].map(|()| vec![0.0; means.len()]);
         let overlaps = |range: &&Range<u64>| range.start < lanes.end && lanes.start < range.end;
         let unstepped: Vec<_> = self.step.unstepped_lanes.iter().filter(overlaps).collect();
+        let variances: Vec<_> = self.step.variance_lanes.iter().filter(overlaps).collect();
+        for run in averaged_runs.iter().filter(|_| self.step.is_gradient_base_rounded) {
+            let values = &mut served_base[run.lane_offset as usize..][..run.lane_count as usize];
+            encode_values(run.lane_type, values, &mut bytes);
+            decode_values(run.lane_type, &bytes, values);
+        }
         for lane in averaged_runs.iter().flat_map(|run| run.lane_offset..run.lane_offset + run.lane_count) {
-            let (index, is_stepped) =
-                (lane as usize, !unstepped.iter().any(|range| range.contains(&(lanes.start + lane))));
+            let has_lane = |ranges: &[&Range<u64>]| ranges.iter().any(|range| range.contains(&(lanes.start + lane)));
+            let (index, is_stepped) = (lane as usize, !has_lane(&unstepped));
             let values = compute_lane(
                 optimizer,
                 is_stepped,
+                has_lane(&variances),
                 means[index],
                 served_base[index],
                 variables.each_ref().map(|values| values[index]),
@@ -87,6 +94,7 @@ impl<'a> StepReplay<'a> {
 fn compute_lane(
     optimizer: &Optimizer,
     is_stepped: bool,
+    is_variance: bool,
     mean: f32,
     served_base: f32,
     [base, mut first, mut second]: [f32; 3],
@@ -97,7 +105,7 @@ fn compute_lane(
         UpdateKind::Deltas => (-mean, base + mean),
     };
     let step = match optimizer.algorithm {
-        _ if !is_stepped => return [average, first, second],
+        _ if !is_stepped => return [if is_variance && average < 0.0 { base } else { average }, first, second],
         Algorithm::Sgd { momentum } => {
             first = momentum.0 * first + gradient;
             first

@@ -173,6 +173,8 @@ impl MockCluster {
                 refused: Vec::new(),
                 abort_reason: None,
                 is_pinned: false,
+                imported_step_count: 0,
+                is_hidden_from_sites: false,
                 is_deleted: false,
             }),
             Request::Offer { round, offer, .. } => {

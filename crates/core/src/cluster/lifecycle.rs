@@ -67,7 +67,10 @@ impl ClusterState {
         } else {
             self.scheduled_at_ms = None;
         }
-        self.schedule = schedule;
+        self.schedule = schedule.map(|mut schedule| {
+            schedule.options.is_kind_required &= self.has_feature_version(super::FeatureVersion::V4);
+            schedule
+        });
         Ok(())
     }
 

@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Acceptance, ClusterState, Round};
+use super::{Acceptance, ClusterState, FeatureVersion, Round};
 use crate::error::{Error, ErrorCode, Result};
 use crate::identity::Identity;
-use crate::ids::{RoundId, RoundSet};
+use crate::ids::{RoundId, RoundSet, SiteId};
 use crate::leader::build_round_summary;
 use crate::protocol::control::RoundChange;
 use crate::protocol::metadata::RoundSets;
@@ -168,7 +168,11 @@ impl ClusterState {
         let hot = self.iterate_hot_results().map(|(round, _)| round.shape.round);
         let kept = self.cold.kept.iter().map(RoundId).chain(hot);
         let old = kept.take(self.count_kept_rounds().saturating_sub(keep_count) as usize);
-        old.filter(|&id| !self.is_unarchived(id))
+        // Sites cannot continue from a hidden round, so it replaces none for them.
+        let site = Identity::Site { site: SiteId(0), generation: 0 };
+        let site_round =
+            self.find_latest_readable_round(&site).filter(|_| self.has_feature_version(FeatureVersion::V4));
+        old.filter(|&id| !self.is_unarchived(id) && Some(id) != site_round)
             .filter(|&id| {
                 !self.is_pinned(id) && !self.is_step_base(id) && is_candidate(id) && !self.has_needed_frozen_tensors(id)
             })

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{ClusterState, Round, check_argument};
+use super::{ClusterState, FeatureVersion, Round, check_argument};
 use crate::chain::SumKind::{FirstMoment, MasterWeights, SecondMoment, Velocity};
 use crate::error::Result;
 use crate::ids::RoundId;
@@ -10,7 +10,7 @@ use crate::step::ImportedSum;
 
 impl ClusterState {
     /// Returns a rollback to `base` whose step also has `imported_state` among its outputs.
-    pub(crate) fn build_import_round(&self, base: RoundId, imported_state: Vec<ImportedSum>) -> Result<Round> {
+    pub(crate) fn build_import_round(&self, base: RoundId, mut imported_state: Vec<ImportedSum>) -> Result<Round> {
         let kinds: Vec<_> = imported_state.iter().map(|sum| sum.kind).collect();
         let moments = kinds.strip_suffix(&[MasterWeights]).unwrap_or(&kinds);
         check_argument(matches!(moments, [Velocity] | [FirstMoment, SecondMoment]), || {
@@ -23,6 +23,9 @@ impl ClusterState {
         let mut round = self.build_rollback_round(base)?;
         let step = Arc::make_mut(round.step.as_mut().expect("a rollback has a step"));
         check_argument(step.output_kinds.len() == 1, || format!("round {base} already has optimizer state"))?;
+        if !self.has_feature_version(FeatureVersion::V4) {
+            imported_state.iter_mut().for_each(|sum| sum.step_count = 0);
+        }
         step.add_imported_state(imported_state);
         round.shape.step_output_count = step.output_kinds.len() as u32;
         Ok(round)

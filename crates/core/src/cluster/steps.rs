@@ -3,13 +3,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::{Acceptance, ClusterState, Round, check_argument};
+use super::{Acceptance, ClusterState, FeatureVersion, Round, check_argument};
 use crate::chain::{SumKind, SumName};
 use crate::error::{Error, ErrorCode, Result};
 use crate::ids::RoundId;
 use crate::layout::{LaneType, Layout};
 use crate::protocol::view::RoundState;
-use crate::step::{Optimizer, Step, UpdateKind};
+use crate::step::{Optimizer, Step, UpdateKind, VARIANCE_GLOBS};
 
 fn find_unstepped_lanes(layout: &Layout, globs: &[String]) -> Result<Vec<Range<u64>>> {
     let parse_glob = |text: &String| {
@@ -60,14 +60,22 @@ impl ClusterState {
                 base.shape.round
             )
         })?;
-        let is_rounded = !model.vector.is_output_f32
-            && model.vector.segments.iter().any(|segment| matches!(segment.lane_type, LaneType::BF16 | LaneType::F16));
+        let has_16_bit_lanes =
+            model.vector.segments.iter().any(|segment| matches!(segment.lane_type, LaneType::BF16 | LaneType::F16));
         let mut kinds = vec![SumKind::Final];
         kinds.extend(optimizer.algorithm.get_moments());
-        kinds.extend(is_rounded.then_some(SumKind::MasterWeights));
+        kinds.extend((has_16_bit_lanes && !model.vector.is_output_f32).then_some(SumKind::MasterWeights));
         let unstepped_lanes = find_unstepped_lanes(&model.layout, &optimizer.unstepped_globs)?;
-        let step =
+        let mut step =
             Step::new(Some(optimizer.clone()), unstepped_lanes, base.shape.kind, manifest.iterate_names(), kinds);
+        match optimizer.updates {
+            _ if !self.has_feature_version(FeatureVersion::V4) => {}
+            UpdateKind::Weights if has_16_bit_lanes && model.vector.is_output_f32 => step.round_gradient_base(),
+            UpdateKind::Weights => {}
+            UpdateKind::Deltas => {
+                step.add_variance_lanes(find_unstepped_lanes(&model.layout, &VARIANCE_GLOBS.map(String::from))?)
+            }
+        }
         Ok(round.add_step(step))
     }
 

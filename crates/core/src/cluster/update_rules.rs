@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterState, Round, check_argument};
+use super::{ClusterState, FeatureVersion, Round, check_argument};
 use crate::chain::Offer;
 use crate::error::{Error, ErrorCode, Result};
 use crate::geometry::RoundKind;
@@ -19,6 +19,9 @@ pub const MAX_STALENESS: u32 = 64;
 pub struct UpdateRules {
     /// A round that release 0.2.0 stored has its kind only in its optimizer.
     pub(super) kind: UpdateKind,
+    /// An offer must declare its kind.
+    #[serde(default)]
+    pub is_kind_required: bool,
     pub max_staleness: u32,
     /// The nearest `max_staleness` ancestors of the round's base, newest first.
     pub stale_bases: Vec<RoundId>,
@@ -86,6 +89,13 @@ impl Round {
             let message = format!("round {round} takes {expected_kind}, but the update declares {kind}");
             return Err(Error::new(ErrorCode::UpdateKindMismatch, message));
         }
+        if kind.is_none() && self.update_rules.is_kind_required {
+            let message = format!(
+                "round {round} takes {expected_kind}, but the update declares no kind; pass --updates \
+                 {expected_kind} if it holds {expected_kind}"
+            );
+            return Err(Error::new(ErrorCode::UpdateKindMismatch, message));
+        }
         let valid_bases = self.base.iter().chain(&self.update_rules.stale_bases);
         if self.base.is_none() || valid_bases.clone().any(|&valid_base| Some(valid_base) == base) {
             return Ok(());
@@ -126,7 +136,10 @@ impl ClusterState {
             stale_bases.extend(&round.update_rules.stale_bases);
         }
         stale_bases.truncate(max_staleness as usize);
-        UpdateRules { kind: options.get_update_kind(), max_staleness, stale_bases, stale_members: BTreeMap::new() }
+        let kind = options.get_update_kind();
+        let is_kind_required =
+            self.has_feature_version(FeatureVersion::V4) && (options.is_kind_required || kind == UpdateKind::Deltas);
+        UpdateRules { kind, is_kind_required, max_staleness, stale_bases, stale_members: BTreeMap::new() }
     }
 
     /// Returns the commit that `round` continues. A rollback continues its target, and a publish none, so that no delta

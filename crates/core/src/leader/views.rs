@@ -57,6 +57,9 @@ pub(super) fn build_round_view(round: &Round, reader: &Identity) -> RoundView {
         abort_reason: round.abort_reason.clone(),
         is_pinned: round.is_pinned,
         is_deleted: round.is_deleted,
+        is_hidden_from_sites: round.is_hidden_from_sites,
+        imported_step_count: (round.step.as_ref().and_then(|step| step.imported_state.first()))
+            .map_or(0, |sum| sum.step_count),
     };
     if let Some(visible) = get_visible_sites(round, reader) {
         let invited = &round.invited[round.invited.partition_point(|site| site < visible.start())..];

@@ -94,6 +94,11 @@ pub struct RoundView {
     pub abort_reason: Option<String>,
     pub is_pinned: bool,
     pub is_deleted: bool,
+    #[serde(default)]
+    pub is_hidden_from_sites: bool,
+    /// The number of Adam steps in the optimizer state that this round imports from an archive.
+    #[serde(default)]
+    pub imported_step_count: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

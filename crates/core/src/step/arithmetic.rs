@@ -8,7 +8,7 @@ use super::{Algorithm, Constant, GradientBase, Optimizer, Step, UpdateKind};
 use crate::arithmetic::{InvalidLane, write_mean};
 use crate::chain::SumKind;
 use crate::geometry::{Geometry, VectorSpec, get_length};
-use crate::half_float::{widen_bf16, widen_f16};
+use crate::half_float::{narrow_to_bf16, narrow_to_f16, widen_bf16, widen_f16};
 use crate::layout::LaneType;
 
 /// Holds one range of lanes of each sum. For each range, the caller calls `start_range`, fills every input through
@@ -64,7 +64,8 @@ impl StepBuffers {
         if step.inputs.iter().all(|input| input.kind != SumKind::MasterWeights) {
             widen_result(&self.base_geometry, lanes.clone(), result, weights);
         }
-        for run in self.base_geometry.iterate_runs(lanes.clone()) {
+        let update_runs = self.geometry.iterate_runs(lanes.clone());
+        for (run, update_run) in self.base_geometry.iterate_runs(lanes.clone()).zip(update_runs) {
             let (mut start, end) = (run.lane_offset as usize, (run.lane_offset + run.lane_count) as usize);
             while start < end && run.lane_type != LaneType::Byte {
                 let (is_stepped, lane_count) = find_span(&step.unstepped_lanes, lanes.start + start as u64);
@@ -79,12 +80,17 @@ impl StepBuffers {
                             optimizer,
                             values,
                             (run.output_type, &result[base_offset as usize..]),
+                            if step.is_gradient_base_rounded { update_run.lane_type } else { LaneType::F32 },
                             weights,
                         );
                         let moments = moments.iter_mut().map(|moment| &mut moment[span.clone()]);
                         step_weights(optimizer, values, moments, weights);
                     }
                     (false, UpdateKind::Weights) => weights.copy_from_slice(values),
+                    (false, UpdateKind::Deltas) if !find_span(&step.variance_lanes, lanes.start + start as u64).0 => {
+                        let pairs = weights.iter_mut().zip(&*values).filter(|(base, mean)| **base + **mean >= 0.0);
+                        pairs.for_each(|(base, mean)| *base += mean)
+                    }
                     (false, UpdateKind::Deltas) => {
                         weights.iter_mut().zip(&*values).for_each(|(base, mean)| *base += mean)
                     }
@@ -102,9 +108,9 @@ impl StepBuffers {
     }
 }
 
-/// Returns whether `lane` is stepped, and how many lanes from it on are treated alike.
-fn find_span(unstepped_lanes: &[Range<u64>], lane: u64) -> (bool, u64) {
-    match unstepped_lanes.get(unstepped_lanes.partition_point(|range| range.end <= lane)) {
+/// Returns whether `lane` is outside `ranges`, and how many lanes from it on are treated alike.
+fn find_span(ranges: &[Range<u64>], lane: u64) -> (bool, u64) {
+    match ranges.get(ranges.partition_point(|range| range.end <= lane)) {
         Some(range) if range.start <= lane => (false, range.end - lane),
         Some(range) => (true, range.start - lane),
         None => (true, u64::MAX),
@@ -132,13 +138,24 @@ fn combine_lanes(lane_type: LaneType, bytes: &[u8], values: &mut [f32], combine:
 }
 
 /// Replaces the means in `values` by the gradient. `weights` is `served_base` before its rounding.
-fn compute_gradient(optimizer: &Optimizer, values: &mut [f32], served_base: (LaneType, &[u8]), weights: &[f32]) {
+/// The base is rounded to `update_type`, as the sites had to round it.
+fn compute_gradient(
+    optimizer: &Optimizer,
+    values: &mut [f32],
+    served_base: (LaneType, &[u8]),
+    update_type: LaneType,
+    weights: &[f32],
+) {
     let (base_type, base) = match (optimizer.updates, optimizer.gradient_base) {
         (UpdateKind::Deltas, _) => return values.iter_mut().for_each(|mean| *mean = -*mean),
         (UpdateKind::Weights, GradientBase::Served) => served_base,
         (UpdateKind::Weights, GradientBase::Unrounded) => (LaneType::F32, bytemuck::cast_slice(weights)),
     };
-    combine_lanes(base_type, base, values, |base, mean| base - mean);
+    match update_type {
+        LaneType::BF16 => combine_lanes(base_type, base, values, |base, mean| widen_bf16(narrow_to_bf16(base)) - mean),
+        LaneType::F16 => combine_lanes(base_type, base, values, |base, mean| widen_f16(narrow_to_f16(base)) - mean),
+        LaneType::F32 | LaneType::Byte => combine_lanes(base_type, base, values, |base, mean| base - mean),
+    }
 }
 
 /// `values` starts as the gradient, and ends as the step.

@@ -13,6 +13,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 pub use arithmetic::StepBuffers;
+pub(crate) use optimizer::VARIANCE_GLOBS;
 pub use optimizer::{Algorithm, Constant, GradientBase, Optimizer, OptimizerKind, OptimizerOptions, UpdateKind};
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +38,12 @@ pub struct Step {
     /// The outputs that an operator uploads to each slice's owner.
     #[serde(default)]
     pub imported_state: Vec<ImportedSum>,
+    /// The lanes of variances, which an unstepped delta must not make negative. Empty before feature version 4, and for weights.
+    #[serde(default)]
+    pub variance_lanes: Vec<Range<u64>>,
+    /// The gradient of weights starts from the base in the updates' dtypes, also if that was served as F32.
+    #[serde(default)]
+    pub is_gradient_base_rounded: bool,
     /// Covers the fields above.
     input_hash: Digest,
 }
@@ -46,6 +53,9 @@ pub struct Step {
 pub struct ImportedSum {
     pub kind: SumKind,
     pub slice_digests: Vec<Digest>,
+    /// The number of Adam steps that the state has had. It is 0 before feature version 4.
+    #[serde(default)]
+    pub step_count: u64,
 }
 
 impl Step {
@@ -64,7 +74,29 @@ impl Step {
         let input_hash = inputs.iter().fold(hash, |hash, name| {
             Digest::hash_parts(&[&hash.0, &name.round.0.to_le_bytes(), &[name.kind as u8], &name.prefix.0])
         });
-        Self { optimizer, unstepped_lanes, base_kind, inputs, output_kinds, imported_state: Vec::new(), input_hash }
+        Self {
+            optimizer,
+            unstepped_lanes,
+            base_kind,
+            inputs,
+            output_kinds,
+            imported_state: Vec::new(),
+            variance_lanes: Vec::new(),
+            is_gradient_base_rounded: false,
+            input_hash,
+        }
+    }
+
+    pub(crate) fn add_variance_lanes(&mut self, variance_lanes: Vec<Range<u64>>) {
+        for lanes in &variance_lanes {
+            self.input_hash = Digest::hash_parts(&[&self.input_hash.0, b"variance", &lanes.start.to_le_bytes()]);
+        }
+        self.variance_lanes = variance_lanes;
+    }
+
+    pub(crate) fn round_gradient_base(&mut self) {
+        self.input_hash = Digest::hash_parts(&[&self.input_hash.0, b"rounded"]);
+        self.is_gradient_base_rounded = true;
     }
 
     pub(crate) fn add_imported_state(&mut self, imported_state: Vec<ImportedSum>) {

@@ -12,6 +12,7 @@ use shardfold_config::Profile;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::{RoundId, SiteId};
 use shardfold_core::protocol::control::RoundSelector;
+use shardfold_core::step::UpdateKind;
 use shardfold_simulator::workload::{SiteFault, SitePlan};
 use tokio::sync::{OnceCell, Semaphore, oneshot};
 use tokio::time::Instant;
@@ -236,6 +237,7 @@ impl SyntheticSite {
             is_uncompressed: self.is_uncompressed,
             max_rate: self.plan.uplink,
             base: period.map(|period| period.oldest_base),
+            updates: period.filter(|period| period.max_staleness > 0).map(|_| UpdateKind::Deltas),
             reference: references.clone().map(|references| Update::Source(references.base)),
             progress,
             ..Default::default()

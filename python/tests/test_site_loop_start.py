@@ -1,0 +1,236 @@
+"""The model from which an iteration of `SiteLoop` starts: pending deltas, frozen tensors, ties and copies."""
+
+import logging
+import threading
+
+import numpy as np
+import pytest
+import torch
+from support import DEVICES, SUM_OF_DELTAS, TIMEOUT_SECONDS, assert_same_tensors, wait_until
+
+import shardfold
+
+pytestmark = pytest.mark.timeout(TIMEOUT_SECONDS)
+
+
+@pytest.fixture(scope="module")
+def session_cluster():
+    """Each test publishes its own model."""
+    with shardfold.LocalCluster(np.zeros(8, np.float32), [1, 2], aggregators=2, coordinators=1) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def client(cluster):
+    return cluster.connect_site(1)
+
+
+def publish_model(operator, tensors, **options):
+    return operator.publish(tensors, new_layout=True, **options)["round"]
+
+
+def open_round(operator, base, sites=(1,), optimizer=SUM_OF_DELTAS, **options):
+    return operator.open_round(sites, base=base, optimizer=optimizer, min_sites=1, **options)["round"]
+
+
+def commit_round(operator, base, **options):
+    return operator.wait_for_round(open_round(operator, base, **options))["round"]
+
+
+def add_delta(loop, delta):
+    """Runs one iteration on a flat vector, and returns the value from which it started."""
+    next(iter(loop))
+    start = loop.model[0]
+    loop.model += delta
+    loop.submit()
+    return start
+
+
+@pytest.mark.parametrize("is_rollback", [True, False])
+def test_delta_of_a_discarded_round_is_not_applied(operator, client, is_rollback, monkeypatch):
+    # Keeps the uploader in the warning about its first discarded delta, so that the second stays queued.
+    has_started = threading.Event()
+    monkeypatch.setattr(logging.getLogger("shardfold"), "warning", lambda *_: has_started.wait())
+    initial = np.full(8, 8, np.float32)
+    base = publish_model(operator, initial)
+    second = open_round(operator, base, max_staleness=1)
+    client.submit(np.ones(8, np.float32), second, base=base, updates="deltas")
+    with shardfold.SiteLoop(client, initial.copy()) as loop:
+        assert [add_delta(loop, 1e6), add_delta(loop, 1e6)] == [9, 1e6 + 9]
+        restored = (operator.roll_back(base) if is_rollback else operator.publish(initial))["round"]
+        last = open_round(operator, restored, max_staleness=3)
+        try:
+            assert add_delta(loop, -4) == 8
+        finally:
+            has_started.set()
+    assert operator.fetch_arrays(last)[1]["vector"][0] == 4
+
+
+def test_rolled_back_delta_is_neither_applied_nor_continued(operator, client):
+    base = publish_model(operator, np.full(8, 8, np.float32))
+    second = open_round(operator, base, [1, 2], max_staleness=2)
+    with shardfold.SiteLoop(client, np.zeros(8, np.float32)) as loop:
+        assert [add_delta(loop, 1e6), add_delta(loop, -5e5)] == [8, 1e6 + 8]
+        wait_until(lambda: operator.get_round(second)["offered"])
+        operator.wait_for_round(operator.cut_off_round(second)["round"])
+        last = open_round(operator, operator.roll_back(base)["round"], max_staleness=2)
+        assert add_delta(loop, -4) == 8
+    assert operator.fetch_arrays(last)[1]["vector"][0] == 4
+
+
+def test_delta_above_a_limit_takes_its_successor_with_it(operator, client, request):
+    base = publish_model(operator, np.ones(8, np.float32))
+    operator.set_max_magnitude(10)
+    request.addfinalizer(lambda: operator.set_max_magnitude(None))
+    operator.abort_round(open_round(operator, base, max_staleness=2))
+    with shardfold.SiteLoop(client, np.zeros(8, np.float32)) as loop:
+        assert [add_delta(loop, 1e6), add_delta(loop, -9e5)] == [1, 1e6 + 1]
+        with pytest.raises(shardfold.AbortedError):
+            commit_round(operator, base, max_staleness=2)
+        assert add_delta(loop, 2) == 1
+        last = commit_round(operator, base, max_staleness=2)
+    assert operator.fetch_arrays(last)[1]["vector"][0] == 3
+
+
+@pytest.mark.parametrize("device", ["cpu", *DEVICES])
+def test_each_iteration_starts_from_the_frozen_values(operator, client, device):
+    expected = {
+        "head": torch.ones(4),
+        "backbone": torch.full((4,), 2.0),
+        "running_mean": torch.full((4,), 3.0),
+    }
+    base = publish_model(operator, expected, freeze=["backbone", "running_mean"])
+    model = {name: torch.zeros(4).to(device) for name in expected}
+    with shardfold.SiteLoop(client, model) as loop:
+        for name in ["running_mean", "running_mean", "backbone", "backbone"]:
+            round = open_round(operator, base)
+            next(iter(loop))
+            assert_same_tensors({name: tensor.cpu() for name, tensor in model.items()}, expected)
+            model[name] += 1
+            loop.submit()
+            base = operator.wait_for_round(round)["round"]
+
+
+@pytest.mark.parametrize("option", ["freeze", "copy"])
+def test_float32_site_loads_16_bit_tensors_that_are_not_averaged(operator, client, option):
+    published = {"head": torch.ones(4).bfloat16(), option: torch.rand(4).bfloat16()}
+    round = open_round(operator, publish_model(operator, published, **{option: option}))
+    with shardfold.SiteLoop(client, {name: torch.zeros(4) for name in published}, last_round=round) as loop:
+        for _ in loop:
+            assert loop.model[option].equal(published[option].float())
+            loop.submit()
+    assert_same_tensors(operator.fetch_state_dict(round)[1], published)
+
+
+@pytest.mark.parametrize(
+    ("device", "is_transposed"), [("cpu", True), *((name, False) for name in ["cpu", *DEVICES])]
+)
+def test_tied_target_takes_only_equal_tensors(operator, client, device, is_transposed):
+    def tie_tensors(embedding):
+        return {"embedding": embedding, "head": embedding.T if is_transposed else embedding}
+
+    equal = {name: tensor.clone() for name, tensor in tie_tensors(torch.rand(40, 40)).items()}
+    target = tie_tensors(torch.zeros(40, 40).to(device))
+    client.fetch_into(target, publish_model(operator, equal))
+    assert target["head"].cpu().equal(equal["head"])
+    untied = {**equal, "head": equal["head"] + 1}
+    round = open_round(operator, operator.publish(untied)["round"])
+    with pytest.raises(shardfold.LayoutMismatchError, match="share memory"):
+        client.fetch_into(target)
+    with (
+        pytest.raises(shardfold.LayoutMismatchError, match="share memory"),
+        shardfold.SiteLoop(client, target) as loop,
+    ):
+        next(iter(loop))
+
+    def untie_tensors(_description):
+        return {name: torch.zeros(40, 40) for name in untied}
+
+    with shardfold.SiteLoop(client, target, resize=untie_tensors, last_round=round) as loop:
+        next(iter(loop))
+        assert_same_tensors(loop.model, untied)
+
+
+def test_separate_copy_of_a_tied_tensor_must_stay_equal(operator, client):
+    round = open_round(operator, publish_model(operator, {"embedding": np.zeros(4, np.float32)}))
+    model = {name: np.ones(4, np.float32) for name in ("embedding", "head")}
+    with shardfold.SiteLoop(client, model, tied={"head": "embedding"}, last_round=round) as loop:
+        for _ in loop:
+            model["embedding"][0] = model["head"][1] = 5
+            with pytest.raises(shardfold.LayoutMismatchError, match="'head' differs from 'embedding'"):
+                loop.submit()
+            model["head"][:] = model["embedding"]
+            loop.submit()
+    assert operator.fetch_arrays(round)[1]["embedding"].tolist() == [5, 0, 0, 0]
+
+
+def test_state_dict_of_copies_is_loaded_or_refused(operator, client):
+    def clone_tensors(_module, state, *_arguments):
+        state.update({name: tensor.clone() for name, tensor in state.items()})
+
+    expected, model = torch.nn.Linear(3, 3).state_dict(), torch.nn.Linear(3, 3)
+    model.register_state_dict_post_hook(clone_tensors)
+    open_round(operator, publish_model(operator, expected, freeze="bias"))
+    with pytest.raises(shardfold.InvalidInputError, match="temporary copy"):
+        client.fetch_into(model.state_dict())
+    with (
+        pytest.raises(shardfold.InvalidInputError, match="new copy"),
+        shardfold.SiteLoop(client, model.state_dict) as loop,
+    ):
+        next(iter(loop))
+    with shardfold.SiteLoop(client, model) as loop:
+        next(iter(loop))
+        assert_same_tensors(model.state_dict(), expected)
+
+
+def test_loop_trains_from_the_latest_kept_round(operator, client):
+    publish_model(operator, np.ones(8, np.float32))
+    operator.delete_round(operator.publish(np.zeros(8, np.float32))["round"])
+    round = open_round(operator, None, optimizer="none", updates="weights")
+    with shardfold.SiteLoop(client, np.zeros(8, np.float32)) as loop:
+        assert add_delta(loop, 1) == 1
+    assert [receipt["round"] for receipt in loop.receipts] == [round]
+
+
+def test_each_iteration_without_submit_declines_one_round(operator, client):
+    base = publish_model(operator, np.ones(8, np.float32))
+    first = open_round(operator, base, max_staleness=1)
+    with shardfold.SiteLoop(client, np.zeros(8, np.float32)) as loop:
+        next(iter(loop))
+        next(iter(loop))  # Its round is not open yet.
+        second = open_round(operator, base, max_staleness=1)
+        next(iter(loop))
+        third = open_round(operator, base, max_staleness=1)
+    for round in (first, second, third):
+        assert [refusal["reason"] for refusal in operator.get_round(round)["refused"]] == ["declined"]
+
+
+@pytest.mark.parametrize(
+    ("name", "tensor", "skip_frozen", "message"),
+    [
+        ("backbone", torch.zeros(4, device="meta"), False, "materialize it"),
+        ("head", torch.zeros(4).bfloat16(), False, "BF16 .4. instead of F32"),
+        ("backbone", torch.zeros(3), True, "shape .3. instead of .4."),
+    ],
+)
+def test_model_that_cannot_hold_the_round_is_refused(operator, client, name, tensor, skip_frozen, message):
+    model = {"head": torch.ones(4), "backbone": torch.ones(4)}
+    open_round(operator, publish_model(operator, model, freeze="backbone"))
+    with (
+        pytest.raises(shardfold.InvalidInputError, match=message),
+        shardfold.SiteLoop(client, {**model, name: tensor}, skip_frozen=skip_frozen) as loop,
+    ):
+        next(iter(loop))
+
+
+def test_rollback_to_a_mean_of_deltas_is_not_loaded(operator, client):
+    vector = np.ones(8, np.float32)
+    publish_model(operator, vector)
+    round = open_round(operator, None, optimizer="none", updates="deltas")
+    client.submit(vector, round, updates="deltas")
+    open_round(operator, operator.roll_back(round)["round"], optimizer="none", updates="weights")
+    with (
+        pytest.raises(shardfold.InvalidInputError, match="mean of deltas"),
+        shardfold.SiteLoop(client, vector) as loop,
+    ):
+        next(iter(loop))

@@ -1,0 +1,139 @@
+"""The `state_directory` of `SiteLoop`: damaged files, its lock, and the files of release 0.3.0."""
+
+import json
+import os
+import select
+import signal
+from contextlib import suppress
+from functools import partial
+
+import numpy as np
+import pytest
+from support import SUM_OF_DELTAS, TIMEOUT_SECONDS, wait_until
+
+import shardfold
+
+pytestmark = pytest.mark.timeout(TIMEOUT_SECONDS)
+
+OPTIONS = {"sites": [1], "optimizer": SUM_OF_DELTAS, "min_sites": 1, "max_staleness": 1}
+SAVED_DELTA, NEW_DELTA = 2, 10
+
+
+def build_vector(value=0):
+    return np.full(8, value, np.float32)
+
+
+@pytest.fixture(scope="module")
+def session_cluster():
+    with shardfold.LocalCluster(build_vector(), [1], aggregators=2, coordinators=1) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def base(operator):
+    """A round of zeros. The site can train from it, and no round takes its update yet."""
+    base = operator.publish(build_vector())["round"]
+    operator.abort_round(operator.open_round(base=base, **OPTIONS)["round"])
+    return base
+
+
+def commit_after_restart(cluster, base, state_directory):
+    """Returns the values of the next round."""
+    round, client = (
+        cluster.connect_operator().open_round(base=base, **OPTIONS)["round"],
+        cluster.connect_site(1),
+    )
+    with shardfold.SiteLoop(
+        client, build_vector(), state_directory=state_directory, last_round=round
+    ) as loop:
+        for _ in loop:
+            loop.model += NEW_DELTA
+            loop.submit()
+    assert [path.name for path in state_directory.glob("*/*")] == ["lock"]
+    return set(client.fetch_arrays(round)[1]["vector"])
+
+
+@pytest.mark.parametrize(
+    ("name", "content"),
+    [
+        (None, None),
+        ("1.tensors", build_vector(SAVED_DELTA).tobytes()),
+        ("1.tensors", b'"shape": [8'),
+        ("1.json", b'"weight": 2'),
+        ("1.json", b'"loop_id'),
+        ("1.json", b'"checksum'),
+    ],
+)
+def test_update_with_a_flipped_bit_is_trained_again(cluster, base, tmp_path, name, content):
+    with (
+        suppress(InterruptedError),
+        shardfold.SiteLoop(cluster.connect_site(1), build_vector(), state_directory=tmp_path) as loop,
+    ):
+        next(iter(loop))
+        loop.model += SAVED_DELTA
+        loop.submit(weight=2)
+        raise InterruptedError
+    if name:
+        path = tmp_path / "rank-0-of-1" / name
+        data = bytearray(path.read_bytes())
+        data[data.index(content) + len(content) - 1] ^= 1
+        path.write_bytes(data)
+    assert commit_after_restart(cluster, base, tmp_path) == {NEW_DELTA if name else SAVED_DELTA}
+
+
+def test_update_that_release_0_3_0_saved_is_submitted(cluster, operator, base, tmp_path):
+    directory, opened_at_ms = tmp_path / "rank-0-of-1", operator.get_round(base)["opened_at_ms"]
+    directory.mkdir()
+    header = {"serial": 4, "site": 1, "weight": 2, "kind": "deltas", "base": base}
+    header |= {"base_opened_at_ms": opened_at_ms, "model_origin": 0, "round": None}
+    (directory / "4.json").write_text(json.dumps(header))
+    line = b'[[[{"name": "vector", "dtype": "F32", "shape": [8], "is_averaged": true}, false]], {}]\n'
+    (directory / "4.tensors").write_bytes(line + build_vector(SAVED_DELTA).tobytes())
+    assert commit_after_restart(cluster, base, tmp_path) == {SAVED_DELTA}
+
+
+def test_second_loop_of_a_process_is_refused_the_directory(cluster, base, tmp_path):
+    def create_loop():
+        return shardfold.SiteLoop(cluster.connect_site(1), build_vector(), state_directory=tmp_path)
+
+    with (
+        create_loop(),
+        pytest.raises(shardfold.InvalidInputError, match="its own state_directory"),
+        create_loop(),
+    ):
+        pass
+    assert commit_after_restart(cluster, base, tmp_path) == {NEW_DELTA}
+
+
+def kill_process(process_id):
+    with os.fdopen(os.pidfd_open(process_id)) as exit_event:
+        os.kill(process_id, signal.SIGKILL)
+        select.select([exit_event], [], [])
+
+
+def test_loop_continues_after_a_recovery_that_loses_its_round(tmp_path):
+    with shardfold.LocalCluster(build_vector(), [1, 2], aggregators=3, coordinators=1) as cluster:
+        operator, nodes_directory = cluster.connect_operator(), cluster.directory / "nodes"
+        run_command = partial(shardfold.run_command, profile=cluster.operator_profile)
+
+        def try_recovery():
+            with suppress(shardfold.ShardfoldError):
+                return run_command("recover", "--skip-silent")
+
+        operator.publish(build_vector())
+        run_command("backup", "create", tmp_path / "backup")
+        operator.open_round(base=1)
+        with shardfold.SiteLoop(cluster.connect_site(1), build_vector()) as loop:
+            next(iter(loop))
+            loop.submit()
+            wait_until(lambda: operator.get_round(2)["offered"])
+            for node in ("coordinator-0", "aggregator-2"):
+                kill_process(int((nodes_directory / node / "pid").read_text()))
+            config = nodes_directory / "coordinator-0/config.toml"
+            shardfold.run_command("backup", "restore", tmp_path / "backup", "--replace", config=config)
+            shardfold.run_command("local", "start", cluster.directory, node="coordinator-0")
+            wait_until(try_recovery)
+            round = operator.open_round([1], base=1, min_sites=1)["round"]
+            next(iter(loop))
+            loop.submit()
+    assert [receipt["round"] for receipt in loop.receipts] == [round]
