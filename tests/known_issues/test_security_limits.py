@@ -1,11 +1,11 @@
-"""The limits of checksums, masks and admission that docs/security.md states."""
+"""The limits of checksums, masks, admission and norms that docs/security.md states."""
 
 import contextlib
 import ssl
 
 import numpy as np
 
-from tests.support.connections import create_tls_context, get_node_address, open_connection
+from tests.support.connections import create_tls_context, exchange_messages, get_node_address, open_connection
 from tests.support.known_bugs import check_promise, known_bug
 from tests.test_rebasing import LOST_SITE, PASS_SIZE, build_workload, explain_round, upload_later_passes
 from tests.test_update_identity import SECRET_WORDS
@@ -67,3 +67,26 @@ def test_unauthenticated_connections_leave_handshakes_for_an_operator(start_clus
             error = refusal
     with check_promise():
         assert error is None
+
+
+@known_bug("K21", "`--max-norm` trusts the norm in the site's offer")
+def test_update_with_an_understated_norm_is_in_no_result(start_cluster, tmp_path):
+    """The true norm is 64. `submit` resumes the offer that the test has sent."""
+    update_path = tmp_path / "update.npy"
+    np.save(update_path, np.ones(4096, np.float32))
+    cluster = start_cluster(update_path, [1], aggregators=2, coordinators=1)
+    cluster.run_round({1: update_path}, min_sites=1)
+    statement = cluster.run_command("receipt", "get", 1, tmp_path / "receipt.json", site=1).expect_success()
+    cluster.run_command("settings", "set", max_norm=2).expect_success()
+    round_number = cluster.open_round(min_sites=1)
+    statistics = {"norm": 1.0, "max_magnitude": 1.0}
+    offer = {"weight": 1, "digest": bytes.fromhex(statement["update_digest"]), "statistics": statistics}
+    layout_id = bytes.fromhex(statement["vector"]["layout_id"])
+    request = {"round": round_number, "offer": offer, "layout_id": layout_id, "base": None, "waited_ms": 0}
+    address, context = get_node_address(cluster, "coordinator-0"), create_tls_context(cluster.get_profile(1))
+    with open_connection(address, context) as connection:
+        assert exchange_messages(connection, [{"Offer": request}])[-1] == "Done"
+    cluster.submit_update(1, update_path, round_number)
+    state = cluster.show_round(round_number)["state"]
+    with check_promise():
+        assert state != "committed"
