@@ -1,9 +1,10 @@
-"""A path that loses only some of an upload's packets drops no site."""
+"""Lost packets cost a round only the site or the aggregator whose own paths fail."""
 
 import re
 
-from tests.support.command import wait_until
+from tests.support.command import EXIT_REFUSED, wait_until
 from tests.support.distant_sites import run_in_network, start_distant_submit
+from tests.support.storm import read_coordinator_logs
 from tests.support.workload import Workload
 
 
@@ -37,3 +38,15 @@ def test_slices_leave_an_aggregator_that_receives_only_small_packets(start_clust
     cluster.network.drop_large_packets(node, cluster.get_listen_ports(node), "receive", 8500)
     round_number = cluster.open_round(cutoff="30s", deadline="60s", max_overtime="60s")
     workload.check_commit(cluster, round_number, workload.start_submits(cluster, round_number))
+
+
+def test_site_that_reaches_no_aggregator_excludes_at_most_one(start_cluster, workload):
+    options = {"aggregators": 8, "slices": 1, "site_timeout": "10s"}
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, **options)
+    for node in cluster.list_nodes("aggregator"):
+        cluster.network.cut_link("site-4", cluster.get_listen_ports(node))
+    round_number = cluster.open_round(pass_size=1)
+    submits = workload.start_submits(cluster, round_number)
+    assert submits.pop(4).wait_for_exit().expect_error(EXIT_REFUSED)["error"] == "dropped_unreachable"
+    workload.check_commit(cluster, round_number, submits)
+    assert sum("is excluded" in line for line in read_coordinator_logs(cluster)) <= 1

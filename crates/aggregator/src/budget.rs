@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use anyhow::ensure;
 use shardfold_config::{AggregatorConfig, SpoolPolicy};
 use shardfold_core::fold::Limits;
-use shardfold_core::slice_memory::{SLICE_MEMORY_BYTES, compute_slice_limit};
+use shardfold_core::slice_memory::{compute_round_memory_bytes, compute_slice_limit};
 use shardfold_core::step::StepBuffers;
 use shardfold_transport::ADMISSION_BYTES_PER_HANDSHAKE;
 
@@ -122,10 +122,11 @@ pub fn choose_thread_count(config: &AggregatorConfig) -> usize {
     config.thread_count.unwrap_or(core_count.min((config.memory_limit / 64_000_000).max(2) as usize)).max(1)
 }
 
-/// Returns how many blocks a round gives up for `slice_count` owned and replicated slices. Pooled buffers are never
-/// freed, so a block yields only its socket memory.
-pub fn count_displaced_blocks(memory_limit: u64, block_bytes: usize, slice_count: usize) -> usize {
-    let slice_bytes = slice_count.min(compute_slice_limit(memory_limit)) as u64 * SLICE_MEMORY_BYTES;
+/// Returns how many blocks a round gives up for its sites and for `slice_count` owned and replicated slices. Pooled
+/// buffers are never freed, so a block yields only its socket memory.
+pub fn count_displaced_blocks(memory_limit: u64, block_bytes: usize, slice_count: usize, site_count: usize) -> usize {
+    let slice_bytes =
+        compute_round_memory_bytes(slice_count.min(compute_slice_limit(memory_limit, site_count)), site_count);
     (slice_bytes.saturating_sub(memory_limit / METADATA_DIVISOR) as usize).div_ceil(block_bytes * 5 / 4)
 }
 
@@ -249,7 +250,7 @@ mod tests {
         let (memory_limit, block_bytes) = (256_000_000, 16 << 10);
         let block_count = Budget::new(memory_limit, 8, block_bytes).unwrap().block_count;
         let [few_count, most_count] =
-            [128, usize::MAX].map(|count| count_displaced_blocks(memory_limit, block_bytes, count));
+            [128, usize::MAX].map(|count| count_displaced_blocks(memory_limit, block_bytes, count, 2));
         assert_eq!(few_count, 0);
         assert!(
             (block_count / 2..block_count - MIN_BLOCK_COUNT as usize).contains(&most_count),

@@ -153,7 +153,14 @@ impl Server {
             return Ok(None);
         }
         let create_semaphore = || Arc::new(Semaphore::new(MAX_CONNECTIONS_PER_SITE));
-        let permits = self.site_permits.lock().entry(identity.clone()).or_insert_with(create_semaphore).clone();
+        let mut site_permits = self.site_permits.lock();
+        // Before the map grows, it forgets the sites without a connection.
+        if site_permits.len() == site_permits.capacity() {
+            site_permits.retain(|_, permits| Arc::strong_count(permits) > 1);
+            let connected_count = site_permits.len();
+            site_permits.reserve(connected_count);
+        }
+        let permits = site_permits.entry(identity.clone()).or_insert_with(create_semaphore).clone();
         permits.try_acquire_owned().map(Some).map_err(|_| build_overload_error("connections from one site"))
     }
 }

@@ -220,6 +220,7 @@ impl LeaseTable {
                 peak_silent_ms: lease.peak_silent_time.as_millis() as u64,
                 wait_ms,
                 median_ms: median_seconds.map_or(wait_ms, |seconds| (1000.0 * seconds).round() as u64),
+                setup_ms: lease.setup_time.as_millis() as u64,
                 sent_bytes,
                 remaining_bytes: total_bytes.saturating_sub(sent_bytes),
                 recent_rate: lease.recent_rate.compute_rate(0) as u64,

@@ -152,7 +152,10 @@ impl Uploads {
             let carryover = self.carryover.lock().clone();
             let sealed = index.iterate_sums().map(|stored| (stored.sum.key, stored.sum.digest));
             let held_count = (HELD_SLICES_PER_OWNED_SLICE * assigned.slices.len()).min(geometry.slice_count as usize);
-            let displaced_count = count_displaced_blocks(self.memory_limit, geometry.get_max_block_bytes(), held_count);
+            let undecided_count: usize = assigned.undecided_groups.iter().map(|&(_, count)| count as usize).sum();
+            let site_count = assigned.changed_members.len() + undecided_count;
+            let displaced_count =
+                count_displaced_blocks(self.memory_limit, geometry.get_max_block_bytes(), held_count, site_count);
             let transit_count = self.limits.transit_block_count;
             let limits =
                 Limits { transit_block_count: transit_count - displaced_count.min(transit_count / 2), ..self.limits };

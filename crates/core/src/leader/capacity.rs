@@ -57,7 +57,7 @@ impl Aggregator {
     /// Returns how many slices it may own and replicate together. It is unlimited until a report has a memory limit.
     pub(super) fn get_slice_limit(&self) -> usize {
         let memory_limit_bytes = self.resources.as_ref().map(|resources| resources.memory_limit_bytes);
-        memory_limit_bytes.filter(|&bytes| bytes > 0).map_or(usize::MAX, compute_slice_limit)
+        memory_limit_bytes.filter(|&bytes| bytes > 0).map_or(usize::MAX, |bytes| compute_slice_limit(bytes, 1))
     }
 
     /// Returns the disk space for a round, after the repairs that it is ordered to receive. It is unlimited until a

@@ -165,6 +165,9 @@ pub struct SiteWait {
     /// The median site's `wait_ms` for as many bytes, among at least as many senders, plus this site's wait for its first
     /// connection.
     pub median_ms: u64,
+    /// That wait for its first connection, which is part of both `wait_ms` and `median_ms`.
+    #[serde(default)]
+    pub setup_ms: u64,
     /// The delivered bytes, and one payload that may be nearly complete.
     pub sent_bytes: u64,
     pub remaining_bytes: u64,

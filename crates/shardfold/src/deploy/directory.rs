@@ -211,7 +211,7 @@ pub fn plan_genesis(options: &ClusterOptions, layout: Layout, sites: &[SiteId], 
     let memory_limit = aggregators.clone().map(|plan| plan.resources.get_memory_limit()).min().unwrap_or_default();
     let genesis =
         options.build_genesis(layout, sites, plans.iter().map(|plan| plan.spec.clone()).collect(), memory_limit)?;
-    let slice_limits = aggregators.map(|plan| (&plan.spec, compute_slice_limit(plan.resources.get_memory_limit())));
+    let slice_limits = aggregators.map(|plan| (&plan.spec, compute_slice_limit(plan.resources.get_memory_limit(), 1)));
     check_slice_limits(genesis.vector.slice_count as usize, slice_limits)
         .map_err(|error| super::build_argument_error(error.message))?;
     Ok(genesis)

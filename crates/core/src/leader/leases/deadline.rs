@@ -33,7 +33,12 @@ impl SiteWait {
 
     /// Returns whether the site has taken over `factor` times the median site's time, and over `min_lag_ms` longer.
     fn exceeds_median(&self, factor: u64, min_lag_ms: u64) -> bool {
-        self.wait_ms > self.median_ms.saturating_mul(factor) && self.get_lag_ms() > min_lag_ms
+        self.wait_ms > self.scale_median_ms(factor) && self.get_lag_ms() > min_lag_ms
+    }
+
+    /// Returns the `wait_ms` of a site that connects as late as this one, and is then `factor` times slower than the median.
+    fn scale_median_ms(&self, factor: u64) -> u64 {
+        self.median_ms.saturating_sub(self.setup_ms).saturating_mul(factor).saturating_add(self.setup_ms)
     }
 
     fn is_recent_rate_low(&self) -> bool {
@@ -139,9 +144,9 @@ impl Review<'_> {
         {
             let tolerance_ms = outage_ms + REPLY_TIMEOUT.as_millis() as u64;
             let is_clearly_slow =
-                |wait: &SiteWait| wait.wait_ms > CONTENDED_SLOW_FACTOR * wait.median_ms + tolerance_ms;
+                |wait: &SiteWait| wait.wait_ms > wait.scale_median_ms(CONTENDED_SLOW_FACTOR) + tolerance_ms;
             // A site that was not found slow at the end of its allowance is not blamed after an overtime.
-            let slow_wait = self.find_cluster_majority(observations, is_clearly_slow);
+            let slow_wait = find_majority(observations, is_clearly_slow).filter(|_| record.is_slow);
             let slow_cause = slow_wait.filter(|_| overtime_ms == 0 && !is_delay_common).map(describe_slow_site);
             return Some(Violation::Definite(slow_cause.unwrap_or_else(|| {
                 let cause = format!(

@@ -58,6 +58,8 @@ struct SiteRecord {
     min_upload_ms: Option<u64>,
     /// Since when it has reported each aggregator as unreachable.
     unreachable_since: BTreeMap<AggregatorIndex, u64>,
+    /// Every aggregator that it has reported since it last reached one, also those whose slices have moved.
+    failed_aggregators: BTreeSet<AggregatorIndex>,
     /// `is_own_delay` has held in this round. Its evidence ends when other sites or aggregators finish.
     is_slow: bool,
     /// Its heartbeat is overdue, but an aggregator receives its payloads or pongs.
@@ -163,6 +165,11 @@ impl SiteMonitor {
         let indexes = report.unreachable.iter().filter_map(|name| aggregators.find_index(name));
         record.unreachable_since =
             indexes.map(|index| (index, *record.unreachable_since.get(&index).unwrap_or(&now))).collect();
+        if report.reachable_count > 0 {
+            record.failed_aggregators.clear();
+        } else {
+            record.failed_aggregators.extend(record.unreachable_since.keys());
+        }
         (record.heartbeat_at, record.absent_ms, record.is_responsive) = (Some(now), 0, false);
     }
 

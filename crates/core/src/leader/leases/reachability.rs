@@ -28,8 +28,8 @@ fn collect_path_failures(
     now: u64,
 ) -> BTreeMap<AggregatorIndex, PathFailures> {
     let mut path_failures: BTreeMap<AggregatorIndex, PathFailures> = BTreeMap::new();
-    // A site that reaches none of several aggregators says nothing about any one of them.
-    let is_informative = |record: &SiteRecord| record.reachable_count > 0 || record.unreachable_since.len() == 1;
+    // A site that reaches none of several aggregators, at once or in turn, says nothing about any one of them.
+    let is_informative = |record: &SiteRecord| record.failed_aggregators.len() <= 1;
     for (&site, record) in records.iter().filter(|(_, record)| record.is_present(limits, now) && is_informative(record))
     {
         // Between two heartbeats of a long poll, the site may have connected.

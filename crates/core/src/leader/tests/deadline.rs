@@ -33,8 +33,12 @@ struct Uploads {
 
 impl Uploads {
     fn new() -> Self {
+        Self::with_overtime(100_000)
+    }
+
+    fn with_overtime(overtime_ms: u64) -> Self {
         let mut harness = Harness::new(8, 2, 2);
-        let (cutoff_ms, deadline_ms, max_overtime_ms) = (150_000, 200_000, Some(100_000));
+        let (cutoff_ms, deadline_ms, max_overtime_ms) = (150_000, 200_000, Some(overtime_ms));
         harness.fixture.open_round(RoundOptions { cutoff_ms, deadline_ms, max_overtime_ms, ..build_options(None) });
         Self {
             harness,
@@ -122,6 +126,20 @@ fn drop_a_slow_site_at_the_end_of_its_allowance() {
             select_activity(site, second, activity)
         });
         assert_eq!(drops, Vec::from_iter(expected.map(|second| (second, 2, SLOW_DROP))));
+    }
+}
+
+#[test]
+fn count_the_wait_for_a_first_connection_once() {
+    for (connection_second, upload_seconds, expected) in [(60, 2000, SLOW_DROP), (195, 10, OVERTIME_DROP)] {
+        let mut uploads = Uploads::with_overtime(0);
+        uploads.harness.fixture.offer_updates(1..=8);
+        uploads.run_for(250, |site, second| {
+            let is_connected = second > connection_second;
+            let activity = if is_connected { Activity::Sending(upload_seconds) } else { Activity::Disconnected };
+            select_activity(site, second, activity)
+        });
+        assert_eq!(uploads.drops, [(200, 2, expected)]);
     }
 }
 
