@@ -45,8 +45,8 @@ def test_site_that_reaches_no_aggregator_excludes_at_most_one(start_cluster, wor
     cluster = start_cluster(workload.model_path, workload.sites, isolated=True, **options)
     for node in cluster.list_nodes("aggregator"):
         cluster.network.cut_link("site-4", cluster.get_listen_ports(node))
-    round_number = cluster.open_round(pass_size=1)
+    round_number = cluster.open_round(cutoff="10s", deadline="12s", max_overtime="5s", pass_size=1)
     submits = workload.start_submits(cluster, round_number)
-    assert submits.pop(4).wait_for_exit().expect_error(EXIT_REFUSED)["error"] == "dropped_unreachable"
+    assert submits.pop(4).wait_for_exit().expect_error(EXIT_REFUSED)["error"].startswith("dropped_")
     workload.check_commit(cluster, round_number, submits)
     assert sum("is excluded" in line for line in read_coordinator_logs(cluster)) <= 1

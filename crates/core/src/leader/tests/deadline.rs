@@ -16,6 +16,8 @@ enum Activity {
     /// At the rate at which the whole share takes this many seconds.
     Sending(u64),
     Disconnected,
+    /// It sends heartbeats while its handshake waits.
+    Connecting,
     WithoutCredit,
 }
 
@@ -65,7 +67,7 @@ impl Uploads {
                 let (activity, remaining) =
                     (get_activity(site.0, self.second), &mut self.remaining_bytes[site.0 as usize - 1]);
                 let is_awaited = *remaining > 0 && !matches!(activity, Activity::WithoutCredit);
-                let is_connected = !matches!(activity, Activity::Disconnected);
+                let is_connected = !matches!(activity, Activity::Disconnected | Activity::Connecting);
                 if let (Activity::Sending(seconds), true) = (activity, is_awaited) {
                     let byte_count = SHARE_BYTES.div_ceil(seconds).min(*remaining);
                     (*remaining, ingress_bytes) = (*remaining - byte_count, ingress_bytes + byte_count);
@@ -73,6 +75,8 @@ impl Uploads {
                 }
                 if is_connected {
                     self.table.record_pong(site);
+                }
+                if !matches!(activity, Activity::Disconnected) {
                     self.harness.send_heartbeats([site.0]);
                 }
                 demands.push(Demand {
@@ -136,7 +140,7 @@ fn count_the_wait_for_a_first_connection_once() {
         uploads.harness.fixture.offer_updates(1..=8);
         uploads.run_for(250, |site, second| {
             let is_connected = second > connection_second;
-            let activity = if is_connected { Activity::Sending(upload_seconds) } else { Activity::Disconnected };
+            let activity = if is_connected { Activity::Sending(upload_seconds) } else { Activity::Connecting };
             select_activity(site, second, activity)
         });
         assert_eq!(uploads.drops, [(200, 2, expected)]);
