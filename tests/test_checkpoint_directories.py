@@ -75,7 +75,13 @@ def test_prompt_adapter_replaces_no_whole_model(start_cluster, tmp_path):
 
 @pytest.mark.parametrize(
     "later_name",
-    ["policy/model.safetensors", "trained.safetensors", "pytorch_model.fp16.bin", "pytorch_model.bin"],
+    [
+        "policy/model.safetensors",
+        "policy/adapter_model.bin",
+        "trained.safetensors",
+        "pytorch_model.fp16.bin",
+        "pytorch_model.bin",
+    ],
 )
 def test_later_save_is_refused(cluster, tmp_path, later_name):
     files = {"model.safetensors": MODEL, later_name: MODEL, "optimizer.safetensors": TRAINING_STATE}
@@ -91,6 +97,35 @@ def test_earlier_saves_and_training_state_are_ignored(start_cluster, tmp_path):
     save_in_order(directory, files | {"model.safetensors": trained} | state)
     round_number = cluster.run_round({1: directory, 2: directory})
     assert np.load(cluster.fetch_round(round_number)).tolist() == (2 * VECTOR).tolist()
+
+
+def test_offered_directory_is_resumed_after_a_later_save(start_cluster, tmp_path):
+    cluster, directory = publish_model(start_cluster, tmp_path, MODEL), tmp_path / "site"
+    save_in_order(directory, {"model.safetensors": MODEL})
+    round_number = cluster.open_round()
+    first = cluster.start_submit(1, directory, round_number)
+    cluster.wait_for_offers(round_number, [1])
+    first.kill()
+    (directory / "checkpoint-1").mkdir()
+    save_file(MODEL, directory / "checkpoint-1/model.safetensors")
+    cluster.start_submit(2, directory / "model.safetensors", round_number)
+    cluster.submit_update(1, directory, round_number).expect_success()
+
+
+def test_second_adapter_of_one_save_is_no_later_save(start_cluster, tmp_path):
+    cluster, directory = publish_model(start_cluster, tmp_path, MODEL), tmp_path / "site"
+    names = ["README.md", "adapter_model.safetensors", "reference/adapter_model.safetensors"]
+    save_in_order(directory, dict.fromkeys(names, MODEL))
+    cluster.run_round({1: directory, 2: directory})
+    (directory / "README.md").touch()
+    cluster.submit_update(1, directory, cluster.open_round()).expect_error(EXIT_USAGE, "is newer")
+
+
+def test_fetch_replaces_only_a_checkpoint_with_a_common_tensor(cluster, tmp_path):
+    save_file({"other.weight": VECTOR}, tmp_path / "model.safetensors")
+    cluster.run_command("fetch", tmp_path).expect_error(EXIT_USAGE, "no tensor of the cluster's model")
+    save_file({"transformer.embed": VECTOR}, tmp_path / "model.safetensors")
+    cluster.run_command("fetch", tmp_path).expect_success()
 
 
 def test_whole_save_over_a_listed_shard_is_refused(cluster, tmp_path):

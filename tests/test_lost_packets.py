@@ -2,31 +2,43 @@
 
 import re
 
+import pytest
+
 from tests.support.command import EXIT_REFUSED, wait_until
 from tests.support.distant_sites import run_in_network, start_distant_submit
 from tests.support.storm import read_coordinator_logs
 from tests.support.workload import Workload
 
 
-def find_active_stripe_port(cluster, node):
-    """Returns the site's port of a stripe that carries data. The first connection has sent the most."""
+def find_active_stripe_port(cluster, node, old_ports):
+    """Returns the site's port of a new stripe with data, and adds its upload's ports to `old_ports`."""
     selection = " or ".join(f"sport = :{port}" for port in cluster.get_listen_ports(node))
     text = run_in_network(cluster, "ss", "-HOtni", "state", "connected", f"( {selection} ) and dst 10/8")
     pattern = r":\d+ +\S+:(\d+) .*bytes_sent:(\d+).* bytes_received:(\d+)"
     flows = sorted((int(sent), int(received), port) for port, sent, received in re.findall(pattern, text))
+    flows = [flow for flow in flows if flow[2] not in old_ports]
+    # The first connection has sent the most.
     received_bytes, port = max((flow[1:] for flow in flows[:-1]), default=(0, None))
-    return received_bytes > 1_000_000 and port
+    if received_bytes < 500_000:
+        return None
+    old_ports.update(flow[2] for flow in flows)
+    return port
 
 
-def test_upload_continues_after_one_stripe_is_lost_without_a_reset(start_cluster, tmp_path):
+@pytest.mark.parametrize("loss_count", [1, 4])
+def test_upload_continues_after_one_stripe_is_lost_without_a_reset(start_cluster, tmp_path, loss_count):
     workload = Workload(tmp_path / "updates", [1, 2], element_count=16_000_000)
     cluster = start_cluster(workload.model_path, workload.sites, isolated=True, aggregators=2, coordinators=1)
     round_number = cluster.open_round()
     submits = workload.start_submits(cluster, round_number, [1], max_rate="8MB/s")
     submits[2] = start_distant_submit(cluster, workload, 2, round_number, max_rate="8MB/s")
-    port = wait_until(lambda: find_active_stripe_port(cluster, "aggregator-0"), "active stripe")
-    for end in ("sport", "dport"):
-        run_in_network(cluster, "nft", f"add rule inet faults input tcp {end} {port} drop")
+    old_ports = set()
+    for _ in range(loss_count):
+        port = wait_until(
+            lambda: find_active_stripe_port(cluster, "aggregator-0", old_ports), "active stripe"
+        )
+        for end in ("sport", "dport"):
+            run_in_network(cluster, "nft", f"add rule inet faults input tcp {end} {port} drop")
     workload.check_commit(cluster, round_number, submits)
 
 
@@ -42,11 +54,11 @@ def test_slices_leave_an_aggregator_that_receives_only_small_packets(start_clust
 
 def test_site_that_reaches_no_aggregator_excludes_at_most_one(start_cluster, workload):
     options = {"aggregators": 8, "slices": 1, "site_timeout": "10s"}
-    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, **options)
+    cluster = start_cluster(workload.model_path, [1, 2, 3], isolated=True, **options)
     for node in cluster.list_nodes("aggregator"):
-        cluster.network.cut_link("site-4", cluster.get_listen_ports(node))
+        cluster.network.cut_link("site-3", cluster.get_listen_ports(node))
     round_number = cluster.open_round(cutoff="10s", deadline="12s", max_overtime="5s", pass_size=1)
-    submits = workload.start_submits(cluster, round_number)
-    assert submits.pop(4).wait_for_exit().expect_error(EXIT_REFUSED)["error"].startswith("dropped_")
+    submits = workload.start_submits(cluster, round_number, [1, 2, 3])
+    assert submits.pop(3).wait_for_exit().expect_error(EXIT_REFUSED)["error"].startswith("dropped_")
     workload.check_commit(cluster, round_number, submits)
     assert sum("is excluded" in line for line in read_coordinator_logs(cluster)) <= 1

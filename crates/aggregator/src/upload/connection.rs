@@ -244,7 +244,12 @@ impl Upload<'_> {
             if replies.is_empty() {
                 continue;
             }
-            let deliver_replies = |live: &mut LiveRound| self.deliver_replies(&mut live.fold, replies);
+            let deliver_replies = |live: &mut LiveRound| {
+                if !live.stall_counts.is_empty() && replies.iter().any(|reply| matches!(reply, Reply::Payload(..))) {
+                    live.stall_counts.remove(&self.site);
+                }
+                self.deliver_replies(&mut live.fold, replies)
+            };
             match update_state(self.node, |state| self.get_current_round(state).map(deliver_replies)) {
                 Some(result) => result?,
                 // The connection is no longer current. `send_commands` delivers the reason and ends it.

@@ -57,7 +57,7 @@ pub struct LiveRound {
     pub vector: Arc<VectorSpec>,
     pub fold: RoundFold<Block>,
     pub uploads: HashMap<SiteId, UploadHandle>,
-    /// How often each site's stripes have stalled.
+    /// How often each site's stripes have stalled since its last payload.
     pub stall_counts: HashMap<SiteId, u32>,
     pub writers: HashMap<TaskId, Arc<TaskWriter>>,
     pub log_files: HashMap<u32, Arc<LogFile>>,

@@ -21,6 +21,7 @@ const DIFFUSERS_STEM: &str = "diffusion_pytorch_model";
 const RANK_FILES_STEM: &str = "shard-*-model";
 const PICKLE_STEMS: [&str; 4] = ["pytorch_model", TRANSFORMERS_STEM, PEFT_STEM, DIFFUSERS_STEM];
 const PICKLE_EXTENSIONS: [&str; 3] = ["bin", "pt", "pth"];
+const MODEL_CARD_NAME: &str = "README.md";
 const PEFT_TENSOR_PREFIX: &str = "base_model.model.";
 /// Some adapters also have tensors that belong to no layer of the model.
 const PEFT_TUNER_PREFIX: &str = "base_model.";
@@ -195,18 +196,23 @@ impl CheckpointDirectory {
     pub fn check_later_saves(&self) -> Result<()> {
         let Ok(checkpoint) = self.select_checkpoint() else { return Ok(()) };
         let saved_at = self.get_saved_at(checkpoint);
-        let is_later_pickle = |name: &&String| is_pickle_name(name) && self.get_modified_at(name) > saved_at;
-        if let Some(name) = self.file_names.iter().find(is_later_pickle).filter(|_| saved_at.is_some()) {
-            let cause = format!(
-                "{name} is newer than the safetensors files; save with safe_serialization=True, or name the \
-                 .safetensors file or index to send"
-            );
-            return Err(build_file_error(&self.path, cause));
-        }
+        // PEFT begins each save with the model card, and writes further adapters to subdirectories that have none.
+        let is_last_peft_save = checkpoint.stem == PEFT_STEM
+            && self.get_modified_at(MODEL_CARD_NAME).is_some_and(|started_at| Some(started_at) <= saved_at);
         let tensor_names = LazyCell::new(|| BTreeSet::from_iter(self.read_tensor_names(checkpoint)));
         let visible_names = self.file_names.iter().filter(|name| !name.starts_with('.'));
         let children: Vec<_> = visible_names.filter_map(|name| Self::scan(&self.path.join(name)).ok()).collect();
-        for directory in std::iter::once(self).chain(&children) {
+        let is_other_save = |child: &&Self| !is_last_peft_save || child.file_names.contains(MODEL_CARD_NAME);
+        for directory in std::iter::once(self).chain(children.iter().filter(is_other_save)) {
+            let is_later_pickle = |name: &&String| is_pickle_name(name) && directory.get_modified_at(name) > saved_at;
+            if let Some(name) = directory.file_names.iter().find(is_later_pickle).filter(|_| saved_at.is_some()) {
+                let cause = format!(
+                    "{} is newer than the safetensors files; save with safe_serialization=True, or name the \
+                     .safetensors file or index to send",
+                    directory.path.join(name).display()
+                );
+                return Err(build_file_error(&self.path, cause));
+            }
             let is_later_copy = |other: &&Checkpoint| {
                 directory.get_saved_at(other) > saved_at
                     && directory.read_tensor_names(other).iter().any(|name| tensor_names.contains(name))
@@ -296,8 +302,14 @@ impl CheckpointDirectory {
             [checkpoint] => {
                 let names = self.read_tensor_names(checkpoint);
                 let is_result_adapter = is_adapter(layout.tensors.iter().map(|tensor| &tensor.name));
-                if names.is_empty() || is_adapter(&names) == is_result_adapter {
+                let is_same_kind = is_adapter(&names) == is_result_adapter;
+                if names.is_empty() || is_same_kind && (checkpoint.is_index_fetched || has_common_name(&names, layout))
+                {
                     return Ok(Some(checkpoint));
+                }
+                if is_same_kind {
+                    let cause = "its checkpoint has no tensor of the cluster's model; delete it, or fetch into another directory";
+                    return Err(build_file_error(&self.path, cause));
                 }
                 let kinds = ["a whole model", "a PEFT adapter"];
                 let (held, fetched) = (kinds[usize::from(!is_result_adapter)], kinds[usize::from(is_result_adapter)]);
@@ -356,6 +368,16 @@ fn is_adapter<'a>(tensor_names: impl IntoIterator<Item = &'a String>) -> bool {
     names.iter().any(|name| *name == PEFT_PROMPT_NAME)
         || names.iter().all(|name| name.starts_with(PEFT_TUNER_PREFIX))
             && names.iter().any(|name| name.starts_with(PEFT_TENSOR_PREFIX))
+}
+
+/// Returns whether one of `names` is in `layout`, apart from a prefix such as `transformer.` on either side.
+fn has_common_name(names: &[String], layout: &Layout) -> bool {
+    let held: BTreeSet<_> = names.iter().map(String::as_str).collect();
+    let fetched: BTreeSet<_> = layout.tensors.iter().map(|tensor| tensor.name.as_str()).collect();
+    [(&held, &fetched), (&fetched, &held)].into_iter().any(|(prefixed, plain)| {
+        let list_suffixes = |name| std::iter::successors(Some(name), |name: &&str| Some(name.split_once('.')?.1));
+        prefixed.iter().copied().flat_map(list_suffixes).any(|suffix| plain.contains(suffix))
+    })
 }
 
 /// Fails if diffusers would load an index beside `output` instead of that file.

@@ -87,15 +87,21 @@ impl Client {
     /// Submits `update` to `round`. Repeating the call resumes the upload, or reports the outcome.
     pub async fn submit(&self, round: RoundId, update: Update, options: &SubmitOptions) -> Result<Receipt> {
         check_weight(options.weight)?;
-        if let Update::Path(path) = &update {
-            let path = path.clone();
-            run_blocking(move || check_latest_save(&path)).await?;
-        }
         let started_at = Instant::now();
         let client = self.select_model(round);
         // A file that cannot be opened fails before the first call.
         let view = OnceCell::new();
         let get_view = || view.get_or_try_init(|| client.get_round_with_header(round));
+        if let Update::Path(path) = update.clone()
+            && let Err(error) = run_blocking(move || check_latest_save(&path)).await
+        {
+            // An earlier offer has already chosen the update, and training may have saved more since.
+            match async { client.check_admission(get_view().await?, options).await }.await {
+                Ok(true) => {}
+                Err(outage) if outage.code.is_retryable() => return Err(outage),
+                _ => return Err(error),
+            }
+        }
         let layout_id = async {
             get_view().await?;
             Ok(client.get_vector().await?.layout_id)
