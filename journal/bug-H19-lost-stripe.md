@@ -13,6 +13,9 @@ reconnection on that path, while a pong is overdue, it closes the upload, and th
 **Failed or rejected.** `TCP_USER_TIMEOUT` on the site was not built: it cannot see beyond a proxy. Waiting for a later segment as evidence of a gap
 misses the case in which all later bytes go into the lost stripe.
 
+**Failed attempts.** The first fix never reset the doubling, and an independent test got the site dropped at its fourth lost stripe. A payload now
+resets it.
+
 **Test.** tests/test_lost_packets.py, `test_upload_continues_after_one_stripe_is_lost_without_a_reset`.
 
 **Cost.** A striped site that pauses for over 5 s makes new connections.

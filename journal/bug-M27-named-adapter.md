@@ -9,6 +9,10 @@
 **Fix.** One rule now covers `submit` and `model publish`: a directory is refused if, after its checkpoint, the same tensors were saved under another
 stem or in a subdirectory, or a library's pickle file was saved with any variant.
 
+**Failed attempts.** An independent test broke the first rule three times. It refused to resume an offered update after training had saved a
+checkpoint: the check now ends with the offer. It refused one PEFT save of two adapters: the model card, which PEFT writes first, now shows that both
+belong to one save. And it missed a pickle file in a subdirectory.
+
 **Test.** tests/test_checkpoint_directories.py, `test_later_save_is_refused`; `test_earlier_saves_and_training_state_are_ignored` guards the other
 side.
 
