@@ -202,12 +202,23 @@ def test_state_that_crashed_every_leader_runs_again(stored_cluster, tmp_path):
     """A recovery by 0.2.0 gave round 3 the slice count of round 2, and the live round 4 steps from it."""
     cluster = prepare_stored_cluster(stored_cluster)
     cluster.run_command("round", "wait", 4).expect_error(EXIT_ABORTED, "upgraded")
-    cluster.run_command("round", "open", base=3, optimizer="nesterov").expect_error(EXIT_USAGE, "4 slices")
-    cluster.run_command("model", "rollback", 3).expect_error(EXIT_USAGE, "4 slices")
+    wait_until(
+        lambda: cluster.run_command("fetch", cluster.get_output_path(".safetensors"), round=3).exit_code == 0,
+        "repair of the model",
+        timeout_seconds=30,
+    )
+    cluster.run_command("round", "open", base=3, optimizer="nesterov").expect_error(
+        EXIT_USAGE, "another model"
+    )
+    cluster.run_command("model", "rollback", 3).expect_error(EXIT_USAGE, "another model")
+    base = cluster.run_command("model", "publish", cluster.fetch_round(3, ".safetensors")).expect_success()[
+        "round"
+    ]
     paths = {site: tmp_path / f"updates/site-{site}.safetensors" for site in (1, 2, 3)}
-    round_number = cluster.run_round(paths, base=3, optimizer="none")
-    updates = (f"--update={site}={path}" for site, path in paths.items())
-    cluster.run_command("verify", round_number, *updates).expect_success()
+    round_number = cluster.run_round(paths, base=base, optimizer="none")
+    updates = [f"--update={site}={path}" for site, path in paths.items()]
+    for number in (3, round_number):
+        cluster.run_command("verify", number, *updates).expect_success()
 
 
 @pytest.mark.parametrize("stored_cluster", ["0.2.0"], indirect=True)

@@ -5,7 +5,8 @@ import time
 
 import pytest
 
-from tests.support.command import EXIT_REFUSED, wait_until
+from tests.support.command import EXIT_REFUSED, EXIT_UNAVAILABLE, FAILPOINTS_BINARY, wait_until
+from tests.support.delay_proxy import DelayProxy
 from tests.support.disks import save_disk
 from tests.support.duplicates import start_duplicate
 
@@ -143,3 +144,27 @@ def test_concurrent_removals_keep_the_last_copy(start_cluster, workload):
         cluster.signal_node(node, signal.SIGCONT)
     assert sorted(removal.wait_for_exit().exit_code for removal in removals) == [0, EXIT_REFUSED]
     workload.check_output(cluster.fetch_round(round_number))
+
+
+def test_removal_does_not_count_a_coordinator_that_has_just_stopped(cluster, workload):
+    cluster.wait_until_healthy()
+    stopped, removed = list_followers(cluster)
+    leader, proxy = cluster.get_leader(), DelayProxy(cluster)
+    cluster.signal_node(stopped, signal.SIGSTOP)
+    proxy.start_command("node", "remove", removed).wait_for_exit().expect_error(EXIT_REFUSED, "no majority")
+    assert {leader, removed} <= {node["name"] for node in cluster.get_status()["nodes"]}
+    workload.run_round(cluster)
+
+
+def test_removed_coordinator_that_wins_the_election_after_a_restart_steps_down(start_cluster, workload):
+    """The first voter by name campaigns first."""
+    cluster = start_cluster(workload.model_path, workload.sites, binary=FAILPOINTS_BINARY)
+    removed, *_ = coordinators = cluster.list_nodes("coordinator")
+    cluster.kill_nodes(*coordinators)
+    cluster.start_nodes(*coordinators, failpoints="coordinator-before-membership-change=return")
+    cluster.run_command("node", "remove", removed, leader_timeout="5s").expect_error(
+        EXIT_UNAVAILABLE, "voter"
+    )
+    cluster.kill_nodes(*coordinators)
+    cluster.spawn_nodes(coordinators)
+    workload.run_round(cluster)

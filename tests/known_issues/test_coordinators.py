@@ -1,7 +1,5 @@
 """Coordinators that are unreachable, that restart, or whose disks are old or hang."""
 
-import time
-
 import pytest
 
 from tests.support.disks import restore_disk, save_disk
@@ -25,56 +23,6 @@ def cluster(start_cluster, workload):
     cluster.wait_until_healthy()
     workload.run_round(cluster)
     return cluster
-
-
-def block_leader(cluster, sites):
-    ports = cluster.get_listen_ports(cluster.get_leader())
-    for site in sites:
-        cluster.network.cut_link(f"site-{site}", ports)
-
-
-@known_bug("H11", "sites that wait for a blocked leader's handover are late", is_race=True)
-def test_handover_of_a_blocked_leader_makes_no_waiting_site_late(cluster, workload):
-    """The bug needs the handover to take longer than the 4 s that remain until the cutoff."""
-    block_leader(cluster, workload.sites)
-    opened_at = time.monotonic()
-    round_number = cluster.open_round(cutoff="4s")
-    submits = workload.start_submits(cluster, round_number)
-    if time.monotonic() > opened_at + 3:
-        pytest.skip("the submits started less than 1 s before the cutoff")
-    failures = list_failures(submits.values(), COMMAND_TIMEOUT_SECONDS)
-    with check_promise():
-        assert failures == []
-
-
-@known_bug("H12", "a leader that keeps only its established connections never hands over")
-@pytest.mark.parametrize("fault", ["stateful firewall", "large packets lost"])
-def test_leader_that_takes_no_new_connection_hands_over(cluster, workload, fault):
-    round_number, leader = cluster.open_round(), cluster.get_leader()
-    ports = cluster.get_listen_ports(leader)
-    if fault == "stateful firewall":
-        cluster.network.drop_new_connections(ports)
-    else:
-        cluster.network.set_mtu(1500)
-        cluster.network.drop_large_packets(leader, ports, "send", 1420)
-    fetch = cluster.start_command("fetch", cluster.get_output_path(), site=1)
-    submits = workload.start_submits(cluster, round_number)
-    failures = list_failures([fetch, *submits.values()], COMMAND_TIMEOUT_SECONDS)
-    with check_promise():
-        assert failures == []
-
-
-@known_bug("K27", "a leader that one site reaches keeps leading, and the other sites get no service")
-def test_sites_are_served_when_most_cannot_reach_the_leader(cluster, workload):
-    round_number = cluster.open_round()
-    workload.start_submit(cluster, 1, round_number)
-    cluster.wait_for_offers(round_number, [1])
-    block_leader(cluster, workload.sites[1:])
-    fetch = cluster.start_command("fetch", cluster.get_output_path(), site=2)
-    submits = workload.start_submits(cluster, round_number, workload.sites[1:])
-    failures = list_failures([fetch, *submits.values()], COMMAND_TIMEOUT_SECONDS)
-    with check_promise():
-        assert failures == []
 
 
 @known_bug("K26", "a coordinator that restarts while another is down does not vote")

@@ -8,9 +8,11 @@ use openraft::raft::{AppendEntriesRequest, VoteRequest};
 use shardfold_core::gate::Floor;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::NodeName;
+use shardfold_core::leader::Attempt;
 
 use super::RaftNode;
 use super::peer::{Envelope, PeerRequest, PeerResponse, RaftRequest};
+use crate::clock::get_boot_time;
 use crate::service::Service;
 use crate::storage::{decode_record, encode_record, verify_record};
 use crate::types::{self, NO_RAFT_ID, RaftId, Snapshot, Types, Vote};
@@ -20,11 +22,13 @@ pub struct PeerSession {
     /// From the certificate.
     peer: NodeName,
     snapshot_bytes: Vec<u8>,
+    /// The time of the last response, or of the connection, on the boot clock.
+    responded_at_ms: u64,
 }
 
 impl PeerSession {
-    pub fn new(peer: NodeName) -> Self {
-        Self { peer, snapshot_bytes: Vec::new() }
+    pub fn new(peer: NodeName, accepted_at_ms: u64) -> Self {
+        Self { peer, snapshot_bytes: Vec::new(), responded_at_ms: accepted_at_ms }
     }
 
     /// Returns the encoded response to an encoded request.
@@ -32,6 +36,7 @@ impl PeerSession {
         let raft_node = service.get_raft_node();
         let result = self.handle_request(service, &raft_node, frame).await;
         let message = result.unwrap_or_else(|error| PeerResponse::Refused(error.to_string()));
+        self.responded_at_ms = get_boot_time();
         encode_record(&Envelope { boot_id: raft_node.peers.boot_id, message })
     }
 
@@ -63,6 +68,14 @@ impl PeerSession {
             PeerRequest::Relay { aggregator, request } => {
                 self.check_revocation(raft_node)?;
                 let response = service.handle_request(Some(&Identity::Aggregator(aggregator)), &request).await;
+                Ok(PeerResponse::Relayed(Box::new(response)))
+            }
+            PeerRequest::RelayClient { identity, request, max_age_ms, is_repetition } => {
+                self.check_revocation(raft_node)?;
+                let (tag, request) = request.split_tag();
+                let attempt =
+                    Attempt { tag, sent_after_ms: self.responded_at_ms.saturating_sub(max_age_ms), is_repetition };
+                let response = service.handle_relayed_request(identity.as_ref(), request, attempt).await;
                 Ok(PeerResponse::Relayed(Box::new(response)))
             }
             PeerRequest::GetReport { fence_term } => {

@@ -4,6 +4,7 @@
 //! it has caught up, one joint change makes it a voter and removes the previous ID of its name.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -34,6 +35,11 @@ async fn wait_for_condition(condition: impl Fn() -> bool) -> bool {
         }
     };
     tokio::time::timeout(Duration::from_millis(LONG_POLL_MS), poll).await.is_ok()
+}
+
+/// Returns the time since the leader sent the last request that the member `raft_id` has acknowledged.
+fn get_heartbeat_age(metrics: &RaftMetrics<Types>, raft_id: RaftId) -> Option<Duration> {
+    metrics.heartbeat.as_ref()?.get(&raft_id)?.map(|time| openraft::Instant::elapsed(&*time))
 }
 
 impl RaftNode {
@@ -132,12 +138,23 @@ impl RaftNode {
 
     /// Makes the next membership change, if one is due. Only the leader calls this.
     pub async fn reconcile_membership(&self, raft: &Raft) {
+        fail::fail_point!("coordinator-before-membership-change", |_| ());
         let _guard = self.membership_lock.lock().await;
         if let Some(change) = self.plan_change(&get_metrics(raft)) {
             tracing::info!(?change, "changing the Raft membership");
             if let Err(error) = raft.change_membership(change, false).await {
                 tracing::warn!("the membership change is incomplete: {error}");
             }
+        }
+    }
+
+    /// Finishes this leader's own removal, if that is logged: no client finds a leader that the cluster does not list.
+    pub async fn finish_own_removal(&self, raft: &Raft) -> Infallible {
+        loop {
+            if !self.list_coordinators().contains_key(&self.name) {
+                self.reconcile_membership(raft).await;
+            }
+            tokio::time::sleep(JOIN_INTERVAL).await;
         }
     }
 
@@ -171,18 +188,27 @@ impl RaftNode {
         voters.iter().filter(|&&voter| self.is_current(metrics, voter)).count() > voters.len() / 2
     }
 
-    /// Refuses to remove a voter if the others lack a responsive majority.
+    /// Refuses to remove a voter unless a majority of the others answers a heartbeat that is newer than this call.
     pub async fn check_removal(&self, raft: &Raft, name: &str) -> Result<()> {
         if self.storage.machine.read_state().get_revocations().removed_nodes.contains(name) {
             return Ok(());
         }
+        let started_at = tokio::time::Instant::now();
         let is_removable = || {
             let metrics = get_metrics(raft);
             let membership = &metrics.membership_config;
             let is_named = |voter: &RaftId| membership.get_node(voter).is_some_and(|member| member.name == name);
             let (removed, remaining): (BTreeSet<_>, _) = membership.voter_ids().partition(is_named);
+            let has_answered = |&&voter: &&RaftId| {
+                let elapsed = started_at.elapsed();
+                voter == metrics.id
+                    || self.is_current(&metrics, voter)
+                        && get_heartbeat_age(&metrics, voter).is_some_and(|age| age < elapsed)
+            };
             // The log refuses the removal of the last coordinator.
-            removed.is_empty() || remaining.is_empty() || self.has_quorum(&metrics, &remaining)
+            removed.is_empty()
+                || remaining.is_empty()
+                || remaining.iter().filter(has_answered).count() > remaining.len() / 2
         };
         let message = format!(
             "without {name}, the coordinators that are up are no majority; start the others, or remove a lost one first"
@@ -204,11 +230,10 @@ impl RaftNode {
     /// Returns whether the member `raft_id` answers this leader and has its membership and nearly all of its log.
     pub(super) fn is_current(&self, metrics: &RaftMetrics<Types>, raft_id: RaftId) -> bool {
         let matched = metrics.replication.as_ref().and_then(|replication| *replication.get(&raft_id)?);
-        let acknowledged_at = metrics.heartbeat.as_ref().and_then(|heartbeat| *heartbeat.get(&raft_id)?);
         let member = metrics.membership_config.get_node(&raft_id);
         raft_id == metrics.id
             || member.is_some_and(|member| self.peers.get_state(&member.name) == NodeState::Up)
-                && acknowledged_at.is_some_and(|time| openraft::Instant::elapsed(&*time) < LEADER_TIMEOUT)
+                && get_heartbeat_age(metrics, raft_id).is_some_and(|age| age < LEADER_TIMEOUT)
                 && matched >= *metrics.membership_config.log_id()
                 && matched.next_index() + MAX_LAG_ENTRIES >= metrics.last_applied.next_index()
     }

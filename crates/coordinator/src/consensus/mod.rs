@@ -22,7 +22,7 @@ pub use handover::ClientKind;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, RaftMetrics, ServerState};
 use parking_lot::Mutex;
-pub use peer::{PeerClient, Peers};
+pub use peer::{PeerClient, PeerRequest, Peers};
 use shardfold_core::gate::Floor;
 use shardfold_core::ids::NodeName;
 
@@ -56,6 +56,7 @@ pub struct RaftNode {
     /// The address of the last leader that this coordinator knows. Its own files may not list that one.
     leader_address: Mutex<Option<String>>,
     reachability: Mutex<reachability::Reachability>,
+    relay_pool: relay::RelayPool,
 }
 
 impl RaftNode {
@@ -73,6 +74,7 @@ impl RaftNode {
             is_disk_hung: AtomicBool::new(false),
             leader_address: Mutex::default(),
             reachability: Mutex::default(),
+            relay_pool: Default::default(),
         }
     }
 

@@ -70,6 +70,13 @@ pub enum PeerRequest {
         aggregator: NodeName,
         request: Box<Request>,
     },
+    /// The request of a site or an operator to the leader. It was sent at most `max_age_ms` ago.
+    RelayClient {
+        identity: Option<Identity>,
+        request: Box<Request>,
+        max_age_ms: u64,
+        is_repetition: bool,
+    },
     /// Asks for the leadership, because the caller has been redirecting clients of `kind` for `redirected_for`.
     /// The reply is `Pong`, whatever the decision.
     Handover {

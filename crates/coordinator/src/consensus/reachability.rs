@@ -4,6 +4,8 @@
 //! Each coordinator therefore dials the other voters, and ignores one that it cannot dial if a majority remains.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
@@ -18,6 +20,9 @@ const PING_INTERVAL: Duration = Duration::from_millis(250);
 /// A voter is reachable while its last answer is at most this old.
 const REACHABLE_AGE: Duration = Duration::from_secs(1);
 const UNREACHABLE_AGE: Duration = Duration::from_secs(2);
+const CONNECTION_PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// After this many failed probes in a row, only a ping on a new connection counts.
+const MAX_CONNECTION_FAILURE_COUNT: u32 = 2;
 
 /// When each of the other voters last answered, or else when it became a voter.
 #[derive(Default)]
@@ -66,8 +71,31 @@ impl RaftNode {
 
     /// Returns `name` once it is no longer a voter.
     async fn ping_voter(&self, name: NodeName, address: String) -> NodeName {
-        let mut client = PeerClient::new(self.peers.clone(), address);
+        let failure_count = AtomicU32::new(0);
+        tokio::select! {
+            name = self.send_pings(name, &address, &failure_count) => name,
+            never = self.probe_connections(&address, &failure_count) => match never {},
+        }
+    }
+
+    /// Counts the consecutive failures of new connections. A stateful firewall or a small MTU spares established ones.
+    async fn probe_connections(&self, address: &str, failure_count: &AtomicU32) -> Infallible {
         loop {
+            let has_failed = failure_count.load(Ordering::Relaxed) > 0;
+            tokio::time::sleep(if has_failed { PING_INTERVAL } else { CONNECTION_PROBE_INTERVAL }).await;
+            match PeerClient::new(self.peers.clone(), address.into()).call_peer(&PeerRequest::Ping).await {
+                Ok(_) => failure_count.store(0, Ordering::Relaxed),
+                Err(_) => _ = failure_count.fetch_add(1, Ordering::Relaxed),
+            }
+        }
+    }
+
+    async fn send_pings(&self, name: NodeName, address: &str, failure_count: &AtomicU32) -> NodeName {
+        let mut client = PeerClient::new(self.peers.clone(), address.into());
+        loop {
+            if failure_count.load(Ordering::Relaxed) >= MAX_CONNECTION_FAILURE_COUNT {
+                client = PeerClient::new(self.peers.clone(), address.into());
+            }
             let has_answered = client.call_with_hedging(&PeerRequest::Ping, PING_INTERVAL).await.is_ok();
             match self.reachability.lock().0.get_mut(&name) {
                 None => return name,

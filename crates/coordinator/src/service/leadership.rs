@@ -1,6 +1,7 @@
 //! Runs `core::leader::Leader` for as long as this coordinator leads and a quorum confirms it.
 
 use std::collections::{BTreeSet, HashMap};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -53,6 +54,8 @@ pub struct Leadership {
     boot_offset_ms: u64,
     /// When a quorum last confirmed the leadership, on the cluster clock.
     confirmed_at_ms: AtomicU64,
+    /// The start and end of each confirmation that `decisions` lacks. Reads must not wait for that lock.
+    confirmations: parking_lot::Mutex<Vec<Range<UnixMillis>>>,
     tick_needed: Notify,
     /// The reads that wait for the next confirmation.
     reads: parking_lot::Mutex<Vec<oneshot::Sender<()>>>,
@@ -86,6 +89,7 @@ impl Leadership {
         let mut leader =
             Leader::new(raft_node.name.clone(), &raft_node.storage.machine.read_state(), now_ms, rand::random());
         leader.resume_service(&raft_node.storage.machine.read_state(), Resumption { clock_offset_ms, served_until_ms });
+        leader.record_confirmation(&raft_node.storage.machine.read_state(), now_ms..now_ms, now_ms);
         leader.set_coordinator_states(raft_node.get_coordinator_states(raft));
         Ok(Self {
             raft_node: raft_node.clone(),
@@ -96,6 +100,7 @@ impl Leadership {
             cluster_queue: Mutex::new(()),
             boot_offset_ms: now_ms.wrapping_sub(received_at),
             confirmed_at_ms: AtomicU64::new(0),
+            confirmations: Default::default(),
             tick_needed: Notify::new(),
             reads: Default::default(),
             read_added: Notify::new(),
@@ -218,6 +223,10 @@ impl Leadership {
     fn update_decisions_now<T>(&self, update: impl FnOnce(&mut Decisions, &ClusterState, UnixMillis) -> T) -> T {
         let mut decisions = self.decisions.lock();
         let state = self.raft_node.storage.machine.read_state();
+        let confirmations = std::mem::take(&mut *self.confirmations.lock());
+        for interval_ms in confirmations {
+            decisions.leader.record_confirmation(&state, interval_ms, self.get_time());
+        }
         let result = update(&mut decisions, &state, self.get_time());
         if decisions.leader.is_tick_needed(&state) {
             self.tick_needed.notify_one();
@@ -276,6 +285,9 @@ impl Leadership {
                 let started_at = Instant::now();
                 finished.drain(..).for_each(|proposal| decisions.leader.finish_proposal(proposal));
                 let actions = decisions.leader.handle_tick(state, now_ms);
+                if decisions.leader.is_confirmation_needed(state) {
+                    self.read_added.notify_one();
+                }
                 // An outage that is not logged yet must remain visible to a successor.
                 if !decisions.leader.is_resuming() {
                     self.raft_node.clock.record_service(self.confirmed_at_ms.load(Ordering::Relaxed));
@@ -341,7 +353,7 @@ impl Leadership {
                 _ = receiver.changed() => {}
             }
             let reads = std::mem::take(&mut *self.reads.lock());
-            let started_at = Instant::now();
+            let (started_at, started_at_ms) = (Instant::now(), self.get_time());
             // Two attempts at least, so that a pause of this process alone does not end the leadership.
             for attempt in 1.. {
                 if confirm_leadership(&self.raft, self.vote).await {
@@ -354,6 +366,7 @@ impl Leadership {
                 sleep(RETRY_DELAY).await;
             }
             self.confirmed_at_ms.store(self.raft_node.clock.get_reading().now_ms, Ordering::Relaxed);
+            self.confirmations.lock().push(started_at_ms..self.get_time());
             reads.into_iter().for_each(|read| _ = read.send(()));
         }
     }

@@ -31,10 +31,13 @@ use shardfold_core::settings::NodeRole;
 use shardfold_transport::receipt::sign_inclusion;
 
 use crate::clock::get_boot_time;
-use crate::consensus::{ClientKind, PeerClient, RaftNode};
+use crate::consensus::{ClientKind, PeerClient, PeerRequest, RaftNode};
 use crate::monitor::Metrics;
 use crate::storage::build_backup_record;
 use crate::types::Raft;
+
+/// A relayed poll occupies one of the follower's shared connections, so it is held only for this long.
+const RELAYED_POLL_MS: u64 = 250;
 
 pub struct Service {
     /// Replaced when the Raft ID is retired.
@@ -85,7 +88,10 @@ impl Service {
             self.keys.retire_cas(raft_node.storage.machine.read_state().get_trusted_cas().first_index)?;
             if RestoreCheck::is_needed(&raft_node) {
                 let check = self.restore_check.write().insert(Arc::new(RestoreCheck::new(raft_node.clone()))).clone();
-                check.run_until_decided(raft).await;
+                tokio::select! {
+                    () = check.run_until_decided(raft) => {}
+                    never = raft_node.finish_own_removal(raft) => match never {},
+                }
                 *self.restore_check.write() = None;
                 continue;
             }
@@ -236,18 +242,68 @@ impl Service {
         poll_ms: u64,
         relay_client: &mut Option<Box<PeerClient>>,
     ) -> Response {
-        if let (Some(Identity::Aggregator(node)), Request::Relay { leader, request }) = (identity, request) {
-            let response = Box::pin(self.get_raft_node().relay_request(relay_client, leader, node, request)).await;
-            return response.unwrap_or_else(|| self.redirect_request(identity, request));
-        }
         let kind = identity.and_then(ClientKind::from_identity);
         kind.inspect(|&kind| self.raft_node.read().client_traffic.record_request(kind));
-        let response = self.handle_poll(identity, request, attempt, poll_ms).await;
-        if let (Some(kind), Response::NotLeader(Some(_))) = (kind, &response)
+        let response = match request {
+            Request::Relay { leader, request } => {
+                Box::pin(self.relay_request(identity, leader, request, attempt, relay_client)).await
+            }
+            _ => self.handle_and_store(identity, request, attempt, poll_ms).await,
+        };
+        if let Some(kind) = kind
+            && (matches!(response, Response::NotLeader(Some(_))) || matches!(request, Request::Relay { .. }))
             && identity.is_some_and(|identity| !self.is_revoked(identity))
         {
             self.raft_node.read().client_traffic.record_redirect(kind);
         }
+        response
+    }
+
+    async fn relay_request(
+        &self,
+        identity: Option<&Identity>,
+        leader: &str,
+        request: &Request,
+        attempt: Attempt,
+        relay_client: &mut Option<Box<PeerClient>>,
+    ) -> Response {
+        let (raft_node, relayed) = (self.get_raft_node(), Box::new(request.clone()));
+        let response = match identity.cloned() {
+            Some(Identity::Aggregator(aggregator)) => {
+                raft_node.relay_request(relay_client, leader, PeerRequest::Relay { aggregator, request: relayed }).await
+            }
+            identity => {
+                let build_request = || PeerRequest::RelayClient {
+                    identity,
+                    request: relayed,
+                    max_age_ms: get_boot_time().saturating_sub(attempt.sent_after_ms),
+                    is_repetition: attempt.is_repetition,
+                };
+                raft_node.relay_pooled_request(leader, build_request).await
+            }
+        };
+        response.unwrap_or_else(|| self.redirect_request(identity, request))
+    }
+
+    /// Like `handle_request`, for a request of a site or an operator that a follower has relayed.
+    pub async fn handle_relayed_request(
+        &self,
+        identity: Option<&Identity>,
+        request: &Request,
+        attempt: Attempt,
+    ) -> Response {
+        self.handle_and_store(identity, request, attempt, RELAYED_POLL_MS).await
+    }
+
+    /// Like `handle_poll`. The response to a site or an operator waits until aggregators store what it reflects.
+    async fn handle_and_store(
+        &self,
+        identity: Option<&Identity>,
+        request: &Request,
+        attempt: Attempt,
+        poll_ms: u64,
+    ) -> Response {
+        let response = self.handle_poll(identity, request, attempt, poll_ms).await;
         if !identity.is_some_and(Identity::is_node) && self.is_leading() {
             self.mirrors.wait_until_stored(&self.get_raft_node()).await;
         }

@@ -97,7 +97,9 @@ async fn serve_socket(
     };
     let _own_pool = table.admit_connection(Pool::Identity(identity.clone()), closed);
     let (_site_pool, max_bytes) = match identity {
-        Identity::Coordinator(name) => return serve_peer(connection, service, PeerSession::new(name)).await,
+        Identity::Coordinator(name) => {
+            return serve_peer(connection, service, PeerSession::new(name, accepted_at_ms)).await;
+        }
         Identity::Site { .. } => (Some(table.admit_connection(Pool::AllSites, closed)), MAX_SITE_REQUEST_BYTES),
         Identity::Operator { .. } | Identity::Aggregator(_) => (None, MAX_CONTROL_MESSAGE_BYTES),
     };

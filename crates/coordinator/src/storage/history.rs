@@ -11,7 +11,7 @@ use std::sync::{Arc, Weak};
 use miniz_oxide::deflate::compress_to_vec;
 use miniz_oxide::inflate::decompress_to_vec;
 use parking_lot::Mutex;
-use redb::{ReadTransaction, ReadableDatabase, ReadableTable, TableDefinition};
+use redb::{ReadTransaction, ReadableDatabase, ReadableTable, ReadableTableMetadata, TableDefinition};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -22,7 +22,7 @@ use shardfold_core::protocol::records::ActionRecord;
 use shardfold_core::protocol::view::RoundSummary;
 
 use super::database::open_checked_file;
-use super::record::{StorageError, decode_record, encode_record};
+use super::record::{StorageError, decode_record, encode_record, verify_record};
 
 /// The version that wrote a row, and the row's round. An action has round 0.
 pub type RowKey = (Version, RoundId);
@@ -60,11 +60,20 @@ fn encode_part(value: &impl Serialize) -> ByteBuf {
 }
 
 /// The next start checks the whole file, and fetches it from the other coordinators if it is damaged.
+fn exit_with_error(error: impl std::fmt::Display) -> ! {
+    tracing::error!(
+        "exiting, because the history file cannot be read or written: {error}. If a restart does not repair it, start \
+         this coordinator on an empty data directory"
+    );
+    std::process::exit(1)
+}
+
 fn exit_on_error<T>(result: Result<T, impl std::fmt::Display>) -> T {
-    result.unwrap_or_else(|error| {
-        tracing::error!("exiting, because the history file cannot be read or written: {error}");
-        std::process::exit(1)
-    })
+    result.unwrap_or_else(|error| exit_with_error(error))
+}
+
+fn build_key_error((version, round): (u64, u64)) -> redb::Error {
+    redb::Error::Corrupted(format!("the rows and the index disagree at version={version}, round={round}"))
 }
 
 impl HistoryRow {
@@ -78,8 +87,18 @@ impl HistoryRow {
         Self { key: (version, ACTION_ROUND), parts: vec![encode_part(action)] }
     }
 
+    fn decompress_part(&self, index: usize) -> Vec<u8> {
+        exit_on_error(decompress_to_vec(&self.parts[index]))
+    }
+
     fn decode_part<T: DeserializeOwned>(&self, index: usize) -> T {
-        exit_on_error(decode_record(&exit_on_error(decompress_to_vec(&self.parts[index]))))
+        exit_on_error(decode_record(&self.decompress_part(index)))
+    }
+
+    fn verify_parts(&self) {
+        for index in 0..self.parts.len() {
+            exit_on_error(verify_record(&self.decompress_part(index)));
+        }
     }
 }
 
@@ -96,7 +115,22 @@ impl HistoryFile {
         };
         // This creates the tables.
         file.write_rows([], Version::default())?;
+        file.check_keys()?;
         Ok(file)
+    }
+
+    /// redb verifies no page that it reads, so an insertion gives a damaged page a valid checksum. Each key is stored twice.
+    fn check_keys(&self) -> Result<(), redb::Error> {
+        let transaction = self.database.begin_read()?;
+        let (table, index) = (transaction.open_table(ROW_TABLE)?, transaction.open_table(INDEX_TABLE)?);
+        for entry in table.iter()? {
+            let (version, round) = entry?.0.value();
+            index.get((round, version))?.ok_or_else(|| build_key_error((version, round)))?;
+        }
+        if table.len()? != index.len()? {
+            return Err(redb::Error::Corrupted("the index has a key without a row".into()));
+        }
+        Ok(())
     }
 
     pub fn read_complete_version(&self) -> Version {
@@ -109,10 +143,13 @@ impl HistoryFile {
     pub fn read_rows(&self, after: RowKey, max_bytes: usize) -> Vec<HistoryRow> {
         self.run_read(|transaction| {
             let (mut rows, mut byte_count) = (Vec::new(), 0);
-            let table = transaction.open_table(ROW_TABLE)?;
+            let (table, index) = (transaction.open_table(ROW_TABLE)?, transaction.open_table(INDEX_TABLE)?);
             for entry in table.range((Bound::Excluded((after.0.0, after.1.0)), Bound::Unbounded))? {
                 let (key, parts) = entry?;
                 let row = build_row(key.value(), parts.value());
+                // A follower or a backup must not inherit damage.
+                index.get((row.key.1.0, row.key.0.0))?.ok_or_else(|| build_key_error(key.value()))?;
+                row.verify_parts();
                 byte_count += row.parts.iter().map(|part| part.len()).sum::<usize>();
                 rows.push(row);
                 if byte_count >= max_bytes || rows.len() == MAX_BATCH_ROW_COUNT {
@@ -169,8 +206,10 @@ impl HistoryFile {
             let range = (Bound::Excluded((round.0, after.0)), Bound::Included((round.0, u64::MAX)));
             let mut rows = Vec::new();
             for entry in index.range(range)?.take(limit) {
-                let key = (entry?.0.value().1, round.0);
-                rows.extend(table.get(key)?.map(|parts| build_row(key, parts.value())));
+                let (indexed_round, version) = entry?.0.value();
+                let key = (version, indexed_round);
+                let parts = table.get(key)?.filter(|_| indexed_round == round.0).ok_or_else(|| build_key_error(key))?;
+                rows.push(build_row(key, parts.value()));
             }
             Ok(rows)
         })
@@ -181,7 +220,9 @@ impl HistoryFile {
     }
 
     fn find_round_row(&self, id: RoundId) -> Option<Arc<HistoryRow>> {
-        let read_row = || self.find_rows(id, Version::default(), 1).pop().map(Arc::new);
+        // The rounds of one eviction share a version, so a damaged key can name a neighbor.
+        let has_round = |row: &HistoryRow| row.decode_part::<RoundSummary>(SUMMARY_PART).round == id;
+        let read_row = || self.find_rows(id, Version::default(), 1).pop().filter(has_round).map(Arc::new);
         (id != ACTION_ROUND).then(|| self.find_prefetched_row(id).or_else(read_row))?
     }
 
@@ -216,6 +257,10 @@ impl HistoryStore for HistoryFile {
             let row = self.find_round_row(id)?;
             Some(Arc::new(Round { acceptance: row.decode_part(MANIFEST_PART), ..row.decode_part(BODY_PART) }))
         })
+    }
+
+    fn fail_on_missing_round(&self, id: RoundId) -> ! {
+        exit_with_error(format!("it has no record of round {id}"))
     }
 
     fn is_in_memory(&self, id: RoundId) -> bool {

@@ -109,6 +109,12 @@ impl StateMachine {
         self.0.head_position.subscribe()
     }
 
+    fn notify_watchers(&self) {
+        self.0.changed.notify_one();
+        let position = self.read_state().get_head_position();
+        self.0.head_position.send_if_modified(|known| std::mem::replace(known, position) != position);
+    }
+
     pub(super) fn get_snapshot_meta(&self) -> SnapshotMeta {
         self.0.snapshot.lock().as_ref().map(|snapshot| snapshot.meta.clone()).unwrap_or_default()
     }
@@ -180,9 +186,7 @@ impl RaftStateMachine<Types> for StateMachine {
                 responder.send(result);
             }
         }
-        self.0.changed.notify_one();
-        let position = self.read_state().get_head_position();
-        self.0.head_position.send_if_modified(|known| std::mem::replace(known, position) != position);
+        self.notify_watchers();
         Ok(())
     }
 
@@ -210,6 +214,7 @@ impl RaftStateMachine<Types> for StateMachine {
             applied.state.history = History(machine.get_history());
             machine.store_snapshot(Snapshot { meta, snapshot: bytes });
             *machine.0.applied.write() = applied;
+            machine.notify_watchers();
             Ok(())
         };
         spawn_blocking(install).await?

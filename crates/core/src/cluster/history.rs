@@ -26,6 +26,11 @@ pub trait HistoryStore: Send + Sync {
     /// Returns the first `limit` actions that the log entries after `after` have appended.
     fn list_actions(&self, after: Version, limit: usize) -> Vec<ActionRecord>;
 
+    /// Stops this replica, because its store lacks a round that was appended.
+    fn fail_on_missing_round(&self, id: RoundId) -> ! {
+        panic!("the history has no record of round {id}")
+    }
+
     /// Returns whether the round can be loaded without disk I/O.
     fn is_in_memory(&self, id: RoundId) -> bool {
         self.load_round(id).is_some()

@@ -199,6 +199,8 @@ impl ClusterState {
         self.assign_model(&mut round)?;
         if self.has_feature_version(FeatureVersion::V4) {
             self.previous_max_staleness = self.get_last_max_staleness();
+            self.step_base =
+                round.step.as_ref().and(round.base).and_then(|base| self.load_manifest(base)).map(Arc::new);
         }
         self.last_round = round.shape.round;
         self.rounds.insert(self.last_round, Arc::new(round));

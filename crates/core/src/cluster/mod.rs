@@ -16,6 +16,7 @@ mod imports;
 mod lifecycle;
 mod lost_retention;
 mod lost_revocations;
+mod model_repair;
 mod models;
 mod nodes;
 mod position_reports;
@@ -129,6 +130,12 @@ pub struct ClusterState {
     actions: ActionIndex,
     #[serde(default)]
     request_results: RequestResults,
+    /// The rounds that `repair_round_models` could not repair.
+    #[serde(default)]
+    mismatched_rounds: Vec<RoundId>,
+    /// The manifest that the last round's step reads, so that a new leader needs no history store to run that round.
+    #[serde(default)]
+    step_base: Option<Arc<Acceptance>>,
     /// `get_last_max_staleness` before the last round opened.
     #[serde(default)]
     previous_max_staleness: u32,
@@ -168,6 +175,8 @@ impl Default for ClusterState {
             timelines: Timelines::default(),
             actions: ActionIndex::default(),
             request_results: RequestResults::default(),
+            mismatched_rounds: Vec::new(),
+            step_base: None,
             previous_max_staleness: 0,
             may_keep_all_rounds: false,
         }
@@ -186,6 +195,7 @@ impl ClusterState {
         }
         self.timelines.admit_command(version, &command)?;
         self.track_lost_retention(&command);
+        let had_version_4 = self.has_feature_version(FeatureVersion::V4);
         match command {
             Command::Timeline(command) => self.apply_timeline_command(previous_version, command)?,
             Command::Register { node, disk, boot_id } => {
@@ -250,6 +260,9 @@ impl ClusterState {
             })?,
             Command::ExpireRounds(rounds) => self.expire_rounds(&rounds),
             Command::EvictRounds { last_round } => self.evict_kept_rounds(last_round),
+        }
+        if !had_version_4 && self.has_feature_version(FeatureVersion::V4) {
+            self.repair_round_models();
         }
         Ok(Outcome::Done)
     }

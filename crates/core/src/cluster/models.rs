@@ -48,6 +48,11 @@ impl Models {
         self.runs.range(..=id).next_back().map(|(_, &name)| name).unwrap_or_default()
     }
 
+    /// Returns the models of the rounds up to `id`, newest first.
+    pub(super) fn iterate_names(&self, id: RoundId) -> impl Iterator<Item = ModelName> {
+        self.runs.range(..=id).rev().map(|(_, &name)| name).chain([ModelName::default()])
+    }
+
     pub fn find_definition(&self, name: ModelName) -> Option<Model> {
         Some(Model { origin: name.origin, ..self.definitions.get(&name.definition)?.clone() })
     }
@@ -58,7 +63,7 @@ impl Models {
     }
 
     /// Leaves the model of every other round up to `last_round` as it is.
-    fn index_round(&mut self, id: RoundId, name: ModelName, last_round: RoundId) {
+    pub(super) fn index_round(&mut self, id: RoundId, name: ModelName, last_round: RoundId) {
         let previous = self.find_name(id);
         if previous != name {
             self.runs.insert(id, name);
@@ -83,7 +88,7 @@ impl ClusterState {
         self.get_definition(self.models.current)
     }
 
-    fn get_definition(&self, name: ModelName) -> &Model {
+    pub(super) fn get_definition(&self, name: ModelName) -> &Model {
         let model = self.models.definitions.get(&name.definition).or(self.model.as_ref());
         model.expect("the genesis entry is applied first")
     }

@@ -57,12 +57,21 @@ impl ClusterState {
         self.cold.recorded.contains(id.0)
     }
 
+    /// Treating a damaged record as an unknown round would make this replica diverge.
+    fn check_record<T>(&self, id: RoundId, record: Option<T>) -> Option<T> {
+        if record.is_none() && self.is_cold(id) {
+            self.history.fail_on_missing_round(id);
+        }
+        record
+    }
+
     /// Returns a hot or a cold round.
     pub fn load_round(&self, id: RoundId) -> Result<Arc<Round>> {
         if let Some(round) = self.rounds.get(&id) {
             return Ok(round.clone());
         }
         let stored = (id <= self.last_round).then(|| self.history.load_round(id)).flatten();
+        let stored = self.check_record(id, stored);
         let mut round = Arc::unwrap_or_clone(stored.ok_or_else(|| self.build_missing_round_error(id))?);
         round.is_pinned = self.cold.pinned.contains(id.0);
         round.is_hidden_from_sites = self.cold.hidden.contains(id.0);
@@ -76,7 +85,9 @@ impl ClusterState {
     pub fn load_manifest(&self, id: RoundId) -> Option<Acceptance> {
         match self.rounds.get(&id) {
             Some(round) => round.get_manifest().cloned(),
-            None => self.cold.kept.contains(id.0).then(|| self.history.load_manifest(id))?,
+            None if !self.cold.kept.contains(id.0) => None,
+            None => (self.step_base.as_deref().filter(|base| base.name.round == id && self.is_step_base(id)).cloned())
+                .or_else(|| self.check_record(id, self.history.load_manifest(id))),
         }
     }
 
@@ -84,7 +95,7 @@ impl ClusterState {
         if let Some(round) = self.rounds.get(&id) {
             return Some(build_round_summary(round));
         }
-        let mut summary = self.history.load_summary(id)?;
+        let mut summary = self.check_record(id, self.history.load_summary(id))?;
         // The summaries that release 0.2.0 stored lack this flag.
         summary.is_rollback |= summary.state == RoundState::Committed && summary.offered_count == 0;
         summary.is_pinned = self.cold.pinned.contains(id.0);

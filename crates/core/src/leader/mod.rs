@@ -131,6 +131,8 @@ pub struct Leader {
     name: NodeName,
     clock: Clock,
     pending_resumption: Option<outages::PendingResumption>,
+    /// A quorum followed this leader at this time or later. Without `record_confirmation`, it always does.
+    confirmed_at_ms: UnixMillis,
     /// When an operator's change was last decided. An earlier leader may have decided one until this one began.
     last_change_at_ms: UnixMillis,
     /// The state that `aggregators` and `live` reflect.
@@ -165,6 +167,7 @@ impl Leader {
             name,
             clock: Clock::new(now_ms),
             pending_resumption: None,
+            confirmed_at_ms: UnixMillis::MAX,
             last_change_at_ms: now_ms,
             synced_version: None,
             synced_round: (state.last_round, false),
@@ -218,7 +221,9 @@ impl Leader {
         (self.ticked_version, self.has_urgent_work) = (state.version, false);
 
         self.propose_resumption();
-        if let Some(round) = state.get_live_round().filter(|_| !self.is_resuming()) {
+        if let Some(round) =
+            state.get_live_round().filter(|_| !self.is_resuming() && !self.is_confirmation_needed(state))
+        {
             self.advance_round(state, round, is_review_due, is_plan_due, is_changed);
         }
         if !is_plan_due {

@@ -3,9 +3,19 @@
 //! Any entry about a round closes it once its time has come. Without this order, the first offer after an outage
 //! would close the round and be refused.
 
+use std::ops::Range;
+
 use super::{Leader, ProposalId};
-use crate::cluster::{ClusterState, Command, Resumption};
+use crate::cluster::{ClusterState, Command, Resumption, Round};
 use crate::ids::UnixMillis;
+use crate::protocol::view::RoundState;
+
+/// A slower confirmation across the closing time is an outage, because punctual offers may have waited for it.
+const MAX_CONFIRMATION_MS: u64 = 250;
+
+fn find_closing_time(state: &ClusterState) -> Option<UnixMillis> {
+    state.get_live_round().filter(|round| round.state == RoundState::Open).map(Round::get_closing_time)
+}
 
 pub(super) struct PendingResumption {
     resumption: Resumption,
@@ -30,6 +40,25 @@ impl Leader {
     /// Returns whether an outage or a clock step has yet to be logged.
     pub fn is_resuming(&self) -> bool {
         self.pending_resumption.is_some()
+    }
+
+    /// Records that a quorum was asked and answered within `interval_ms`. Call it before the requests that waited for that.
+    pub fn record_confirmation(&mut self, state: &ClusterState, interval_ms: Range<UnixMillis>, now_ms: UnixMillis) {
+        self.advance_to(state, now_ms);
+        let Range { start, end } = interval_ms;
+        self.confirmed_at_ms = start;
+        if end.saturating_sub(start) > MAX_CONFIRMATION_MS
+            && find_closing_time(state).is_some_and(|time_ms| start < time_ms && time_ms <= end + MAX_CONFIRMATION_MS)
+        {
+            self.record_stall(state, now_ms.saturating_sub(start));
+        }
+    }
+
+    /// Returns whether the live round is due to close, but the quorum may have been lost before. An entry that is
+    /// proposed meanwhile would commit after the outage, and close the round for the sites that have waited.
+    pub fn is_confirmation_needed(&self, state: &ClusterState) -> bool {
+        find_closing_time(state)
+            .is_some_and(|time_ms| self.confirmed_at_ms < time_ms && time_ms <= self.clock.get_wall_time())
     }
 
     pub(super) fn record_stall(&mut self, state: &ClusterState, stalled_ms: u64) {

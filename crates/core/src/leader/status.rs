@@ -228,7 +228,7 @@ impl Leader {
             |node: &NodeStatus| !matches!(node.state, NodeState::Up | NodeState::Drained | NodeState::Unknown);
         // Without a schedule, an operator who waits for a healthy cluster could never end a series of aborts.
         let has_stopped = status.schedule.is_some() && status.consecutive_abort_count >= STOPPED_ABORT_COUNT;
-        if status.nodes.iter().any(is_faulty) || has_stopped {
+        if status.nodes.iter().any(is_faulty) || has_stopped || state.iterate_mismatched_rounds().next().is_some() {
             return Health::Degraded;
         }
         if status.under_replicated_slice_count.is_none()

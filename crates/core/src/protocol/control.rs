@@ -38,6 +38,8 @@ pub const MAX_PAGE_LENGTH: usize = 256;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
     // Any identity.
+    /// Asks a follower of `leader` for the leader's reply to `request`. Any other coordinator replies `NotLeader`.
+    Relay { leader: NodeName, request: Box<Request> },
     /// Replies `Model`, for `round` or else the current one. The tensors are left out unless `with_layout` is set.
     GetModel { with_layout: bool, round: Option<RoundId> },
     /// Replies `Directory`.
@@ -156,8 +158,6 @@ pub enum Request {
     PollMetadata(Box<PositionReport>),
     /// Reads a part as of `position` or later. Replies `MetadataChunk`.
     ReadMetadata { part: MetadataPart, position: Position, offset: usize },
-    /// Asks a follower of `leader` for the leader's reply to `request`. Any other coordinator replies `NotLeader`.
-    Relay { leader: NodeName, request: Box<Request> },
     /// `boot_id` is random, and `timeline` is from the last `MetadataHead`. Replies `Registered`.
     Register { disk: DiskId, boot_id: u64, timeline: TimelineId },
     /// Replies `Reported`. `Conflict` means that a newer incarnation is registered.
@@ -197,6 +197,12 @@ impl Request {
     pub fn split_tag(&self) -> (Option<RequestTag>, &Self) {
         match self {
             Self::Tagged { tag, request } => (request.is_operator_change().then_some(*tag), request),
+            // The only identity that a client of release 0.3.0 sends.
+            &(Self::OpenRound { request_id: id, .. }
+            | Self::OpenPublish { request_id: id, .. }
+            | Self::ChangeModel { request_id: id, .. }
+            | Self::OpenRollback { request_id: id, .. }
+            | Self::OpenStateImport { request_id: id, .. }) => (Some(RequestTag { id, age_ms: 0 }), self),
             request => (None, request),
         }
     }

@@ -40,6 +40,7 @@ const MAX_BACKOFF: Duration = Duration::from_millis(500);
 /// After this many busy replies, a call tries the next coordinator, because the busy one may not be the leader.
 const BUSY_REPLIES_PER_ENDPOINT: u32 = 8;
 const RELAY_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const CLIENT_RELAY_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_IDLE_CONNECTION_COUNT: usize = 4;
 const CERTIFICATE_REFUSAL: &str = "a certificate is expired, has a retired CA or belongs to another cluster";
 const PROTOCOL_REFUSAL: &str =
@@ -62,7 +63,7 @@ struct State {
     idle_channels: Vec<Channel>,
     /// For how much longer than `LONG_POLL_MS` the leader holds a poll.
     added_poll_time: Duration,
-    /// A leader that this node cannot reach, to which the followers relay its requests.
+    /// A leader that this client cannot reach, to which the followers relay its requests.
     relayed_leader: Option<NodeName>,
     leader_probe: Option<AbortOnDropHandle<()>>,
     /// A coordinator has answered, so the proxy setting is right, and a later refusal by the proxy is an outage.
@@ -73,12 +74,20 @@ struct Endpoint {
     address: String,
     timed_out_at: Option<Instant>,
     is_unreachable: bool,
+    /// Its last response came from a release that relays the requests of sites and operators too.
+    relays_clients: bool,
     peak_response_time: Duration,
 }
 
 impl Endpoint {
     fn new(address: String) -> Self {
-        Self { address, timed_out_at: None, is_unreachable: false, peak_response_time: Duration::ZERO }
+        Self {
+            address,
+            timed_out_at: None,
+            is_unreachable: false,
+            relays_clients: false,
+            peak_response_time: Duration::ZERO,
+        }
     }
 }
 
@@ -191,6 +200,7 @@ impl ControlClient {
             failure.refusal = None;
             let attempted_at = Instant::now();
             let relayed_leader = self.state.lock().relayed_leader.clone();
+            let relayed_leader = relayed_leader.filter(|_| self.can_relay(index));
             let build_attempt = || match relayed_leader.clone() {
                 Some(leader) => Cow::Owned(Request::Relay { leader, request: Box::new(build_request().into_owned()) }),
                 None => build_request(),
@@ -204,6 +214,7 @@ impl ControlClient {
             let result = match result {
                 Ok((response, mut channel)) => {
                     self.state.lock().has_response = true;
+                    self.state.lock().endpoints[index].relays_clients = !is_release_0_3_0(&channel.0);
                     if next_request.is_some() {
                         next_response = self.read_response(&address, &mut channel.0, timeout).await.ok();
                     }
@@ -213,7 +224,9 @@ impl ControlClient {
                 Err(error) => Err(error),
             };
             match result {
-                Ok(Response::NotLeader(Some(leader))) if relayed_leader.is_none() && self.start_relay(&leader) => {
+                Ok(Response::NotLeader(Some(leader)))
+                    if relayed_leader.is_none() && self.start_relay(&leader, index) =>
+                {
                     continue;
                 }
                 Ok(Response::NotLeader(leader)) => {
@@ -302,11 +315,16 @@ impl ControlClient {
         Ok(self.exchange_messages(address, connection.split(), request, None, MAX_ADAPTIVE_TIMEOUT).await?.0)
     }
 
-    /// Returns whether this is a node whose last call to `leader` failed. It then uses a relay until it can connect.
-    fn start_relay(&self, leader: &NodeSpec) -> bool {
+    fn can_relay(&self, follower_index: usize) -> bool {
+        self.dialer.uses_private_addresses || self.state.lock().endpoints[follower_index].relays_clients
+    }
+
+    /// Returns whether the last call to `leader` failed. A follower then relays the requests until it can connect.
+    fn start_relay(&self, leader: &NodeSpec, follower_index: usize) -> bool {
+        let can_relay = self.can_relay(follower_index);
         let mut state = self.state.lock();
         let index = state.find_or_add_endpoint(self.get_address(leader));
-        let is_needed = self.dialer.uses_private_addresses && state.endpoints[index].is_unreachable;
+        let is_needed = can_relay && state.endpoints[index].is_unreachable;
         if is_needed && state.relayed_leader.replace(leader.name.clone()).as_ref() != Some(&leader.name) {
             let probe = probe_leader(Arc::downgrade(&self.state), self.dialer.clone(), leader.clone(), index);
             state.leader_probe = Some(AbortOnDropHandle::new(tokio::spawn(probe)));
@@ -344,15 +362,12 @@ impl ControlClient {
         timeout: Duration,
     ) -> io::Result<(Response, Channel)> {
         // A coordinator of release 0.3.0 refuses a tag, and its hello arrives only with its first response.
-        let lacks_tags = |reader: &FrameReader| {
-            reader.get_peer_hello().is_some_and(|hello| hello.feature_version < FeatureVersion::V4)
-        };
         loop {
-            let sent = if lacks_tags(&channel.0) { request.split_tag().1 } else { request };
+            let sent = if is_release_0_3_0(&channel.0) { request.split_tag().1 } else { request };
             std::iter::once(sent).chain(next_request).try_for_each(|request| channel.1.queue_message(request))?;
             run_with_timeout(timeout, "the request", channel.1.flush()).await?;
             let response = self.read_response(address, &mut channel.0, timeout).await?;
-            if !matches!(sent, Request::Tagged { .. }) || !lacks_tags(&channel.0) || next_request.is_some() {
+            if !matches!(sent, Request::Tagged { .. }) || !is_release_0_3_0(&channel.0) || next_request.is_some() {
                 return Ok((response, channel));
             }
         }
@@ -416,6 +431,10 @@ impl ControlClient {
     }
 }
 
+fn is_release_0_3_0(reader: &FrameReader) -> bool {
+    reader.get_peer_hello().is_some_and(|hello| hello.feature_version < FeatureVersion::V4)
+}
+
 /// Tags an operator's change. `first_attempt` has the call's ID, and the time at which it first sent the request.
 fn tag_request<'a>(request: Cow<'a, Request>, first_attempt: &OnceLock<(u64, Instant)>) -> Cow<'a, Request> {
     if !request.is_operator_change() {
@@ -428,14 +447,16 @@ fn tag_request<'a>(request: Cow<'a, Request>, first_attempt: &OnceLock<(u64, Ins
 
 /// Ends the relay once `leader`, the endpoint `index`, accepts a connection.
 async fn probe_leader(state: Weak<Mutex<State>>, dialer: Dialer, leader: NodeSpec, index: usize) {
+    // Thousands of sites must not add a handshake each second to a leader that is only overloaded.
+    let interval = if dialer.uses_private_addresses { RELAY_PROBE_INTERVAL } else { CLIENT_RELAY_PROBE_INTERVAL };
     while state.upgrade().is_some_and(|state| state.lock().relayed_leader.is_some()) {
-        if dialer.connect(&leader.private_address, ExpectedPeer::AnyCoordinator).await.is_ok()
+        if dialer.connect(leader.get_address(dialer.uses_private_addresses), ExpectedPeer::AnyCoordinator).await.is_ok()
             && let Some(state) = state.upgrade()
         {
             let mut state = state.lock();
             (state.relayed_leader, state.endpoints[index].is_unreachable) = (None, false);
         }
-        tokio::time::sleep(RELAY_PROBE_INTERVAL).await;
+        tokio::time::sleep(interval).await;
     }
 }
 

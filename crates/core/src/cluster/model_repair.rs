@@ -1,0 +1,51 @@
+//! Finds the model of a round to which a recovery by release 0.2.0 gave that of an imported, earlier round.
+
+use super::{ClusterState, Round};
+use crate::ids::RoundId;
+use crate::model::ModelName;
+
+impl ClusterState {
+    /// Runs once, in the entry that reaches feature version 4.
+    pub(super) fn repair_round_models(&mut self) {
+        if !self.timelines.ends.values().any(|end| end.is_recovered) {
+            return;
+        }
+        for id in self.collect_kept_rounds().into_iter().map(RoundId) {
+            let Ok(round) = self.load_round(id) else { continue };
+            // Since release 0.3.0 a round names its model.
+            if round.model.is_some() {
+                return;
+            }
+            if let Some(name) = self.infer_model_name(&round) {
+                self.models.index_round(id, name, self.last_round);
+            }
+            let expected = self.count_slices(id, self.models.find_name(id));
+            self.mismatched_rounds
+                .extend(round.get_manifest().filter(|kept| kept.slices.len() != expected).map(|_| id));
+        }
+    }
+
+    /// Returns the latest earlier model that has the slice count of `round`, unless they differ in their tensors.
+    fn infer_model_name(&self, round: &Round) -> Option<ModelName> {
+        let (id, slice_count) = (round.shape.round, round.get_manifest()?.slices.len());
+        let mut candidates = self.models.iterate_names(id).filter(|&name| self.count_slices(id, name) == slice_count);
+        let latest = candidates.next()?;
+        let is_equivalent = |other: ModelName| {
+            let [first, second] = [latest, other].map(|name| self.get_definition(name));
+            other == latest || first.vector == second.vector && first.frozen.is_none() && second.frozen.is_none()
+        };
+        candidates.all(is_equivalent).then_some(latest)
+    }
+
+    /// Returns how many slices the result of round `id` has under the model `name`.
+    pub(super) fn count_slices(&self, id: RoundId, name: ModelName) -> usize {
+        let model = self.get_definition(name);
+        let frozen_count = model.frozen.as_ref().filter(|_| id == name.origin).map_or(0, |frozen| frozen.slice_count);
+        (model.vector.slice_count + frozen_count) as usize
+    }
+
+    /// Returns the kept rounds whose model is known to be wrong.
+    pub(crate) fn iterate_mismatched_rounds(&self) -> impl Iterator<Item = RoundId> {
+        self.mismatched_rounds.iter().copied().filter(|id| self.collect_kept_rounds().contains(id.0))
+    }
+}

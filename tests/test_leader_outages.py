@@ -1,0 +1,89 @@
+"""A leader that sites cannot reach, or that loses its quorum at the cutoff."""
+
+import signal
+import time
+
+import pytest
+
+from tests.support.command import wait_until
+from tests.support.polling import list_failures
+from tests.support.resources import list_sockets
+from tests.support.workload import Workload
+
+# The default `--leader-timeout` of 30 s, and time for the round.
+COMMAND_TIMEOUT_SECONDS = 45
+
+
+@pytest.fixture
+def workload(tmp_path):
+    return Workload(tmp_path / "updates", range(1, 9), element_count=10_003)
+
+
+@pytest.fixture
+def cluster(start_cluster, workload):
+    """Has committed round 1."""
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True)
+    cluster.wait_until_healthy()
+    workload.run_round(cluster)
+    return cluster
+
+
+def block_leader(cluster, sites):
+    ports = cluster.get_listen_ports(cluster.get_leader())
+    for site in sites:
+        cluster.network.cut_link(f"site-{site}", ports)
+
+
+def test_handover_of_a_blocked_leader_makes_no_waiting_site_late(cluster, workload):
+    block_leader(cluster, workload.sites)
+    opened_at = time.monotonic()
+    round_number = cluster.open_round(cutoff="4s")
+    submits = workload.start_submits(cluster, round_number)
+    if time.monotonic() > opened_at + 3:
+        pytest.skip("the submits started less than 1 s before the cutoff")
+    failures = list_failures(submits.values(), COMMAND_TIMEOUT_SECONDS)
+    assert failures == []
+
+
+@pytest.mark.parametrize("fault", ["stateful firewall", "large packets lost"])
+def test_leader_that_takes_no_new_connection_hands_over(cluster, workload, fault):
+    round_number, leader = cluster.open_round(), cluster.get_leader()
+    ports = cluster.get_listen_ports(leader)
+    if fault == "stateful firewall":
+        cluster.network.drop_new_connections(ports)
+    else:
+        cluster.network.set_mtu(1500)
+        cluster.network.drop_large_packets(leader, ports, "send", 1420)
+    fetch = cluster.start_command("fetch", cluster.get_output_path(), site=1)
+    submits = workload.start_submits(cluster, round_number)
+    failures = list_failures([fetch, *submits.values()], COMMAND_TIMEOUT_SECONDS)
+    assert failures == []
+
+
+def test_sites_are_served_when_most_cannot_reach_the_leader(cluster, workload):
+    round_number = cluster.open_round()
+    workload.start_submit(cluster, 1, round_number)
+    cluster.wait_for_offers(round_number, [1])
+    block_leader(cluster, workload.sites[1:])
+    fetch = cluster.start_command("fetch", cluster.get_output_path(), site=2)
+    submits = workload.start_submits(cluster, round_number, workload.sites[1:])
+    failures = list_failures([fetch, *submits.values()], COMMAND_TIMEOUT_SECONDS)
+    assert failures == []
+
+
+def test_outage_that_begins_just_before_the_cutoff_makes_no_waiting_site_late(cluster, workload):
+    followers = set(cluster.list_nodes("coordinator")) - {cluster.get_leader()}
+    round_number = cluster.open_round([1, 2], cutoff="8s")
+    submits = workload.start_submits(cluster, round_number, [1])
+    cutoff_time = cluster.show_round(round_number)["cutoff_at_ms"] / 1000
+    time.sleep(max(0, cutoff_time - 0.8 - time.time()))
+    for node in followers:
+        cluster.signal_node(node, signal.SIGSTOP)
+    submits |= workload.start_submits(cluster, round_number, [2])
+    wait_until(lambda: list_sockets(submits[2].child.pid), "first call of the submit")
+    if time.time() > cutoff_time - 0.3:
+        pytest.skip("the submit started less than 0.3 s before the cutoff")
+    time.sleep(4)
+    for node in followers:
+        cluster.signal_node(node, signal.SIGCONT)
+    workload.check_commit(cluster, round_number, submits)
