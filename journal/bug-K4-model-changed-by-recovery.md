@@ -1,0 +1,17 @@
+# K4: a round kept the wrong model after a recovery by 0.2.0
+
+**Found by** a review of the documented limits, by a model.
+
+**Symptom.** `fetch` of the round failed with `layout_mismatch`, and `status` was `healthy`.
+
+**Cause.** In 0.2.0, an imported model change applied to all later round numbers.
+
+**Fix.** The entry that reaches feature version 4 gives each kept round of those releases the latest earlier model with its manifest's slice
+count, unless several different ones have it. A round that still disagrees with its model makes `status` degraded until it is deleted.
+
+**What remains.** A manifest has only digests, so a wrong model with the same slice count is neither repaired nor reported.
+
+**Test.** `test_state_that_crashed_every_leader_runs_again` now fetches and verifies the round, which fails on 0.3.0. No test covers the
+ambiguous case.
+
+**Cost.** A cluster that was ever recovered reads those rounds once during its upgrade.
