@@ -20,6 +20,9 @@ request. A repetition within 1 s is admitted in any case, so that concurrent ope
 **Rejected.** Tags alone miss a refused retry, a command that was killed or timed out, and every 0.3.0 client. The second rule alone misses
 a retry after a lost response.
 
+**Failed attempt.** At first a call drew a new tag after it reloaded a renewed profile. An independent test of the fix, by a model, found that
+(`test_retry_with_a_renewed_profile_keeps_its_tag`).
+
 **Test.** tests/test_delayed_requests.py delays a command at each of its TLS records, and withholds a response. All four cases fail on
 0.3.0. core/src/leader/tests/attempts.rs checks the eviction and the feature version.
 

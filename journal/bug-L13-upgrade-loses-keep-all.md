@@ -11,6 +11,9 @@
 evidence instead: a 0.1.0 `settings set` without a count that no count or expiry follows, or rounds beyond the limit in a state that only
 0.1.0 has run. With either, the leader logs `keep_rounds=all` before it serves, with a warning and an action record.
 
+**Kept on purpose.** An independent test of the fix, by a model, reported the first cost below. `--site-timeout X` and `--site-timeout X --keep-rounds all`
+wrote the same bytes, so one of them must be misread. Deleted rounds cannot be restored, whereas a limit can be set again.
+
 **Test.** `test_upgrade_keeps_the_last_confirmed_retention`, on `0.1.0-kept.tar.xz`, which release 0.1.0 wrote. It fails on 0.3.0.
 
 **Cost.** A 0.1.0 `settings set --site-timeout` looks the same, and so does an expiry that was pending at the stop, so such a cluster also

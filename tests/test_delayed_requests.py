@@ -71,3 +71,17 @@ def test_retry_after_a_lost_response_does_not_undo_another_operator(cluster, has
     assert get_keep_rounds(cluster) is None
     actions = [line.get("action") for line in cluster.run_command("audit", "actions").lines]
     assert actions.count("set_settings") == 2
+
+
+def test_retry_with_a_renewed_profile_keeps_its_tag(cluster):
+    proxy = DelayProxy(cluster, is_applied=lambda: get_keep_rounds(cluster) == 1)
+    command = proxy.start_command("settings", "set", "--keep-rounds", 1)
+    wait_until(lambda: proxy.is_holding.is_set() or not command.is_running(), "withheld response")
+    command.send_signal(signal.SIGSTOP)
+    cluster.run_command("settings", "set", keep_rounds="all").expect_success()
+    cluster.run_command("renew").expect_success()
+    proxy.profile.write_text(cluster.get_profile().read_text())
+    proxy.release()
+    command.send_signal(signal.SIGCONT)
+    command.wait_for_exit().expect_success()
+    assert get_keep_rounds(cluster) is None

@@ -44,6 +44,23 @@ def test_overlapping_publishes_do_not_mix_frozen_tensors(start_cluster, tmp_path
     assert refusal_count
 
 
+def test_new_frozen_values_do_not_revert_an_overlapping_model_change(start_cluster, tmp_path):
+    paths = {site: save_model(tmp_path, site, weight="f4", embedding="f4", counter="f4") for site in (1, 3)}
+    cluster = start_cluster(paths[1], paths, aggregators=2)
+    for record_index in itertools.count():
+        cluster.run_command("model", "publish", paths[1], freeze="embedding", copy="weight").expect_success()
+        proxy = DelayProxy(cluster, record_index)
+        publish = proxy.start_command("model", "publish", paths[3])
+        wait_until(proxy.is_holding.is_set, "delayed request")
+        publish.send_signal(signal.SIGSTOP)
+        if cluster.get_status()["live_round"]:
+            break
+        cluster.run_command("model", "publish", paths[1], freeze="embedding", copy="counter").expect_success()
+        publish.send_signal(signal.SIGCONT)
+        assert publish.wait_for_exit().exit_code in (0, EXIT_REFUSED)
+        assert load_file(cluster.fetch_round(cluster.run_round(paths), ".safetensors"))["counter"][0] == 1
+
+
 def test_publish_that_ends_before_its_offer_aborts_after_the_site_timeout(start_cluster, workload):
     cluster = start_cluster(workload.model_path, workload.sites, site_timeout="3s")
     proxy = DelayProxy(cluster, is_applied=lambda: cluster.get_status()["live_round"])

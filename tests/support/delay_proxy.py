@@ -35,14 +35,14 @@ class DelayProxy:
         self._target = next((host, int(port)) for host, port in addresses if int(port) in ports)
         self._listener = socket.create_server(("127.0.0.1", 0))
         port = self._listener.getsockname()[1]
-        self._profile = cluster.directory / f"operator-{port}.toml"
-        self._profile.touch(0o600)
-        self._profile.write_text(re.sub(r"coordinators = \[", rf'\g<0>"127.0.0.1:{port}", ', text))
+        self.profile = cluster.directory / f"operator-{port}.toml"
+        self.profile.touch(0o600)
+        self.profile.write_text(re.sub(r"coordinators = \[", rf'\g<0>"127.0.0.1:{port}", ', text))
         self._thread = threading.Thread(target=self._forward_requests, daemon=True)
         self._thread.start()
 
     def start_command(self, *arguments: object) -> Process:
-        return self._cluster.start_command(*arguments, profile=self._profile)
+        return self._cluster.start_command(*arguments, profile=self.profile)
 
     def release(self) -> None:
         """Returns once the leader has handled every request and closed the connection."""

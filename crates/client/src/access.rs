@@ -1,5 +1,6 @@
 //! Certificates, operators and CAs.
 
+use std::borrow::Cow;
 use std::path::Path;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use shardfold_core::identity::Identity;
 use shardfold_core::protocol::access::{AccessChange, AccessView};
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::settings::NodeSpec;
+use shardfold_transport::RequestTagger;
 use shardfold_transport::ca_chain::CaChain;
 use shardfold_transport::pki::{CertificateAuthority, describe_credentials};
 use shardfold_transport::renewal::renew_credentials;
@@ -52,7 +54,10 @@ impl Client {
     }
 
     pub async fn add_operator(&self, name: String) -> Result<Credentials> {
-        let build_request = |request_pem| Request::AddOperator { name: name.clone(), request_pem };
+        let tagger = RequestTagger::default();
+        let build_request = |request_pem| {
+            tagger.tag_request(Cow::Owned(Request::AddOperator { name: name.clone(), request_pem })).into_owned()
+        };
         self.control.run_call(|| self.control.request_credentials(build_request, self.timeout)).await
     }
 

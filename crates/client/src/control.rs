@@ -12,7 +12,7 @@ use shardfold_core::error::{ErrorCode, Result};
 use shardfold_core::identity::Identity;
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_transport::renewal::Renewer;
-use shardfold_transport::{ControlClient, TlsContext};
+use shardfold_transport::{ControlClient, RequestTagger, TlsContext};
 use tokio::time::{Instant, sleep};
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
@@ -133,6 +133,8 @@ impl ReloadingControl {
         next_request: Option<&Request>,
         retry_for: Duration,
     ) -> Result<(Response, Option<Response>)> {
+        let tagger = RequestTagger::default();
+        let build_request = || tagger.tag_request(build_request());
         self.run_call(|| self.control.call_pipelined(&build_request, next_request, retry_for)).await
     }
 

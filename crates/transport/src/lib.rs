@@ -34,7 +34,7 @@ pub use admission::{
 };
 pub use backoff::{Backoff, apply_jitter};
 pub use compression::{CpuGovernor, DiskWaitBudget, LinkMeter};
-pub use control::{ControlClient, MAX_CONTROL_MESSAGE_BYTES, is_handshake_refusal};
+pub use control::{ControlClient, MAX_CONTROL_MESSAGE_BYTES, RequestTagger, is_handshake_refusal};
 pub use frame::{FrameDecoder, FrameReader, FrameWriter};
 pub use gcm::{GcmKey, TAG_BYTES};
 pub use rate_limiter::RateLimiter;

@@ -69,7 +69,6 @@ impl Client {
             let model = new_model.as_ref().unwrap_or(&current);
             import = Some(prepare_import(self, state, model, &geometry, source.clone()).await?);
         }
-        let expected_name = new_model.is_none().then_some(name);
         let new_layout = new_model.as_ref().map(|model| model.layout.clone());
         let prepared = self.prepare_geometry(source, geometry, layout_id, new_layout, 1, &options.progress).await?;
         let request_id = self.generate_request_id().await?;
@@ -81,9 +80,7 @@ impl Client {
         });
         let round = self.call_for_round(request).await?.round;
         let submitting = async {
-            if let Some(name) = expected_name {
-                self.check_round_model(round, name).await?;
-            }
+            self.check_unchanged_model(round, name).await?;
             if import.is_some() {
                 self.announce_optimizer_state(round).await?;
             }
@@ -99,10 +96,10 @@ impl Client {
         Ok(Receipt { round: import.commit_round(self, receipt.round).await?, has_optimizer_state: true, ..receipt })
     }
 
-    /// Fails if another publish changed the model before `round` opened, which fixed its model.
-    async fn check_round_model(&self, round: RoundId, expected: ModelName) -> Result<()> {
-        let (actual, _) = self.select_model(round).get_model_header().await?;
-        if actual == expected {
+    /// Fails if another publish changed the model before `round` opened. None can while it is live.
+    async fn check_unchanged_model(&self, round: RoundId, expected: ModelName) -> Result<()> {
+        let (actual, _) = self.get_model_header().await?;
+        if actual == expected || actual.origin == round {
             return Ok(());
         }
         let message =

@@ -246,7 +246,7 @@ impl Round {
         Err(Error::new(ErrorCode::NotInvited, format!("site {site} is not invited to round {}", self.shape.round)))
     }
 
-    pub(super) fn decline(&mut self, site: SiteId) -> Result<()> {
+    pub(crate) fn decline(&mut self, site: SiteId) -> Result<()> {
         let round = self.shape.round;
         self.check_invitation(site)?;
         if self.members.contains_key(&site) {

@@ -215,7 +215,12 @@ impl Leader {
 
             Request::Offer { .. } => handle_offer(state, self.clock.get_wall_time(), identity, request)?,
             &Request::Decline { round } => {
-                propose(Command::Decline { round, site: get_participant(state.get_round(round)?, identity)? })
+                let record = state.load_round(round)?;
+                let site = get_participant(&record, identity)?;
+                match state.is_cold(round) {
+                    true => Round::clone(&record).decline(site).map(|()| respond(Response::Done))?,
+                    false => propose(Command::Decline { round, site }),
+                }
             }
             Request::PollSite { round, known_serial, report } => {
                 self.handle_site_poll(state, identity, *round, *known_serial, report, may_wait)?

@@ -182,8 +182,8 @@ impl ControlClient {
         let mut leaderless_statuses = Vec::new();
         // The endpoint in the last `NotLeader`, until the next timeout.
         let mut named_leader: Option<Option<usize>> = None;
-        let first_attempt = OnceLock::new();
-        let build_request = || tag_request(build_request(), &first_attempt);
+        let tagger = RequestTagger::default();
+        let build_request = || tagger.tag_request(build_request());
         loop {
             let (index, address, adaptive_timeout, channel) = {
                 let mut state = self.state.lock();
@@ -435,14 +435,20 @@ fn is_release_0_3_0(reader: &FrameReader) -> bool {
     reader.get_peer_hello().is_some_and(|hello| hello.feature_version < FeatureVersion::V4)
 }
 
-/// Tags an operator's change. `first_attempt` has the call's ID, and the time at which it first sent the request.
-fn tag_request<'a>(request: Cow<'a, Request>, first_attempt: &OnceLock<(u64, Instant)>) -> Cow<'a, Request> {
-    if !request.is_operator_change() {
-        return request;
+/// The ID of one call, and the time at which it first sent its request.
+#[derive(Default)]
+pub struct RequestTagger(OnceLock<(u64, Instant)>);
+
+impl RequestTagger {
+    /// Tags an operator's change, unless it has a tag.
+    pub fn tag_request<'a>(&self, request: Cow<'a, Request>) -> Cow<'a, Request> {
+        if !request.is_operator_change() {
+            return request;
+        }
+        let &(id, sent_at) = self.0.get_or_init(|| (rand::random(), Instant::now()));
+        let tag = RequestTag { id, age_ms: sent_at.elapsed().as_millis() as u64 };
+        Cow::Owned(Request::Tagged { tag, request: Box::new(request.into_owned()) })
     }
-    let &(id, sent_at) = first_attempt.get_or_init(|| (rand::random(), Instant::now()));
-    let tag = RequestTag { id, age_ms: sent_at.elapsed().as_millis() as u64 };
-    Cow::Owned(Request::Tagged { tag, request: Box::new(request.into_owned()) })
 }
 
 /// Ends the relay once `leader`, the endpoint `index`, accepts a connection.

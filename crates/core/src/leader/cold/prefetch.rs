@@ -36,6 +36,7 @@ pub fn list_requested_cold_rounds(state: &ClusterState, identity: &Identity, req
     match request {
         Request::Offer { round, .. }
         | Request::PollSite { round, .. }
+        | Request::Decline { round }
         | Request::GetRound { round }
         | Request::WaitRound { round, .. }
         | Request::ExplainRound { round }

@@ -11,25 +11,29 @@ fn build_attempt(harness: &Harness, id: Option<u64>) -> Attempt {
     }
 }
 
-/// Returns the error code of the response.
 fn set_keep_rounds(harness: &mut Harness, count: u32, attempt: Attempt) -> Option<ErrorCode> {
+    send_attempt(harness, &Request::SetSettings { site_timeout_ms: None, keep_rounds: Some(Some(count)) }, attempt)
+}
+
+/// Sends an attempt without a tag, like a client of release 0.3.0.
+fn open_round(harness: &mut Harness) -> Option<ErrorCode> {
+    let request = Request::OpenRound { request_id: u64::MAX, options: build_options(None) };
+    let attempt = Attempt { tag: request.split_tag().0, ..build_attempt(harness, None) };
+    send_attempt(harness, &request, attempt)
+}
+
+/// Returns the error code of the response.
+fn send_attempt(harness: &mut Harness, request: &Request, attempt: Attempt) -> Option<ErrorCode> {
     harness.fixture.now_ms += 1;
     let Fixture { state, now_ms } = &mut harness.fixture;
-    let request = Request::SetSettings { site_timeout_ms: None, keep_rounds: Some(Some(count)) };
-    let error = match harness.leader.handle_attempt(
-        state,
-        *now_ms,
-        Some(&Identity::FIRST_OPERATOR),
-        &request,
-        attempt,
-        false,
-    ) {
-        Step::Propose(command) => {
-            state.apply_request(Version(state.version.0 + 1), *now_ms, command, attempt.tag).err()
-        }
-        Step::Respond(Response::Error(error)) => Some(error),
-        _ => None,
-    };
+    let error =
+        match harness.leader.handle_attempt(state, *now_ms, Some(&Identity::FIRST_OPERATOR), request, attempt, false) {
+            Step::Propose(command) => {
+                state.apply_request(Version(state.version.0 + 1), *now_ms, command, attempt.tag).err()
+            }
+            Step::Respond(Response::Error(error)) => Some(error),
+            _ => None,
+        };
     error.map(|error| error.code)
 }
 
@@ -75,4 +79,27 @@ fn duplicate_entry_is_skipped_from_feature_version_4() {
         }
         assert_eq!(state.settings.keep_rounds, Some(expected));
     }
+}
+
+#[test]
+fn retried_opening_does_not_open_again_once_its_round_is_cold() {
+    let mut harness = Harness::new(1, 2, 2);
+    assert_eq!(open_round(&mut harness), None);
+    harness.fixture.offer_updates([1]);
+    harness.fixture.accept_pass(0);
+    let last_round = harness.fixture.state.last_round;
+    harness.fixture.commit(Command::EvictRounds { last_round });
+    assert_eq!(open_round(&mut harness), None);
+    assert_eq!(harness.fixture.state.last_round, last_round);
+}
+
+#[test]
+fn refused_opening_is_not_applied_by_its_delayed_attempt() {
+    let mut harness = Harness::new(1, 2, 2);
+    harness.fixture.open_round(build_options(None));
+    assert_eq!(open_round(&mut harness), Some(ErrorCode::RoundInProgress));
+    harness.fixture.offer_updates([1]);
+    harness.fixture.accept_pass(0);
+    assert_eq!(open_round(&mut harness), Some(ErrorCode::RoundInProgress));
+    assert!(harness.fixture.state.get_live_round().is_none());
 }

@@ -87,3 +87,12 @@ fn show_a_site_only_its_own_id() {
     assert_eq!(download.secrets.iter().flatten().count(), download.endpoints.len());
     assert!(download.slices.iter().all(|slice| slice.holders.len() == 2));
 }
+
+#[test]
+fn decline_gets_the_same_reply_once_its_round_is_cold() {
+    let mut harness = Harness::new(1, 2, 2);
+    harness.fixture.run_round();
+    let expected = harness.call(&get_site_identity(1), Request::Decline { round: RoundId(1) });
+    harness.fixture.commit(Command::EvictRounds { last_round: RoundId(1) });
+    assert_eq!(harness.call(&get_site_identity(1), Request::Decline { round: RoundId(1) }), expected);
+}
