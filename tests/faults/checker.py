@@ -208,7 +208,7 @@ class _Checker:
                 yield from self.check_copies(opened, stored, expected_rounds[digest].result["vector"])
 
     def check_copies(self, opened: Open, stored: StoredCopies, reference: np.ndarray) -> Iterator[Violation]:
-        """Each slice has the reference's bytes on two machines. A failing disk counts as a holder."""
+        """Each slice has the reference's bytes on two machines, or had them on a disk that is failing."""
         if self.has_multiple_failures(opened.start, stored.end, opened.start, only_disks=True):
             return
         failures = self.list_failures(stored.start, stored.end, opened.start, only_disks=True)
@@ -222,7 +222,14 @@ class _Checker:
                 and copy["digest"] == compute_digest(remaining_bytes[: copy["byte_count"]])
             ]
             holders = {copy["node"] for copy in copies}
-            if len(set(map(self.get_machine, holders | failing_nodes))) < 2:
+            damaged_nodes = {
+                node
+                for fault in self.machine_faults
+                if fault.disk != "intact"
+                and (fault.damaged_slices is None or [stored.round, slice_index] in fault.damaged_slices)
+                for node in fault.nodes
+            }
+            if len(set(map(self.get_machine, holders | (failing_nodes & damaged_nodes)))) < 2:
                 yield Violation(
                     "P1", f"slice {slice_index} of round {stored.round} has {holders=} at {stored.end}"
                 )

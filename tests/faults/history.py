@@ -137,6 +137,7 @@ class MachineFault:
 
     `disk` is "intact", "lost" (wiped or rolled back) or "corrupt". An aggregator's corruption can stay
     unnoticed after `end`, until its `Repair`. A node whose name starts with "coordinator" has that role.
+    `damaged_slices` has the round and slice of each result file that the fault hit, or is None if unknown.
     """
 
     kind: str
@@ -144,6 +145,7 @@ class MachineFault:
     disk: str
     start: float
     end: float
+    damaged_slices: list[list[int]] | None = None
 
 
 @dataclass(frozen=True)

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from tests.faults.history import HistoryWriter, Incident, MachineFault, Repair
+from tests.faults.stored_sums import parse_result_slices
 from tests.support.clocks import find_faketime
 from tests.support.cluster import Cluster, format_options
 from tests.support.command import Process, wait_until
@@ -143,6 +144,7 @@ class FaultInjector:
         self._duplicate: Process | None = None
         self._corrupt_node = ""
         self._flipped_bits: list[FlippedBit] = []
+        self._damaged_paths: list[Path] = []
         self._start: float | None = None
         self._has_crashed = False
 
@@ -181,7 +183,7 @@ class FaultInjector:
 
     def prepare_fault(self, plan: FaultPlan) -> None:
         """Does what must precede the round's opening."""
-        self._start, self._has_crashed = None, False
+        self._start, self._has_crashed, self._damaged_paths = None, False, []
         if plan.kind == "restore" and (plan.node not in self._snapshots or plan.seed % 2):
             self._snapshots[plan.node] = save_disk(self.cluster, plan.node)
         elif plan.kind == "rollback" and (not self._coordinator_snapshots or plan.seed % 2):
@@ -224,8 +226,10 @@ class FaultInjector:
         elif plan.kind == "wipe" or plan.detail == "lost":
             cluster.kill_nodes(*self._list_affected_nodes(plan))
             for wiped_node in self._list_affected_nodes(plan):
+                self._record_lost_disk(wiped_node)
                 cluster.wipe_disk(wiped_node)
         elif plan.kind == "restore":
+            self._record_lost_disk(node)
             restore_disk(cluster, node, self._snapshots[node])
         elif plan.kind == "duplicate":
             snapshot_directory = save_disk(cluster, node) if "copied" in plan.detail else None
@@ -237,6 +241,7 @@ class FaultInjector:
         if _DISK_EFFECTS.get(plan.kind) == "corrupt":
             generator = random.Random(plan.seed)
             bits = flip_bits(cluster.get_data_directory(node), generator, generator.choice([0.0, 0.5, 1.0]))
+            self._damaged_paths += [bit.path for bit in bits]
             if node.startswith("aggregator"):
                 self._corrupt_node, self._flipped_bits = node, self._flipped_bits + bits
 
@@ -318,7 +323,8 @@ class FaultInjector:
             kind = f"failpoint:{plan.detail.split('=')[0]}:{outcome}"
         disk = _DISK_EFFECTS.get(plan.kind, "intact")
         nodes = self._list_affected_nodes(plan)
-        self.history.add_record(MachineFault(kind, nodes, disk, self._start, time.time()))
+        damaged_slices = parse_result_slices(self._damaged_paths)
+        self.history.add_record(MachineFault(kind, nodes, disk, self._start, time.time(), damaged_slices))
         self._start = None
 
     def record_panics(self) -> None:
@@ -327,6 +333,12 @@ class FaultInjector:
             for panic in re.findall(r"panicked at.*\n?.*", path.read_text(errors="replace")):
                 if "failpoint" not in panic:
                     self.history.add_record(Incident(f"{path.parent.name} {panic}", time.time()))
+
+    def _record_lost_disk(self, node: str) -> None:
+        """Kills `node`, and lists the sealed sums that the caller is about to destroy."""
+        self.cluster.kill_nodes(node)
+        directory = self.cluster.get_data_directory(node)
+        self._damaged_paths += [*directory.glob("sums/*"), *directory.glob("cold/*/*/*")]
 
     def _cut_links(self, dialling_names: list[str], nodes: list[str]) -> None:
         ports = [port for node in nodes for port in self.cluster.get_listen_ports(node)]
@@ -361,6 +373,7 @@ class FaultInjector:
             f"removal of {plan.node}",
             lambda result: result.exit_code == 0,
         )
+        self._record_lost_disk(plan.node)
         cluster.wipe_disk(plan.node)
         os.renames(cluster.directory / "nodes" / plan.node, cluster.directory / "removed-nodes" / plan.node)
         if plan.node in self._coordinator_snapshots:

@@ -5,7 +5,7 @@ import hashlib
 import json
 import re
 import struct
-from collections.abc import Container
+from collections.abc import Container, Iterable
 from pathlib import Path
 
 from tests.support.cluster import Cluster
@@ -33,6 +33,13 @@ def list_copies(cluster: Cluster, round_number: int) -> list[dict]:
             with contextlib.suppress(FileNotFoundError, KeyError, ValueError):
                 copies.append({"node": node, **_read_copy(path)})
     return copies
+
+
+def parse_result_slices(paths: Iterable[Path]) -> list[list[int]]:
+    """Returns the round and the slice of each result file in `paths`, sealed or not."""
+    matches = (_RESULT_PATH.search(str(path).replace("/work/round-", "/sums/round-")) for path in paths)
+    results = (match for match in matches if match and match["kind"].lower() == "final")
+    return [[int(match["round"]), int(match["slice"])] for match in results]
 
 
 def _read_copy(path: Path) -> dict:

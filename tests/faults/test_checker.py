@@ -109,6 +109,14 @@ CASES = {
     "last slice not stored": (build_copies("ab"), {"P1"}),
     "wrong stored copy": (build_copies("ab", "bc", stale_node="c"), {"P1"}),
     "one stored copy during a wipe": ({**build_copies("ab", "b"), "fault": WIPE}, set()),
+    "second copy on the wiped disk": (
+        {**build_copies("ab", "b"), "fault": replace(WIPE, damaged_slices=[[2, 1]])},
+        set(),
+    ),
+    "no second copy on the wiped disk": (
+        {**build_copies("ab", "b"), "fault": replace(WIPE, damaged_slices=[[1, 1], [2, 0]])},
+        {"P1"},
+    ),
     "no stored copy during a wipe": ({**build_copies("ab"), "fault": WIPE}, {"P1"}),
     "one stored copy after a wipe": ({**build_copies("ab", "b"), "fault": replace(WIPE, end=222)}, {"P1"}),
     "one stored copy during a kill": (
