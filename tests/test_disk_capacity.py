@@ -1,8 +1,11 @@
 """Aggregators with a `--disk-limit`: where slices go, when rounds are refused, and what resolves that."""
 
+import shutil
 import signal
 
+import numpy as np
 import pytest
+from safetensors.numpy import save_file
 
 from tests.support.command import EXIT_ABORTED, EXIT_REFUSED, run_shardfold, wait_until
 from tests.support.monitor import fetch_metrics
@@ -109,3 +112,38 @@ def test_round_aborts_at_its_deadline_if_a_lost_aggregators_slices_fit_nowhere(s
     cluster.start_nodes("aggregator-1")
     cluster.wait_until_healthy()
     workload.run_round(cluster)
+
+
+def test_rounds_until_disk_full_counts_a_shared_file_system_once(cluster, workload):
+    workload.run_round(cluster)
+    round_count = wait_until(lambda: cluster.get_status()["rounds_until_disk_full"], "count of rounds")
+    # Four aggregators share the file system. The factor allows for the files of parallel tests.
+    assert round_count < 2 * shutil.disk_usage(cluster.directory).free / (2 * workload.update_bytes)
+
+
+@pytest.mark.parametrize(("disk_results", "is_admitted"), [(5.2, False), (6.2, True)])
+def test_admission_counts_the_copies_of_an_optimizers_base(
+    start_cluster, tmp_path, disk_results, is_admitted
+):
+    workload = Workload(tmp_path / "updates", [1, 2], element_count=2_500_000)
+    options = {"aggregators": 2, "coordinators": 1, "disk_limit": int(6.3 * workload.update_bytes)}
+    cluster = start_cluster(workload.model_path, workload.sites, **options)
+    base = cluster.run_command("model", "publish", workload.model_path).expect_success()["round"]
+    base = cluster.run_round(workload.paths, base=base, optimizer="adam")
+    for _ in range(2):
+        cluster.run_round(workload.paths, optimizer="none")
+    for _ in range(2):
+        disk_limit = int(disk_results * workload.update_bytes)
+        cluster.run_command("node", "add", cluster.directory, disk_limit=disk_limit).expect_success()
+    if is_admitted:
+        cluster.run_round(workload.paths, base=base, optimizer="adam")
+    else:
+        opening = cluster.run_command("round", "open", base=base, optimizer="adam")
+        assert opening.expect_error(EXIT_REFUSED)["error"] == "disk_full"
+
+
+def test_small_slices_are_not_charged_like_frozen_ones(start_cluster, tmp_path):
+    path = tmp_path / "model.safetensors"
+    save_file({"adapter": np.ones(100_000, np.float32), "base": np.ones(5_000_000, np.float32)}, path)
+    cluster = start_cluster(path, [1, 2], aggregators=2, coordinators=1, disk_limit="25MB")
+    cluster.run_command("model", "publish", path, freeze="base", slices=64).expect_success()

@@ -107,3 +107,24 @@ def test_drain_leaves_two_verified_copies(start_cluster, workload):
     cluster.run_command("node", "drain", NODE, "--wait").expect_success()
     cluster.kill_nodes(NODE, "aggregator-2")
     workload.check_output(cluster.fetch_round(1))
+
+
+@pytest.mark.parametrize("prefix", ["", "sums/round-"], ids=["all files", "sealed sums"])
+def test_disk_that_fails_only_reads_stalls_no_round(start_cluster, workload, prefix):
+    cluster = start_cluster(workload.model_path, workload.sites, coordinators=1)
+    base = cluster.run_command("model", "publish", workload.model_path).expect_success()["round"]
+    DiskErrors(cluster, NODE).fail_reads(cluster.get_data_directory(NODE) / prefix, errno.EIO)
+    round_number = cluster.open_round(base=base, optimizer="sgd")
+    for submit in workload.start_submits(cluster, round_number, base=base).values():
+        submit.wait_for_exit(60).expect_success()
+
+
+def test_round_is_lost_although_a_holder_at_its_commit_is_up(start_cluster, workload):
+    cluster = start_cluster_with_round(start_cluster, workload, is_cold=False, aggregators=2)
+    cluster.run_command("node", "add", cluster.directory).expect_success()
+    cluster.kill_nodes("aggregator-1", "aggregator-2")
+    cluster.wipe_disk(NODE)
+    cluster.start_nodes(NODE, "aggregator-2")
+    cluster.run_command("node", "remove", "aggregator-1", "--force").expect_success()
+    result = cluster.run_command("fetch", cluster.get_output_path())
+    assert result.expect_error(EXIT_REFUSED)["error"] == "data_lost"

@@ -1,5 +1,7 @@
 """Repairs on disks that cannot hold every lost copy."""
 
+import re
+
 import pytest
 
 from tests.support.command import wait_until
@@ -84,4 +86,42 @@ def test_repairs_that_do_not_fit_block_no_repair_of_a_pinned_round(
         timeout_seconds=90,
     )
     cluster.kill_nodes("aggregator-2")
+    workload.check_output(cluster.fetch_round(1))
+
+
+@pytest.mark.parametrize("is_cold", [False, True], ids=["latest round", "cold round"])
+def test_surplus_copies_give_their_space_to_the_next_round(start_cluster, workload, is_cold):
+    slice_count, round_count, disk_results = (513, 4, 2.3) if is_cold else (SLICE_COUNT, 1, 1.53)
+    disk_limit = int(disk_results * (4 * ELEMENT_COUNT + slice_count * 8192))
+    options = {"coordinators": 1, "aggregators": 3, "slices": slice_count, "disk_limit": "1GB"}
+    cluster = start_cluster(workload.model_path, workload.sites, **options)
+    for _ in range(round_count):
+        cluster.run_round(workload.paths, workload.weights)
+    if is_cold:
+        wait_until(lambda: list(cluster.directory.glob("nodes/*/data/cold/0/1/*")), "cold round")
+        for round_number in (2, 3):
+            cluster.run_command("round", "delete", round_number).expect_success()
+    aggregators = cluster.list_nodes("aggregator")
+    cluster.kill_nodes(*aggregators)
+    for path in cluster.directory.glob("nodes/aggregator-*/config.toml"):
+        path.write_text(re.sub("disk_limit = .*", f'disk_limit = "{disk_limit}B"', path.read_text()))
+    cluster.start_nodes(*aggregators[1:])
+    wait_until(lambda: cluster.get_status()["nodes"][0]["state"] == "down", "timeout of aggregator-0")
+    wait_for_single_copies(cluster, 0)
+
+    cluster.start_nodes("aggregator-0")
+    wait_until(
+        lambda: len(
+            [
+                *cluster.directory.glob("nodes/*/data/sums/*"),
+                *cluster.directory.glob("nodes/*/data/cold/*/*/*"),
+            ]
+        ),
+        "two copies of each slice",
+        lambda file_count: file_count == 2 * slice_count * (1 + is_cold),
+        timeout_seconds=60,
+    )
+    cluster.wait_until_healthy()
+    workload.run_round(cluster)
+    cluster.wipe_disk("aggregator-1")
     workload.check_output(cluster.fetch_round(1))

@@ -1,12 +1,11 @@
 """The period of the design target, and the estimates of disk space and of time."""
 
-import shutil
 import subprocess
 import uuid
 
 import pytest
 
-from tests.support.command import BINARY, Process, wait_until
+from tests.support.command import BINARY, Process
 from tests.support.known_bugs import check_promise, known_bug
 from tests.support.polling import list_failures, poll_until
 
@@ -23,16 +22,6 @@ def test_predicted_period_of_the_design_target_is_at_most_20_minutes(request):
     )
     with check_promise():
         assert prediction["period_seconds"] <= 20 * 60
-
-
-@known_bug("K34", "`status` counts the free space of a shared file system once for each aggregator")
-def test_rounds_until_disk_full_counts_a_shared_file_system_once(cluster, workload):
-    workload.run_round(cluster)
-    round_count = wait_until(lambda: cluster.get_status()["rounds_until_disk_full"], "count of rounds")
-    possible_count = shutil.disk_usage(cluster.directory).free / (2 * workload.update_bytes)
-    with check_promise():
-        # Four aggregators share the file system. The factor allows for the files of parallel tests.
-        assert round_count < 2 * possible_count
 
 
 @known_bug("K34", "a wall clock step during a reboot of all coordinators moves the cutoff")

@@ -9,31 +9,40 @@ _PRELOAD_SOURCE = """
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
 
-/* RULE_PATH is a symbolic link to the error code, followed by the prefix of the failing paths. */
-static int inject_error(const char *path) {
+/* A rule is a symbolic link to the error code, followed by the prefix of the failing paths. */
+static int apply_rule(const char *rule_path, const char *path) {
     char rule[4096] = {0}, *prefix;
-    if (readlink(RULE_PATH, rule, sizeof rule - 1) < 0) return 0;
+    if (readlink(rule_path, rule, sizeof rule - 1) < 0) return 0;
     int code = strtol(rule, &prefix, 10);
     return strncmp(path, prefix, strlen(prefix)) == 0 && (errno = code);
 }
 
+ssize_t pread64(int descriptor, void *buffer, size_t count, off64_t offset) {
+    ssize_t (*call)(int, void *, size_t, off64_t) = dlsym(RTLD_NEXT, "pread64");
+    char link_path[64], path[4096] = {0};
+    sprintf(link_path, "/proc/self/fd/%d", descriptor);
+    readlink(link_path, path, sizeof path - 1);
+    return apply_rule(RULE_PATH "-reads", path) ? -1 : call(descriptor, buffer, count, offset);
+}
+
 int open64(const char *path, int flags, int mode) {
     int (*call)(const char *, int, ...) = dlsym(RTLD_NEXT, "open64");
-    return inject_error(path) ? -1 : call(path, flags, mode);
+    return apply_rule(RULE_PATH, path) ? -1 : call(path, flags, mode);
 }
 
 void *opendir(const char *path) {
     void *(*call)(const char *) = dlsym(RTLD_NEXT, "opendir");
-    return inject_error(path) ? NULL : call(path);
+    return apply_rule(RULE_PATH, path) ? NULL : call(path);
 }
 
 int unlink(const char *path) {
     int (*call)(const char *) = dlsym(RTLD_NEXT, "unlink");
-    return inject_error(path) ? -1 : call(path);
+    return apply_rule(RULE_PATH, path) ? -1 : call(path);
 }
 """
 
@@ -55,5 +64,9 @@ class DiskErrors:
         """Makes opening, listing and deleting fail for `path` and all below it."""
         self._rule_path.symlink_to(f"{error_code}{path}")
 
+    def fail_reads(self, prefix: Path, error_code: int) -> None:
+        self._rule_path.with_name("rule-reads").symlink_to(f"{error_code}{prefix}")
+
     def clear_errors(self) -> None:
-        self._rule_path.unlink()
+        for path in self._rule_path.parent.glob("rule*"):
+            path.unlink()

@@ -104,7 +104,7 @@ async fn send_reports(node: &Arc<Node>, holder: &Holder) -> Result<Infallible> {
                 applied_version: state.cursor.version,
                 sums: state.index.take_changes(is_complete),
                 is_starved: node.uploads.threads.is_starved(),
-                copied_bytes: node.copies.get_sent_bytes() + node.copies.get_received_bytes(),
+                copied_bytes: node.copies.get_received_bytes(),
                 resources: describe_resources(node, state),
                 progress: state.round.as_ref().map(|round| round.fold.build_progress()),
             }
@@ -155,6 +155,7 @@ fn apply_assignment(node: &Node, state: &mut State, assignment: Assignment) {
     let live_names = state.round.as_ref().map(|live| live.fold.get_live_names()).unwrap_or_default();
     state.retention.apply_assignment(&assignment, live_names);
     state.index.delete_garbage(|name| state.retention.is_garbage(name));
+    assignment.surplus_sums.iter().for_each(|key| state.index.delete_sum(key));
     state.cursor = assignment.cursor;
     node.downloads.set_round_live(state.round.is_some());
     if node.step_order.borrow().as_deref() != assignment.step.as_ref() {

@@ -70,7 +70,7 @@ async fn run_node(config: AggregatorConfig, config_path: PathBuf) -> anyhow::Res
     tokio::spawn(upload::dispatch::run_ticks(node.clone()));
     node.copies.start_executor(node.clone());
     tokio::spawn(cold::maintain_cold_store(node.clone()));
-    tokio::spawn(disk_probe::probe_failed_disk(node.clone()));
+    tokio::spawn(disk_probe::run_probes(node.clone()));
     tokio::spawn(step::run_steps(node.clone()));
     tokio::spawn(scrub::run_scrubber(node.clone(), unverified_sums));
     tokio::spawn(scrub::serve_scrub_requests(node.clone(), scrub_requests));

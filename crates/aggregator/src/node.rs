@@ -1,5 +1,6 @@
 //! What the aggregator's tasks share.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -8,12 +9,14 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use shardfold_config::AggregatorConfig;
+use shardfold_core::chain::SumKey;
 use shardfold_core::collect::Retention;
 use shardfold_core::error::{Error, ErrorCode};
 use shardfold_core::geometry::VectorSpec;
 use shardfold_core::identity::Revocations;
 use shardfold_core::ids::TimelineId;
 use shardfold_core::protocol::assignment::AssignmentCursor;
+use shardfold_core::protocol::report::FileSystem;
 use shardfold_core::step::StepOrder;
 use shardfold_transport::{ControlClient, RateLimiter, TlsContext};
 use tokio::sync::{Notify, Semaphore, mpsc, watch};
@@ -78,6 +81,8 @@ pub struct State {
     pub surplus_replica_bytes: u64,
     pub reported_at: Option<Instant>,
     pub has_unreadable_sum: bool,
+    /// The latest lost sums whose replacements have not been verified.
+    pub lost_keys: BTreeSet<SumKey>,
     /// Only a successful probe clears it.
     pub disk_failure: Option<DiskFailure>,
     /// Changes when the verification of all sums must start over.
@@ -96,6 +101,7 @@ pub struct DiskFailure {
 pub struct Usage {
     /// The free space and all that is stored in `work/` and `sums/`, within `disk_limit`.
     pub disk_capacity_bytes: u64,
+    pub file_system: Option<FileSystem>,
     pub memory_bytes: u64,
     pub peak_memory_bytes: u64,
     pub cpu_seconds: f64,

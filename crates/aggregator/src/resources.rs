@@ -4,7 +4,7 @@ use std::io;
 use std::sync::atomic::Ordering;
 
 use procfs::process::{MMPermissions, MMapPath, Process};
-use shardfold_core::protocol::report::Resources;
+use shardfold_core::protocol::report::{FileSystem, Resources};
 
 use crate::node::{Node, State, Usage};
 
@@ -23,14 +23,15 @@ pub fn measure_usage(node: &Node) -> io::Result<()> {
     let credit_count = state.round.as_ref().map_or(0, |round| round.fold.count_requested_blocks());
     let socket_bytes = (credit_count * node.get_block_bytes()) as u64 + node.downloads.get_socket_bytes();
     let memory_bytes = status.vmrss.unwrap_or(0) * 1024 + socket_bytes;
+    let unused_bytes = free_bytes.min(limit_bytes.saturating_sub(stored_bytes));
     state.usage = Usage {
+        file_system: Some(FileSystem { id: node.directory.file_system_id, free_bytes, claimed_bytes: unused_bytes }),
         disk_capacity_bytes: limit_bytes.min(free_bytes + stored_bytes),
         memory_bytes,
         peak_memory_bytes: state.usage.peak_memory_bytes.max(memory_bytes).max(status.vmhwm.unwrap_or(0) * 1024),
         cpu_seconds: cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9,
         disk_written_bytes,
     };
-    let unused_bytes = state.usage.disk_capacity_bytes.saturating_sub(stored_bytes);
     node.downloads.evict_encodings(unused_bytes, |key| state.retention.is_kept_result(&key.name));
     Ok(())
 }
@@ -46,6 +47,7 @@ pub fn describe_resources(node: &Node, state: &State) -> Resources {
     Resources {
         upload_connection_limit: node.budget.upload_connection_limit as u32,
         disk_available_bytes: count_available_disk_bytes(state),
+        file_system: state.usage.file_system,
         spool_bytes: fold.map_or(0, |fold| fold.get_spool_bytes()),
         is_spooling: fold.is_some_and(|fold| fold.is_spooling()),
         is_disk_failing: state.is_disk_failing(),

@@ -25,6 +25,7 @@ use crate::upload::dispatch::update_state;
 /// After each sum the scrubber rests this many times as long as it worked.
 const REST_FACTOR: u32 = 50;
 const READ_RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_LOST_KEY_COUNT: usize = 256;
 const CYCLE_PAUSE: Duration = Duration::from_secs(10);
 /// A start indexes the newest rounds of `sums/` until both limits are reached, which the leader's hot rounds never do.
 const START_FILE_COUNT: usize = 8192;
@@ -251,13 +252,20 @@ async fn try_scrub_sum(node: &Arc<Node>, stored: &StoredSum) -> io::Result<()> {
 /// Returns why the sum is damaged or unreadable, if it is. Fails after an error that says nothing about the file.
 async fn find_sum_error(node: &Arc<Node>, stored: &StoredSum) -> io::Result<Option<io::Error>> {
     let mut result = verify_sum(node, stored).await;
+    // No sum of a failed disk counts, and it may return wrong bytes of an intact file. Each sum stays indexed for the
+    // verification that follows a recovery.
+    let is_suspect = |error: &io::Error| is_read_failure(error) || error.kind() == io::ErrorKind::InvalidData;
+    if result.as_ref().is_err_and(is_suspect)
+        && (has_disk_failed(node) || (probe_disk(node).await.is_err() && has_disk_failed(node)))
+    {
+        return result.map(|()| None);
+    }
     if result.as_ref().is_err_and(is_read_failure) {
-        // No sum of a failed disk counts. Each stays indexed for the verification that follows a recovery.
-        if has_disk_failed(node) || (probe_disk(node).await.is_err() && has_disk_failed(node)) {
-            return result.map(|()| None);
-        }
         tokio::time::sleep(READ_RETRY_DELAY).await;
         result = verify_sum(node, stored).await;
+    }
+    if result.is_ok() {
+        node.state.lock().lost_keys.remove(&stored.sum.key);
     }
     match result {
         Err(error) if !is_damage(&error) && !is_read_failure(&error) => {
@@ -278,9 +286,14 @@ fn discard_sum(node: &Arc<Node>, stored: &StoredSum, error: io::Error, handle_lo
         false if is_damage(&error) => _ = std::fs::remove_file(path),
         false => {}
     }
+    let mut is_replacement = false;
     update_state(node, |state| {
         if state.index.get_sum(&key).is_some_and(|current| current.get_path() == path) {
             state.index.remove_sum(&key);
+            is_replacement = !state.lost_keys.insert(key);
+            if state.lost_keys.len() > MAX_LOST_KEY_COUNT {
+                state.lost_keys.pop_first();
+            }
         } else if !stored.is_cold() || state.retention.is_garbage(&key.name) {
             return;
         }
@@ -296,6 +309,9 @@ fn discard_sum(node: &Arc<Node>, stored: &StoredSum, error: io::Error, handle_lo
             round.fold.handle_sum_removed(key);
         }
     });
+    if is_replacement {
+        node.record_disk_failure(&io::Error::other("the replacement of a lost sum is lost too"));
+    }
 }
 
 async fn verify_sum(node: &Node, stored: &StoredSum) -> io::Result<()> {

@@ -112,6 +112,10 @@ impl SumSink for Arc<Node> {
     fn register_copy(&self, stored: StoredSum) {
         update_state(self, |state| {
             let HeldSum { key, digest, .. } = stored.sum;
+            if state.lost_keys.contains(&key) {
+                // The receiver ends only with the process.
+                let _ = self.scrub_requests.send(stored.clone());
+            }
             if state.register_sum(stored)
                 && let Some(round) = &mut state.round
             {

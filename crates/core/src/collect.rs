@@ -99,6 +99,7 @@ mod tests {
                 replicas: vec![],
                 surplus_replica_bytes: 0,
                 verification_id: 0,
+                surplus_sums: vec![],
             };
             retention.apply_assignment(&assignment, [live].into());
             assert_eq!(

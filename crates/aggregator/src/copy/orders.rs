@@ -6,8 +6,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use shardfold_core::error::{Error, ErrorCode};
 use shardfold_core::protocol::assignment::{CopyOrder, HeldSum};
-use shardfold_transport::Backoff;
+use shardfold_transport::{Backoff, get_retry_delay};
 use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio_util::sync::CancellationToken;
@@ -74,7 +75,8 @@ impl<S: SumSink> OrderExecutor<S> {
                     let (failure_count, prefix) =
                         failures.get_mut(&order.sum).map_or((0, None), |entry| (entry.count, entry.prefix.take()));
                     let source_index = failure_count % order.sources.len();
-                    order.sources.swap(0, source_index);
+                    order.sources.rotate_left(source_index);
+                    self.peers.sort_sources(&mut order);
                     running.insert(
                         order.sum,
                         (tasks.spawn(self.clone().attempt_copy(order.clone(), prefix, failure_count)), order),
@@ -106,6 +108,9 @@ impl<S: SumSink> OrderExecutor<S> {
         let result = self.copy_sum(&order, &mut prefix).await;
         if let Err(error) = &result {
             tracing::info!(key = ?order.sum.key, source = order.sources[0].0, %error, "cannot copy a sum");
+            if !is_busy_reply(error) {
+                self.peers.record_failure(&order);
+            }
             tokio::time::sleep(RETRY_BACKOFF.skip_delays(failure_count).take_delay_after(error)).await;
         }
         (order.sum, result.map_err(|_| prefix))
@@ -153,6 +158,11 @@ impl<S: SumSink> OrderExecutor<S> {
             }
         }
     }
+}
+
+fn is_busy_reply(error: &io::Error) -> bool {
+    let reply = error.get_ref().and_then(|cause| cause.downcast_ref::<Error>());
+    get_retry_delay(error).is_some() || reply.is_some_and(|reply| reply.code == ErrorCode::Overloaded)
 }
 
 async fn seal_copy(sink: impl SumSink, file: Arc<SumWriter>) -> io::Result<()> {

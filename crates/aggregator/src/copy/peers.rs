@@ -31,19 +31,37 @@ pub(super) struct Peers {
     window_bytes: u64,
     /// Since when each source has answered no dial.
     unanswered_dials: Mutex<HashMap<NodeName, Instant>>,
+    /// When a copy from each source last failed.
+    failure_times: Mutex<HashMap<NodeName, Instant>>,
     /// Each copy takes or closes one of these before it dials, so they need no memory of their own.
     idle_connections: Mutex<Vec<IdleConnection>>,
 }
 
 impl Peers {
     pub fn new(tls: TlsContext, window_bytes: u64) -> Self {
-        Self { tls, window_bytes, unanswered_dials: Mutex::default(), idle_connections: Mutex::default() }
+        Self {
+            tls,
+            window_bytes,
+            unanswered_dials: Mutex::default(),
+            failure_times: Mutex::default(),
+            idle_connections: Mutex::default(),
+        }
     }
 
     /// Forgets the unanswered dials of the aggregators that are no source of `orders`.
     pub fn retain_sources(&self, orders: &[CopyOrder]) {
         let sources = || orders.iter().flat_map(|order| &order.sources);
         self.unanswered_dials.lock().retain(|name, _| sources().any(|(source, _)| source == name));
+    }
+
+    pub fn record_failure(&self, order: &CopyOrder) {
+        self.failure_times.lock().insert(order.sources[0].0.clone(), Instant::now());
+    }
+
+    /// Puts the source that failed most recently last, so that one timeout serves as evidence for all orders.
+    pub fn sort_sources(&self, order: &mut CopyOrder) {
+        let failure_times = self.failure_times.lock();
+        order.sources.sort_by_key(|(name, _)| failure_times.get(name).copied());
     }
 
     pub fn list_unreachable_peers(&self) -> Vec<(NodeName, u64)> {

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -28,6 +29,7 @@ struct DiskRecord {
 
 pub struct DataDirectory {
     pub disk: DiskId,
+    pub file_system_id: Digest,
     pub sums_path: PathBuf,
     pub work_path: PathBuf,
     pub cold: Arc<ColdStore>,
@@ -76,8 +78,10 @@ impl DataDirectory {
         root.sync_all()?;
         open_direct(File::options().read(true), &record_path).context("its file system does not support direct I/O")?;
         let cold = Arc::new(ColdStore::open(path.join("cold"))?);
+        let boot_id = procfs::sys::kernel::random::boot_id()?;
         Ok(Self {
             disk,
+            file_system_id: Digest::hash_parts(&[boot_id.as_bytes(), &root.metadata()?.dev().to_le_bytes()]),
             sums_path,
             work_path,
             cold,

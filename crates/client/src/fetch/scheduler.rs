@@ -211,7 +211,7 @@ impl Scheduler {
             return Ok(());
         }
         let message = format!(
-            "slice {slice} of round {round} is lost, because every aggregator that held it was removed; fetch another \
+            "slice {slice} of round {round} is lost, because no aggregator has an intact copy of it; fetch another \
              round, or have the operator `model publish` a site's copy"
         );
         Err(Error::new(ErrorCode::DataLost, message))

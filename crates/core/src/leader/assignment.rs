@@ -51,6 +51,7 @@ impl Leader {
             replicas: self.aggregators.list_replicas(aggregator),
             surplus_replica_bytes: self.aggregators.count_surplus_replica_bytes(aggregator),
             verification_id: aggregator.verification_id,
+            surplus_sums: aggregator.surplus_sums.clone(),
         }
     }
 

@@ -1,20 +1,23 @@
 //! Whether the aggregators' disks and memory can hold a new round, and how many more.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use super::Leader;
 use super::aggregators::{Aggregator, Liveness};
 use super::placement::Shares;
-use crate::chain::{RoundShape, SumKind};
-use crate::cluster::ClusterState;
+use super::step::load_step_inputs;
+use crate::chain::{SumKey, SumKind, SumName};
+use crate::cluster::{Acceptance, ClusterState, Round};
 use crate::error::{Error, ErrorCode, Result};
 use crate::failure_domain::get_failure_domain;
+use crate::ids::SliceIndex;
 use crate::protocol::control::RoundOptions;
-use crate::protocol::report::SUM_FILE_OVERHEAD_BYTES;
+use crate::protocol::report::{FileSystem, SUM_FILE_OVERHEAD_BYTES};
 use crate::slice_memory::{check_slice_limits, compute_slice_limit};
 
 /// The disk space that one slice takes in one round.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone)]
 pub(super) struct SliceCosts {
     /// The most on its owner: the result, the accepted checkpoint and the passes up to the next checkpoint.
     pub owner_bytes: u64,
@@ -24,25 +27,41 @@ pub(super) struct SliceCosts {
     pub lookahead_bytes: u64,
     /// What the average slice keeps on each of the two after the commit.
     result_bytes: u64,
+    /// What an owner needs in addition if it has to copy the slice of `step_inputs`.
+    pub input_bytes: u64,
+    step_inputs: Option<Arc<Acceptance>>,
+    /// In a round that stores only its result: the space of the largest slice, of the two largest, and so on.
+    cumulative_bytes: Arc<[u64]>,
 }
 
 impl SliceCosts {
-    pub fn new(state: &ClusterState, shape: &RoundShape) -> Self {
+    pub fn new(state: &ClusterState, round: &Round) -> Self {
+        let (shape, step_inputs) = (&round.shape, load_step_inputs(state, round));
         let geometry = state.build_geometry(shape);
         let slice_count = u64::from(geometry.slice_count);
         let ranges = geometry.iterate_slices().map(|slice| geometry.get_output_range(geometry.get_slice_lanes(slice)));
-        let largest_bytes = ranges.map(|range| range.end - range.start).max().unwrap_or(0) + SUM_FILE_OVERHEAD_BYTES;
+        let mut sizes = Vec::from_iter(ranges.map(|range| range.end - range.start + SUM_FILE_OVERHEAD_BYTES));
+        sizes.sort_unstable_by_key(|&bytes| std::cmp::Reverse(bytes));
+        let largest_bytes = sizes[0];
         let partial_bytes = 4 * geometry.lane_count.div_ceil(slice_count) + SUM_FILE_OVERHEAD_BYTES;
         let spans = shape.groups.split_inclusive(|group| group.is_checkpoint).map(|span| span.len() as u64);
         let longest_span = spans.clone().max().unwrap_or(1);
         let checkpoint_count = spans.count().max(1) as u64;
-        let (owner_count, replica_count) = if checkpoint_count > 1 || shape.step_output_count > 0 {
-            (longest_span + 1, 2)
-        } else {
-            (longest_span - 1, 0)
+        let (owner_count, replica_count) = match (checkpoint_count, shape.step_output_count) {
+            (1, 0) => (longest_span - 1, 0),
+            (1, _) => (longest_span, 1),
+            _ => (longest_span + 1, 2),
         };
         let state_bytes = u64::from(shape.step_output_count.saturating_sub(1)) * partial_bytes;
+        let count_input_bytes = |name: SumName| if name.kind == SumKind::Final { largest_bytes } else { partial_bytes };
+        let cumulative_bytes = sizes.iter().filter(|_| owner_count == 0).scan(0, |total_bytes, bytes| {
+            *total_bytes += bytes;
+            Some(*total_bytes)
+        });
         Self {
+            input_bytes: step_inputs.iter().flat_map(Acceptance::iterate_names).map(count_input_bytes).sum(),
+            step_inputs: step_inputs.map(Arc::new),
+            cumulative_bytes: cumulative_bytes.collect(),
             owner_bytes: largest_bytes + state_bytes + owner_count * partial_bytes,
             replica_bytes: largest_bytes + state_bytes + replica_count * partial_bytes,
             lookahead_bytes: (checkpoint_count - 1).saturating_sub(replica_count) * partial_bytes,
@@ -50,6 +69,35 @@ impl SliceCosts {
                 + geometry.get_output_range(0..geometry.lane_count).end / slice_count
                 + SUM_FILE_OVERHEAD_BYTES,
         }
+    }
+
+    /// Every slice is charged like the largest, but frozen slices can be far larger than the others. Returns the charge
+    /// of as many slices as fit in `available_bytes`, whichever they are.
+    pub fn compute_charge_limit(&self, available_bytes: u64) -> u64 {
+        let slice_count = self.cumulative_bytes.partition_point(|&bytes| bytes <= available_bytes);
+        available_bytes.max(slice_count as u64 * self.owner_bytes)
+    }
+
+    /// Returns the slices of `aggregator` that need no `input_bytes`, or `None` if no slice would need them there.
+    pub fn list_held_inputs(&self, aggregator: &Aggregator) -> Option<BTreeSet<SliceIndex>> {
+        let inputs = self.step_inputs.as_ref()?;
+        // `get_available_bytes` excludes the ordered copies.
+        let ordered_keys = BTreeSet::from_iter(aggregator.copies.iter().map(|order| order.sum.key));
+        let is_held = |slice: &SliceIndex| {
+            inputs.iterate_sums().all(|sum| {
+                let key = SumKey { name: sum.name, slice: *slice };
+                let indexes = sum.slices.get(slice.0 as usize).into_iter().flat_map(|copies| copies.holders);
+                let mut recorded = indexes.map(|index| &sum.holders[index as usize]);
+                let disk = aggregator.holder.as_ref().map(|holder| (&holder.node, holder.disk));
+                aggregator.sums.contains(&key)
+                    || ordered_keys.contains(&key)
+                    // A cold base is reported only once its round is live.
+                    || !aggregator.cold.has_indexed(key.name.round)
+                        && recorded.any(|holder| Some((&holder.node, holder.disk)) == disk)
+            })
+        };
+        let has_all = (0..inputs.slices.len() as u32).all(|index| is_held(&SliceIndex(index)));
+        (!has_all).then(|| aggregator.slices.iter().copied().filter(is_held).collect())
     }
 }
 
@@ -85,20 +133,20 @@ impl Leader {
     }
 
     /// Fails unless some placement of the slices and their replicas fits in memory and on the disks.
-    pub(super) fn check_capacity(&self, state: &ClusterState, shape: &RoundShape) -> Result<()> {
+    pub(super) fn check_capacity(&self, state: &ClusterState, round: &Round) -> Result<()> {
         state.check_failure_domains(None)?;
-        let (costs, slice_count) = (SliceCosts::new(state, shape), state.shards.len());
+        let (costs, slice_count) = (SliceCosts::new(state, round), state.shards.len());
         // Without two working failure domains, the round opens and waits for aggregators to return.
         let can_replicate = self.aggregators.can_replicate();
         let is_included = |entry: &Aggregator| if can_replicate { entry.can_store() } else { !entry.is_draining };
         let iterate_included = || self.aggregators.iterate_entries().filter(|(_, entry)| is_included(entry));
         check_slice_limits(slice_count, iterate_included().map(|(_, entry)| (&entry.spec, entry.get_slice_limit())))?;
-        let shares = Shares::new(&self.aggregators, costs, is_included);
+        let shares = Shares::new(&self.aggregators, costs.clone(), is_included);
         if shares.balance_durations(slice_count).and_then(Shares::fit_replicas).is_some() {
             return Ok(());
         }
         let [owner_bytes, replica_bytes] =
-            [costs.owner_bytes, costs.replica_bytes].map(|bytes| bytes * slice_count as u64);
+            [costs.owner_bytes + costs.input_bytes, costs.replica_bytes].map(|bytes| bytes * slice_count as u64);
         let sizes = iterate_included().map(|(_, entry)| entry.get_available_bytes());
         let slot_count = sizes.map(|bytes| bytes / costs.replica_bytes).fold(0, u64::saturating_add);
         let (shortage, domains) = match slot_count >= slice_count as u64 {
@@ -114,14 +162,26 @@ impl Leader {
         Err(Error::new(ErrorCode::DiskFull, message))
     }
 
-    /// Returns how many more rounds of `shape` fit on the disks if none is deleted, a live one included.
-    pub(super) fn count_storable_rounds(&self, state: &ClusterState, shape: &RoundShape) -> u64 {
-        let mut domain_bytes: BTreeMap<&str, u128> = BTreeMap::new();
-        for (_, aggregator) in self.aggregators.iterate_entries().filter(|(_, entry)| entry.can_store()) {
-            *domain_bytes.entry(get_failure_domain(&aggregator.spec)).or_default() +=
-                u128::from(aggregator.get_available_bytes());
+    /// Returns how many more rounds like `round` fit on the disks if none is deleted, a live one included.
+    pub(super) fn count_storable_rounds(&self, state: &ClusterState, round: &Round) -> u64 {
+        let working = self.aggregators.iterate_entries().map(|(_, entry)| entry).filter(|entry| entry.can_store());
+        let get_file_system = |entry: &Aggregator| entry.resources.as_ref()?.file_system;
+        let mut claimed_bytes: BTreeMap<_, u128> = BTreeMap::new();
+        for file_system in working.clone().filter_map(get_file_system) {
+            *claimed_bytes.entry(file_system.id).or_default() += u128::from(file_system.claimed_bytes);
         }
-        let costs = SliceCosts::new(state, shape);
+        // Aggregators that claim more than their file system has free lack the excess in proportion to their claims.
+        let count_missing_bytes = |own: FileSystem| {
+            let excess_bytes = claimed_bytes[&own.id].saturating_sub(own.free_bytes.into());
+            excess_bytes.saturating_mul(own.claimed_bytes.into()).checked_div(claimed_bytes[&own.id])
+        };
+        let mut domain_bytes: BTreeMap<&str, u128> = BTreeMap::new();
+        for aggregator in working {
+            let missing_bytes = get_file_system(aggregator).and_then(count_missing_bytes).unwrap_or(0);
+            *domain_bytes.entry(get_failure_domain(&aggregator.spec)).or_default() +=
+                u128::from(aggregator.get_available_bytes()).saturating_sub(missing_bytes);
+        }
+        let costs = SliceCosts::new(state, round);
         let [owner_bytes, replica_bytes, result_bytes] = [costs.owner_bytes, costs.replica_bytes, costs.result_bytes]
             .map(|bytes| u128::from(bytes) * state.shards.len() as u128);
         let count_rounds = |bytes: u128, peak_bytes, kept_bytes| {
@@ -136,8 +196,8 @@ impl Leader {
 }
 
 impl ClusterState {
-    /// Returns the shape of the schedule's next round, or else of a round of all sites.
-    pub(super) fn predict_round_shape(&self) -> RoundShape {
+    /// Returns the schedule's next round, or else a round of all sites.
+    pub(super) fn predict_round(&self) -> Round {
         let round = match &self.schedule {
             Some(schedule) => self.build_scheduled_round(schedule),
             None => self.build_round(&RoundOptions {
@@ -147,6 +207,6 @@ impl ClusterState {
                 ..RoundOptions::default()
             }),
         };
-        round.unwrap_or_else(|_| self.build_publish_round()).shape
+        round.unwrap_or_else(|_| self.build_publish_round())
     }
 }

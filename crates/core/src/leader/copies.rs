@@ -29,7 +29,7 @@ const MAX_CHECKPOINT_TRANSFER_COUNT: usize = 2048;
 #[derive(Clone, Default)]
 struct Transfer {
     destinations: Vec<AggregatorIndex>,
-    /// When it was ordered, or its source or a destination last made progress with any copy.
+    /// When it was ordered, or a copy to or from either end last delivered bytes.
     progressed_at: u64,
     /// The timeouts since then. Each adds or replaces a second destination.
     timeout_count: usize,
@@ -44,6 +44,8 @@ pub(super) struct Replication {
     pending_keys: BTreeSet<SumKey>,
     last_checked_round: RoundId,
     next_scan_at: u64,
+    /// The aggregators to or from which a copy that the live round needs has timed out.
+    pub stalled_aggregators: BTreeMap<AggregatorIndex, &'static str>,
 }
 
 /// Returns every slice of the sum, and then those of its optimizer state.
@@ -86,16 +88,20 @@ struct Planner<'a> {
     pending_keys: &'a mut BTreeSet<SumKey>,
     transfers: BTreeMap<SumKey, Transfer>,
     orders: BTreeMap<AggregatorIndex, Vec<CopyOrder>>,
-    /// The sources whose copies keep timing out.
-    unreachable_sources: BTreeSet<AggregatorIndex>,
+    /// For each source, when one of its destinations last received bytes.
+    delivery_times: BTreeMap<AggregatorIndex, u64>,
+    /// Each with the cause of its exclusion.
+    stalled_aggregators: BTreeMap<AggregatorIndex, &'static str>,
 }
 
 impl Planner<'_> {
     fn add_order(&mut self, destination: AggregatorIndex, key: SumKey, digest: Digest) {
         let copies = self.aggregators.iterate_valid_copies(key, digest);
         let Some(SumCopy { byte_count, .. }) = copies.clone().next() else { return };
-        let specs = copies.map(|copy| &self.aggregators[copy.holder].spec);
-        let sources = specs.map(|spec| (spec.name.clone(), spec.private_address.clone())).collect();
+        let mut holders = Vec::from_iter(copies.map(|copy| &self.aggregators[copy.holder]));
+        holders.sort_by_key(|holder| holder.is_excluded() || holder.has_disk_failed());
+        let sources =
+            holders.iter().map(|holder| (holder.spec.name.clone(), holder.spec.private_address.clone())).collect();
         let order = CopyOrder { sum: HeldSum { key, digest, byte_count }, sources };
         self.orders.entry(destination).or_default().push(order);
     }
@@ -107,6 +113,26 @@ impl Planner<'_> {
             && self.aggregators.is_in_new_domain(destination, key, digest)
     }
 
+    /// Continues the previous transfer of `key` with the destinations that are still suitable.
+    fn resume_transfer(&self, key: SumKey, is_suitable: impl Fn(AggregatorIndex) -> bool) -> Transfer {
+        let mut transfer = self.previous.get(&key).cloned().unwrap_or_default();
+        transfer.destinations.retain(|&destination| is_suitable(destination));
+        // An aggregator runs a few copies at a time, so an order may wait behind many others at either end.
+        let sources = self.aggregators.iterate_copies(key).map(|copy| copy.holder);
+        let delivery_times = sources.clone().filter_map(|source| self.delivery_times.get(&source).copied());
+        let ends = transfer.destinations.iter().copied().chain(sources);
+        let last_time = ends.map(|end| self.aggregators[end].copied_at).chain(delivery_times).max();
+        if transfer.destinations.is_empty() || last_time > Some(transfer.progressed_at) {
+            (transfer.progressed_at, transfer.timeout_count) = (self.now, 0);
+        }
+        transfer
+    }
+
+    /// While sites' bytes arrive, the copy may be queued behind them.
+    fn is_stalled(&self, transfer: &Transfer) -> bool {
+        self.now - transfer.progressed_at >= OVERLOAD_TIMEOUT_MS && !self.aggregators.is_any_receiving()
+    }
+
     /// Orders one more copy of a sum that has too few.
     fn replicate_sum(&mut self, key: SumKey, digest: Digest, purpose: Purpose) {
         let aggregators = self.aggregators;
@@ -115,26 +141,22 @@ impl Planner<'_> {
             Purpose::Repair { order_limit, .. } => (None, order_limit),
         };
         let copies = aggregators.iterate_valid_copies(key, digest);
-        let Some(source) = copies.clone().min_by_key(|copy| !aggregators[copy.holder].are_copies_counted()) else {
+        let get_rank = |holder: &Aggregator| (!holder.are_copies_counted(), holder.is_excluded());
+        let Some(source) = copies.clone().min_by_key(|copy| get_rank(&aggregators[copy.holder])) else {
             return;
         };
-        if aggregators.is_replicated(key, digest) {
+        // The live round may already have ordered a copy of its base.
+        if aggregators.is_replicated(key, digest) || self.transfers.contains_key(&key) {
             return;
         }
-        let mut transfer = self.previous.get(&key).cloned().unwrap_or_default();
-        transfer.destinations.retain(|&destination| self.can_receive(destination, key, digest));
-        // An aggregator runs a few copies at a time, so an order may wait behind many others at either end.
-        let has_progressed = |&end: &AggregatorIndex| aggregators[end].copied_at > transfer.progressed_at;
-        if transfer.destinations.is_empty() || transfer.destinations.iter().chain([&source.holder]).any(has_progressed)
-        {
-            (transfer.progressed_at, transfer.timeout_count) = (self.now, 0);
-        }
-        let stalled_ms = self.now - transfer.progressed_at;
-        let is_overdue = stalled_ms >= PARTITION_TIMEOUT_MS << transfer.timeout_count;
+        let mut transfer = self.resume_transfer(key, |destination| self.can_receive(destination, key, digest));
+        let is_overdue = self.now - transfer.progressed_at >= PARTITION_TIMEOUT_MS << transfer.timeout_count;
         transfer.timeout_count += usize::from(is_overdue);
-        // While sites' bytes arrive, the copy may be queued behind them.
-        if stalled_ms >= OVERLOAD_TIMEOUT_MS && !aggregators.is_any_receiving() {
-            self.unreachable_sources.insert(source.holder);
+        if self.is_stalled(&transfer) {
+            // A copy that reaches no excluded aggregator says nothing about its source.
+            let are_all_excluded = transfer.destinations.iter().all(|&index| aggregators[index].is_excluded());
+            let suspect = if are_all_excluded { transfer.destinations[0] } else { source.holder };
+            self.stalled_aggregators.insert(suspect, "copies from it keep timing out");
         }
         if is_overdue || transfer.destinations.is_empty() {
             let is_candidate = |index: AggregatorIndex| {
@@ -194,12 +216,24 @@ impl Planner<'_> {
         self.replicate_sum(key, digest, Purpose::LiveRound { preferred });
     }
 
+    /// The owner tries every source, so the only other route is another owner.
+    fn copy_input(&mut self, owner: AggregatorIndex, key: SumKey, digest: Digest) {
+        if self.aggregators.iterate_readable_holders(key, digest).next().is_some() {
+            let transfer = self.resume_transfer(key, |destination| destination == owner);
+            if self.is_stalled(&transfer) {
+                self.stalled_aggregators.insert(owner, "copies to it keep timing out");
+            }
+            self.transfers.insert(key, Transfer { destinations: vec![owner], ..transfer });
+        }
+        self.add_order(owner, key, digest);
+    }
+
     fn plan_input_copies(&mut self, input: &Acceptance) {
         for (key, digest) in iterate_digests(input) {
             let owner = self.get_owner(key.slice).filter(|&owner| self.aggregators[owner].can_store());
             let copies = self.aggregators.iterate_valid_copies(key, digest);
             match owner.filter(|&owner| copies.clone().all(|copy| copy.holder != owner)) {
-                Some(owner) => self.add_order(owner, key, digest),
+                Some(owner) => self.copy_input(owner, key, digest),
                 None => self.replicate_live_sum(key, digest),
             }
         }
@@ -282,8 +316,15 @@ impl Leader {
         let Self { aggregators, replication, cold, .. } = self;
         aggregators.extend_verifications(self.clock.get_now());
         if let Some(round) = state.get_live_round() {
-            let costs = *aggregators.replica_plan.costs.get_or_insert_with(|| SliceCosts::new(state, &round.shape));
+            let costs = aggregators.replica_plan.costs.get_or_insert_with(|| SliceCosts::new(state, round)).clone();
             aggregators.plan_replicas(costs);
+        }
+        let mut delivery_times = BTreeMap::new();
+        for (&key, transfer) in &replication.transfers {
+            let copied_at = transfer.destinations.iter().map(|&index| aggregators[index].copied_at).max().unwrap_or(0);
+            for copy in aggregators.iterate_copies(key) {
+                delivery_times.entry(copy.holder).and_modify(|time| *time = copied_at.max(*time)).or_insert(copied_at);
+            }
         }
         let mut planner = Planner {
             aggregators,
@@ -293,14 +334,15 @@ impl Leader {
             pending_keys: &mut replication.pending_keys,
             transfers: BTreeMap::new(),
             orders: BTreeMap::new(),
-            unreachable_sources: BTreeSet::new(),
+            delivery_times,
+            stalled_aggregators: BTreeMap::new(),
         };
         if let (Some(live), Some(round)) = (&self.live, state.get_live_round()) {
             live.iterate_inputs(round).for_each(|input| planner.plan_input_copies(input));
             round.list_due_step_outputs().into_iter().for_each(|name| planner.plan_pending_slices(name, 0));
             planner.plan_checkpoints(live);
         }
-        let unreachable_sources = std::mem::take(&mut planner.unreachable_sources);
+        replication.stalled_aggregators = std::mem::take(&mut planner.stalled_aggregators);
 
         // An aggregator whose sums are unknown probably still has them.
         let may_start_repairs = !aggregators.is_any_unknown();
@@ -309,7 +351,7 @@ impl Leader {
         // next round would therefore block all rounds, even after the lost aggregator has returned.
         let share_count = state.shards.len().div_ceil(planner.ring.len().max(1)) as u64;
         let next_round_bytes = LazyCell::new(|| {
-            let costs = SliceCosts::new(state, &state.predict_round_shape());
+            let costs = SliceCosts::new(state, &state.predict_round());
             share_count * (costs.owner_bytes + costs.replica_bytes)
         });
         let find_digest =
@@ -350,8 +392,8 @@ impl Leader {
         for (index, aggregator) in aggregators.iterate_entries_mut() {
             aggregator.set_copies(orders.remove(&index).unwrap_or_default());
         }
-        for source in unreachable_sources {
-            aggregators.exclude_aggregator(source, "copies from it keep timing out", self.clock.get_now());
+        for (&index, cause) in &replication.stalled_aggregators {
+            aggregators.exclude_aggregator(index, cause, self.clock.get_now());
         }
     }
 }

@@ -199,8 +199,12 @@ impl LiveState {
 
     /// Returns the reason to abort, once no aggregator has a slice of the accepted sum.
     pub fn find_lost_input(&mut self, round: &Round, aggregators: &Aggregators, now: u64) -> Option<String> {
-        let are_all_up = aggregators.iterate_entries().all(|(_, aggregator)| aggregator.is_up());
-        let inputs = self.iterate_inputs(round).filter(|_| are_all_up);
+        let inputs = self.iterate_inputs(round).filter(|input| {
+            let id = input.name.round;
+            aggregators
+                .iterate_entries()
+                .all(|(_, entry)| entry.is_up() && (id == self.round || entry.cold.has_indexed(id)))
+        });
         let is_lost = |&(key, digest): &_| aggregators.iterate_valid_copies(key, digest).next().is_none();
         let lost_key = inputs.flat_map(iterate_digests).find(is_lost).map(|(key, _)| key);
         self.input_missing_since = lost_key.map(|_| self.input_missing_since.unwrap_or(now));

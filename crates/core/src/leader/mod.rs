@@ -30,6 +30,7 @@ mod retention;
 mod round_options;
 mod status;
 mod step;
+mod surplus;
 mod targets;
 #[cfg(test)]
 mod tests;
@@ -147,6 +148,7 @@ pub struct Leader {
     publisher_seen_at: u64,
     placement_timers: PlacementTimers,
     replication: Replication,
+    surplus: surplus::SurplusDeletion,
     cold: ColdMonitor,
     reader_pins: ReaderPins,
     download_order: DownloadOrder,
@@ -178,6 +180,7 @@ impl Leader {
             publisher_seen_at: 0,
             placement_timers: PlacementTimers::default(),
             replication: Replication::default(),
+            surplus: Default::default(),
             cold: ColdMonitor::default(),
             reader_pins: ReaderPins::new(state),
             download_order: DownloadOrder::default(),
@@ -231,6 +234,7 @@ impl Leader {
         } else if is_review_due || is_changed {
             self.advance_cold_rounds(state);
             self.order_copies(state);
+            self.order_surplus_deletion(state);
         }
         if is_review_due || is_state_changed {
             self.propose_moves(state);
@@ -397,7 +401,7 @@ impl Leader {
         }
         // `status` shows the error.
         if round_options::build_checked_round(state, schedule)
-            .and_then(|round| self.claim_capacity(state, &round.shape))
+            .and_then(|round| self.claim_capacity(state, &round))
             .is_ok()
         {
             let (last_round, deleted_base) = (state.last_round, state.get_last_committed_round());

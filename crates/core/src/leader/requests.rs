@@ -297,7 +297,7 @@ impl Leader {
                     if may_wait && !self.has_current_reports(state) {
                         return Ok(Step::Wait(Topic::Reports));
                     }
-                    self.claim_capacity(&changed, &changed.get_round(round)?.shape)?;
+                    self.claim_capacity(&changed, changed.get_round(round)?)?;
                 }
                 propose(command)
             }
@@ -437,7 +437,7 @@ impl Leader {
         may_wait: bool,
     ) -> Result<Step> {
         if state.find_opened_round(request_id).is_none() && state.get_live_round().is_none() {
-            let capacity = self.claim_capacity(state, &build_round()?.shape);
+            let capacity = self.claim_capacity(state, &build_round()?);
             if may_wait && (capacity.is_err() || !self.has_current_reports(state)) {
                 return Ok(Step::Wait(Topic::Reports));
             }

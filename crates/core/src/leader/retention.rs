@@ -5,8 +5,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use super::{Leader, ProposalId};
-use crate::chain::RoundShape;
-use crate::cluster::{ClusterState, Command};
+use crate::cluster::{ClusterState, Command, Round};
 use crate::error::{Error, ErrorCode, Result};
 use crate::identity::Identity;
 use crate::ids::{RoundId, RoundSet};
@@ -69,10 +68,17 @@ pub(super) fn can_expiry_resolve(state: &ClusterState, error: &Error) -> bool {
     error.code == ErrorCode::DiskFull && !state.list_expirable_rounds(1, |_| true).is_empty()
 }
 
+/// Returns whether `error` is a lack of disk space that no expiry can resolve.
+pub(super) fn needs_disk_space(state: &ClusterState, error: &Error) -> bool {
+    error.code == ErrorCode::DiskFull && !can_expiry_resolve(state, error)
+}
+
 impl Leader {
-    /// Fails unless a round of `shape` fits. The error is retryable while old rounds are deleted to make it fit.
-    pub(super) fn claim_capacity(&mut self, state: &ClusterState, shape: &RoundShape) -> Result<()> {
-        match self.check_capacity(state, shape) {
+    /// Fails unless `round` fits. The error is retryable while old rounds are deleted to make it fit.
+    pub(super) fn claim_capacity(&mut self, state: &ClusterState, round: &Round) -> Result<()> {
+        let result = self.check_capacity(state, round);
+        self.surplus.is_opening_refused |= result.as_ref().is_err_and(|error| needs_disk_space(state, error));
+        match result {
             Err(error) if can_expiry_resolve(state, &error) => {
                 self.reader_pins.is_opening_blocked |= self.has_current_reports(state);
                 Err(Error::new(ErrorCode::Overloaded, "rounds beyond keep_rounds are being deleted to free disk space"))

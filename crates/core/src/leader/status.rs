@@ -14,7 +14,7 @@ use super::retention::can_expiry_resolve;
 use super::round_options::build_checked_round;
 use super::views::build_round_summary;
 use super::warnings::STOPPED_ABORT_COUNT;
-use crate::chain::{RoundShape, SumKey};
+use crate::chain::SumKey;
 use crate::cluster::{ClusterState, Node, Round};
 use crate::digest::Digest;
 use crate::error::{Error, ErrorCode, Result};
@@ -182,10 +182,10 @@ impl Leader {
         let is_verifying = self.aggregators.describe_unverified_copies(None).is_some();
         status.under_replicated_slice_count.take_if(|count| *count == 0 && is_verifying);
         if is_known {
-            let shape = state.predict_round_shape();
+            let round = state.predict_round();
             status.opening_error =
-                self.check_opening(state, &shape).err().filter(|error| !can_expiry_resolve(state, error));
-            status.rounds_until_disk_full = self.count_rounds_until_disk_full(state, &shape, &status);
+                self.check_opening(state, &round).err().filter(|error| !can_expiry_resolve(state, error));
+            status.rounds_until_disk_full = self.count_rounds_until_disk_full(state, &round, &status);
         }
         status.health = self.assess_health(state, &status);
         status.healthy = status.health == Health::Healthy;
@@ -193,21 +193,16 @@ impl Leader {
         status
     }
 
-    fn check_opening(&self, state: &ClusterState, shape: &RoundShape) -> Result<()> {
+    fn check_opening(&self, state: &ClusterState, round: &Round) -> Result<()> {
         state.schedule.as_ref().map(|schedule| build_checked_round(state, schedule)).transpose()?;
-        if self.live.is_some() { state.check_failure_domains(None) } else { self.check_capacity(state, shape) }
+        if self.live.is_some() { state.check_failure_domains(None) } else { self.check_capacity(state, round) }
     }
 
-    fn count_rounds_until_disk_full(
-        &self,
-        state: &ClusterState,
-        shape: &RoundShape,
-        status: &ClusterStatus,
-    ) -> Option<u64> {
+    fn count_rounds_until_disk_full(&self, state: &ClusterState, round: &Round, status: &ClusterStatus) -> Option<u64> {
         if status.opening_error.as_ref().is_some_and(|error| error.code == ErrorCode::DiskFull) {
             return Some(0);
         }
-        let count = self.aggregators.can_replicate().then(|| self.count_storable_rounds(state, shape))?;
+        let count = self.aggregators.can_replicate().then(|| self.count_storable_rounds(state, round))?;
         let expirable_count = state.list_expirable_rounds(1, |_| true).len() as u64;
         // A round is deleted only after its successor has committed.
         let total_count = state.count_kept_rounds() + count;
@@ -239,6 +234,7 @@ impl Leader {
         let is_healthy = status.under_replicated_slice_count == Some(0)
             && self.count_under_replicated_live_slices(state) == 0
             && status.opening_error.is_none()
+            && self.replication.stalled_aggregators.is_empty()
             && !self.is_round_waiting_for_space();
         if is_healthy { Health::Healthy } else { Health::Degraded }
     }

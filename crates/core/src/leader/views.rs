@@ -5,6 +5,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::RangeInclusive;
 
 use super::Leader;
+use super::aggregators::AggregatorIndex;
 use super::copies::iterate_digests;
 use super::outliers::find_outliers;
 use crate::chain::SumKey;
@@ -155,16 +156,14 @@ impl Leader {
             for ((key, digest), recorded) in iterate_digests(manifest).zip(&manifest.slices) {
                 let mut holders: Vec<_> =
                     self.aggregators.iterate_valid_copies(key, digest).map(|c| c.holder).collect();
+                // No holder tells the reader that the slice is lost, but a copy may be missing from the reports.
+                let may_hold = |index: &AggregatorIndex| !self.aggregators[*index].has_reported_round(id);
                 if holders.is_empty() {
                     let names = recorded.holders.iter().map(|&index| &manifest.holders[index as usize].node);
-                    holders.extend(names.filter_map(|name| self.aggregators.find_index(name)));
+                    holders.extend(names.filter_map(|name| self.aggregators.find_index(name)).filter(may_hold));
                 }
-                // No holder tells the reader that the slice is lost, but a copy may be missing from the reports.
                 if holders.is_empty() {
-                    let unreported = self.aggregators.iterate_entries().find(|(_, entry)| {
-                        entry.may_have_unreported_sum() || state.cold.kept.contains(id.0) && !entry.cold.has_indexed(id)
-                    });
-                    holders.extend(unreported.map(|(index, _)| index));
+                    holders.extend(self.aggregators.iterate_entries().map(|(index, _)| index).find(may_hold));
                 }
                 let get_endpoint_index = |holder| {
                     *endpoint_indexes.entry(holder).or_insert_with(|| {

@@ -48,6 +48,10 @@ impl Leader {
             format_list(unreachable.map(|entry| format!("{} ({})", entry.spec.name, entry.spec.public_address)))
                 .map(|names| format!("sites or other aggregators cannot reach {names}; check the network")),
         );
+        let stalled = self.replication.stalled_aggregators.keys().map(|&index| &self.aggregators[index].spec.name);
+        warnings.extend(format_list(stalled).map(|names| {
+            format!("the live round is waiting for copies to or from {names} that do not arrive; check the network")
+        }));
         if self.is_round_waiting_for_space() {
             warnings.push(
                 "the live round is waiting for disk space or memory; free disk space, or start or add aggregators"

@@ -46,6 +46,9 @@ pub struct Assignment {
     /// Each new value other than 0 makes the aggregator verify all its sums again.
     #[serde(default)]
     pub verification_id: u64,
+    /// The slices of kept rounds to delete, because two other failure domains have verified theirs.
+    #[serde(default)]
+    pub surplus_sums: Vec<SumKey>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::assignment::HeldSum;
 use crate::chain::SumKey;
+use crate::digest::Digest;
 use crate::download::object::Secret;
 use crate::ids::{Holder, NodeName, RoundId, RoundSet, SiteId, SliceIndex, Version};
 
@@ -23,7 +24,7 @@ pub struct AggregatorReport {
     pub applied_version: Version,
     pub sums: SumChanges,
     pub resources: Resources,
-    /// The bytes of copies that this process has sent and received.
+    /// The bytes of copies that this process has received. Sent bytes prove nothing, because they may never arrive.
     pub copied_bytes: u64,
     /// Its upload thread spends much of its time waiting for a core.
     pub is_starved: bool,
@@ -68,6 +69,8 @@ pub struct Resources {
     /// The bytes that a round may use: the free space, and all that is stored other than the results that are
     /// kept at the report's `applied_version`.
     pub disk_available_bytes: u64,
+    #[serde(default)]
+    pub file_system: Option<FileSystem>,
     pub spool_bytes: u64,
     /// Whether inputs are kept on disk in this round.
     pub is_spooling: bool,
@@ -90,6 +93,16 @@ pub struct Resources {
     pub received_bytes: u64,
     /// The configured or measured bytes per second to readers, or 0.
     pub egress_capacity: f64,
+}
+
+/// The file system of a data directory, which several aggregators of one machine may share.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileSystem {
+    /// The hash of the machine's boot ID and the device number.
+    pub id: Digest,
+    pub free_bytes: u64,
+    /// The part of `free_bytes` that `disk_available_bytes` includes.
+    pub claimed_bytes: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

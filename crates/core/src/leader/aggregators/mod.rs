@@ -17,7 +17,7 @@ use crate::cluster::ClusterState;
 use crate::digest::Digest;
 use crate::download::object::Secret;
 use crate::error::{Error, ErrorCode, Result};
-use crate::ids::{Holder, NodeName, SiteId, SliceIndex, Version};
+use crate::ids::{Holder, NodeName, RoundId, SiteId, SliceIndex, Version};
 use crate::protocol::assignment::CopyOrder;
 use crate::protocol::report::{ColdInventory, Resources, RoundProgress};
 use crate::settings::{NodeRole, NodeSpec};
@@ -89,6 +89,7 @@ pub(super) struct Aggregator {
     pub replica_count: usize,
 
     pub copies: Vec<CopyOrder>,
+    pub surplus_sums: Vec<SumKey>,
     pub serial: u64,
     is_assignment_changed: bool,
 }
@@ -108,6 +109,11 @@ impl Aggregator {
 
     pub fn may_have_unreported_sum(&self) -> bool {
         !self.are_copies_readable() || self.resources.as_ref().is_some_and(|resources| resources.has_unreadable_sum)
+    }
+
+    /// Returns whether its reports name every readable or unreadable sum that it has of the kept `round`.
+    pub fn has_reported_round(&self, round: RoundId) -> bool {
+        !self.may_have_unreported_sum() && self.cold.has_indexed(round)
     }
 
     pub fn may_have_sum(&self, key: SumKey) -> bool {
@@ -161,6 +167,11 @@ impl Aggregator {
         let pending = self.copies.iter().filter(|order| copies.is_empty() || !self.sums.contains(&order.sum.key));
         self.is_assignment_changed |= self.copies != copies && pending.ne(&copies);
         self.copies = copies;
+    }
+
+    pub fn set_surplus_sums(&mut self, keys: Vec<SumKey>) {
+        self.is_assignment_changed |= self.surplus_sums != keys;
+        self.surplus_sums = keys;
     }
 }
 
@@ -288,7 +299,7 @@ impl Aggregators {
             self.indexes.remove(&self.entries[index.0].spec.name);
             (self[index].is_removed, self[index].liveness) = (true, Liveness::Down);
         }
-        draining_indexes.into_iter().for_each(|index| self.request_verification(index));
+        draining_indexes.into_iter().for_each(|index| self.request_verification(Some(index)));
         self.sync_owners(state);
     }
 

@@ -18,12 +18,14 @@ impl Aggregator {
 
 impl Aggregators {
     /// Makes every aggregator other than `leaving` verify its sums.
-    pub(super) fn request_verification(&mut self, leaving: AggregatorIndex) {
+    pub fn request_verification(&mut self, leaving: Option<AggregatorIndex>) {
         let first_id = self.seed | 1;
-        for (_, entry) in self.iterate_entries_mut().filter(|(index, _)| *index != leaving) {
+        for (_, entry) in self.iterate_entries_mut().filter(|(index, _)| Some(*index) != leaving) {
             // IDs are odd, and each leader starts at a random one.
             entry.verification_id =
                 if entry.verification_id == 0 { first_id } else { entry.verification_id.wrapping_add(2) };
+            // The verified sums must stay.
+            entry.surplus_sums.clear();
             entry.is_assignment_changed = true;
         }
         self.is_inventory_changed = true;
@@ -33,7 +35,7 @@ impl Aggregators {
     pub fn prepare_removal(&mut self, leaving: AggregatorIndex, now: u64) {
         if now >= self[leaving].removal_expires_at {
             self[leaving].removal_expires_at = now + VERIFICATION_VALIDITY_MS;
-            self.request_verification(leaving);
+            self.request_verification(Some(leaving));
         }
     }
 

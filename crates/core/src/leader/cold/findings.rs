@@ -6,6 +6,7 @@ use crate::cluster::Acceptance;
 use crate::ids::RoundSet;
 use crate::leader::aggregators::{AggregatorIndex, Aggregators};
 use crate::leader::copies::iterate_digests;
+use crate::leader::surplus::list_surplus_copies;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(in crate::leader) enum Finding {
@@ -22,15 +23,19 @@ pub(in crate::leader) enum Finding {
 }
 
 #[derive(Default)]
-pub(in crate::leader) struct Findings(BTreeMap<Finding, RoundSet>);
+pub(in crate::leader) struct Findings {
+    rounds: BTreeMap<Finding, RoundSet>,
+    /// The rounds with a surplus copy, which is no fault.
+    pub surplus_rounds: RoundSet,
+}
 
 impl Findings {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.rounds.is_empty()
     }
 
     pub fn collect_rounds(&self, is_selected: impl Fn(Finding) -> bool) -> RoundSet {
-        let selected = self.0.iter().filter(|(finding, _)| is_selected(**finding));
+        let selected = self.rounds.iter().filter(|(finding, _)| is_selected(**finding));
         selected.fold(RoundSet::new(), |union, (_, rounds)| union | rounds)
     }
 
@@ -39,7 +44,7 @@ impl Findings {
             Finding::UnderReplicated { slice_count } => slice_count * rounds.len(),
             _ => 0,
         };
-        self.0.iter().map(count_slices).sum()
+        self.rounds.iter().map(count_slices).sum()
     }
 
     pub fn collect_unreadable_rounds(&self) -> RoundSet {
@@ -47,7 +52,8 @@ impl Findings {
     }
 
     pub(super) fn remove_rounds(&mut self, removed: &RoundSet) {
-        self.0.retain(|_, rounds| {
+        self.surplus_rounds -= removed;
+        self.rounds.retain(|_, rounds| {
             *rounds -= removed;
             !rounds.is_empty()
         });
@@ -58,8 +64,11 @@ impl Findings {
         let rounds = manifests.iter().map(|manifest| manifest.name.round.0).collect();
         self.remove_rounds(&rounds);
         for manifest in manifests {
+            if !list_surplus_copies(&manifest, aggregators).is_empty() {
+                self.surplus_rounds.insert(manifest.name.round.0);
+            }
             for finding in check_round(&manifest, aggregators) {
-                self.0.entry(finding).or_default().insert(manifest.name.round.0);
+                self.rounds.entry(finding).or_default().insert(manifest.name.round.0);
             }
         }
         rounds

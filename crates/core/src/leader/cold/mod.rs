@@ -16,6 +16,7 @@ use reads::ColdReads;
 use super::Leader;
 use super::aggregators::{AggregatorIndex, Aggregators};
 use super::copies::iterate_digests;
+use super::surplus::list_surplus_copies;
 use crate::chain::{SumKey, SumName};
 use crate::cluster::{Acceptance, ClusterState};
 use crate::digest::Digest;
@@ -101,6 +102,10 @@ fn compute_fingerprint(aggregators: &Aggregators) -> u64 {
 impl ColdMonitor {
     fn iterate_awaited_rounds(&self) -> impl Iterator<Item = RoundId> {
         self.check_batch.awaited_rounds.iter().chain(&self.repair_batch.awaited_rounds).copied()
+    }
+
+    pub fn get_repair_batch(&self) -> &[Acceptance] {
+        &self.repair_batch.manifests
     }
 
     /// Returns how many rounds have copies that are unknown.
@@ -189,7 +194,8 @@ impl ColdMonitor {
         }
     }
 
-    fn advance_repair(&mut self, state: &ClusterState, aggregators: &Aggregators, now: u64) {
+    /// With `deletes_surplus`, the batches also list the rounds that have surplus copies.
+    fn advance_repair(&mut self, state: &ClusterState, aggregators: &Aggregators, deletes_surplus: bool, now: u64) {
         let batch = &mut self.repair_batch;
         let is_repairable = |&(key, digest): &(SumKey, Digest)| {
             !aggregators.is_replicated(key, digest) && aggregators.iterate_valid_copies(key, digest).next().is_some()
@@ -203,12 +209,18 @@ impl ColdMonitor {
         if is_reported && self.repairs.is_empty() {
             self.repairs.extend(batch.manifests.iter().flat_map(iterate_digests).filter(is_repairable));
         }
-        if is_reported && (self.repairs.is_empty() || now >= self.repair_idle_since + BATCH_TIMEOUT_MS) {
+        let has_surplus = |manifest| deletes_surplus && !list_surplus_copies(manifest, aggregators).is_empty();
+        let is_finished = self.repairs.is_empty() && !batch.manifests.iter().any(has_surplus);
+        if is_reported && (is_finished || now >= self.repair_idle_since + BATCH_TIMEOUT_MS) {
             (self.repairs, self.repair_idle_since) = (Vec::new(), now);
             self.findings.check_rounds(std::mem::take(&mut batch.manifests), aggregators);
         }
         if batch.manifests.is_empty() && aggregators.can_replicate() {
-            batch.load_next(state, &self.findings.collect_rounds(|finding| finding == Finding::Repairable), now);
+            let mut rounds = self.findings.collect_rounds(|finding| finding == Finding::Repairable);
+            if deletes_surplus {
+                rounds |= &self.findings.surplus_rounds;
+            }
+            batch.load_next(state, &rounds, now);
         }
     }
 }
@@ -221,7 +233,7 @@ impl Leader {
         // An aggregator whose sums are unknown probably still has them.
         if !aggregators.is_any_unknown() {
             cold.advance_check(state, aggregators, now);
-            cold.advance_repair(state, aggregators, now);
+            cold.advance_repair(state, aggregators, self.surplus.is_running, now);
         }
         // The tick that follows the read must advance the batches again.
         aggregators.is_inventory_changed |= cold.iterate_awaited_rounds().next().is_some();

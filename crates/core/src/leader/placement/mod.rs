@@ -55,11 +55,12 @@ impl Leader {
         }
         let now = self.clock.get_now();
         let live = self.live.as_ref().zip(state.get_live_round());
-        let costs = match (live, self.aggregators.replica_plan.costs) {
+        let costs = match (live, self.aggregators.replica_plan.costs.clone()) {
             (_, Some(costs)) => costs,
-            (Some((_, round)), None) => SliceCosts::new(state, &round.shape),
-            (None, None) => *(self.placement_timers.expected_costs)
-                .get_or_insert_with(|| SliceCosts::new(state, &state.predict_round_shape())),
+            (Some((_, round)), None) => SliceCosts::new(state, round),
+            (None, None) => (self.placement_timers.expected_costs)
+                .get_or_insert_with(|| SliceCosts::new(state, &state.predict_round()))
+                .clone(),
         };
         let shares = Shares::new(&self.aggregators, costs, Aggregator::can_store);
         let lost_slices = self.aggregators.list_lost_slices(live.is_some(), self.is_any_owner_finished(state), now);
@@ -153,8 +154,11 @@ fn plan_balance(aggregators: &Aggregators, current: &Shares) -> Option<Moves> {
     }
     let (mut slices, mut recipients) = (Vec::new(), Vec::new());
     for share in &target.entries {
-        let owned = &aggregators[share.index].slices;
-        slices.extend(owned.iter().skip(share.owned_count));
+        let mut owned = aggregators[share.index].slices.clone();
+        if let Some(held) = target.costs.list_held_inputs(&aggregators[share.index]) {
+            owned.sort_by_key(|slice| !held.contains(slice));
+        }
+        slices.extend(owned.iter().copied().skip(share.owned_count));
         recipients.extend(std::iter::repeat_n(share.index, share.owned_count.saturating_sub(owned.len())));
     }
     Some(slices.into_iter().zip(recipients).collect())

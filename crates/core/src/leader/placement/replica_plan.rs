@@ -14,6 +14,8 @@ pub(in crate::leader) struct ReplicaPlan {
     destinations: Vec<Option<AggregatorIndex>>,
     /// The aggregators that could store when the plan was made.
     ring: Vec<AggregatorIndex>,
+    /// Those of them that were excluded.
+    excluded: Vec<AggregatorIndex>,
     pub is_outdated: bool,
     /// A slice with a working owner has no replica.
     pub is_incomplete: bool,
@@ -30,10 +32,13 @@ impl Aggregators {
     /// an aggregator has joined.
     pub(in crate::leader) fn plan_replicas(&mut self, costs: SliceCosts) {
         let (ring, plan) = (self.build_ring(), &self.replica_plan);
-        if self.is_any_unknown() || (ring == plan.ring && !plan.is_outdated && !plan.is_incomplete) {
+        let excluded = Vec::from_iter(ring.iter().copied().filter(|&index| self[index].is_excluded()));
+        if self.is_any_unknown()
+            || (ring == plan.ring && excluded == plan.excluded && !plan.is_outdated && !plan.is_incomplete)
+        {
             return;
         }
-        let shares = Shares::new(self, costs, Aggregator::can_store);
+        let shares = Shares::new(self, costs.clone(), Aggregator::can_store);
         let find_position = |index: Option<AggregatorIndex>| ring.binary_search(&index?).ok();
         let get_domain = |position: usize| shares.entries[position].domain_index;
         let owners: Vec<_> = self.owners.iter().copied().map(find_position).collect();
@@ -44,6 +49,7 @@ impl Aggregators {
         for (slice, &previous) in plan.destinations.iter().enumerate().filter(|_| !has_joined) {
             if let (Some(owner), Some(replica)) = (owners[slice], find_position(previous))
                 && get_domain(owner) != get_domain(replica)
+                && !self[ring[replica]].is_excluded()
                 && Some(counts[replica]) < shares.count_replica_slots(replica, 0)
             {
                 replicas[slice] = Some(replica);
@@ -83,7 +89,8 @@ impl Aggregators {
         for (index, aggregator) in self.iterate_entries_mut() {
             aggregator.replica_count = find_position(Some(index)).map_or(0, |position| counts[position]);
         }
-        self.replica_plan = ReplicaPlan { costs: Some(costs), destinations, ring, is_outdated: false, is_incomplete };
+        self.replica_plan =
+            ReplicaPlan { costs: Some(costs), destinations, ring, excluded, is_outdated: false, is_incomplete };
     }
 
     /// An incomplete plan for other aggregators or owners than the current ones proves nothing.
@@ -106,7 +113,7 @@ impl Aggregators {
     }
 
     fn count_reserved_bytes(&self, aggregator: &Aggregator) -> u64 {
-        self.replica_plan.costs.map_or(0, |costs| {
+        self.replica_plan.costs.as_ref().map_or(0, |costs| {
             aggregator.slices.len() as u64 * costs.owner_bytes + aggregator.replica_count as u64 * costs.replica_bytes
         })
     }
@@ -134,7 +141,7 @@ impl Aggregators {
     }
 
     fn count_max_lookahead_bytes(&self, aggregator: &Aggregator) -> u64 {
-        self.replica_plan.costs.map_or(0, |costs| aggregator.replica_count as u64 * costs.lookahead_bytes)
+        self.replica_plan.costs.as_ref().map_or(0, |costs| aggregator.replica_count as u64 * costs.lookahead_bytes)
     }
 
     pub(in crate::leader) fn can_hold_all_checkpoints(&self, aggregator: &Aggregator) -> bool {
@@ -144,7 +151,7 @@ impl Aggregators {
     /// Returns the disk space that the fold of `aggregator` must leave free, besides that for the replicas that it expects.
     pub(in crate::leader) fn count_surplus_replica_bytes(&self, aggregator: &Aggregator) -> u64 {
         let surplus_count = aggregator.replica_count.saturating_sub(aggregator.slices.len());
-        self.replica_plan.costs.map_or(0, |costs| surplus_count as u64 * costs.replica_bytes)
+        self.replica_plan.costs.as_ref().map_or(0, |costs| surplus_count as u64 * costs.replica_bytes)
             + self.count_lookahead_bytes(aggregator)
             + self.count_failover_bytes(aggregator)
     }

@@ -14,6 +14,8 @@ pub(in crate::leader) struct Share {
     pub speed: f64,
     can_own: bool,
     available_bytes: u64,
+    /// Each slice beyond this count also needs `SliceCosts::input_bytes`.
+    held_input_count: usize,
     slice_limit: usize,
 }
 
@@ -29,7 +31,7 @@ pub(in crate::leader) struct Shares {
     /// In the order of the aggregators' indexes.
     pub entries: Vec<Share>,
     domain_count: usize,
-    costs: SliceCosts,
+    pub costs: SliceCosts,
 }
 
 /// Returns the position below `count` with the lowest cost. A position without a cost is not eligible.
@@ -51,7 +53,8 @@ impl Shares {
                 owned_count: aggregator.slices.len(),
                 speed: aggregator.speed,
                 can_own: !aggregator.is_excluded(),
-                available_bytes: aggregator.get_available_bytes(),
+                available_bytes: costs.compute_charge_limit(aggregator.get_available_bytes()),
+                held_input_count: costs.list_held_inputs(aggregator).map_or(usize::MAX, |slices| slices.len()),
                 slice_limit: aggregator.get_slice_limit(),
             });
         }
@@ -66,7 +69,9 @@ impl Shares {
     pub fn count_replica_slots(&self, position: usize, added_count: usize) -> Option<usize> {
         let share = &self.entries[position];
         let owned_count = share.owned_count + added_count;
-        let spare_bytes = share.available_bytes.checked_sub(owned_count as u64 * self.costs.owner_bytes)?;
+        let input_bytes = owned_count.saturating_sub(share.held_input_count) as u64 * self.costs.input_bytes;
+        let spare_bytes =
+            share.available_bytes.checked_sub(owned_count as u64 * self.costs.owner_bytes + input_bytes)?;
         let spare_count = share.slice_limit.checked_sub(owned_count)?.min(u32::MAX as usize);
         (share.can_own || added_count == 0)
             .then(|| (spare_bytes / self.costs.replica_bytes).min(spare_count as u64) as usize)
@@ -116,9 +121,10 @@ impl Shares {
 
     /// Returns shares of `slice_count` slices with even durations, if the owners' disks hold them.
     pub fn balance_durations(mut self, slice_count: usize) -> Option<Self> {
-        for share in &mut self.entries {
-            share.owned_count = (share.owned_count.min(share.slice_limit) as u64)
-                .min(share.available_bytes / self.costs.owner_bytes) as usize;
+        for position in 0..self.entries.len() {
+            while self.count_replica_slots(position, 0).is_none() {
+                self.entries[position].owned_count -= 1;
+            }
         }
         for _ in slice_count..self.count_slices() {
             let source = self.find_source(|_| true)?;
@@ -158,7 +164,7 @@ impl Shares {
     }
 
     /// Adds to `replica_counts` until there is one replica for each slice, or no disk can take another. An
-    /// aggregator that owns more slices gets fewer replicas.
+    /// aggregator that owns more slices gets fewer replicas, and an excluded one only those that fit nowhere else.
     pub fn distribute_replicas(&self, replica_counts: &mut [usize]) {
         let slice_count = self.count_slices();
         let slot_counts: Vec<_> =
@@ -169,7 +175,7 @@ impl Shares {
             let get_cost = |position: usize| {
                 let (share, count) = (&self.entries[position], replica_counts[position]);
                 (count < slot_counts[position] && copy_counts[share.domain_index] < slice_count)
-                    .then(|| share.get_duration(count + 1))
+                    .then(|| if share.can_own { share.get_duration(count + 1) } else { f64::INFINITY })
             };
             let Some(position) = find_minimum(self.entries.len(), get_cost) else { return };
             replica_counts[position] += 1;

@@ -12,7 +12,7 @@ fn set_available_bytes(harness: &mut Harness, sizes: impl IntoIterator<Item = u6
 
 fn compute_costs(harness: &Harness, pass_size: Option<u32>) -> SliceCosts {
     let state = &harness.fixture.state;
-    SliceCosts::new(state, &state.build_round(&build_options(pass_size)).unwrap().shape)
+    SliceCosts::new(state, &state.build_round(&build_options(pass_size)).unwrap())
 }
 
 /// Returns the owner and the replica of each slice, or `None` if the round is refused.

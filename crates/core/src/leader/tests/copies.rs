@@ -1,6 +1,8 @@
 //! Which copies count, and where further ones are ordered.
 
 use super::*;
+use crate::ids::RoundId;
+use crate::leader::aggregators::AggregatorIndex;
 
 fn try_removal(harness: &mut Harness, index: usize) -> Option<ErrorCode> {
     harness.get_error_code(&Identity::FIRST_OPERATOR, Request::RemoveNode { node: get_name(index), force: false })
@@ -66,4 +68,46 @@ fn remove_an_aggregator_only_after_a_recent_verification() {
     assert_eq!(try_removal(&mut harness, 0), Some(ErrorCode::Unavailable));
     verify_sums(&mut harness, 11 * 60_000);
     assert_eq!(try_removal(&mut harness, 0), None);
+}
+
+fn count_exclusions(harness: &Harness) -> usize {
+    harness.log_messages.iter().filter(|message| message.contains("is excluded")).count()
+}
+
+#[test]
+fn plan_no_replica_on_an_excluded_aggregator() {
+    let mut harness = Harness::new(2, 6, 12);
+    harness.start_round(None);
+    let now = harness.leader.clock.get_now();
+    harness.leader.aggregators.exclude_aggregator(AggregatorIndex(0), "it is cut off", now);
+    harness.run_for(REPORT_INTERVAL_MS);
+    harness.seal_sum(harness.fixture.build_chain()[0].name);
+    assert_eq!(harness.execute_copies()[0], 0);
+    assert!(harness.fixture.get_round().get_manifest().is_some());
+}
+
+#[test]
+fn report_stalled_copies_to_an_excluded_aggregator_and_exclude_no_source() {
+    let mut harness = Harness::new(2, 4, 8);
+    harness.scripts[3].resources.disk_available_bytes = 0;
+    harness.start_round(None);
+    let now = harness.leader.clock.get_now();
+    harness.leader.aggregators.exclude_aggregator(AggregatorIndex(2), "it is cut off", now);
+    harness.run_for(REPORT_INTERVAL_MS);
+    harness.seal_sum(harness.fixture.build_chain()[0].name);
+    harness.run_for(20_000);
+    assert_eq!((count_exclusions(&harness), harness.get_status().healthy), (1, false));
+}
+
+#[test]
+fn abort_for_a_lost_base_only_after_every_aggregator_has_indexed_it() {
+    let mut harness = Harness::new(2, 2, 2);
+    harness.run_round();
+    harness.fixture.commit(Command::OpenRollback { request_id: u64::MAX, base: RoundId(1) });
+    harness.scripts.iter_mut().for_each(|script| script.sums.clear());
+    for (index, is_live) in [(0, true), (1, false)] {
+        harness.scripts[index].cold.indexed_rounds.insert(1);
+        harness.run_for(10_000);
+        assert_eq!(harness.fixture.get_round().is_live(), is_live);
+    }
 }
