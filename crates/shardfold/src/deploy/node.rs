@@ -114,13 +114,16 @@ async fn add_nodes(arguments: AddArguments, context: &Context) -> Result<()> {
         Some(client) => client,
         None => context.load_client(&directory.get_operator_profile_path())?,
     };
+    let (members, _) = client.get_directory().await?;
     // The files come second, so that a refused node leaves none.
     let add_node = async |plan: &NodePlan| {
         plan.resources.validate_values()?;
-        client.add_node(plan.spec.clone()).await?;
+        // Adding a member again would end its drain.
+        if members.iter().all(|member| member.name != plan.spec.name) {
+            client.add_node(plan.spec.clone()).await?;
+        }
         directory.write_node(&authority, plan, &client.get_directory().await?.0)
     };
-    let (members, _) = client.get_directory().await?;
 
     let (names, text) = match (&arguments.inventory, LocalCluster::is_cluster_directory(&directory.path)) {
         (None, true) => {
@@ -134,7 +137,14 @@ async fn add_nodes(arguments: AddArguments, context: &Context) -> Result<()> {
         (Some(inventory_path), false) => {
             let inventory = Inventory::load(inventory_path, &arguments.aggregator)?;
             let mut names = Vec::new();
-            for plan in select_new_plans(&inventory, &members, &directory.list_node_names()?)? {
+            // A running member has its files, also if they were moved to its machine.
+            let running = client
+                .list_nodes()
+                .await?
+                .into_iter()
+                .filter(|node| !matches!(node.state, NodeState::Down | NodeState::Unknown));
+            let written_names: Vec<_> = running.map(|node| node.name).chain(directory.list_node_names()?).collect();
+            for plan in select_new_plans(&inventory, &members, &written_names)? {
                 add_node(plan).await?;
                 inventory.service.write_unit(&directory, plan)?;
                 names.push(plan.spec.name.clone());

@@ -1,0 +1,28 @@
+"""`node add` changes only the nodes that it adds."""
+
+import shutil
+
+from tests.test_firewalls import HOST, pytestmark, remote_cluster  # noqa: F401
+
+
+def test_node_add_without_the_files_of_members_keeps_a_drain(remote_cluster, tmp_path):  # noqa: F811
+    cluster, inventory_path = remote_cluster, tmp_path / "hosts.toml"
+
+    def add_aggregator(name, port):
+        entry = f'[[aggregator]]\nname = "{name}"\naddress = "{HOST}:{port}"\n'
+        inventory_path.write_text(inventory_path.read_text() + entry)
+        result = cluster.run_command("node", "add", cluster.directory, inventory=inventory_path)
+        return result.expect_success()["nodes"]
+
+    assert add_aggregator("a3", 7406) == ["a3"]
+    cluster.spawn("aggregator", "--config", cluster.directory / "nodes/a3/config.toml", name="a3")
+    cluster.wait_until_healthy()
+    cluster.run_command("node", "drain", "a1", wait=True).expect_success()
+    # The operator's directory has none of the files that the machines use.
+    cluster.directory = shutil.copytree(
+        cluster.directory, tmp_path / "operator", ignore=shutil.ignore_patterns(*cluster.list_nodes())
+    )
+    added_names = add_aggregator("a4", 7407)
+    states = {node["name"]: node["state"] for node in cluster.get_status()["nodes"]}
+    assert states["a1"] in ("draining", "drained")
+    assert added_names == ["a4"]
