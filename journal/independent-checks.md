@@ -1,7 +1,7 @@
 # Independent checks of earlier commits
 
-[promises.md](../docs/promises.md#an-independent-check) has the current one, from a third harness. At `6a3d681` the second found aggregators at 102 and 106%
-of a 64 MB cap, which [limiting the arenas](allocator-arenas.md) fixed. Its last run ends this page, which begins with the first.
+None of these three harnesses found [the bugs of 0.3.0](../docs/promises.md#independent-checks). At `6a3d681` the second found aggregators at 102 and 106%
+of a 64 MB cap, which [limiting the arenas](allocator-arenas.md) fixed. This page has them in order.
 
 A second harness, with its own NumPy reference, found no wrong result, lost round or exceeded memory cap. A model wrote it from the documents and
 `--help`, without reading the code or the tests. It is not in this repository. Its checker rejects 25 of 25 altered histories.
@@ -39,3 +39,19 @@ A second harness, with its own NumPy reference, found no wrong result, lost roun
 - **A wrong reason.** With a site timeout of 5 s, live sites among 15 on one link of 1 or 4 Mbit/s got `dropped_silent` or `dropped_unreachable` instead of `dropped_slow`.
   [Overload](../docs/overload.md#measured) has the current figures for such links.
 - **Not checked:** production sizes, long round trips, confidentiality, key rotation, archives, gateways, model changes, clock steps, Flower and the site loop.
+
+## Before 0.3.0
+
+A third harness, with its own NumPy reference, found no wrong result, lost round, exceeded memory cap or dropped healthy site. A model wrote it from the documents and
+`--help`, without reading the code or the tests. It is not in this repository.
+
+| Commit | Committed rounds | Rebased | Node faults | Checked downloads |
+|---|---|---|---|---|
+| `f423b48` | 440, of which 305 with an optimizer | 87 | 299 | 16,606 |
+| `098f3c2` | 69 | 17 | 98, of which 18 corrupted disks | 3,957 |
+
+- **Node faults.** Kills, pauses, and wiped or old disks. On separate machines, 38 commits survived 27 power losses, 16 of them of all servers.
+- **Site faults.** Sites die, pause, trickle, and change their files during the upload.
+- **Upgrades.** Clusters of 76 rounds that 0.1.0 and 0.2.0 had stored opened whole.
+- **Memory.** The sampled peak was 85% of a 64 MB cap, with inbound socket buffers and dirty pages.
+- **Not checked:** production sizes, partitions, long round trips, full disks, clock steps, caches, archives, restores, staleness and the Python client.
