@@ -22,6 +22,7 @@ class StoreProxy(ThreadingHTTPServer):
         self.endpoint = f"http://127.0.0.1:{self.server_port}"
         self.faults = {"part": [], "completion": []}
         self.is_down = False
+        self.removed_headers = {"transfer-encoding"}
         self.expired_key = None
         self.upload_count = 0
         threading.Thread(target=self.serve_forever, daemon=True).start()
@@ -55,7 +56,9 @@ class _Request(BaseHTTPRequestHandler):
         with contextlib.closing(http.client.HTTPConnection(self.server.store_address)) as connection:
             connection.request(self.command, self.path, self.body, dict(self.headers))
             response = connection.getresponse()
-            headers = [item for item in response.getheaders() if item[0].lower() != "transfer-encoding"]
+            headers = [
+                item for item in response.getheaders() if item[0].lower() not in self.server.removed_headers
+            ]
             return response.status, headers, response.read()
 
     def send_reply(self, status, headers, body):

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use futures::SinkExt;
 use futures::channel::mpsc;
+use futures::{SinkExt, Stream, StreamExt, stream};
 use md5::{Digest, Md5};
 use shardfold_core::chain::SumKind;
 use shardfold_core::error::{Error, ErrorCode, Result};
@@ -19,7 +19,7 @@ use shardfold_core::protocol::data::PING_INTERVAL_MS;
 use shardfold_transport::object_store::{Bytes, StoreClient, StoreResponse, limit_stall};
 use shardfold_transport::{FrameReader, FrameWriter};
 use tokio::sync::{OnceCell, Semaphore};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::egress::Egress;
 use super::peers::Peers;
@@ -40,12 +40,23 @@ pub struct Archives {
 
 /// Awaits `future`, and shows the operator meanwhile that this aggregator is alive.
 pub async fn ping_during<T>(writer: &mut FrameWriter, future: impl Future<Output = T>) -> io::Result<T> {
+    send_replies_during(writer, &mut stream::pending(), future).await
+}
+
+/// Like `ping_during`, and also sends each of `replies`.
+async fn send_replies_during<T>(
+    writer: &mut FrameWriter,
+    replies: &mut (impl Stream<Item = ArchiveReply> + Unpin),
+    future: impl Future<Output = T>,
+) -> io::Result<T> {
     let mut future = pin!(future);
     loop {
-        match timeout(Duration::from_millis(PING_INTERVAL_MS), &mut future).await {
-            Ok(output) => return Ok(output),
-            Err(_) => send_reply(writer, ArchiveReply::Ping).await?,
-        }
+        let reply = tokio::select! {
+            output = &mut future => return Ok(output),
+            Some(reply) = replies.next() => reply,
+            () = sleep(Duration::from_millis(PING_INTERVAL_MS)) => ArchiveReply::Ping,
+        };
+        send_reply(writer, reply).await?;
     }
 }
 
@@ -76,18 +87,22 @@ impl Archives {
         let create_client = || tokio::task::spawn_blocking(|| StoreClient::new(Some(ARCHIVE_SEND_BYTES)));
         let client = self.client.get_or_try_init(create_client).await?;
         let mut hasher = Md5::new();
-        let hashing = PartWriter { archives: self, store, identity, output: PartOutput::Checksum(&mut hasher) };
-        if let Err(error) = ping_during(&mut writer, hashing.write_part(&part, &mut reader)).await? {
+        let (reply_sender, mut replies) = mpsc::unbounded();
+        let reply_sender = &reply_sender;
+        let output = PartOutput::Checksum(&mut hasher);
+        let hashing =
+            PartWriter { archives: self, store, identity, reply_sender, output }.write_part(&part, &mut reader);
+        if let Err(error) = send_replies_during(&mut writer, &mut replies, hashing).await? {
             return send_reply(&mut writer, ArchiveReply::Failed(error)).await;
         }
         let checksum = BASE64_STANDARD.encode(hasher.finalize());
         send_reply(&mut writer, ArchiveReply::Checksum(checksum.clone())).await?;
         let url: String = timeout(WRITE_TIMEOUT, reader.read_message(MAX_PART_MESSAGE_BYTES)).await??;
         let (sender, chunks) = mpsc::channel(0);
-        let sending = PartWriter { archives: self, store, identity, output: PartOutput::Request(sender) };
+        let sending = PartWriter { archives: self, store, identity, reply_sender, output: PartOutput::Request(sender) };
         let request = client.put_stream(&url, part.count_bytes(), &checksum, chunks);
-        let reply = match ping_during(&mut writer, upload_part(sending.write_part(&part, &mut reader), request)).await?
-        {
+        let uploading = upload_part(sending.write_part(&part, &mut reader), request);
+        let reply = match send_replies_during(&mut writer, &mut replies, uploading).await? {
             Ok(entity_tag) => ArchiveReply::Stored { entity_tag },
             Err(error) => ArchiveReply::Failed(error),
         };
@@ -153,6 +168,7 @@ struct PartWriter<'a, S> {
     archives: &'a Archives,
     store: &'a S,
     identity: &'a Identity,
+    reply_sender: &'a mpsc::UnboundedSender<ArchiveReply>,
     output: PartOutput<'a>,
 }
 
@@ -171,6 +187,14 @@ impl<S: SumSource + SumSink> PartWriter<'_, S> {
             }
             for excerpt in &part.excerpts {
                 self.write_excerpt(excerpt).await?;
+            }
+            for index in 1..=part.later_batch_bytes.len() {
+                self.reply_sender.unbounded_send(ArchiveReply::Batch(index))?;
+                let batch: Vec<SliceExcerpt> =
+                    timeout(WRITE_TIMEOUT, reader.read_message(MAX_PART_MESSAGE_BYTES)).await??;
+                for excerpt in &batch {
+                    self.write_excerpt(excerpt).await?;
+                }
             }
             anyhow::Ok(())
         };

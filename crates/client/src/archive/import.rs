@@ -52,7 +52,7 @@ pub(crate) async fn open_state(update: &Update) -> Result<Option<TensorSet>> {
     let Update::Path(path) = update else { return Ok(None) };
     let Some(name) = path.to_str().and_then(build_state_name) else { return Ok(None) };
     let exists = match name.starts_with(URL_PREFIX) {
-        true => StoredObject::from_url(&name)?.read_digest().await?.is_some(),
+        true => StoredObject::from_url(&name)?.compare_content(None).await?.is_some(),
         false => Path::new(&name).symlink_metadata().is_ok(),
     };
     if !exists {

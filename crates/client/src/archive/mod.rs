@@ -17,8 +17,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use shardfold_core::chain::SumKey;
+use shardfold_core::cluster::FeatureVersion;
 use shardfold_core::error::{Error, ErrorCode, Result};
-use shardfold_core::ids::{NodeName, RoundId, SliceIndex};
+use shardfold_core::ids::{NodeName, RoundId, SliceIndex, Version};
 use shardfold_core::layout::Layout;
 use shardfold_core::protocol::archive::{ArchiveChange, ArchiveDestination, ArchivePart, ArchiveReply, SliceExcerpt};
 use shardfold_core::protocol::assignment::{CopyOrder, HeldSum};
@@ -29,9 +30,9 @@ use shardfold_core::settings::NodeSpec;
 use tokio::time::{sleep, timeout};
 
 pub(crate) use self::import::{open_state, prepare_import};
-use self::object::retry_request;
+use self::object::{ObjectIdentity, build_argument_error, retry_request};
 pub use self::object::{StoredObject, URL_PREFIX};
-use self::parts::{PartPlan, plan_parts};
+use self::parts::{ExcerptPlan, PartPlan, count_excerpt_bytes, plan_file, plan_parts};
 pub(crate) use self::source::open_tensors;
 use self::state_file::{build_state_layout, combine_digests};
 use crate::client::{Client, MAX_DATA_MESSAGE_BYTES, expect_response};
@@ -70,10 +71,18 @@ impl Content {
     }
 
     /// Returns `None` if the round has no such content. The state's digest covers the result, which its header names.
-    fn compute_digest(self, download: &Download) -> Option<String> {
-        self.iterate_slices(download).next()?;
+    fn build_identity(self, result: &RoundResult) -> Result<Option<ObjectIdentity>> {
+        let download = &result.download;
+        if self.iterate_slices(download).next().is_none() {
+            return Ok(None);
+        }
         let state = self.iterate_slices(download).filter(|_| matches!(self, Self::OptimizerState));
-        Some(combine_digests(Self::Result.iterate_slices(download).chain(state).map(|(_, slice)| slice.digest)))
+        let digests = Self::Result.iterate_slices(download).chain(state).map(|(_, slice)| slice.digest);
+        let header = match self {
+            Self::Result => Some(plan_file(&result.layout).map_err(build_argument_error)?.0),
+            Self::OptimizerState => None,
+        };
+        Ok(Some(ObjectIdentity { header, data_digest: combine_digests(digests) }))
     }
 }
 
@@ -93,6 +102,19 @@ struct Upload<'a> {
 impl Client {
     pub async fn change_archive(&self, destination: &ArchiveDestination, change: ArchiveChange) -> Result<()> {
         self.call(Request::ChangeArchive { destination: destination.clone(), change }).await.map(drop)
+    }
+
+    /// Returns whether the records of actions name `destination`, which may be stopped by now.
+    pub async fn has_recorded_archive(&self, destination: &ArchiveDestination) -> Result<bool> {
+        let (expected, mut after) = (serde_json::json!(destination), Version::default());
+        loop {
+            let page = self.list_actions(after).await?;
+            let Some(last) = page.last() else { return Ok(false) };
+            if page.iter().any(|record| record.parameters["destination"] == expected) {
+                return Ok(true);
+            }
+            after = last.version;
+        }
     }
 
     /// Waits for a kept round that the archive lacks, and returns the oldest. Fails with `NotFound` once it is stopped.
@@ -121,19 +143,20 @@ impl Client {
         let state = object.locate_state().map(|state| (state, Content::OptimizerState));
         let mut changes = Vec::new();
         for (object, content) in [(object.clone(), Content::Result)].into_iter().chain(state) {
-            let (stored, expected) = (object.read_digest().await?, content.compute_digest(&result.download));
-            if stored.is_some() && stored != expected && !should_overwrite {
+            let expected = content.build_identity(result)?;
+            let is_equal = object.compare_content(expected.as_ref()).await?;
+            if is_equal == Some(false) && !should_overwrite {
                 let message =
                     format!("{object} exists and is not round {}; pass --overwrite to replace it", result.round);
                 return Err(Error::new(ErrorCode::Conflict, message));
             }
-            if stored != expected || should_overwrite && expected.is_some() {
+            if is_equal.map_or(expected.is_some(), |_| should_overwrite) {
                 changes.push((object, content, expected));
             }
         }
-        for (object, content, digest) in changes.iter().rev() {
-            match digest {
-                Some(digest) => self.write_object(result, object, *content, digest).await?,
+        for (object, content, identity) in changes.iter().rev() {
+            match identity {
+                Some(identity) => self.write_object(result, object, *content, identity).await?,
                 None => object.delete_object().await?,
             }
         }
@@ -145,7 +168,7 @@ impl Client {
         result: &RoundResult,
         object: &StoredObject,
         content: Content,
-        digest: &str,
+        identity: &ObjectIdentity,
     ) -> Result<()> {
         let mut slices: Vec<Range<u64>> = Vec::new();
         for (key, _) in content.iterate_slices(&result.download) {
@@ -158,19 +181,19 @@ impl Client {
                 &build_state_layout(&result.clone().skip_frozen_tensors(), self.count_adam_steps(result.round).await?)
             }
         };
-        let parts = plan_parts(layout, &slices).map_err(|cause| Error::new(ErrorCode::InvalidArgument, cause))?;
+        let parts = plan_parts(layout, &slices).map_err(build_argument_error)?;
         let upload = Upload {
             client: self,
             object,
             nodes: self.get_directory().await?.0,
-            id: object.create_upload(digest).await?,
+            id: object.create_upload(identity).await?,
             content,
             slices,
             download: Mutex::new(result.download.clone()),
             attempt_counts: Mutex::default(),
         };
         let outcome = tokio::select! {
-            outcome = upload.write_parts(&parts, digest) => outcome,
+            outcome = upload.write_parts(&parts, identity) => outcome,
             error = upload.refresh_locations(result) => Err(error),
         };
         if outcome.is_err() {
@@ -193,7 +216,7 @@ impl Upload<'_> {
         }
     }
 
-    async fn write_parts(&self, parts: &[PartPlan], digest: &str) -> Result<()> {
+    async fn write_parts(&self, parts: &[PartPlan], identity: &ObjectIdentity) -> Result<()> {
         // Neighboring slices have the same holders.
         let mut indexes: Vec<_> = (0..parts.len()).collect();
         indexes.shuffle(&mut rand::rng());
@@ -207,7 +230,7 @@ impl Upload<'_> {
             stream::iter(indexes).map(write_part).buffer_unordered(concurrency).try_collect().await?;
         entity_tags.sort();
         self.object
-            .complete_upload(&self.id, &entity_tags.into_iter().map(|(_, tag)| tag).collect::<Vec<_>>(), digest)
+            .complete_upload(&self.id, &entity_tags.into_iter().map(|(_, tag)| tag).collect::<Vec<_>>(), identity)
             .await
     }
 
@@ -257,14 +280,28 @@ impl Upload<'_> {
     ) -> io::Result<Result<String>> {
         let (mut reader, mut writer) = self.client.connect_aggregator(endpoint).await?;
         writer.send_message(&DataRequest::Archive).await?;
+        let build_batch = |batch: &[ExcerptPlan]| -> Vec<_> {
+            batch.iter().map(|(slice, ranges)| self.build_excerpt(*slice, ranges, attempt_count)).collect()
+        };
+        let mut batches = plan.split_batches();
         loop {
             match timeout(SILENCE_TIMEOUT, reader.read_message(MAX_DATA_MESSAGE_BYTES)).await?? {
                 ArchiveReply::Ping => continue,
                 ArchiveReply::Ready => {
-                    let excerpts =
-                        plan.excerpts.iter().map(|(slice, ranges)| self.build_excerpt(*slice, ranges, attempt_count));
-                    let part = ArchivePart { header_bytes: plan.header.len() as u64, excerpts: excerpts.collect() };
+                    if reader.get_peer_hello().is_some_and(|hello| hello.feature_version < FeatureVersion::V4) {
+                        batches = vec![&plan.excerpts];
+                    }
+                    let count_bytes = |batch: &&[ExcerptPlan]| batch.iter().map(count_excerpt_bytes).sum();
+                    let part = ArchivePart {
+                        header_bytes: plan.header.len() as u64,
+                        excerpts: build_batch(batches[0]),
+                        later_batch_bytes: batches[1..].iter().map(count_bytes).collect(),
+                    };
                     timeout(SILENCE_TIMEOUT, writer.send_message(&part)).await??;
+                }
+                ArchiveReply::Batch(index) if index < batches.len() => {
+                    timeout(SILENCE_TIMEOUT, writer.send_message(&build_batch(batches[index]))).await??;
+                    continue;
                 }
                 ArchiveReply::Checksum(checksum) => {
                     let url = self.object.sign_part(&self.id, index, &checksum).await.map_err(io::Error::other)?;

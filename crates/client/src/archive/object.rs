@@ -14,8 +14,10 @@ use super::credentials::CredentialSource;
 use super::state_file::build_state_name;
 
 pub const URL_PREFIX: &str = "s3://";
-/// The user metadata that identifies an archived result.
-pub(super) const DIGEST_HEADER: &str = "x-amz-meta-shardfold-digest";
+/// The user metadata that identifies the tensor data of an archived object.
+const DIGEST_HEADER: &str = "x-amz-meta-shardfold-digest";
+/// The user metadata with the BLAKE3 hash of its safetensors header. Objects of releases before 0.4.0 lack it.
+const LAYOUT_DIGEST_HEADER: &str = "x-amz-meta-shardfold-layout-digest";
 /// A request must begin within this time.
 const SIGNATURE_LIFETIME: Duration = Duration::from_secs(15 * 60);
 /// How long a request is repeated after its first failure.
@@ -30,6 +32,13 @@ pub struct StoredObject {
     /// `None` for Amazon's S3.
     custom_endpoint: Option<String>,
     key: String,
+}
+
+/// Identifies the bytes of a safetensors object.
+pub(super) struct ObjectIdentity {
+    /// `None` for optimizer state, whose tensors follow from the result's and whose metadata depends on the release.
+    pub header: Option<Vec<u8>>,
+    pub data_digest: String,
 }
 
 /// Repeats `attempt`, which receives the number of earlier attempts, while its error is retryable.
@@ -55,7 +64,7 @@ fn sign_action<'a>(mut action: impl S3Action<'a>, headers: &[(&str, &str)]) -> S
     action.sign(SIGNATURE_LIFETIME).into()
 }
 
-fn build_argument_error(message: impl Into<String>) -> Error {
+pub(super) fn build_argument_error(message: impl Into<String>) -> Error {
     Error::new(ErrorCode::InvalidArgument, message)
 }
 
@@ -157,12 +166,33 @@ impl StoredObject {
         retry_request(|_| self.send_request(Method::HEAD, &[], "", sign_url)).await
     }
 
-    /// Returns `None` if the object does not exist, and an empty digest if `archive` did not write it.
-    pub(super) async fn read_digest(&self) -> Result<Option<String>> {
-        match self.read_headers().await {
-            Err(error) if error.code == ErrorCode::NotFound => Ok(None),
-            response => Ok(Some(response?.get_header(DIGEST_HEADER).unwrap_or_default().into())),
+    /// Returns whether `archive` wrote the object as `expected`, or `None` if the object does not exist.
+    pub(super) async fn compare_content(&self, expected: Option<&ObjectIdentity>) -> Result<Option<bool>> {
+        let response = match self.read_headers().await {
+            Err(error) if error.code == ErrorCode::NotFound => return Ok(None),
+            response => response?,
+        };
+        let data_digest = response.get_header(DIGEST_HEADER).unwrap_or_default();
+        let Some(expected) = expected.filter(|expected| expected.data_digest == data_digest) else {
+            return Ok(Some(false));
+        };
+        let Some(header) = &expected.header else { return Ok(Some(true)) };
+        if let Ok(digest) = response.get_header(LAYOUT_DIGEST_HEADER) {
+            return Ok(Some(digest == blake3::hash(header).to_string()));
         }
+        let entity_tag = response.get_header("etag")?;
+        retry_request(|_| self.has_prefix(header, entity_tag)).await.map(Some)
+    }
+
+    /// Makes one attempt.
+    async fn has_prefix(&self, prefix: &[u8], entity_tag: &str) -> Result<bool> {
+        let (mut response, mut bytes) = (self.read_range(0..prefix.len() as u64, entity_tag).await?, Vec::new());
+        while bytes.len() < prefix.len()
+            && let Some(chunk) = response.read_chunk().await?
+        {
+            bytes.extend_from_slice(&chunk);
+        }
+        Ok(bytes.starts_with(prefix))
     }
 
     pub(super) async fn delete_object(&self) -> Result<()> {
@@ -186,8 +216,10 @@ impl StoredObject {
     }
 
     /// Returns the upload's ID.
-    pub(super) async fn create_upload(&self, digest: &str) -> Result<String> {
-        let headers = [(DIGEST_HEADER, digest)];
+    pub(super) async fn create_upload(&self, identity: &ObjectIdentity) -> Result<String> {
+        let layout_digest = identity.header.as_ref().map(|header| blake3::hash(header).to_string());
+        let mut headers = vec![(DIGEST_HEADER, &*identity.data_digest)];
+        headers.extend(layout_digest.as_deref().map(|digest| (LAYOUT_DIGEST_HEADER, digest)));
         let sign_url = |credentials: &Credentials| {
             sign_action(self.bucket.create_multipart_upload(Some(credentials), &self.key), &headers)
         };
@@ -206,7 +238,12 @@ impl StoredObject {
         Ok(sign_action(action, &[(CHECKSUM_HEADER, checksum)]))
     }
 
-    pub(super) async fn complete_upload(&self, upload_id: &str, entity_tags: &[String], digest: &str) -> Result<()> {
+    pub(super) async fn complete_upload(
+        &self,
+        upload_id: &str,
+        entity_tags: &[String],
+        identity: &ObjectIdentity,
+    ) -> Result<()> {
         let tags: Vec<&str> = entity_tags.iter().map(String::as_str).collect();
         let body = self.bucket.complete_multipart_upload(None, &self.key, upload_id, tags.into_iter()).body();
         let body = body.expect("the list of parts has an XML encoding");
@@ -222,7 +259,9 @@ impl StoredObject {
         });
         match outcome.await {
             // An attempt whose response was lost has ended the upload.
-            Err(error) if error.code == ErrorCode::NotFound && self.read_digest().await?.as_deref() == Some(digest) => {
+            Err(error)
+                if error.code == ErrorCode::NotFound && self.compare_content(Some(identity)).await? == Some(true) =>
+            {
                 Ok(())
             }
             outcome => outcome,

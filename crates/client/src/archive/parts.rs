@@ -4,18 +4,27 @@ use std::cmp::Reverse;
 use std::ops::Range;
 
 use shardfold_core::layout::Layout;
+use shardfold_core::protocol::archive::MAX_PART_MESSAGE_BYTES;
 
 use crate::files::formats::{self, ParseResult};
 
 /// The limits of S3. Some stores also require that all parts but the last have one size.
 const PART_BYTES: Range<u64> = 5 << 20..5 << 30;
 const MAX_PART_COUNT: u64 = 10_000;
+/// Upper bounds on the encoding of a `SliceExcerpt` without its ranges, and of one range.
+const EXCERPT_MESSAGE_BYTES: usize = 1024;
+const RANGE_MESSAGE_BYTES: usize = 32;
+/// The rest of a message is for `ArchivePart::later_batch_bytes`.
+const MAX_BATCH_MESSAGE_BYTES: usize = MAX_PART_MESSAGE_BYTES / 2;
+const MAX_EXCERPT_RANGE_COUNT: usize = (MAX_BATCH_MESSAGE_BYTES - EXCERPT_MESSAGE_BYTES) / RANGE_MESSAGE_BYTES;
+
+/// A slice's index, and ascending byte ranges of it.
+pub(super) type ExcerptPlan = (usize, Vec<Range<u64>>);
 
 #[derive(Debug, Default)]
 pub(super) struct PartPlan {
     pub header: Vec<u8>,
-    /// A slice's index, and ascending byte ranges of it.
-    pub excerpts: Vec<(usize, Vec<Range<u64>>)>,
+    pub excerpts: Vec<ExcerptPlan>,
     pub byte_count: u64,
 }
 
@@ -23,7 +32,7 @@ pub(super) struct PartPlan {
 ///
 /// A tensor moves to the end only if its size would misalign the next one. Sorting by dtype, as `fetch` does, would
 /// make the part with a model's few float32 tensors read every slice.
-fn plan_file(layout: &Layout) -> ParseResult<(Vec<u8>, Vec<Range<u64>>)> {
+pub(super) fn plan_file(layout: &Layout) -> ParseResult<(Vec<u8>, Vec<Range<u64>>)> {
     let (mut tensors, mut offset, mut alignment) = (Vec::new(), 0, 1);
     for tensor in &layout.tensors {
         alignment = alignment.max(formats::parse_dtype(&tensor.dtype)?.bitsize() as u64 / 8);
@@ -64,8 +73,10 @@ fn split_file(header: &[u8], ranges: Vec<Range<u64>>, slices: &[Range<u64>], par
 impl PartPlan {
     fn append_range(&mut self, slice_index: usize, range: Range<u64>) {
         self.byte_count += range.end - range.start;
-        let is_earlier = |(index, ranges): &mut (usize, Vec<Range<u64>>)| {
-            *index == slice_index && ranges.last().is_some_and(|last| last.end <= range.start)
+        let is_earlier = |(index, ranges): &mut ExcerptPlan| {
+            *index == slice_index
+                && ranges.len() < MAX_EXCERPT_RANGE_COUNT
+                && ranges.last().is_some_and(|last| last.end <= range.start)
         };
         let mut ranges = self.excerpts.pop_if(is_earlier).unwrap_or_default().1;
         let start = ranges.pop_if(|last| last.end == range.start).map_or(range.start, |last| last.start);
@@ -73,11 +84,29 @@ impl PartPlan {
         self.excerpts.push((slice_index, ranges));
     }
 
+    /// Splits the excerpts into batches that each fit one message.
+    pub fn split_batches(&self) -> Vec<&[ExcerptPlan]> {
+        let (mut batches, mut start, mut batch_bytes) = (Vec::new(), 0, 0);
+        for (index, (_, ranges)) in self.excerpts.iter().enumerate() {
+            let message_bytes = EXCERPT_MESSAGE_BYTES + RANGE_MESSAGE_BYTES * ranges.len();
+            if batch_bytes + message_bytes > MAX_BATCH_MESSAGE_BYTES {
+                batches.push(&self.excerpts[start..index]);
+                (start, batch_bytes) = (index, 0);
+            }
+            batch_bytes += message_bytes;
+        }
+        batches.push(&self.excerpts[start..]);
+        batches
+    }
+
     /// Returns the index of the slice with the most bytes in this part.
     pub fn find_main_slice(&self) -> usize {
-        let count_bytes = |ranges: &[Range<u64>]| ranges.iter().map(|range| range.end - range.start).sum::<u64>();
-        self.excerpts.iter().max_by_key(|(_, ranges)| count_bytes(ranges)).map_or(0, |(index, _)| *index)
+        self.excerpts.iter().max_by_key(|excerpt| count_excerpt_bytes(excerpt)).map_or(0, |(index, _)| *index)
     }
+}
+
+pub(super) fn count_excerpt_bytes((_, ranges): &ExcerptPlan) -> u64 {
+    ranges.iter().map(|range| range.end - range.start).sum()
 }
 
 #[cfg(test)]

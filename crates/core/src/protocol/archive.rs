@@ -21,7 +21,11 @@ pub const MAX_PART_MESSAGE_BYTES: usize = 512 << 10;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ArchivePart {
     pub header_bytes: u64,
+    /// The first batch. Each pass requests the later ones with `ArchiveReply::Batch`.
     pub excerpts: Vec<SliceExcerpt>,
+    /// The byte count of each later batch. It is empty for an aggregator below feature version 4.
+    #[serde(default)]
+    pub later_batch_bytes: Vec<u64>,
 }
 
 /// The aggregator reads and verifies the whole slice, from its own disk or else from the order's first source.
@@ -35,7 +39,8 @@ pub struct SliceExcerpt {
 impl ArchivePart {
     pub fn count_bytes(&self) -> u64 {
         let ranges = self.excerpts.iter().flat_map(|excerpt| &excerpt.ranges);
-        self.header_bytes + ranges.map(|range| range.end.saturating_sub(range.start)).sum::<u64>()
+        let first_batch_bytes: u64 = ranges.map(|range| range.end.saturating_sub(range.start)).sum();
+        self.header_bytes + first_batch_bytes + self.later_batch_bytes.iter().sum::<u64>()
     }
 }
 
@@ -46,6 +51,8 @@ pub enum ArchiveReply {
     Ping,
     /// The aggregator has the memory for one more part. The operator sends the `ArchivePart`.
     Ready,
+    /// The operator sends the `Vec<SliceExcerpt>` of the part's batch with this index, which is above 0.
+    Batch(usize),
     /// The value of the part's `Content-MD5` header. The operator sends the signed URL.
     Checksum(String),
     /// During an import. The operator sends the bytes of this slice of the optimizer state.

@@ -9,7 +9,7 @@ use shardfold_config::format_size;
 use shardfold_core::chain::SumName;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::RoundId;
-use shardfold_core::protocol::archive::{ArchiveChange, ArchiveDestination};
+use shardfold_core::protocol::archive::{ArchiveChange, ArchiveDestination, ArchiveStatus};
 use shardfold_core::protocol::control::RoundSelector;
 use shardfold_core::protocol::view::RoundState;
 use shardfold_transport::Backoff;
@@ -19,6 +19,8 @@ use crate::output::{CommandResult, format_millis, sanitize_text};
 
 const MIN_BACKOFF: Duration = Duration::from_secs(1);
 const MAX_BACKOFF: Duration = Duration::from_secs(60);
+/// A store that is silent for longer counts as down. A later refusal stops no archive, which another follower may use by then.
+const BUCKET_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Args)]
 #[command(
@@ -58,11 +60,12 @@ pub async fn archive_rounds(arguments: ArchiveArguments, context: &Context) -> C
     }
     // Only an operator gets the status, so another profile fails before it begins an upload.
     client.get_directory().await?;
-    let status = client.get_status().await?;
+    let started = client.get_status().await?.archives;
     let archiver = Archiver { context, client, destination, should_overwrite: overwrite };
     if stop {
-        archiver.stop_archive(status.archives.into_iter().map(|archive| archive.destination).collect()).await?;
+        archiver.stop_archive(started.into_iter().map(|archive| archive.destination).collect()).await?;
     } else if follow {
+        archiver.start_archive(round, &started).await?;
         archiver.follow_rounds(round).await?;
     } else {
         archiver.archive_round(round.map_or(RoundSelector::Latest, RoundSelector::Exactly)).await?;
@@ -71,15 +74,17 @@ pub async fn archive_rounds(arguments: ArchiveArguments, context: &Context) -> C
 }
 
 impl Archiver<'_> {
-    /// The endpoint matters only if several of the `started` archives have the URL.
+    /// Without an endpoint, the URL names its only `started` archive, unless it has also had one in Amazon's S3.
     async fn stop_archive(&self, started: Vec<ArchiveDestination>) -> Result<()> {
         let given = self.destination.get_destination();
         let destination = match started.iter().filter(|other| other.url == given.url).collect::<Vec<_>>()[..] {
-            [only] => only,
             _ if started.contains(&given) => &given,
+            [only] if given.endpoint.is_none() && !self.client.has_recorded_archive(&given).await? => only,
             _ => {
                 let names: Vec<_> = started.iter().map(ToString::to_string).collect();
-                let message = format!("{given} is not among the archives that retention waits for: {names:?}");
+                let message = format!(
+                    "{given} is not among the archives that retention waits for: {names:?}; AWS_ENDPOINT_URL selects the store"
+                );
                 return Err(Error::new(ErrorCode::InvalidArgument, message));
             }
         };
@@ -93,15 +98,29 @@ impl Archiver<'_> {
         self.context.output.print_result(&json!({"url": destination.url, "stopped": true}), sanitize_text(&text));
     }
 
+    /// Retention must not wait for a mistyped bucket. It must wait during the bucket's check, and for a store that is down.
+    async fn start_archive(&self, first_round: Option<RoundId>, started: &[ArchiveStatus]) -> Result<()> {
+        let (destination, start) = (self.destination.get_destination(), ArchiveChange::Start { first_round });
+        let existing = started.iter().find(|archive| archive.destination == destination);
+        let is_skipping = existing.and_then(|archive| archive.next_round).is_some_and(|next| Some(next) < first_round);
+        if !is_skipping {
+            self.client.change_archive(&destination, start).await?;
+        }
+        match tokio::time::timeout(BUCKET_CHECK_TIMEOUT, self.destination.check_bucket()).await {
+            Ok(Err(error)) if !error.code.is_retryable() => {
+                if existing.is_none() {
+                    self.client.change_archive(&destination, ArchiveChange::Stop).await?;
+                }
+                Err(error)
+            }
+            _ if is_skipping => self.client.change_archive(&destination, start).await,
+            _ => Ok(()),
+        }
+    }
+
     /// Returns once the archive is stopped, or with an error that only other arguments can avoid.
     async fn follow_rounds(&self, first_round: Option<RoundId>) -> Result<()> {
-        // Retention must not wait for a mistyped bucket. It must wait for a store that is down.
-        self.destination
-            .check_bucket()
-            .await
-            .or_else(|error| if error.code.is_retryable() { Ok(()) } else { Err(error) })?;
         let destination = self.destination.get_destination();
-        self.client.change_archive(&destination, ArchiveChange::Start { first_round }).await?;
         let (mut next_id, mut backoff) =
             (first_round.map(|round| round.0.max(1)), Backoff::new(MIN_BACKOFF, MAX_BACKOFF));
         loop {
