@@ -3,9 +3,13 @@
 import contextlib
 import ctypes
 import os
+import time
 from dataclasses import dataclass
 from pathlib import Path
 
+from tests.support.command import Process
+
+MAX_CLIENT_MEMORY_BYTES = 256_000_000
 _TCP_LISTEN = "0A"
 _SYS_CACHESTAT = 451
 _LIBC = ctypes.CDLL(None, use_errno=True)
@@ -45,6 +49,15 @@ def get_resident_bytes(pid: int, field: str = "VmRSS") -> int:
         if line.startswith(f"{field}:"):
             return int(line.split()[1]) * 1024
     return 0
+
+
+def measure_peak_bytes(process: Process) -> int:
+    """Waits for `process`, and returns its last sampled peak of resident memory."""
+    peak_bytes = 0
+    while process.is_running():
+        peak_bytes = max(peak_bytes, get_resident_bytes(process.child.pid, "VmHWM"))
+        time.sleep(0.005)
+    return peak_bytes
 
 
 def list_files(directory: Path) -> dict[Path, int]:

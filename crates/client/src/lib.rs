@@ -30,6 +30,6 @@ pub use files::{FLAT_TENSOR_NAME, bind_targets, build_flat_layout, read_model};
 pub use progress::{Phase, Progress};
 pub use ranks::{PartPosition, Rank, WritableTensor, generate_rank_credentials};
 pub use records::verify_receipt;
-pub use source::{DiscardSink, MemoryTensor, RangeSink, RangeSource, Update};
+pub use source::{DiscardSink, MemoryTensor, RangeSink, RangeSource, SourceUsage, Update};
 pub use submit::{ModelChange, PreparedUpdate, Receipt, SubmitOptions, Until};
 pub use verify::Verification;

@@ -25,6 +25,30 @@ pub trait RangeSource: Send + Sync {
     fn check_unchanged(&self) -> Result<()> {
         Ok(())
     }
+
+    /// Reads the bytes for which the file format has checksums, and fails if they differ.
+    fn verify_checksums(&self) -> Result<()> {
+        Ok(())
+    }
+
+    fn measure_usage(&self) -> SourceUsage {
+        SourceUsage { memory_bytes: size_of_val(self), file_count: 0 }
+    }
+}
+
+/// What an open source holds, without the caller's tensors.
+#[derive(Clone, Copy, Default)]
+pub struct SourceUsage {
+    pub memory_bytes: usize,
+    pub file_count: usize,
+}
+
+impl std::ops::Add for SourceUsage {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { memory_bytes: self.memory_bytes + other.memory_bytes, file_count: self.file_count + other.file_count }
+    }
 }
 
 /// Receives a result's bytes in layout order. A range is written again after a failed verification.

@@ -3,15 +3,15 @@
 //! The arithmetic here is written from docs/files.md, and deliberately shares no code with `core::arithmetic`.
 
 mod base;
+mod groups;
 mod step;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt};
 use half::slice::HalfFloatSliceExt;
 use half::{bf16, f16};
-use shardfold_core::digest::{Digest, DigestTree, InputDigests};
+use shardfold_core::digest::{Digest, InputDigests, RootHasher};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::geometry::{Geometry, RoundKind, get_length};
 use shardfold_core::ids::{RoundId, SiteId, SliceIndex};
@@ -20,14 +20,17 @@ use shardfold_core::protocol::control::RoundSelector;
 use shardfold_core::protocol::view::Download;
 
 use self::base::{BaseRound, iterate_sums};
+use self::groups::{SiteGroup, compute_group_limit};
 use self::step::StepReplay;
 use crate::client::Client;
 use crate::files::format_list;
 use crate::model::{bind_published_tensors, open_tensors};
 use crate::parallel::{Worker, map_parallel};
-use crate::source::{RangeSource, Update};
+use crate::source::Update;
 
-const CONCURRENT_OPEN_COUNT: usize = 8;
+/// Slices are replayed in batches, whose `InputDigests` take at most this much memory.
+const MAX_BATCH_DIGEST_BYTES: usize = 8 << 20;
+const MAX_BATCH_SLICE_COUNT: usize = 512;
 /// BLAKE3 uses its widest vectors only on input that starts at a multiple of this.
 const HASH_ALIGNMENT_BYTES: usize = 16 << 10;
 
@@ -97,27 +100,48 @@ impl Client {
             let (tensors, model) = (open_tensors(update).await?, model.clone().apply_result_dtypes(download.kind));
             bind_published_tensors(tensors, &model, has_frozen).await
         };
-        let openings: Vec<_> = sites.iter().filter_map(|site| updates.remove(site)).map(open_update).collect();
-        let sources: Vec<_> = futures::stream::iter(openings).buffered(CONCURRENT_OPEN_COUNT).try_collect().await?;
-        let inputs: Vec<_> = sources.into_iter().zip(download.accepted.iter().map(|(_, offer)| offer.weight)).collect();
-
         let geometry = if has_frozen {
             model.build_full_geometry(download.kind)
         } else {
             Geometry::new(&model.vector, download.kind)
         };
         let (slice_count, result_bytes) = (geometry.slice_count, geometry.get_output_range(0..geometry.lane_count).end);
-        let slices = geometry.iterate_slices().collect();
-        let replays = map_parallel(slices, move |&slice, worker| {
-            let mut replay = |attempt| {
-                let step = step.as_ref().map(|(step, base)| StepReplay::new(step, base, slice, attempt));
-                replay_slice(&geometry, slice, &inputs, step, worker)
-            };
-            // One holder's copy of the base may be damaged.
-            replay(0).or_else(|error| if error.code.is_retryable() { replay(1) } else { Err(error) })
-        })
-        .await?;
-        compare_with_manifest(&download, &replays)?;
+        let slices: Vec<_> = geometry.iterate_slices().collect();
+        let (shared, limit) = (Arc::new((geometry, step)), compute_group_limit(&model));
+        let (mut group, mut offer_roots, mut output_digests) = (SiteGroup::default(), Vec::new(), Vec::new());
+        for (site, offer) in &download.accepted {
+            group.add_input(open_update(updates.remove(site).expect("no update is missing")).await?, offer.weight);
+            group.is_last = Some(site) == sites.last();
+            if !group.is_last && !group.has_reached(limit) {
+                continue;
+            }
+            let full_group = Arc::new(group.create_totals_file()?);
+            let mut hashers = vec![RootHasher::default(); full_group.inputs.len()];
+            let batch_size = MAX_BATCH_DIGEST_BYTES / size_of::<InputDigests>() / hashers.len();
+            for batch in slices.chunks(batch_size.clamp(1, MAX_BATCH_SLICE_COUNT)) {
+                let (shared, group) = (shared.clone(), full_group.clone());
+                let replays = map_parallel(batch.to_vec(), move |&slice, worker| {
+                    let (geometry, step) = (&shared.0, shared.1.as_ref().filter(|_| group.is_last));
+                    let mut replay = |attempt| {
+                        let step = step.map(|(step, base)| StepReplay::new(step, base, slice, attempt));
+                        replay_slice(geometry, slice, &group, step, worker)
+                    };
+                    // One holder's copy of the base may be damaged.
+                    replay(0).or_else(
+                        |error| if error.code.is_retryable() && group.is_last { replay(1) } else { Err(error) },
+                    )
+                });
+                for replay in replays.await? {
+                    for (hasher, digests) in hashers.iter_mut().zip(replay.input_digests) {
+                        hasher.append_slice(digests.finish_slice());
+                    }
+                    output_digests.extend(full_group.is_last.then_some(replay.output_digests));
+                }
+            }
+            offer_roots.extend(hashers.into_iter().map(RootHasher::finish_roots));
+            group = full_group.build_next_group();
+        }
+        compare_with_manifest(&download, &offer_roots, &output_digests)?;
         Ok(Verification { round, sites, slice_count, result_bytes })
     }
 
@@ -129,20 +153,18 @@ impl Client {
     }
 }
 
-fn compare_with_manifest(download: &Download, replays: &[SliceReplay]) -> Result<()> {
-    let is_offered = |site_index: usize, digest: Digest| {
-        let slices: Vec<_> = replays.iter().map(|replay| replay.input_digests[site_index].finish_slice()).collect();
-        let tree = DigestTree::new(&slices);
-        digest == tree.get_root() || digest == tree.get_checksum_root()
-    };
-    let wrong_sites: Vec<_> = (download.accepted.iter().enumerate())
-        .filter(|(index, (_, offer))| !is_offered(*index, offer.digest))
-        .map(|(_, (site, _))| format!("site {site}"))
+/// `offer_roots` has an entry for each accepted site, and `output_digests` for each slice.
+fn compare_with_manifest(
+    download: &Download,
+    offer_roots: &[[Digest; 2]],
+    output_digests: &[Vec<Digest>],
+) -> Result<()> {
+    let wrong_sites: Vec<_> = (download.accepted.iter().zip(offer_roots))
+        .filter(|((_, offer), roots)| !roots.contains(&offer.digest))
+        .map(|((site, _), _)| format!("site {site}"))
         .collect();
-    let wrong_slices: Vec<_> = (replays.iter().enumerate())
-        .filter(|(index, replay)| {
-            iterate_sums(download).map(|(_, slices)| &slices[*index].digest).ne(&replay.output_digests)
-        })
+    let wrong_slices: Vec<_> = (output_digests.iter().enumerate())
+        .filter(|(index, digests)| iterate_sums(download).map(|(_, slices)| &slices[*index].digest).ne(*digests))
         .map(|(index, _)| index.to_string())
         .collect();
     let round = download.name.round;
@@ -156,15 +178,15 @@ fn compare_with_manifest(download: &Download, replays: &[SliceReplay]) -> Result
     Err(Error::new(ErrorCode::VerificationFailed, message))
 }
 
-/// `inputs` has each accepted site's update and weight, in ID order.
+/// Only the last group has an output.
 fn replay_slice(
     geometry: &Geometry,
     slice: SliceIndex,
-    inputs: &[(Arc<dyn RangeSource>, u64)],
+    group: &SiteGroup,
     mut step: Option<StepReplay>,
     worker: &mut Worker,
 ) -> Result<SliceReplay> {
-    let total_weight = inputs.iter().map(|(_, weight)| weight).sum::<u64>() as f32;
+    let (inputs, total_weight) = (&group.inputs, group.total_weight as f32);
     let mut input_digests = vec![InputDigests::default(); inputs.len()];
     let (mut hasher, mut unhashed) = (blake3::Hasher::new(), Vec::new());
     let (mut totals, mut values) = (Vec::new(), Vec::new());
@@ -178,9 +200,7 @@ fn replay_slice(
         totals.clear();
         totals.resize(get_length(&lanes), 0.0f32);
         values.resize(totals.len(), 0.0);
-        let output_start = unhashed.len();
-        unhashed.resize(output_start + get_length(&geometry.get_output_range(lanes.clone())), 0);
-        let output = &mut unhashed[output_start..];
+        group.read_totals(lanes.start, &mut totals)?;
         worker.buffer.resize(get_length(&input_range), 0);
         for (site_index, (source, weight)) in inputs.iter().enumerate() {
             source.read_range(input_range.start, &mut worker.buffer)?;
@@ -193,11 +213,21 @@ fn replay_slice(
             for (total, value) in totals.iter_mut().zip(&values) {
                 *total += weight * value;
             }
-            for run in copied_runs.iter().filter(|_| site_index == 0) {
-                let byte_count = (run.lane_count * run.lane_type.get_byte_width()) as usize;
-                let bytes = &worker.buffer[run.input_offset as usize..][..byte_count];
-                output[run.output_offset as usize..][..byte_count].copy_from_slice(bytes);
-            }
+        }
+        if !group.is_last {
+            group.write_totals(lanes.start, &totals)?;
+            continue;
+        }
+        let output_start = unhashed.len();
+        unhashed.resize(output_start + get_length(&geometry.get_output_range(lanes.clone())), 0);
+        let output = &mut unhashed[output_start..];
+        if !copied_runs.is_empty() && group.site_count > 1 {
+            group.get_lowest_source().read_range(input_range.start, &mut worker.buffer)?;
+        }
+        for run in &copied_runs {
+            let byte_count = (run.lane_count * run.lane_type.get_byte_width()) as usize;
+            let bytes = &worker.buffer[run.input_offset as usize..][..byte_count];
+            output[run.output_offset as usize..][..byte_count].copy_from_slice(bytes);
         }
         totals.iter_mut().for_each(|total| *total /= total_weight);
         if let Some(step) = &mut step {

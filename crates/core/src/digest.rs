@@ -155,6 +155,37 @@ impl DigestTree {
     }
 }
 
+/// Computes the roots of a `DigestTree` from its slices in order, in memory that is logarithmic in their count.
+#[derive(Clone, Debug, Default)]
+pub struct RootHasher {
+    /// The roots of the complete subtrees, largest first.
+    subtrees: Vec<Digest>,
+    leaf_count: u32,
+    content_hash: Digest,
+}
+
+impl RootHasher {
+    pub fn append_slice(&mut self, slice: SliceDigests) {
+        self.content_hash = hash_children(&self.content_hash, &slice.content_hash);
+        self.append_leaf(slice.checksum);
+    }
+
+    fn append_leaf(&mut self, leaf: Digest) {
+        let start = self.subtrees.len() - self.leaf_count.trailing_ones() as usize;
+        let node = self.subtrees.drain(start..).rfold(leaf, |right, left| hash_children(&left, &right));
+        self.subtrees.push(node);
+        self.leaf_count += 1;
+    }
+
+    /// Returns the values of `get_root` and `get_checksum_root`.
+    pub fn finish_roots(mut self) -> [Digest; 2] {
+        while !self.leaf_count.is_power_of_two() {
+            self.append_leaf(Digest::default());
+        }
+        [hash_children(&self.subtrees[0], &self.content_hash), self.subtrees[0]]
+    }
+}
+
 impl SliceProof {
     pub fn is_valid(&self, slice_index: u32, slice_count: u32, root: Digest) -> bool {
         let combine = |node: Digest, (depth, sibling): (usize, &Digest)| match (slice_index >> depth) & 1 {
@@ -178,6 +209,17 @@ mod tests {
             for (index, claimed) in (0..slice_count).flat_map(|a| (0..slice_count).map(move |b| (a, b))) {
                 assert_eq!(tree.build_proof(index).is_valid(claimed, slice_count, tree.get_root()), index == claimed);
             }
+        }
+    }
+
+    #[test]
+    fn hash_the_roots_of_the_tree_incrementally() {
+        let (mut slices, mut hasher) = (Vec::new(), RootHasher::default());
+        for index in 0..70u32 {
+            slices.push(InputDigests::from_block(0, &index.to_le_bytes()).finish_slice());
+            hasher.append_slice(slices[index as usize]);
+            let tree = DigestTree::new(&slices);
+            assert_eq!(hasher.clone().finish_roots(), [tree.get_root(), tree.get_checksum_root()]);
         }
     }
 

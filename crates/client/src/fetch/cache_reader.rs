@@ -65,8 +65,13 @@ struct PartRequest {
     cipher: ObjectCipher,
 }
 
-/// Returns `Slow` after a `RATE_INTERVAL` below `min_rate` bytes per second.
-pub(super) async fn read_cache(transfer: &Arc<Transfer>, cache: &CacheClient, min_rate: f64) -> Result<CacheOutcome> {
+/// Returns `Slow` after a `RATE_INTERVAL` below `min_rate` bytes per second, but not before `earliest_end`.
+pub(super) async fn read_cache(
+    transfer: &Arc<Transfer>,
+    cache: &CacheClient,
+    min_rate: f64,
+    earliest_end: Instant,
+) -> Result<CacheOutcome> {
     let (slices, (cancellation, failed_copies, last_failure)) =
         (transfer.scheduler.lock().slices.list_slices(), Default::default());
     let reader = CacheReader {
@@ -87,7 +92,7 @@ pub(super) async fn read_cache(transfer: &Arc<Transfer>, cache: &CacheClient, mi
             unwrap_join(joined)?;
         }
         let rate = (transfer.progress.get_cache_bytes() - cache_bytes) as f64 / started_at.elapsed().as_secs_f64();
-        if rate < min_rate && !connections.is_empty() {
+        if rate < min_rate && Instant::now() >= earliest_end && !connections.is_empty() {
             reader.cancellation.cancel();
         }
     }

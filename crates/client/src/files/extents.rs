@@ -14,7 +14,8 @@ use shardfold_core::error::Result;
 use shardfold_core::layout::{Layout, TensorSpec};
 
 use super::build_file_error;
-use crate::source::RangeSource;
+use super::npz::verify_stored_members;
+use crate::source::{RangeSource, SourceUsage};
 
 /// A position in one of several files or memory buffers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -110,6 +111,8 @@ pub(super) struct InputFile {
     pub path: PathBuf,
     pub file: File,
     pub byte_count: u64,
+    /// It is an `.npz` archive, whose members have checksums.
+    pub is_archive: bool,
     modified_at: SystemTime,
 }
 
@@ -127,7 +130,20 @@ impl InputFile {
 
     pub fn from_file(path: &Path, file: File) -> io::Result<Self> {
         let metadata = file.metadata()?;
-        Ok(Self { path: path.into(), byte_count: metadata.len(), modified_at: metadata.modified()?, file })
+        Ok(Self {
+            path: path.into(),
+            byte_count: metadata.len(),
+            is_archive: false,
+            modified_at: metadata.modified()?,
+            file,
+        })
+    }
+
+    /// Returns the bytes that stand for the file's content in a fingerprint.
+    pub fn encode_status(&self) -> Option<Vec<u8>> {
+        let status = self.file.metadata().ok()?;
+        let numbers = [status.ino(), status.size(), status.ctime() as u64, status.ctime_nsec() as u64];
+        Some(numbers.map(u64::to_le_bytes).concat())
     }
 
     fn check_unchanged(&self) -> Result<()> {
@@ -222,11 +238,10 @@ impl RangeSource for ExtentSource {
     fn compute_fingerprint(&self) -> Option<Digest> {
         let mut hasher = blake3::Hasher::new();
         for storage in &self.storages {
-            let Storage::File(input) = storage else { return None };
-            let status = input.file.metadata().ok()?;
-            for number in [status.ino(), status.size(), status.ctime() as u64, status.ctime_nsec() as u64] {
-                hasher.update(&number.to_le_bytes());
-            }
+            match storage {
+                Storage::File(file) => hasher.update(&file.encode_status()?),
+                Storage::Memory(source) => hasher.update(&source.compute_fingerprint()?.0),
+            };
         }
         for Extent { range, location } in &self.extents.0 {
             for number in [range.end, location.storage_index as u64, location.offset] {
@@ -240,6 +255,24 @@ impl RangeSource for ExtentSource {
         self.storages.iter().try_for_each(|storage| match storage {
             Storage::File(file) => file.check_unchanged(),
             Storage::Memory(_) => Ok(()),
+        })
+    }
+
+    fn verify_checksums(&self) -> Result<()> {
+        self.storages.iter().try_for_each(|storage| match storage {
+            Storage::File(file) if file.is_archive => verify_stored_members(file),
+            _ => Ok(()),
+        })
+    }
+
+    fn measure_usage(&self) -> SourceUsage {
+        let memory_bytes =
+            self.extents.0.capacity() * size_of::<Extent>() + self.storages.capacity() * size_of::<Storage>();
+        self.storages.iter().fold(SourceUsage { memory_bytes, file_count: 0 }, |usage, storage| match storage {
+            Storage::File(file) => {
+                usage + SourceUsage { memory_bytes: size_of::<InputFile>() + file.path.capacity(), file_count: 1 }
+            }
+            Storage::Memory(source) => usage + source.measure_usage(),
         })
     }
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use rustix::io::ReadWriteFlags;
 use serde::Deserialize;
+use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::layout::Layout;
 
@@ -54,14 +55,24 @@ struct FilePart {
     offsets: Vec<u64>,
 }
 
-impl RangeSource for FilePart {
+/// The bytes of a `FilePart`.
+struct PartSource {
+    file: Arc<InputFile>,
+    offset: u64,
+}
+
+impl RangeSource for PartSource {
     fn read_range(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
         let vectors = &mut [IoSliceMut::new(buffer)];
-        self.file.read_vectors(self.entry.offset + offset, vectors, ReadWriteFlags::empty()).map(drop)
+        self.file.read_vectors(self.offset + offset, vectors, ReadWriteFlags::empty()).map(drop)
     }
 
     fn try_read_range(&self, offset: u64, buffer: &mut [u8]) -> Result<bool> {
-        self.file.read_vectors(self.entry.offset + offset, &mut [IoSliceMut::new(buffer)], ReadWriteFlags::NOWAIT)
+        self.file.read_vectors(self.offset + offset, &mut [IoSliceMut::new(buffer)], ReadWriteFlags::NOWAIT)
+    }
+
+    fn compute_fingerprint(&self) -> Option<Digest> {
+        Some(Digest::hash_parts(&[&self.file.encode_status()?, &self.offset.to_le_bytes()]))
     }
 }
 
@@ -156,6 +167,8 @@ fn join_parts(parts: Vec<FilePart>) -> ParseResult<(TensorEntry, PartitionedTens
     let regions = parts.iter().map(|part| Region::new(&whole.shape, &part.offsets, &part.entry.shape, element_bytes));
     let regions = regions.collect::<ParseResult<Vec<_>>>()?;
     check_coverage(&whole.shape, &Vec::from_iter(parts.iter().map(|part| (&part.offsets[..], &part.entry.shape[..]))))?;
-    let sources = parts.into_iter().map(|part| Arc::new(part) as Arc<dyn RangeSource>);
+    let sources = parts
+        .into_iter()
+        .map(|part| Arc::new(PartSource { file: part.file, offset: part.entry.offset }) as Arc<dyn RangeSource>);
     Ok((TensorEntry { byte_count, ..whole }, PartitionedTensor(regions.into_iter().zip(sources).collect())))
 }

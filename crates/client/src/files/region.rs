@@ -3,11 +3,12 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use shardfold_core::digest::Digest;
 use shardfold_core::error::Result;
 use shardfold_core::geometry::get_length;
 
 use super::formats::ParseResult;
-use crate::source::{RangeSink, RangeSource};
+use crate::source::{RangeSink, RangeSource, SourceUsage};
 
 #[derive(Clone, Debug)]
 struct Axis {
@@ -62,7 +63,7 @@ impl Region {
 
     /// Returns what the part has of the `byte_count` bytes at `offset` in the tensor: their range in the part, and their
     /// runs as ranges that count from `offset`.
-    fn intersect_range(&self, offset: u64, byte_count: usize) -> Option<(Range<u64>, Vec<Range<usize>>)> {
+    pub fn intersect_range(&self, offset: u64, byte_count: usize) -> Option<(Range<u64>, Vec<Range<usize>>)> {
         if self.byte_count == 0 {
             return None;
         }
@@ -138,6 +139,23 @@ impl RangeSource for PartitionedTensor<dyn RangeSource> {
 
     fn try_read_range(&self, offset: u64, buffer: &mut [u8]) -> Result<bool> {
         self.gather_range(offset, buffer, |part, offset, bytes| part.try_read_range(offset, bytes))
+    }
+
+    fn compute_fingerprint(&self) -> Option<Digest> {
+        let mut hasher = blake3::Hasher::new();
+        for (region, part) in &self.0 {
+            hasher.update(&part.compute_fingerprint()?.0);
+            for Axis { indexes, tensor_stride, .. } in &region.axes {
+                hasher.update([indexes.start, indexes.end, *tensor_stride].map(u64::to_le_bytes).as_flattened());
+            }
+        }
+        Some(hasher.finalize().into())
+    }
+
+    fn measure_usage(&self) -> SourceUsage {
+        let region_bytes: usize = self.0.iter().map(|(region, _)| region.axes.capacity() * size_of::<Axis>()).sum();
+        let own = SourceUsage { memory_bytes: size_of_val(&*self.0) + region_bytes, file_count: 0 };
+        self.0.iter().fold(own, |usage, (_, part)| usage + part.measure_usage())
     }
 }
 

@@ -14,7 +14,7 @@ use shardfold_core::statistics::PartialStatistics;
 
 use super::digest_cache::DigestCache;
 use crate::client::Client;
-use crate::parallel::map_parallel;
+use crate::parallel::{map_parallel, run_blocking};
 use crate::progress::{Phase, Progress};
 use crate::source::RangeSource;
 
@@ -128,6 +128,8 @@ impl Client {
         let slices = geometry.iterate_slices().filter(|&slice| self.is_own_slice(slice)).collect();
         let scan = scan_update(source.clone(), geometry.clone(), slices, weight).await?;
         source.check_unchanged()?;
+        let verified_source = source.clone();
+        run_blocking(move || verified_source.verify_checksums()).await?;
         let scans = match scan {
             Ok(scans) => self.gather_slice_values(scans).await?,
             Err(lane) => {

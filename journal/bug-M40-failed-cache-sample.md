@@ -1,0 +1,13 @@
+# M40: A download stayed on a slow cache after one failed sample
+
+**Found.** An independent test of the client, by a model. The aggregators were unreachable during the 3 s sample, and the download
+never left the cache afterwards.
+
+**Cause.** The sample's rate of 0 became the threshold for a slow cache.
+
+**Fix.** A sample that times out with less than one block leaves the threshold unchanged. It is repeated once the download has run
+twice as long. A sample that an outage only shortens still counts.
+
+**Test.** `test_download_leaves_a_slow_cache_once_the_aggregators_are_reachable` in `tests/test_download_outages.py`.
+
+**Cost.** A site that reaches only its cache loses 3 s for each doubling of the download's duration.

@@ -1,0 +1,76 @@
+"""How `submit` reads `.npz` archives and rank files."""
+
+import json
+import struct
+
+import numpy as np
+import psutil
+import pytest
+from safetensors.numpy import load_file
+
+from tests.support.command import EXIT_USAGE
+from tests.support.reference import assert_same_tensors
+from tests.support.resources import MAX_CLIENT_MEMORY_BYTES, measure_peak_bytes
+
+
+@pytest.fixture
+def create_cluster(start_cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "user-cache"))
+    return lambda *arguments, **options: start_cluster(*arguments, aggregators=2, coordinators=1, **options)
+
+
+def write_sparse_matrix(path, shape, metadata):
+    byte_count = 4 * shape[0] * shape[1]
+    tensor = {"dtype": "F32", "shape": shape, "data_offsets": [0, byte_count]}
+    header = json.dumps({"__metadata__": metadata, "weight": tensor}).encode()
+    with path.open("wb") as file:
+        file.write(struct.pack("<Q", len(header)) + header)
+        file.truncate(file.tell() + byte_count)
+
+
+def test_restarted_submit_of_rank_files_uses_cached_digests(create_cluster, tmp_path):
+    """Digests are cached for updates of 1 GiB or more."""
+    row_count, column_count = 16_400, 16_384
+    model_path, rank_directory = tmp_path / "model.safetensors", tmp_path / "ranks"
+    write_sparse_matrix(model_path, [row_count, column_count], {})
+    rank_directory.mkdir()
+    for rank in range(2):
+        sharding = json.dumps({"weight": {"saved_offsets": [rank * row_count // 2, 0]}})
+        path = rank_directory / f"shard-{rank + 1:05}-model-00001-of-00001.safetensors"
+        write_sparse_matrix(path, [row_count // 2, column_count], {"DCP_SHARDING_INFO": sharding})
+    cluster = create_cluster(model_path, [1])
+    round_number = cluster.open_round(min_sites=1)
+    for _ in range(2):
+        submit = cluster.start_submit(1, rank_directory, round_number, max_rate="2MB/s", no_compression=True)
+        submit.wait_for_bytes_sent(1)
+        read_bytes = psutil.Process(submit.child.pid).io_counters().read_chars
+        submit.kill()
+    assert read_bytes < model_path.stat().st_size / 2
+
+
+def test_submit_of_a_column_major_npz_stays_within_the_memory_bound(create_cluster, tmp_path):
+    shapes = {"weight": (5001, 9999), "kernel": (3, 3, 701, 1103), "small": (2, 3)}
+    model = {
+        name: np.arange(np.prod(shape), dtype=np.uint32).view(np.float32).reshape(shape).T
+        for name, shape in shapes.items()
+    }
+    update_path = tmp_path / "update.npz"
+    np.savez(update_path, **model)
+    cluster = create_cluster(update_path, [1])
+    submit = cluster.start_submit(1, update_path, cluster.open_round(min_sites=1))
+    assert measure_peak_bytes(submit) < MAX_CLIENT_MEMORY_BYTES
+    submit.wait_for_exit().expect_success()
+    expected = {name: np.ascontiguousarray(tensor) for name, tensor in model.items()}
+    assert_same_tensors(load_file(cluster.fetch_round(1, ".safetensors")), expected)
+
+
+def test_uncompressed_npz_member_with_a_wrong_checksum_is_refused(create_cluster, tmp_path):
+    update_path = tmp_path / "update.npz"
+    np.savez(update_path, weight=np.ones(100_000, np.float32))
+    cluster = create_cluster(update_path, [1])
+    one, two = np.float32(1).tobytes(), np.float32(2).tobytes()
+    update_path.write_bytes(update_path.read_bytes().replace(one, two, 1))
+    cluster.run_command("model", "publish", update_path).expect_error(EXIT_USAGE, "update.npz", "weight")
+    round_number = cluster.open_round(min_sites=1)
+    cluster.submit_update(1, update_path, round_number).expect_error(EXIT_USAGE, "update.npz", "weight")
+    assert cluster.show_round(round_number)["offered"] == []
