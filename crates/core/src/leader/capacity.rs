@@ -29,6 +29,8 @@ pub(super) struct SliceCosts {
     result_bytes: u64,
     /// What an owner needs in addition if it has to copy the slice of `step_inputs`.
     pub input_bytes: u64,
+    /// The invited sites, each of which adds to the memory of a slice.
+    pub site_count: usize,
     step_inputs: Option<Arc<Acceptance>>,
     /// In a round that stores only its result: the space of the largest slice, of the two largest, and so on.
     cumulative_bytes: Arc<[u64]>,
@@ -60,6 +62,7 @@ impl SliceCosts {
         });
         Self {
             input_bytes: step_inputs.iter().flat_map(Acceptance::iterate_names).map(count_input_bytes).sum(),
+            site_count: round.invited.len(),
             step_inputs: step_inputs.map(Arc::new),
             cumulative_bytes: cumulative_bytes.collect(),
             owner_bytes: largest_bytes + state_bytes + owner_count * partial_bytes,
@@ -103,9 +106,9 @@ impl SliceCosts {
 
 impl Aggregator {
     /// Returns how many slices it may own and replicate together. It is unlimited until a report has a memory limit.
-    pub(super) fn get_slice_limit(&self) -> usize {
+    pub(super) fn get_slice_limit(&self, site_count: usize) -> usize {
         let memory_limit_bytes = self.resources.as_ref().map(|resources| resources.memory_limit_bytes);
-        memory_limit_bytes.filter(|&bytes| bytes > 0).map_or(usize::MAX, |bytes| compute_slice_limit(bytes, 1))
+        memory_limit_bytes.filter(|&bytes| bytes > 0).map_or(usize::MAX, |bytes| compute_slice_limit(bytes, site_count))
     }
 
     /// Returns the disk space for a round, after the repairs that it is ordered to receive. It is unlimited until a
@@ -140,7 +143,10 @@ impl Leader {
         let can_replicate = self.aggregators.can_replicate();
         let is_included = |entry: &Aggregator| if can_replicate { entry.can_store() } else { !entry.is_draining };
         let iterate_included = || self.aggregators.iterate_entries().filter(|(_, entry)| is_included(entry));
-        check_slice_limits(slice_count, iterate_included().map(|(_, entry)| (&entry.spec, entry.get_slice_limit())))?;
+        check_slice_limits(
+            slice_count,
+            iterate_included().map(|(_, entry)| (&entry.spec, entry.get_slice_limit(costs.site_count))),
+        )?;
         let shares = Shares::new(&self.aggregators, costs.clone(), is_included);
         if shares.balance_durations(slice_count).and_then(Shares::fit_replicas).is_some() {
             return Ok(());

@@ -159,6 +159,7 @@ impl Planner<'_> {
             self.stalled_aggregators.insert(suspect, "copies from it keep timing out");
         }
         if is_overdue || transfer.destinations.is_empty() {
+            let site_count = aggregators.replica_plan.costs.as_ref().map_or(0, |costs| costs.site_count);
             let is_candidate = |index: AggregatorIndex| {
                 let order_count = self.orders.get(&index).map_or(0, Vec::len);
                 if order_count >= order_limit {
@@ -177,7 +178,7 @@ impl Planner<'_> {
                     }
                 };
                 let has_space = free_bytes >= ordered_bytes
-                    && aggregator.slices.len() + aggregator.replica_count < aggregator.get_slice_limit();
+                    && aggregator.slices.len() + aggregator.replica_count < aggregator.get_slice_limit(site_count);
                 (Some(index) == preferred || has_space)
                     && self.can_receive(index, key, digest)
                     && !transfer.destinations.contains(&index)

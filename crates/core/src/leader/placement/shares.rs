@@ -55,7 +55,7 @@ impl Shares {
                 can_own: !aggregator.is_excluded(),
                 available_bytes: costs.compute_charge_limit(aggregator.get_available_bytes()),
                 held_input_count: costs.list_held_inputs(aggregator).map_or(usize::MAX, |slices| slices.len()),
-                slice_limit: aggregator.get_slice_limit(),
+                slice_limit: aggregator.get_slice_limit(costs.site_count),
             });
         }
         Self { entries, domain_count: domain_indexes.len(), costs }
