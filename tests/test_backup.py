@@ -1,7 +1,17 @@
 """`backup create` and `backup restore`."""
 
-from tests.support.command import EXIT_REFUSED, EXIT_USAGE, run_shardfold
-from tests.support.recovery import recover_after_all_reports, wait_for_stored_actions, wait_for_warning
+import signal
+
+import pytest
+
+from tests.support.command import EXIT_REFUSED, EXIT_USAGE, run_shardfold, wait_until
+from tests.support.recovery import (
+    recover_after_all_reports,
+    restore_coordinators,
+    save_coordinators,
+    wait_for_stored_actions,
+    wait_for_warning,
+)
 
 
 def create_backup(cluster):
@@ -135,3 +145,78 @@ def test_restore_keeps_the_records_of_deleted_rounds_and_of_actions(cluster, wor
     recovered = restore_and_recover("round-3", "actions-1")
     assert recovered["missing_rounds"] == [[3, 3]] and len(recovered["action_gaps_at_ms"]) == 1
     assert cluster.run_command("audit", "rounds").last_line["missing_rounds"] == [[3, 3]]
+
+
+def test_replaced_disks_are_healthy_only_with_the_records_of_the_kept_rounds(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, coordinators=1, aggregators=2, slices=2)
+    backup_path = create_backup(cluster)
+    publish_rounds(cluster, workload.model_path, 60)
+    for node in cluster.list_nodes("aggregator"):
+        cluster.wipe_disk(node)
+        cluster.start_nodes(node)
+        cluster.wait_until_healthy()
+    cluster.kill_nodes("coordinator-0", "aggregator-0")
+    restore_backup(cluster, backup_path, "coordinator-0", "--replace").expect_success()
+    cluster.start_nodes("coordinator-0")
+    assert recover_after_all_reports(cluster, "--skip-silent")["missing_rounds"] == []
+
+
+def test_restore_keeps_the_record_of_every_round_since_the_backup(start_cluster, workload):
+    """With this `disk_limit`, an aggregator must store the records of only 2 deleted rounds."""
+    cluster = start_cluster(workload.model_path, workload.sites, disk_limit="128MiB", aggregators=2)
+    snapshots = save_coordinators(cluster)
+    for _ in range(6):
+        cluster.run_command("round", "delete", workload.run_round(cluster)).expect_success()
+    restore_coordinators(cluster, snapshots)
+    assert recover_after_all_reports(cluster)["missing_rounds"] == []
+
+
+def test_old_records_take_at_most_a_hundredth_of_the_disk_limit(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, disk_limit="6MB", aggregators=2, slices=2)
+    for _ in range(20):
+        cluster.run_command("round", "abort", cluster.open_round()).expect_success()
+    directory = cluster.get_data_directory("aggregator-0") / "metadata"
+    wait_until(lambda: len(list(directory.iterdir())) * 4096 <= 60_000, "deletion of the oldest records")
+    assert (directory / "round-18").exists() and not (directory / "round-1").exists()
+
+
+@pytest.mark.parametrize("survivor_state", ["stopped", "paused"])
+def test_coordinator_that_missed_a_second_restore_does_not_keep_its_state(
+    start_cluster, workload, survivor_state
+):
+    cluster = start_cluster(workload.model_path, workload.sites, coordinators=5, aggregators=2)
+    backup_path, coordinators = create_backup(cluster), cluster.list_nodes("coordinator")
+    workload.run_round(cluster)
+
+    def restore_and_recover(nodes):
+        cluster.kill_nodes(*nodes)
+        for node in nodes:
+            restore_backup(cluster, backup_path, node, "--replace").expect_success()
+        cluster.start_nodes(*nodes)
+        recover_after_all_reports(cluster)
+
+    def read_state():
+        return [
+            cluster.run_command(*arguments).lines
+            for arguments in [("settings", "show"), ("audit", "actions")]
+        ]
+
+    restore_and_recover(coordinators)
+    for count in range(10, 20):
+        cluster.run_command("settings", "set", keep_rounds=count).expect_success()
+    create_backup(cluster)
+    survivor = cluster.get_leader()
+    restored = [node for node in coordinators if node != survivor]
+    cluster.signal_node(survivor, signal.SIGKILL if survivor_state == "stopped" else signal.SIGSTOP)
+    restore_and_recover(restored)
+    cluster.run_command("settings", "set", keep_rounds=50).expect_success()
+    publish_rounds(cluster, workload.model_path, 5)
+    expected_settings, expected_actions = read_state()
+    cluster.signal_node(survivor, signal.SIGCONT)
+    cluster.start_nodes(survivor)
+    for node in restored:
+        cluster.wait_until_healthy()
+        cluster.run_command("node", "remove", node).expect_success()
+    settings, actions = read_state()
+    assert settings == expected_settings
+    assert [action for action in actions[:-1] if action["action"] != "remove_node"] == expected_actions[:-1]

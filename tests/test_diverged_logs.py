@@ -6,8 +6,19 @@ import signal
 import pytest
 from safetensors.numpy import load_file
 
-from tests.support.command import EXIT_REFUSED, EXIT_USAGE
-from tests.support.recovery import LostPeriod, save_coordinators, wait_for_stored_heads
+from tests.support.command import EXIT_ABORTED, EXIT_REFUSED, EXIT_UNAVAILABLE, EXIT_USAGE, wait_until
+from tests.support.recovery import (
+    LostPeriod,
+    fail_metadata_writes,
+    recover_after_all_reports,
+    restore_block_snapshots,
+    restore_coordinators,
+    save_coordinators,
+    wait_for_silent_aggregators,
+    wait_for_stored_actions,
+    wait_for_stored_heads,
+)
+from tests.test_backup import publish_rounds
 from tests.test_keys import add_operator, copy_file, expect_refusal
 from tests.test_model_changes import (
     SITES,
@@ -23,10 +34,10 @@ from tests.test_model_changes import (
 
 
 @contextlib.contextmanager
-def lose_changes(cluster):
+def lose_changes(cluster, restore=restore_coordinators):
     period = LostPeriod(cluster)
     yield period
-    period.restore_without_current_nodes()
+    period.restore_without_current_nodes(restore)
 
 
 @pytest.mark.parametrize("arguments", [["--new-layout"], ["--slices", 50], ["--freeze", "a"]], ids=str)
@@ -45,15 +56,15 @@ def test_recovered_model_change_leaves_later_rounds_their_model(start_cluster, s
     publish.send_signal(signal.SIGCONT)
     publish.wait_for_exit().expect_success()
     period.restore_without_current_nodes()
-    assert cluster.run_round(old, WEIGHTS) == 3
+    later = cluster.run_round(old, WEIGHTS)
 
     recovered = period.recover_with_current_nodes()
     check_round(cluster, 2, load_file(new[1]))
-    check_round(cluster, 3, compute_mean(old))
+    check_round(cluster, later, compute_mean(old))
     assert recovered["missing_rounds"] == []
     cluster.run_command("round", "open", base=2).expect_error(EXIT_USAGE, "another model")
-    stepped = cluster.open_round(base=3, optimizer="nesterov")
-    for submit in [cluster.start_submit(site, old[site], stepped, base=3) for site in SITES]:
+    stepped = cluster.open_round(base=later, optimizer="nesterov")
+    for submit in [cluster.start_submit(site, old[site], stepped, base=later) for site in SITES]:
         submit.wait_for_exit().expect_success()
     verify_round(cluster, stepped, old)
 
@@ -61,7 +72,7 @@ def test_recovered_model_change_leaves_later_rounds_their_model(start_cluster, s
 def test_round_is_not_recovered_with_the_frozen_tensors_of_another_log(start_cluster, save_updates):
     models, heads = save_updates(1, backbone=3000, head=100), save_updates(2, head=100)
     cluster = start_cluster(models[1], SITES)
-    with lose_changes(cluster) as period:
+    with lose_changes(cluster, restore_block_snapshots) as period:
         assert publish_model(cluster, models[1], "--freeze", "backbone") == 1
         assert cluster.run_round(heads, WEIGHTS) == 2
     assert publish_model(cluster, models[2], "--freeze", "backbone") == 1
@@ -95,3 +106,155 @@ def test_lost_revocations_cover_what_their_subjects_obtained_meanwhile(cluster):
     for profile in (unrelated, add_operator(cluster, "former")):
         cluster.run_command("round", "list", profile=profile).expect_success()
     expect_refusal(cluster, former)
+
+
+def get_settings(cluster):
+    sites = cluster.run_command("site", "list").expect_success()["sites"]
+    settings = cluster.run_command("settings", "show").expect_success()
+    return settings | {"max_weights": [site.get("max_weight") for site in sites]}
+
+
+def test_merge_keeps_the_settings_that_either_log_changed(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, keep_rounds=2)
+    with lose_changes(cluster) as period:
+        cluster.run_command(
+            "settings", "set", keep_rounds=50, max_norm=1000, site_timeout="41s"
+        ).expect_success()
+        cluster.run_command("site", "set", 1, max_weight=10).expect_success()
+    cluster.run_command("settings", "set", keep_rounds=3, site_timeout="42s").expect_success()
+    cluster.run_command("site", "set", 2, max_weight=20).expect_success()
+    changes = {"keep_rounds": 50, "max_norm": 1000, "max_weights": [10, 20, None, None]}
+    expected = get_settings(cluster) | changes
+    period.recover_with_current_nodes()
+    assert get_settings(cluster) == expected
+
+
+def test_restored_log_that_only_resumed_takes_every_lost_change(cluster, workload):
+    publish_rounds(cluster, workload.model_path, 3)
+    cluster.run_command("round", "pin", 1).expect_success()
+    with lose_changes(cluster, restore_block_snapshots) as period:
+        for arguments in [
+            ("round", "unpin", 1),
+            ("round", "delete", 2),
+            ("settings", "set", "--keep-rounds", 9),
+        ]:
+            cluster.run_command(*arguments).expect_success()
+        expected = cluster.run_command("round", "list").expect_success(), get_settings(cluster)
+    period.recover_with_current_nodes()
+    assert (cluster.run_command("round", "list").expect_success(), get_settings(cluster)) == expected
+
+
+def test_skipped_commit_keeps_its_number_and_no_earlier_round_is_the_latest(cluster, workload):
+    publish_rounds(cluster, workload.model_path, 1)
+    with lose_changes(cluster) as period:
+        assert workload.run_round(cluster) == 2
+    latest = cluster.run_command("fetch", cluster.get_output_path(), site=1, leader_timeout="2s")
+    latest.expect_error(EXIT_UNAVAILABLE, "the latest round is unknown")
+    later = cluster.run_command("model", "publish", workload.paths[2]).expect_success()["round"]
+    assert (
+        cluster.run_command("fetch", cluster.get_output_path(), site=1).expect_success()["round"] == later > 2
+    )
+
+    recovered = period.recover_with_current_nodes()
+    assert (recovered["latest_committed_round"], recovered["missing_rounds"]) == (later, [])
+    workload.check_output(cluster.fetch_round(2))
+    assert workload.run_round(cluster) == later + 1
+
+
+def test_skipping_every_aggregator_with_a_later_state_is_recorded_as_a_gap(cluster):
+    with lose_changes(cluster) as period:
+        cluster.run_command("site", "revoke", 4).expect_success()
+    *_, action, summary = cluster.run_command("audit", "actions").lines
+    assert (action["action"], action["parameters"]["skipped_aggregators"]) == (
+        "recover",
+        period.current_nodes,
+    )
+    assert summary["action_gaps_at_ms"] == [action["time_ms"]]
+
+
+def test_stale_bases_are_found_across_skipped_numbers(cluster, workload):
+    with lose_changes(cluster):
+        pass
+    base = workload.run_round(cluster)
+    assert cluster.open_round(base=base, optimizer="nesterov", updates="deltas", max_staleness=2) == base + 1
+
+
+@pytest.mark.parametrize("skipped", ["returned", "removed"])
+def test_sums_of_a_round_with_an_unknown_outcome_stay_while_aggregators_are_skipped(
+    cluster, workload, skipped
+):
+    aggregators = cluster.list_nodes("aggregator")
+    stale_nodes, current_nodes = aggregators[:2], aggregators[2:]
+    snapshots, round_number = save_coordinators(cluster), cluster.open_round()
+    wait_for_stored_heads(cluster, aggregators, round_number, has_ended=False)
+    with fail_metadata_writes(cluster, stale_nodes):
+        workload.check_commit(cluster, round_number, workload.start_submits(cluster, round_number))
+        cluster.kill_nodes(*cluster.list_nodes())
+
+    def count_sums():
+        return sum(len(list(cluster.get_data_directory(node).rglob("*-[fF]inal-*"))) for node in stale_nodes)
+
+    expected_count = count_sums()
+    restore_coordinators(cluster, snapshots)
+    cluster.spawn_nodes(stale_nodes)
+    wait_for_silent_aggregators(cluster, current_nodes)
+    cluster.run_command("recover", "--skip-silent").expect_success()
+    cluster.run_command("round", "delete", workload.run_round(cluster)).expect_success()
+    assert wait_until(count_sums, "deletion", lambda count: count <= expected_count) == expected_count > 0
+    if skipped == "returned":
+        cluster.spawn_nodes(current_nodes)
+        recover_after_all_reports(cluster)
+        workload.check_output(cluster.fetch_round(round_number))
+    else:
+        for node in current_nodes:
+            cluster.run_command("node", "remove", node, "--force").expect_success()
+        wait_until(lambda: count_sums() == 0, "deletion of the unknown round")
+    cluster.wait_until_healthy()
+
+
+def test_restore_just_after_a_merge_recovers_every_round(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, slices=4)
+    snapshots = save_coordinators(cluster)
+    publish_rounds(cluster, workload.model_path, 40)
+    with lose_changes(cluster) as period:
+        cluster.run_command("round", "pin", 1).expect_success()
+    cluster.run_command("round", "pin", 2).expect_success()
+    period.recover_with_current_nodes()
+    for node in cluster.list_nodes("aggregator"):
+        wait_for_stored_actions(cluster, node)
+    expected = cluster.run_command("round", "list").expect_success()
+    restore_coordinators(cluster, snapshots)
+    recover_after_all_reports(cluster)
+    assert cluster.run_command("round", "list").expect_success() == expected
+
+
+def test_one_recovery_merges_an_abandoned_log_and_a_later_one(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, coordinators=1, keep_rounds=2)
+    with lose_changes(cluster) as period:
+        for _ in range(2):
+            cluster.kill_nodes("coordinator-0")
+            cluster.start_nodes("coordinator-0")
+            cluster.run_command("recover", "--skip-silent").expect_success()
+        assert workload.run_round(cluster) == 1
+    cluster.run_command("settings", "set", keep_rounds="all").expect_success()
+    later = workload.run_round(cluster)
+    restore_coordinators(cluster, period.snapshots)
+    assert period.recover_with_current_nodes()["latest_committed_round"] == later
+    assert get_settings(cluster)["keep_rounds"] is None
+    for round_number in (1, later):
+        workload.check_output(cluster.fetch_round(round_number))
+
+
+@pytest.mark.parametrize("has_offer", [False, True])
+def test_number_of_a_lost_commit_and_of_a_live_round_keeps_one_outcome(cluster, workload, has_offer):
+    with lose_changes(cluster, restore_block_snapshots) as period:
+        assert workload.run_round(cluster) == 1
+    assert cluster.open_round() == 1
+    if has_offer:
+        submit = cluster.start_submit(1, workload.paths[2], 1)
+        cluster.wait_for_offers(1, [1])
+        period.recover_with_current_nodes("--discard-unrecoverable")
+        submit.wait_for_exit().expect_error(EXIT_ABORTED)
+    else:
+        period.recover_with_current_nodes()
+        workload.check_output(cluster.fetch_round(1))

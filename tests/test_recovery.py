@@ -11,6 +11,7 @@ from tests.support.duplicates import start_duplicate
 from tests.support.models import save_models
 from tests.support.recovery import (
     recover_after_all_reports,
+    restore_block_snapshots,
     restore_coordinators,
     save_coordinators,
     wait_for_stored_heads,
@@ -183,7 +184,7 @@ def test_late_aggregators_suspend_a_log_that_has_grown_past_theirs(cluster, work
     cluster.run_command("site", "revoke", 4).expect_success()
     cluster.kill_nodes(*other_nodes)
     results = list_results(cluster)
-    restore_coordinators(cluster, snapshots)
+    restore_block_snapshots(cluster, snapshots)
     cluster.spawn_nodes(stale)
     wait_for_warning(cluster, f"start {', '.join(other_nodes)}, or")
     cluster.run_command("recover").expect_error(EXIT_REFUSED, *other_nodes, "--skip-silent")
@@ -258,7 +259,7 @@ def test_round_that_silent_aggregators_may_have_committed_is_not_called_aborted(
     cluster.spawn_nodes(other_nodes)
     recover_after_all_reports(cluster)
     workload.check_output(cluster.fetch_round(2))
-    assert workload.run_round(cluster) == 3
+    assert workload.run_round(cluster) > 2
 
 
 def test_restarted_coordinators_go_on_without_one_aggregator(cluster, workload):
@@ -276,7 +277,9 @@ def test_aggregators_report_after_an_interrupted_metadata_read(cluster, workload
     # Each aggregator receives the new head in its socket buffer, and reads the configuration after the kill.
     for node in cluster.list_nodes("aggregator"):
         cluster.signal_node(node, signal.SIGSTOP)
-    cluster.run_command("settings", "set", keep_rounds=100).expect_success()
+    change = cluster.start_command("settings", "set", keep_rounds=100)
+    wait_until(lambda: cluster.get_status()["settings"]["keep_rounds"] == 100, "the change")
+    change.kill()
     cluster.kill_nodes(*cluster.list_nodes("coordinator"))
     for node in cluster.list_nodes("aggregator"):
         cluster.signal_node(node, signal.SIGCONT)
@@ -302,3 +305,33 @@ def test_duplicate_of_an_aggregator_gets_no_work(start_cluster, workload, origin
     assert '"registered"' not in log
     cluster.kill_nodes("aggregator-1")
     workload.check_output(cluster.fetch_round(round_number))
+
+
+def test_recovery_keeps_the_time_of_the_next_scheduled_round(cluster):
+    snapshots = save_coordinators(cluster)
+    cluster.run_command("schedule", "set", every="24h").expect_success()
+    wait_until(lambda: 1 in list_round_states(cluster), "the first scheduled round")
+    cluster.run_command("round", "abort", 1).expect_success()
+    expected_ms = cluster.get_status()["next_round_at_ms"]
+    restore_coordinators(cluster, snapshots)
+    recover_after_all_reports(cluster)
+    cluster.wait_until_healthy()
+    assert cluster.get_status()["next_round_at_ms"] == expected_ms
+    assert list_round_states(cluster) == {1: "aborted"}
+
+
+def test_authority_recovers_without_a_valid_operator_profile(cluster, workload):
+    revoked_profile = cluster.get_profile().read_bytes()
+    cluster.run_command("renew").expect_success()
+    snapshots = save_coordinators(cluster)
+    workload.run_round(cluster)
+    restore_coordinators(cluster, snapshots)
+    wait_for_warning(cluster, "suspended")
+    cluster.get_profile().write_bytes(revoked_profile)
+    cluster.run_command("recover").expect_error(EXIT_REFUSED, "revoked")
+    wait_until(
+        lambda: cluster.run_command("recover", authority=cluster.directory / "authority.toml"),
+        "report of every aggregator",
+        lambda result: "have not reported" not in result.last_line.get("message", ""),
+    ).expect_success()
+    workload.check_output(cluster.fetch_round(1, site=1))

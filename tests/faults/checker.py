@@ -267,11 +267,7 @@ class _Checker:
                 yield Violation("P1", f"{fetch} succeeded without output")
             if fetch.round not in self.opens or fetch.round in set(self.outcomes) - self.committed:
                 yield Violation("P1", f"{fetch} returned a round that did not commit")
-            if (
-                fetch.requested_round is None
-                and fetch.round < latest_round
-                and not self.is_commit_lost(latest_round, fetch)
-            ):
+            if fetch.requested_round is None and fetch.round < latest_round:
                 yield Violation("P1", f"{fetch} is stale: round {latest_round} had already committed")
             if fetch.requested_round not in (None, fetch.round):
                 yield Violation("P1", f"{fetch} returned another round")
@@ -281,14 +277,6 @@ class _Checker:
             round_number = fetch.requested_round or latest_round
             if round_number in known_rounds and self.must_be_readable(round_number, fetch):
                 yield Violation("P1", f"{fetch} failed with at most one machine failing")
-
-    def is_commit_lost(self, round_number: int, fetch: Fetch) -> bool:
-        """Returns whether `fetch` overlaps a recovery that skipped every aggregator with the publish."""
-        opened = self.opens[round_number]
-        return opened.sites == [0] and any(
-            fault.start < opened.start and fetch.start < fault.end
-            for fault in self.select_records(MachineFault, kind="partial-restore")
-        )
 
     def must_be_readable(self, round_number: int, fetch: Fetch) -> bool:
         """Two copies mean that a retained round survives the failure of any one machine."""

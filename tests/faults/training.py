@@ -54,7 +54,7 @@ class Trainer:
         snapshots = save_coordinators(cluster)
 
         def stop_aggregators(publish: Process) -> None:
-            """They have seen the round open, so its number is not used again."""
+            """They have seen the round open, and miss its commit."""
             publish.wait_for_bytes_sent(1)
             publish.send_signal(signal.SIGSTOP)
             aggregators = cluster.list_nodes("aggregator")

@@ -2,7 +2,6 @@
 
 import pytest
 
-from tests.support.disks import restore_disk, save_disk
 from tests.support.known_bugs import check_promise, known_bug
 from tests.support.polling import list_failures
 from tests.support.workload import Workload
@@ -36,25 +35,3 @@ def test_round_commits_after_a_restart_beside_a_stopped_coordinator(cluster, wor
     assert cluster.get_pid(restarted)
     with check_promise():
         assert failures == []
-
-
-@known_bug("K25", "two coordinators on old disks lose a confirmed write")
-def test_two_old_disks_do_not_undo_a_confirmed_decline(cluster, workload):
-    """An aggregator that had seen the write would suspend the cluster, so all are stopped."""
-    lagging = min(set(cluster.list_nodes("coordinator")) - {cluster.get_leader()})
-    cluster.kill_nodes(lagging)
-    round_number = cluster.open_round()
-    cluster.kill_nodes(*cluster.list_nodes("aggregator"))
-    snapshots = {
-        node: save_disk(cluster, node) for node in cluster.list_nodes("coordinator") if node != lagging
-    }
-    cluster.run_command("round", "decline", round_number, site=1).expect_success()
-    expected = cluster.show_round(round_number)["refused"]
-    assert expected
-    cluster.kill_nodes(*snapshots)
-    for node, snapshot_directory in snapshots.items():
-        restore_disk(cluster, node, snapshot_directory)
-    cluster.spawn_nodes(cluster.list_nodes())
-    result = cluster.run_command("round", "show", round_number, leader_timeout="60s")
-    with check_promise():
-        assert result.exit_code or result.last_line["refused"] == expected, result.last_line

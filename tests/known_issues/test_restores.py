@@ -1,23 +1,47 @@
-"""Restores of all coordinators."""
+"""What a restore of the coordinators can still lose."""
 
 from tests.support.known_bugs import check_promise, known_bug
-from tests.support.recovery import recover_after_all_reports, wait_for_stored_heads
-from tests.test_backup import create_backup, restore_backup
+from tests.support.recovery import (
+    LostPeriod,
+    recover_after_all_reports,
+    restore_block_snapshots,
+    restore_coordinators,
+    save_coordinators,
+)
 
 
-@known_bug("K33", "a restore loses the records that the aggregators no longer keep")
-def test_restore_keeps_the_record_of_every_round_since_the_backup(start_cluster, workload):
-    """With this `disk_limit`, an aggregator keeps 2 records of deleted rounds instead of 1,024."""
-    cluster = start_cluster(workload.model_path, workload.sites, disk_limit="128MiB", aggregators=2)
-    backup_path = create_backup(cluster)
-    for _ in range(6):
-        round_number = workload.run_round(cluster)
-        cluster.run_command("round", "delete", round_number).expect_success()
-    wait_for_stored_heads(cluster, cluster.list_nodes("aggregator"), round_number, has_ended=True)
-    cluster.kill_nodes(*cluster.list_nodes())
-    for node in cluster.list_nodes("coordinator"):
-        restore_backup(cluster, backup_path, node, "--replace").expect_success()
-    cluster.spawn_nodes(cluster.list_nodes())
+@known_bug("K25", "disk snapshots that keep raft/fingerprint count as a restart")
+def test_disk_snapshots_do_not_resume_without_the_only_aggregator_with_a_change(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, aggregators=2)
+    snapshots = save_coordinators(cluster)
+    cluster.kill_nodes("aggregator-0")
+    cluster.run_command("site", "revoke", 1).expect_success()
+    cluster.kill_nodes("aggregator-1")
+    restore_block_snapshots(cluster, snapshots)
+    cluster.start_nodes("aggregator-0")
+    result = cluster.run_command("round", "list", site=1)
+    with check_promise():
+        assert result.exit_code != 0
+
+
+@known_bug("K19", "a revocation that only skipped aggregators have stored does not hold")
+def test_revocation_holds_while_its_aggregators_are_skipped(cluster):
+    period = LostPeriod(cluster)
+    cluster.run_command("site", "revoke", 1).expect_success()
+    period.restore_without_current_nodes()
+    result = cluster.run_command("round", "list", site=1)
+    with check_promise():
+        assert result.exit_code != 0
+
+
+@known_bug("K33", "a restore loses the records that exceed 1% of the aggregators' disks")
+def test_restore_keeps_more_records_than_the_aggregators_have_space_for(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, disk_limit="6MB", aggregators=2, slices=2)
+    snapshots = save_coordinators(cluster)
+    for _ in range(20):
+        published = cluster.run_command("model", "publish", workload.model_path).expect_success()
+        cluster.run_command("round", "delete", published["round"]).expect_success()
+    restore_coordinators(cluster, snapshots)
     recovered = recover_after_all_reports(cluster)
     with check_promise():
         assert recovered["missing_rounds"] == []

@@ -1,12 +1,13 @@
 """Returns all coordinators to an earlier state."""
 
-from collections.abc import Mapping
+import contextlib
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 
 import msgpack
 
 from tests.support.cluster import Cluster
-from tests.support.command import wait_until
+from tests.support.command import EXIT_REFUSED, wait_until
 from tests.support.disks import restore_disk, save_disk
 
 
@@ -20,6 +21,39 @@ def restore_coordinators(cluster: Cluster, snapshots: Mapping[str, Path]) -> Non
     for node, snapshot_directory in snapshots.items():
         restore_disk(cluster, node, snapshot_directory)
     cluster.start_nodes(*snapshots)
+
+
+def restore_block_snapshots(cluster: Cluster, snapshots: Mapping[str, Path]) -> None:
+    """Like `restore_coordinators`, with fingerprints that match, as after a snapshot of the block device."""
+    cluster.kill_nodes(*snapshots)
+    for node, snapshot_directory in snapshots.items():
+        restore_disk(cluster, node, snapshot_directory)
+        directory = cluster.get_data_directory(node) / "raft"
+        (directory / "anchor").touch()
+        anchor, log = (directory / "anchor").stat(), (directory / "log.redb").stat()
+        seconds, nanoseconds = divmod(anchor.st_ctime_ns, 10**9)
+        (directory / "fingerprint").write_text(f"{log.st_ino} {anchor.st_ino} {seconds}.{nanoseconds:09}\n")
+    cluster.start_nodes(*snapshots)
+
+
+@contextlib.contextmanager
+def fail_metadata_writes(cluster: Cluster, aggregators: Iterable[str]) -> Iterator[None]:
+    """The aggregators keep folding and storing sums."""
+    paths = [cluster.get_data_directory(node) / "metadata" for node in aggregators]
+    moved_paths = [path.rename(path.with_suffix(".moved")) for path in paths]
+    yield
+    for path, moved_path in zip(paths, moved_paths, strict=True):
+        moved_path.rename(path)
+
+
+def wait_for_silent_aggregators(cluster: Cluster, names: Iterable[str]) -> None:
+    """Waits until `recover` is refused because of exactly `names`."""
+    expected = f"later rounds: {', '.join(names)};"
+    wait_until(
+        lambda: cluster.run_command("recover").expect_error(EXIT_REFUSED)["message"],
+        "reports of the other aggregators",
+        lambda message: expected in message,
+    )
 
 
 def wait_for_warning(cluster: Cluster, text: str) -> None:
@@ -55,7 +89,7 @@ def wait_for_stored_heads(cluster: Cluster, nodes: list[str], last_round: int, h
 
 
 def wait_for_stored_actions(cluster: Cluster, node: str) -> None:
-    """The leader itself waits only briefly for an aggregator to store a change."""
+    """The leader itself waits for at most two aggregators to store a change."""
     expected = cluster.run_command("audit", "actions").expect_success()["after"]
     wait_until(lambda: _read_head(cluster, node)["actions"]["last_version"] >= expected, "stored actions")
 
@@ -70,7 +104,7 @@ class LostPeriod:
         self.stale_nodes, self.current_nodes = aggregators[:2], aggregators[2:]
         cluster.kill_nodes(*self.stale_nodes)
 
-    def restore_without_current_nodes(self) -> None:
+    def restore_without_current_nodes(self, restore: Callable[..., None] = restore_coordinators) -> None:
         cluster = self.cluster
         rounds = cluster.run_command("round", "list").expect_success()["rounds"]
         wait_for_stored_heads(
@@ -78,13 +112,9 @@ class LostPeriod:
         )
         wait_for_stored_actions(cluster, self.current_nodes[0])
         cluster.kill_nodes(*self.current_nodes)
-        restore_coordinators(cluster, self.snapshots)
+        restore(cluster, self.snapshots)
         starts = cluster.spawn_nodes(self.stale_nodes)
-        wait_until(
-            lambda: cluster.run_command("recover").last_line.get("message", ""),
-            "reports of the stale aggregators",
-            lambda message: f"later rounds: {', '.join(self.current_nodes)};" in message,
-        )
+        wait_for_silent_aggregators(cluster, self.current_nodes)
         cluster.run_command("recover", "--skip-silent").expect_success()
         for start in starts:
             start.wait_for_exit()

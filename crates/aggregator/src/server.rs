@@ -97,6 +97,12 @@ impl Server {
             _stripes =
                 self.stripes.register_stream((identity.clone(), stream), count, &mut reader, &mut writer).await?;
         }
+        // A restore brings back the coordinators that were removed since the backup, and any of them may lead the recovery.
+        if !matches!(request, DataRequest::GetBootId | DataRequest::ReadMetadata(_))
+            && let Err(error) = self.node.check_revocation(&identity)
+        {
+            return send_reply(&mut writer, Err(error)).await;
+        }
         let threads = &self.node.uploads.threads;
         if let DataRequest::Upload { round } = request {
             let (node, (reader, writer)) = (self.node.clone(), reader.move_to_runtime(writer, threads.get_runtime())?);
@@ -142,9 +148,11 @@ impl Server {
     }
 
     fn admit_identity(&self, identity: &Identity) -> Result<Option<OwnedSemaphorePermit>> {
-        // The first assignment has the revocations. Before it, a coordinator connects to check the registration.
-        let has_assignment = self.node.state.lock().cursor.version != Default::default();
-        if !has_assignment && !matches!(identity, Identity::Coordinator(_)) {
+        // A coordinator connects before the first assignment, which has the revocations, to check the registration.
+        if matches!(identity, Identity::Coordinator(_)) {
+            return Ok(None);
+        }
+        if self.node.state.lock().cursor.version == Default::default() {
             let message = format!("{} has no assignment from a leader yet", self.node.config.name);
             return Err(Error::new(ErrorCode::Unavailable, message));
         }

@@ -29,7 +29,8 @@ macro_rules! define_id {
 }
 
 define_id!(
-    /// A round number. Rounds count from 1 and a number is never reused.
+    /// A round number. Rounds count from 1 and a number is never reused. A recovery can skip 10^12 numbers, so no code
+    /// may iterate over a range of them.
     RoundId(u64)
 );
 define_id!(

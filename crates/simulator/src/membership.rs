@@ -120,7 +120,7 @@ impl Simulation {
         };
         let mirrors: Vec<_> = indexes.iter().map(build_mirror).collect();
         let now_ms = self.events.get_now_ms().saturating_add_signed(self.get_state().get_clock_offset_ms());
-        let outcome = recover_state(&mut self.control.state, &mirrors, TimelineId(self.random.random()), now_ms);
+        let outcome = recover_state(&mut self.control.state, &mirrors, false, TimelineId(self.random.random()), now_ms);
         self.statistics.recovery_count += u64::from(outcome.is_some());
         self.check_recovery(&lost);
         self.mirror_metadata();

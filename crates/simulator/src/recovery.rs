@@ -1,12 +1,13 @@
 //! What a restarted leader and `shardfold recover --skip-silent --discard-unrecoverable` log.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use shardfold_core::cluster::{ClusterState, Command, FeatureVersion, PositionReports, Recovery, TimelineCommand};
-use shardfold_core::error::Result;
+use shardfold_core::cluster::{ClusterState, Command, Configuration, PositionReports, TimelineCommand};
+use shardfold_core::error::{Error, Result};
 use shardfold_core::ids::{NodeName, RoundId, TimelineId, Version};
-use shardfold_core::protocol::metadata::{Position, PositionReport};
+use shardfold_core::protocol::metadata::{MetadataHead, Position, PositionReport};
 
 /// What one running aggregator has seen.
 pub(crate) struct Mirror {
@@ -20,66 +21,88 @@ impl Mirror {
         PositionReport {
             stored: self.stored.as_ref().map(|state| state.build_metadata_head(self.node.clone())),
             assigned: self.assigned,
+            lacks_records: false,
         }
     }
 }
 
 pub(crate) struct RecoveryOutcome {
-    pub source: Option<Rc<ClusterState>>,
-    pub discarded_rounds: Vec<RoundId>,
+    /// The last state of each lost log.
+    pub sources: Vec<Rc<ClusterState>>,
+    pub discarded_rounds: BTreeMap<RoundId, Error>,
 }
 
-/// Begins `timeline`. Returns `None` if no aggregator has seen a later state.
+fn apply_command(state: &mut ClusterState, now_ms: u64, command: TimelineCommand) -> Result<()> {
+    state.apply(Version(state.get_version().0 + 1), now_ms, Command::Timeline(command)).map(drop)
+}
+
+/// Begins a timeline whose ID follows from `timeline`. Returns `None` if no aggregator can have seen a later state.
+///
+/// `is_copy` says whether the coordinators know that they were restored. After a block-level snapshot they do not.
 pub(crate) fn recover_state(
     state: &mut ClusterState,
     mirrors: &[Mirror],
+    is_copy: bool,
     timeline: TimelineId,
     now_ms: u64,
 ) -> Option<RecoveryOutcome> {
-    let apply_command = |state: &mut ClusterState, command| -> Result<()> {
-        state.apply(Version(state.get_version().0 + 1), now_ms, Command::Timeline(command)).map(drop)
-    };
     let mut reports = PositionReports::default();
     for mirror in mirrors {
         let (node, report) = (mirror.node.clone(), Box::new(mirror.build_position_report()));
         reports.record_report(&node, &report);
         if state.is_behind(&report) {
-            apply_command(state, TimelineCommand::Suspend { node, report }).expect("a suspension applies");
+            apply_command(state, now_ms, TimelineCommand::Suspend { node, report }).expect("a suspension applies");
         }
     }
-    if state.get_suspension().is_none() {
-        apply_command(state, TimelineCommand::Begin(timeline)).expect("the timeline begins");
+    let mut outcome = RecoveryOutcome { sources: Vec::new(), discarded_rounds: BTreeMap::new() };
+    let mut lost_logs: Vec<(MetadataHead, Configuration)> = Vec::new();
+    for (node, head) in reports.list_later_heads(state) {
+        if !lost_logs.iter().any(|(_, configuration)| configuration.has_reached(head.position)) {
+            let stored = mirrors.iter().find(|mirror| mirror.node == node).and_then(|mirror| mirror.stored.clone());
+            let stored = stored.expect("the aggregator has a head");
+            lost_logs.push((head, stored.build_configuration()));
+            outcome.sources.push(stored);
+        }
+    }
+    let skipped: BTreeSet<_> =
+        reports.list_silent_aggregators(state, &lost_logs).into_iter().map(|spec| spec.name.clone()).collect();
+    if state.get_suspension().is_none() && (skipped.is_empty() || !is_copy) {
+        apply_command(state, now_ms, TimelineCommand::Begin(timeline)).expect("the timeline begins");
         return None;
     }
-    let mut outcome = RecoveryOutcome { source: None, discarded_rounds: Vec::new() };
-    let source = reports.list_later_heads(state).into_iter().next().map(|(node, head)| {
-        let stored = mirrors.iter().find(|mirror| mirror.node == node).and_then(|mirror| mirror.stored.clone());
-        let stored = outcome.source.insert(stored.expect("the aggregator has a head"));
-        let configuration = stored.build_configuration();
-        for id in state.list_lost_rounds(&head, &configuration).into_iter().map(RoundId) {
-            let round = Arc::unwrap_or_clone(stored.load_round(id).expect("the round is stored"));
-            let imported = state
-                .build_import(&head, &configuration, round)
-                .and_then(|command| command.map_or(Ok(()), |command| apply_command(state, command)));
-            outcome.discarded_rounds.extend(imported.is_err().then_some(id));
+    for index in 0..lost_logs.len().max(1) {
+        let timeline = TimelineId(timeline.0.wrapping_add(index as u64));
+        let mut recovery = state.build_recovery(timeline, &lost_logs[index..], &skipped, now_ms);
+        if let Some((head, configuration)) = lost_logs.get(index) {
+            let discarded = import_records(state, &outcome.sources[index], head, configuration, now_ms);
+            recovery.discarded_rounds = discarded.keys().copied().collect();
+            outcome.discarded_rounds.extend(discarded);
         }
-        for action in head.actions.indexes.iter().flat_map(|index| stored.load_action_page(index)) {
-            if state.is_action_lost(&action) {
-                apply_command(state, TimelineCommand::ImportAction(Box::new(action))).expect("the action applies");
-            }
-        }
-        (head, configuration)
-    });
-    let later_configuration = source.as_ref().map(|(_, configuration)| configuration);
-    let has_silent_aggregator = !reports.list_silent_aggregators(state, later_configuration).is_empty();
-    let recovery = Recovery {
-        timeline,
-        source,
-        has_silent_aggregator,
-        feature_version: FeatureVersion::BASELINE,
-        has_action_gap: has_silent_aggregator,
-        discarded_rounds: outcome.discarded_rounds.clone(),
-    };
-    apply_command(state, TimelineCommand::Recover(Box::new(recovery))).expect("the recovery applies");
+        apply_command(state, now_ms, TimelineCommand::Recover(Box::new(recovery))).expect("the recovery applies");
+    }
     Some(outcome)
+}
+
+/// Returns the rounds that it could not import.
+fn import_records(
+    state: &mut ClusterState,
+    stored: &ClusterState,
+    head: &MetadataHead,
+    configuration: &Configuration,
+    now_ms: u64,
+) -> BTreeMap<RoundId, Error> {
+    let mut discarded_rounds = BTreeMap::new();
+    for id in state.list_lost_rounds(head, configuration).into_iter().map(RoundId) {
+        let round = Arc::unwrap_or_clone(stored.load_round(id).expect("the round is stored"));
+        let imported = state
+            .build_import(head, configuration, round)
+            .and_then(|command| command.map_or(Ok(()), |command| apply_command(state, now_ms, command)));
+        discarded_rounds.extend(imported.err().map(|error| (id, error)));
+    }
+    for action in head.actions.indexes.iter().flat_map(|index| stored.load_action_page(index)) {
+        if state.is_action_lost(&action) {
+            apply_command(state, now_ms, TimelineCommand::ImportAction(Box::new(action))).expect("the action applies");
+        }
+    }
+    discarded_rounds
 }

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 use shardfold_core::digest::Digest;
 use shardfold_core::ids::RoundSet;
 use shardfold_core::protocol::metadata::{MetadataHead, MetadataPart};
-use tempfile::NamedTempFile;
+use tempfile::{NamedTempFile, TempPath};
 
 use crate::buffer::PAGE_BYTES;
 use crate::store::DataDirectory;
@@ -59,12 +59,18 @@ impl MetadataFiles {
         }
     }
 
+    /// Returns whether the files take over 1% of `disk_limit` or of the free space.
+    pub fn is_over_budget(&self) -> io::Result<bool> {
+        let budget_bytes = self.directory.limit_bytes.min(self.directory.measure_free_bytes()?) / 100;
+        Ok(self.directory.metadata_bytes.load(Ordering::Relaxed) > budget_bytes)
+    }
+
     pub fn create_file(&self) -> io::Result<NamedTempFile> {
         NamedTempFile::with_prefix_in(TEMPORARY_PREFIX, &self.path)
     }
 
     /// `file` is synced already.
-    pub fn persist_file(&self, file: NamedTempFile, path: &Path) -> io::Result<()> {
+    pub fn persist_file(&self, file: TempPath, path: &Path) -> io::Result<()> {
         let replaced_bytes = measure_file_bytes(path);
         file.persist(path)?;
         self.directory
@@ -82,7 +88,7 @@ impl MetadataFiles {
         let body = rmp_serde::to_vec_named(head).map_err(io::Error::other)?;
         let mut file = self.create_file()?;
         append_and_sync(&mut file, &[&Digest::hash_parts(&[&body]).0, body.as_slice()].concat())?;
-        self.persist_file(file, &self.path.join(HEAD_FILE))
+        self.persist_file(file.into_temp_path(), &self.path.join(HEAD_FILE))
     }
 }
 

@@ -15,6 +15,7 @@ use shardfold_core::ids::{RoundId, RoundSet, TimelineId};
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::metadata::{MIRRORED_RECORD_COUNT, MetadataHead, MetadataPart, Position, PositionReport};
 use shardfold_transport::FrameWriter;
+use tempfile::TempPath;
 use tokio::io::AsyncReadExt;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
@@ -33,6 +34,8 @@ const RECENT_RECORD_COUNT: usize = 4;
 const DISK_BYTES_PER_RECORD: u64 = 64 << 20;
 /// The kinds of numbered parts.
 const RECORD_KINDS: [fn(u64) -> MetadataPart; 2] = [|id| MetadataPart::Round(RoundId(id)), MetadataPart::Actions];
+const ROUND_KIND: usize = 0;
+const PAGE_KIND: usize = 1;
 const BACKFILL_INTERVAL: Duration = Duration::from_millis(50);
 const READ_BYTES: usize = 64 << 10;
 
@@ -61,18 +64,28 @@ pub async fn mirror_metadata(node: Arc<Node>, timelines: watch::Sender<TimelineI
         };
         let Response::MetadataHead(head) = response else { continue };
         node.tls.retire_cas(head.retired_ca_count)?;
-        if *timelines.borrow() != head.position.timeline {
-            // The versions of two timelines do not compare, so the next assignment must be a whole one.
-            let state = &mut *node.state.lock();
-            (state.timeline, state.cursor) = (head.position.timeline, Default::default());
-            timelines.send_replace(state.timeline);
+        // A registered aggregator without a head has lost its disk, so the first head precedes the registration.
+        let (timeline, is_first_head) = (head.position.timeline, mirror.head.is_none());
+        if !is_first_head {
+            enter_timeline(&node, &timelines, timeline);
         }
-        if let Err(error) = mirror.store_head(*head).await {
+        let result = mirror.store_head(*head).await;
+        enter_timeline(&node, &timelines, timeline);
+        if let Err(error) = result {
             tracing::warn!("cannot store the metadata: {error:#}");
             if !error.downcast_ref::<Error>().is_some_and(|error| error.code.is_retryable()) {
                 sleep(RETRY_DELAY).await;
             }
         }
+    }
+}
+
+fn enter_timeline(node: &Node, timelines: &watch::Sender<TimelineId>, timeline: TimelineId) {
+    if *timelines.borrow() != timeline {
+        // The versions of two timelines do not compare, so the next assignment must be a whole one.
+        let state = &mut *node.state.lock();
+        (state.timeline, state.cursor) = (timeline, Default::default());
+        timelines.send_replace(timeline);
     }
 }
 
@@ -82,9 +95,14 @@ fn select_newest(numbers: &RoundSet, count: usize) -> RoundSet {
 
 impl Mirror {
     fn build_position_report(&self) -> PositionReport {
+        let stored = self
+            .head
+            .as_ref()
+            .map(|head| MetadataHead { surplus_records: self.list_surplus_records(head), ..head.clone() });
         let state = self.node.state.lock();
         PositionReport {
-            stored: self.head.clone(),
+            lacks_records: stored.as_ref().is_none_or(|head| !head.rounds.kept.is_subset(&self.records[ROUND_KIND])),
+            stored,
             assigned: Position { timeline: state.timeline, version: state.cursor.version },
         }
     }
@@ -103,35 +121,60 @@ impl Mirror {
         [head.collect_mirrored_rounds(count), select_newest(&head.actions.indexes, count as usize)]
     }
 
+    fn list_surplus_records(&self, head: &MetadataHead) -> [RoundSet; 2] {
+        let listed = self.list_records(head);
+        [ROUND_KIND, PAGE_KIND].map(|kind| &self.records[kind] - &listed[kind])
+    }
+
     async fn store_head(&mut self, head: MetadataHead) -> anyhow::Result<()> {
-        // A file that the stored head does not list may be an incomplete page, or from a log that was lost since.
-        let stored = self.head.as_ref().filter(|stored| stored.fork_count == head.fork_count);
+        let stored = self.head.as_ref();
+        let is_merged = stored.is_some_and(|stored| stored.fork_count != head.fork_count);
         let grown_page =
             stored.filter(|stored| stored.actions != head.actions).and_then(|stored| stored.actions.indexes.max());
-        self.delete_other_records(&stored.map(|stored| self.list_records(stored)).unwrap_or_default()).await?;
-        if self.configuration != Some(head.configuration) {
-            self.fetch_part(MetadataPart::Configuration, head.position).await?;
-            self.configuration = Some(head.configuration);
+        // A file beyond the stored head may be an incomplete page, or from a log that was lost since.
+        let mut invalid = self.records.clone();
+        if let Some(stored) = stored {
+            invalid[ROUND_KIND] -= stored.collect_mirrored_rounds(u64::MAX);
+            invalid[PAGE_KIND].remove_range(..stored.actions.indexes.max().map_or(0, |index| index + 1));
         }
-        let [rounds, pages] = self.list_records(&head).map(|numbers| select_newest(&numbers, RECENT_RECORD_COUNT));
-        let rounds = rounds | select_newest(&head.rounds.kept, RECENT_RECORD_COUNT);
-        let mut missing = [rounds - &self.records[0], pages - &self.records[1]];
-        missing[1].extend(grown_page);
-        for (kind, numbers) in missing.into_iter().enumerate() {
-            for number in numbers {
-                self.fetch_record(kind, number, head.position).await?;
-            }
+        self.delete_records(invalid).await?;
+        let [mut rounds, mut pages] = self.list_records(&head);
+        // After a merge of two logs any record can differ, and may exist nowhere else. So each is replaced first.
+        if !is_merged {
+            let recent =
+                select_newest(&rounds, RECENT_RECORD_COUNT) | select_newest(&head.rounds.kept, RECENT_RECORD_COUNT);
+            rounds = recent - &self.records[ROUND_KIND];
+            pages = select_newest(&pages, RECENT_RECORD_COUNT) - &self.records[PAGE_KIND];
+            pages.extend(grown_page);
         }
+        for number in rounds {
+            self.fetch_record(ROUND_KIND, number, head.position).await?;
+        }
+        // The stored head stays valid if a read fails, because these parts are renamed only after the last one.
+        let configuration = (self.configuration != Some(head.configuration)).then_some(MetadataPart::Configuration);
+        let mut fetched = Vec::new();
+        for part in pages.iter().map(MetadataPart::Actions).chain(configuration) {
+            fetched.push((part, self.fetch_part(part, head.position).await?));
+        }
+        if is_merged {
+            self.delete_records(self.list_surplus_records(&head)).await?;
+        }
+        for (part, file) in fetched {
+            self.persist_part(part, file).await?;
+        }
+        self.records[PAGE_KIND] |= pages;
+        self.configuration = Some(head.configuration);
         if self.head.as_ref() != Some(&head) {
             self.head = Some(self.run_blocking(|files| files.write_head(&head).map(|()| head)).await?);
         }
         Ok(())
     }
 
-    /// Deletes and fetches records until they are those of the head. The next call repeats what fails.
+    /// Fetches the missing records of the head. The next call repeats what fails.
     async fn reconcile_records(&mut self) -> Infallible {
-        if let Some((position, records)) = self.head.as_ref().map(|head| (head.position, self.list_records(head))) {
-            let _ = self.delete_other_records(&records).await;
+        if let Some(head) = &self.head {
+            let (position, records) = (head.position, self.list_records(head));
+            let _ = self.trim_surplus_records(self.list_surplus_records(head)).await;
             for (kind, numbers) in records.into_iter().enumerate() {
                 for number in (numbers - &self.records[kind]).into_iter().rev() {
                     let _ = self.fetch_record(kind, number, position).await;
@@ -142,9 +185,20 @@ impl Mirror {
         std::future::pending().await
     }
 
-    async fn delete_other_records(&mut self, kept: &[RoundSet; 2]) -> io::Result<()> {
-        for (kind, kept) in kept.iter().enumerate() {
-            for number in &self.records[kind] - kept {
+    /// Deletes the oldest of `surplus` until the rest fit.
+    async fn trim_surplus_records(&mut self, mut surplus: [RoundSet; 2]) -> io::Result<()> {
+        while surplus.iter().any(|numbers| !numbers.is_empty())
+            && self.run_blocking(MetadataFiles::is_over_budget).await?
+        {
+            let oldest = surplus.each_mut().map(|numbers| numbers.min().filter(|&number| numbers.remove(number)));
+            self.delete_records(oldest.map(RoundSet::from_iter)).await?;
+        }
+        Ok(())
+    }
+
+    async fn delete_records(&mut self, records: [RoundSet; 2]) -> io::Result<()> {
+        for (kind, numbers) in records.into_iter().enumerate() {
+            for number in numbers {
                 self.records[kind].remove(number);
                 self.run_blocking(move |files| files.delete_file(&files.get_path(RECORD_KINDS[kind](number)))).await?;
             }
@@ -153,12 +207,13 @@ impl Mirror {
     }
 
     async fn fetch_record(&mut self, kind: usize, number: u64, position: Position) -> anyhow::Result<()> {
-        self.fetch_part(RECORD_KINDS[kind](number), position).await?;
+        let part = RECORD_KINDS[kind](number);
+        self.persist_part(part, self.fetch_part(part, position).await?).await?;
         self.records[kind].insert(number);
         Ok(())
     }
 
-    async fn fetch_part(&self, part: MetadataPart, position: Position) -> anyhow::Result<()> {
+    async fn fetch_part(&self, part: MetadataPart, position: Position) -> anyhow::Result<TempPath> {
         let mut file = self.run_blocking(MetadataFiles::create_file).await?;
         let (mut offset, mut checksum, mut is_complete) = (0, None, false);
         while !is_complete {
@@ -171,7 +226,11 @@ impl Mirror {
             (offset, is_complete) = (offset + chunk.bytes.len(), chunk.is_last);
             file = self.run_blocking(move |_| append_and_sync(&mut file, &chunk.bytes).map(|()| file)).await?;
         }
-        Ok(self.run_blocking(move |files| files.persist_file(file, &files.get_path(part))).await?)
+        Ok(file.into_temp_path())
+    }
+
+    async fn persist_part(&self, part: MetadataPart, file: TempPath) -> io::Result<()> {
+        self.run_blocking(move |files| files.persist_file(file, &files.get_path(part))).await
     }
 }
 

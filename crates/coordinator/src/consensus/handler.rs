@@ -1,6 +1,5 @@
 //! Answers the calls of other coordinators.
 
-use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use anyhow::{bail, ensure};
@@ -53,15 +52,24 @@ impl PeerSession {
         if !matches!(request, PeerRequest::Ping) {
             raft_node.check_caller(&self.peer, boot_id).await?;
         }
+        let has_diverged = |lineage: Option<_>| {
+            lineage.is_some_and(|other| raft_node.storage.machine.read_state().has_diverged_from(other))
+        };
         match request {
-            PeerRequest::Raft { target, caller_address, is_state_confirmed, request } => {
+            PeerRequest::Raft { target, caller_address, is_state_confirmed, lineage, request } => {
                 self.check_revocation(raft_node)?;
+                ensure!(
+                    !has_diverged(lineage),
+                    "{} and {} have the logs of different restores.",
+                    raft_node.name,
+                    self.peer
+                );
                 *raft_node.leader_address.lock() = caller_address;
                 let is_ignored = raft_node.reachability.lock().is_ignored(&self.peer, Instant::now());
                 ensure!(!is_ignored, "{} cannot connect to {}. Check its firewall.", raft_node.name, self.peer);
                 let response = self.handle_raft_request(raft_node, target, *request).await?;
-                if matches!(response, PeerResponse::Appended(Ok(_))) {
-                    raft_node.peers.is_state_confirmed.store(is_state_confirmed, Ordering::Relaxed);
+                if is_state_confirmed && matches!(response, PeerResponse::Appended(Ok(_))) {
+                    raft_node.confirm_log().await;
                 }
                 Ok(response)
             }
@@ -84,7 +92,7 @@ impl PeerSession {
                     raise_term(raft_node, term).await?;
                 }
                 let (report, members) = raft_node.storage.build_report().await?;
-                Ok(PeerResponse::Report { report, members })
+                Ok(PeerResponse::Report { report, members, continuity: Some(raft_node.get_own_continuity()) })
             }
             PeerRequest::GetClock => Ok(PeerResponse::Clock(raft_node.clock.get_reading())),
             PeerRequest::Ping => Ok(PeerResponse::Pong),
@@ -93,9 +101,9 @@ impl PeerSession {
                 raft_node.handle_handover(&self.peer, raft_id, kind, redirected_for).await?;
                 Ok(PeerResponse::Pong)
             }
-            PeerRequest::Join { raft_id, is_new } => {
-                Ok(PeerResponse::Joined(raft_node.handle_join(&self.peer, raft_id, is_new).await))
-            }
+            PeerRequest::Join { raft_id, is_new, lineage } => Ok(PeerResponse::Joined(
+                raft_node.handle_join(&self.peer, raft_id, is_new, has_diverged(lineage)).await,
+            )),
         }
     }
 

@@ -78,7 +78,8 @@ impl RaftNode {
     }
 
     async fn request_join(&self, is_new: bool) -> anyhow::Result<JoinOutcome> {
-        let request = &PeerRequest::Join { raft_id: self.storage.log.get_raft_id(), is_new };
+        let lineage = Some(self.storage.machine.read_state().get_lineage());
+        let request = &PeerRequest::Join { raft_id: self.storage.log.get_raft_id(), is_new, lineage };
         let member_addresses = self.storage.build_report().await?.1.into_iter().map(|member| member.address);
         let mut addresses: BTreeSet<_> = member_addresses.chain(self.peers.configured_addresses.clone()).collect();
         addresses.extend(self.leader_address.lock().clone());
@@ -99,24 +100,38 @@ impl RaftNode {
         Ok(JoinOutcome::Undecided)
     }
 
-    pub(super) async fn handle_join(&self, name: &str, raft_id: RaftId, is_new: bool) -> JoinOutcome {
+    pub(super) async fn handle_join(
+        &self,
+        name: &str,
+        raft_id: RaftId,
+        is_new: bool,
+        has_diverged: bool,
+    ) -> JoinOutcome {
         let Some(raft) = self.get_raft().filter(|raft| raft.is_leader()) else {
             return self
                 .find_remote_leader()
                 .map_or(JoinOutcome::Undecided, |leader| JoinOutcome::Redirect(leader.address));
         };
-        let decided = tokio::time::timeout(LEADER_TIMEOUT, self.decide_join(raft, name, raft_id, is_new)).await;
+        let decided =
+            tokio::time::timeout(LEADER_TIMEOUT, self.decide_join(raft, name, raft_id, is_new, has_diverged)).await;
         decided.ok().and_then(anyhow::Result::ok).unwrap_or(JoinOutcome::Undecided)
     }
 
-    async fn decide_join(&self, raft: &Raft, name: &str, raft_id: RaftId, is_new: bool) -> anyhow::Result<JoinOutcome> {
+    async fn decide_join(
+        &self,
+        raft: &Raft,
+        name: &str,
+        raft_id: RaftId,
+        is_new: bool,
+        has_diverged: bool,
+    ) -> anyhow::Result<JoinOutcome> {
         let _guard = self.membership_lock.lock().await;
         // After this, the applied membership reflects every change that was confirmed to the caller.
         raft.ensure_linearizable(ReadPolicy::ReadIndex).await?;
         let Some(address) = self.list_coordinators().remove(name) else { return Ok(JoinOutcome::Unlisted) };
         let applied = self.storage.machine.get_membership();
         if applied.get_node(&raft_id).is_some() {
-            return Ok(JoinOutcome::Member);
+            return Ok(if has_diverged { JoinOutcome::Retired } else { JoinOutcome::Member });
         }
         if !is_new {
             return Ok(JoinOutcome::Retired);

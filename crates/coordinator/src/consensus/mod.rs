@@ -1,6 +1,7 @@
 //! One coordinator's part in Raft: the restart gate, the calls between coordinators, and membership.
 
 mod clock_sync;
+mod continuity;
 mod disk;
 mod duplicates;
 mod elections;
@@ -17,6 +18,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+pub use continuity::Continuity;
 pub use handler::PeerSession;
 pub use handover::ClientKind;
 use openraft::async_runtime::WatchReceiver;
@@ -53,6 +55,7 @@ pub struct RaftNode {
     /// Why this coordinator does not vote, and the remedy.
     warning: Mutex<Option<String>>,
     is_disk_hung: AtomicBool,
+    is_log_confirmed: AtomicBool,
     /// The address of the last leader that this coordinator knows. Its own files may not list that one.
     leader_address: Mutex<Option<String>>,
     reachability: Mutex<reachability::Reachability>,
@@ -68,6 +71,7 @@ impl RaftNode {
             peers,
             client_traffic: Default::default(),
             running: OnceLock::new(),
+            is_log_confirmed: AtomicBool::new(false),
             vote_lock: Default::default(),
             membership_lock: Default::default(),
             warning: Mutex::default(),

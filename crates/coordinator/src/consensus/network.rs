@@ -80,8 +80,14 @@ impl RaftClient {
         let membership = self.storage.machine.get_membership();
         let caller_address = membership.get_node(&self.storage.log.get_raft_id()).map(|member| member.address.clone());
         let is_state_confirmed = self.client.peers.is_state_confirmed.load(Ordering::Relaxed);
-        let request =
-            PeerRequest::Raft { target: self.target, caller_address, is_state_confirmed, request: Box::new(request) };
+        let lineage = Some(self.storage.machine.read_state().get_lineage());
+        let request = PeerRequest::Raft {
+            target: self.target,
+            caller_address,
+            is_state_confirmed,
+            lineage,
+            request: Box::new(request),
+        };
         let result = self.client.call_with_hedging(&request, option.soft_ttl()).await.map(|(_, response)| response);
         self.client.peers.record_response(&self.name, result.as_ref().ok());
         result.map_err(|error| {

@@ -15,6 +15,7 @@ use openraft::raft::{
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use shardfold_core::cluster::Lineage;
 use shardfold_core::gate::Report;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{NodeName, Version};
@@ -52,6 +53,9 @@ pub enum PeerRequest {
         caller_address: Option<String>,
         /// The caller's `Peers::is_state_confirmed`.
         is_state_confirmed: bool,
+        /// Release 0.3.0 does not send it.
+        #[serde(default)]
+        lineage: Option<Lineage>,
         request: Box<RaftRequest>,
     },
     /// For the caller's restart gate. The receiver first raises its term to `fence_term`.
@@ -62,6 +66,8 @@ pub enum PeerRequest {
     Join {
         raft_id: RaftId,
         is_new: bool,
+        #[serde(default)]
+        lineage: Option<Lineage>,
     },
     Ping,
     GetClock,
@@ -123,6 +129,9 @@ pub enum PeerResponse {
     Report {
         report: Report<NodeName>,
         members: Vec<Member>,
+        /// Release 0.3.0 does not send it.
+        #[serde(default)]
+        continuity: Option<super::Continuity>,
     },
     Joined(JoinOutcome),
     Pong,
@@ -137,7 +146,7 @@ pub enum JoinOutcome {
     /// Holds the leader's address.
     Redirect(String),
     Member,
-    /// The Raft ID was replaced. The caller needs a new one.
+    /// The Raft ID was replaced, or its log has diverged. The caller needs a new one.
     Retired,
     /// The cluster has no coordinator of the caller's name.
     Unlisted,
@@ -156,7 +165,7 @@ pub struct Peers {
     pub(super) boot_ids: Mutex<BootIds>,
     /// Cancelled by the response `Replaced`.
     pub replaced: CancellationToken,
-    /// Whether the aggregators have confirmed, to this process or to its leader, that the log is not an old copy.
+    /// Whether this process leads, and has found since its election that the log is not an old copy.
     pub is_state_confirmed: AtomicBool,
     /// From the configuration file, which may be older than the membership.
     pub configured_addresses: Vec<String>,

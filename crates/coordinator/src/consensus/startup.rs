@@ -6,13 +6,13 @@ use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use shardfold_core::gate::{Decision, Floor, Gate};
+use shardfold_core::gate::{Ballot, Decision, Floor, Gate};
 use shardfold_core::ids::NodeName;
 
 use super::network::Network;
 use super::peer::{PeerClient, PeerRequest, PeerResponse};
-use super::{RaftNode, build_config};
-use crate::types::{Raft, Vote};
+use super::{Continuity, RaftNode, build_config};
+use crate::types::{NO_RAFT_ID, Raft, Vote};
 
 /// The pause between two requests to one peer doubles within this range.
 const REPORT_INTERVAL: std::ops::Range<Duration> = Duration::from_millis(10)..Duration::from_millis(100);
@@ -25,7 +25,7 @@ impl RaftNode {
         let floor = if self.storage.is_fresh { Floor::default() } else { self.wait_for_gate(trust_disk).await? };
         let _guard = self.vote_lock.lock().await;
         let (log, machine) = (self.storage.log.clone(), self.storage.machine.clone());
-        // A restored backup has a log and no vote.
+        // A backup that release 0.3.0 restored has a log and no vote.
         let ballot = floor.ballot.max(floor.last_log.map(|position| position.ballot).unwrap_or_default());
         log.raise_vote(Vote::new(ballot.term, ballot.raft_id)).await?;
         let (raft_id, config) = (log.get_raft_id(), Arc::new(build_config().validate()?));
@@ -43,7 +43,8 @@ impl RaftNode {
         let mut configured_addresses = self.peers.configured_addresses.clone();
         let mut calls = FuturesUnordered::new();
         let mut is_logged = false;
-        let floor = loop {
+        let mut has_restored_peer = false;
+        let mut floor = loop {
             let is_overdue = started_at.elapsed() > GRACE_PERIOD;
             match gate.compute_decision() {
                 Decision::Open(floor) => break floor,
@@ -69,7 +70,10 @@ impl RaftNode {
             }
             let (client, delay, reply) = calls.next().await.expect("a closed gate has a voter to call");
             match reply {
-                Some((name, PeerResponse::Report { report, members: reported_members })) if name != self.name => {
+                Some((name, PeerResponse::Report { report, members: reported_members, continuity }))
+                    if name != self.name =>
+                {
+                    has_restored_peer |= continuity == Some(Continuity::Unknown);
                     gate.record_report(name, report);
                     members = reported_members;
                 }
@@ -79,6 +83,10 @@ impl RaftNode {
             let delay = (delay * 2).clamp(REPORT_INTERVAL.start, REPORT_INTERVAL.end);
             calls.push(request_report(client, delay, gate.get_fence_term()));
         };
+        // The gate covers one old disk. With more, a new term makes the leader check the continuity again.
+        if has_restored_peer && !self.storage.is_original {
+            floor.ballot = Ballot { term: floor.ballot.term + 1, raft_id: NO_RAFT_ID };
+        }
         self.set_warning(None);
         Ok(floor)
     }

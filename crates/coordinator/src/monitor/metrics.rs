@@ -77,11 +77,12 @@ impl StateCollector {
         let raft_node = self.service.get_raft_node();
         let raft = raft_node.get_raft().map(get_metrics);
         let applied_count = raft.as_ref().map_or(0, |metrics| metrics.last_applied.next_index());
-        let term = raft_node.storage.log.get_vote().map_or(0, |vote| vote.leader_id.term);
+        // A restore raises the term above the integers that a sample can hold exactly.
+        let term = raft_node.storage.log.get_vote().map_or(0, |vote| vote.leader_id.term) % 10_u64.pow(15);
         [
             ("coordinator_is_leader", "1 on the leader.", self.service.is_leading().into()),
             ("coordinator_is_voting", "0 while gated or catching up.", raft_node.is_voting().into()),
-            ("coordinator_term", "The Raft term.", term as f64),
+            ("coordinator_term", "The Raft term, modulo 10^15.", term as f64),
             ("coordinator_applied_index", "The last applied log index.", applied_count.saturating_sub(1) as f64),
             ("coordinator_log_entries", "Entries kept in the Raft log.", raft_node.storage.log.count_entries() as f64),
         ]

@@ -52,14 +52,26 @@ pub async fn check_registration(raft_node: &RaftNode, name: &str, boot_id: u64, 
     Err(Error::new(ErrorCode::Conflict, message))
 }
 
+pub async fn is_reachable(raft_node: &RaftNode, name: &str, address: &str) -> bool {
+    call_aggregator(raft_node, name, address, DataRequest::GetBootId).await.is_ok()
+}
+
+/// Fails with `NotFound` if the aggregator has answered, and its file is missing or damaged.
 pub async fn read_part<T: DeserializeOwned>(
     raft_node: &RaftNode,
     name: &str,
     address: &str,
     part: MetadataPart,
-) -> anyhow::Result<T> {
-    let (byte_count, mut reader) = call_aggregator(raft_node, name, address, DataRequest::ReadMetadata(part)).await?;
-    let mut bytes = vec![0; MAX_CONTROL_MESSAGE_BYTES.min(byte_count as usize)];
-    timeout(PART_TIMEOUT, reader.read_payload(&mut bytes)).await??;
-    Ok(decode_record(&bytes)?)
+) -> Result<T> {
+    let read = async {
+        let (byte_count, mut reader) =
+            call_aggregator(raft_node, name, address, DataRequest::ReadMetadata(part)).await?;
+        let mut bytes = vec![0; MAX_CONTROL_MESSAGE_BYTES.min(byte_count as usize)];
+        timeout(PART_TIMEOUT, reader.read_payload(&mut bytes)).await??;
+        anyhow::Ok(bytes)
+    };
+    let bytes = read.await.map_err(|error| {
+        error.downcast().unwrap_or_else(|error| Error::new(ErrorCode::Unavailable, format!("{error:#}")))
+    })?;
+    decode_record(&bytes).map_err(|error| Error::new(ErrorCode::NotFound, error.to_string()))
 }

@@ -110,6 +110,10 @@ impl Leadership {
         })
     }
 
+    pub fn get_term(&self) -> u64 {
+        self.vote.leader_id.term
+    }
+
     /// Returns when the leadership ends.
     pub async fn run_until_lost(self: Arc<Self>, connections: &ConnectionTable) {
         tracing::info!(term = self.vote.leader_id.term, "leading");

@@ -1,4 +1,4 @@
-//! Serves the metadata that the aggregators store, and holds back replies until one of them has stored it.
+//! Serves the metadata that the aggregators store.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -8,26 +8,25 @@ use parking_lot::Mutex;
 use shardfold_core::cluster::{ClusterState, TimelineCommand};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
-use shardfold_core::ids::Version;
 use shardfold_core::protocol::control::{LONG_POLL_MS, Request, Response};
 use shardfold_core::protocol::metadata::{MetadataChunk, MetadataPart, Position, PositionReport};
-use tokio::sync::{OnceCell, watch};
+use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
+use super::confirmations::Confirmations;
 use super::history_reader::HistoryReader;
+use super::record_holders::RecordHolders;
 use super::restore_check::propose_command;
 use crate::consensus::RaftNode;
 use crate::storage::encode_record;
 
 const CHUNK_BYTES: usize = 256 << 10;
 const CACHED_PART_COUNT: usize = 4;
-/// A cluster whose aggregators are all down must still answer. With a long poll, this is below a client's timeout.
-const STORE_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Mirrors {
-    /// The latest head that an aggregator has stored, or that replies no longer wait for.
-    stored_version: watch::Sender<Version>,
+    pub confirmations: Confirmations,
+    pub record_holders: RecordHolders,
     /// Every aggregator reads the same parts at about the same time.
     cache: Mutex<VecDeque<CachedPart>>,
     history_reader: HistoryReader,
@@ -81,34 +80,14 @@ impl Mirrors {
         Some(result.unwrap_or_else(Response::Error))
     }
 
-    /// Waits until an aggregator has stored every change so far, so that no client learns of one that a recovery
-    /// would lose.
-    pub async fn wait_until_stored(&self, raft_node: &RaftNode) {
-        let version = {
-            let state = raft_node.storage.machine.read_state();
-            let version = state.get_head_position().version;
-            if *self.stored_version.borrow() >= version || !state.has_registered_aggregator() {
-                return;
-            }
-            version
-        };
-        let mut receiver = self.stored_version.subscribe();
-        if timeout(STORE_TIMEOUT, receiver.wait_for(|stored| *stored >= version)).await.is_err() {
-            self.raise_stored_version(version);
-        }
-    }
-
-    fn raise_stored_version(&self, version: Version) {
-        self.stored_version.send_if_modified(|stored| std::mem::replace(stored, version.max(*stored)) < version);
-    }
-
     async fn handle_poll(&self, raft_node: &RaftNode, node: &str, report: &PositionReport) -> Result<Response> {
         check_position_report(raft_node, node, report).await?;
+        self.record_holders.record_report(node, report);
         let machine = &raft_node.storage.machine;
         let mut changes = machine.watch_head();
         let current = machine.read_state().get_head_position();
         if let Some(stored) = report.stored.as_ref().filter(|head| head.position.timeline == current.timeline) {
-            self.raise_stored_version(stored.position.version.min(current.version));
+            self.confirmations.record_head(&machine.read_state(), node, stored.position);
             if stored.position == current && report.assigned.timeline == current.timeline {
                 let _ = timeout(Duration::from_millis(LONG_POLL_MS), changes.changed()).await;
             }

@@ -1,16 +1,19 @@
 //! The control service: answers sites, operators and aggregators as the leader, or redirects them.
 
 mod aggregator_calls;
+mod confirmations;
 mod connections;
 mod history_reader;
 mod keys;
 mod leadership;
 mod mirrors;
+mod record_holders;
 mod recovery;
 mod restore_check;
 mod server;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use connections::ConnectionTable;
 pub use connections::compute_site_connection_limit;
@@ -26,7 +29,7 @@ use shardfold_core::error::Result;
 use shardfold_core::identity::Identity;
 use shardfold_core::leader::{Attempt, Step, build_leaderless_status, compute_site_poll_ms};
 use shardfold_core::protocol::control::{LONG_POLL_MS, Request, Response};
-use shardfold_core::protocol::view::{ClusterStatus, NodeState};
+use shardfold_core::protocol::view::{ClusterStatus, Health, NodeState};
 use shardfold_core::settings::NodeRole;
 use shardfold_transport::receipt::sign_inclusion;
 
@@ -82,19 +85,25 @@ impl Service {
     /// Acts as the leader whenever `raft` elects this coordinator. Returns only if Raft has stopped.
     pub async fn lead_when_elected(&self, raft: &Raft) -> anyhow::Result<()> {
         let raft_node = self.get_raft_node();
+        let mut confirmed_term = None;
         loop {
+            raft_node.peers.is_state_confirmed.store(false, Ordering::Relaxed);
             let leadership = Arc::new(Leadership::acquire(&raft_node, raft, &self.metrics).await?);
             // No request may be answered on a connection from before the log was applied, if it has a retirement.
             self.keys.retire_cas(raft_node.storage.machine.read_state().get_trusted_cas().first_index)?;
-            if RestoreCheck::is_needed(&raft_node) {
-                let check = self.restore_check.write().insert(Arc::new(RestoreCheck::new(raft_node.clone()))).clone();
-                tokio::select! {
-                    () = check.run_until_decided(raft) => {}
+            let term = leadership.get_term();
+            if let Some(check) = RestoreCheck::start_if_needed(&raft_node, confirmed_term == Some(term)).await {
+                let check = self.restore_check.write().insert(Arc::new(check)).clone();
+                confirmed_term = tokio::select! {
+                    has_begun = check.run_until_decided(raft) => has_begun.then_some(term),
                     never = raft_node.finish_own_removal(raft) => match never {},
-                }
+                };
                 *self.restore_check.write() = None;
                 continue;
             }
+            confirmed_term = Some(term);
+            raft_node.confirm_log().await;
+            raft_node.peers.is_state_confirmed.store(true, Ordering::Relaxed);
             if !raft_node.storage.machine.read_state().is_upgraded() {
                 let (caller, command) = (
                     Identity::Coordinator(raft_node.name.clone()),
@@ -166,7 +175,13 @@ impl Service {
         match leadership.handle_request(identity, request, attempt, poll_ms).await {
             None => self.redirect_request(identity, request),
             Some(Step::Respond(Response::Status(mut status))) => {
-                status.warnings.extend(self.get_raft_node().list_warnings());
+                let raft_node = self.get_raft_node();
+                status.warnings.extend(raft_node.list_warnings());
+                if let Err(error) =
+                    self.mirrors.record_holders.check_copies(&raft_node.storage.machine.read_state(), None)
+                {
+                    degrade_status(&mut status, error.message);
+                }
                 Response::Status(status)
             }
             Some(Step::Respond(Response::Done)) if let Request::RemoveNode { node, .. } = request => {
@@ -212,7 +227,9 @@ impl Service {
                 Response::Status(Box::new(status))
             }
             (Some(check), ..) => {
-                Box::pin(check.handle_request(identity, request)).await.unwrap_or_else(Response::Error)
+                Box::pin(check.handle_request(identity, request, || self.connections.collect_node_hellos()))
+                    .await
+                    .unwrap_or_else(Response::Error)
             }
         }
     }
@@ -223,7 +240,10 @@ impl Service {
         match (identity, request, raft_node.get_raft()) {
             // A malformed certificate request must not use up the invitation.
             (_, Request::Enroll { request_pem, .. }, _) => shardfold_transport::pki::check_request(request_pem),
-            (Some(Identity::Operator { .. }), Request::RemoveNode { node, .. }, Some(raft)) => {
+            (Some(Identity::Operator { .. }), Request::RemoveNode { node, force }, Some(raft)) => {
+                if !force {
+                    self.mirrors.record_holders.check_copies(&raft_node.storage.machine.read_state(), Some(node))?;
+                }
                 raft_node.check_removal(raft, node).await
             }
             (Some(Identity::Aggregator(node)), &Request::Register { boot_id, timeline, .. }, _) => {
@@ -303,11 +323,13 @@ impl Service {
         attempt: Attempt,
         poll_ms: u64,
     ) -> Response {
+        let was_leading = self.is_leading();
         let response = self.handle_poll(identity, request, attempt, poll_ms).await;
-        if !identity.is_some_and(Identity::is_node) && self.is_leading() {
-            self.mirrors.wait_until_stored(&self.get_raft_node()).await;
+        if identity.is_some_and(Identity::is_node) || !was_leading && !self.is_leading() {
+            return response;
         }
-        response
+        let head = self.raft_node.read().storage.machine.read_state().get_head_position();
+        self.mirrors.confirmations.confirm_response(head, request, response, || self.is_leading()).await
     }
 
     fn choose_poll_ms(&self, identity: Option<&Identity>) -> u64 {
@@ -333,6 +355,13 @@ impl Service {
             }
             (leader, ..) => Response::NotLeader(leader),
         }
+    }
+}
+
+fn degrade_status(status: &mut ClusterStatus, warning: String) {
+    status.warnings.push(warning);
+    if status.healthy {
+        (status.health, status.healthy) = (Health::Degraded, false);
     }
 }
 

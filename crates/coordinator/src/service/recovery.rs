@@ -1,93 +1,153 @@
 //! `shardfold recover`: reads what the restored coordinators lack from the aggregators, and logs it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use futures::future::join_all;
 use serde::de::DeserializeOwned;
-use shardfold_core::cluster::{Command, Configuration, FeatureVersion, PositionReports, Recovery, TimelineCommand};
+use shardfold_core::cluster::{Command, Configuration, PositionReports, TimelineCommand};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{NodeName, RoundId, TimelineId};
 use shardfold_core::protocol::metadata::{MetadataHead, MetadataPart, RecoveryOptions};
 use shardfold_core::protocol::records::ActionRecord;
 
-use super::aggregator_calls::read_part;
-use super::restore_check::{format_names, propose_command, propose_command_as};
-use crate::consensus::RaftNode;
+use super::aggregator_calls::{is_reachable, read_part};
+use super::restore_check::{format_silent_names, propose_command, propose_command_as};
+use crate::clock::get_wall_time;
+use crate::consensus::{Continuity, RaftNode};
 
-/// The aggregators that have seen the lost entries.
+/// What the leader has learned since its election.
+pub struct Findings {
+    pub reports: PositionReports,
+    pub continuity: Continuity,
+    /// A connected node that cannot apply the entries of a recovery.
+    pub outdated_node: Option<NodeName>,
+}
+
+/// The aggregators that have seen the entries of one lost log.
 struct Sources<'a> {
     raft_node: &'a RaftNode,
-    heads: VecDeque<(NodeName, MetadataHead)>,
+    heads: VecDeque<&'a (NodeName, MetadataHead)>,
 }
 
 impl Sources<'_> {
     /// Tries each aggregator whose head `is_suitable`, from the one that answered last.
+    ///
+    /// The inner error means that all of them have answered without the part. Only then may it be given up.
     async fn read_part<T: DeserializeOwned>(
         &mut self,
         part: MetadataPart,
         is_suitable: impl Fn(&MetadataHead) -> bool,
-    ) -> Result<T> {
-        let mut cause = String::new();
+    ) -> Result<Result<T>> {
+        let (mut cause, mut failure) = (String::new(), None);
         for _ in 0..self.heads.len() {
-            let (node, head) = &self.heads[0];
+            let (node, head) = self.heads[0];
             if is_suitable(head) {
                 match read_part(self.raft_node, node, &head.address, part).await {
-                    Ok(value) => return Ok(value),
-                    Err(error) => cause = format!("{node}: {error:#}"),
+                    Ok(value) => return Ok(Ok(value)),
+                    Err(error) if error.code == ErrorCode::NotFound => cause = format!("{node}: {error}"),
+                    Err(error) => failure = Some(format!("cannot read the records of {node} ({error})")),
                 }
             }
             self.heads.rotate_left(1);
         }
-        Err(Error::new(ErrorCode::Conflict, format!("no aggregator has a readable record of it ({cause})")))
+        if let Some(failure) = failure {
+            let message = format!("{failure}; repeat the command once it runs, or stop it and pass --skip-silent");
+            return Err(Error::new(ErrorCode::Conflict, message));
+        }
+        Ok(Err(Error::new(ErrorCode::Conflict, format!("no aggregator has a readable record of it ({cause})"))))
     }
 }
 
 pub async fn recover_state(
     raft_node: Arc<RaftNode>,
-    reports: PositionReports,
+    Findings { mut reports, continuity, outdated_node }: Findings,
     caller: Identity,
     options: RecoveryOptions,
 ) -> Result<()> {
     let machine = &raft_node.storage.machine;
-    let mut sources = Sources { raft_node: &raft_node, heads: reports.list_later_heads(&machine.read_state()).into() };
-    let mut source = None;
-    if let Some((_, latest)) = sources.heads.front().cloned() {
-        let read = sources.read_part(MetadataPart::Configuration, |head| head.configuration == latest.configuration);
-        let configuration: Configuration = read
-            .await
-            .map_err(|error| Error::new(error.code, format!("cannot recover the list of sites and nodes: {error}")))?;
-        configuration.get_revocations().check_identity(&caller)?;
-        source = Some((latest, configuration));
+    let heads = list_reachable_heads(&raft_node, &mut reports).await;
+    let lost_logs = read_lost_logs(&raft_node, &heads).await?;
+    lost_logs.iter().try_for_each(|(_, configuration)| configuration.get_revocations().check_identity(&caller))?;
+    let skipped: BTreeSet<_> = {
+        let state = machine.read_state();
+        let silent = reports.list_silent_aggregators(&state, &lost_logs);
+        if !silent.is_empty() && !options.skip_silent {
+            let message = format!(
+                "these aggregators have not reported, and may have seen later rounds: {}; start them, or pass \
+                 --skip-silent if they are lost",
+                format_silent_names(&silent, &reports)
+            );
+            return Err(Error::new(ErrorCode::Conflict, message));
+        }
+        silent.into_iter().map(|spec| spec.name.clone()).collect()
+    };
+    if machine.read_state().get_suspension().is_none() && (skipped.is_empty() || continuity != Continuity::Unknown) {
+        let command = Command::Timeline(TimelineCommand::Begin(TimelineId(rand::random())));
+        return propose_command_as(&raft_node, (!skipped.is_empty()).then_some(caller), command).await;
     }
-    let later_configuration = source.as_ref().map(|(_, configuration)| configuration);
-    let silent_names = format_names(&reports.list_silent_aggregators(&machine.read_state(), later_configuration));
-    if !silent_names.is_empty() && !options.skip_silent {
-        let message = format!(
-            "these aggregators have not reported, and may have seen later rounds: {silent_names}; start them, or pass \
-             --skip-silent if they are lost"
-        );
-        return Err(Error::new(ErrorCode::Conflict, message));
+    if let Some(node) = outdated_node {
+        let message = format!("{node} runs an earlier release than the leader; upgrade it, and repeat the command");
+        return Err(Error::new(ErrorCode::UpgradeRequired, message));
     }
 
-    let (timeline, has_silent_aggregator) = (TimelineId(rand::random()), !silent_names.is_empty());
-    if machine.read_state().get_suspension().is_none() {
-        return propose_command(&raft_node, TimelineCommand::Begin(timeline)).await;
+    for index in 0..lost_logs.len().max(1) {
+        let timeline = TimelineId(rand::random());
+        let mut recovery =
+            machine.read_state().build_recovery(timeline, &lost_logs[index..], &skipped, get_wall_time());
+        if let Some((latest, configuration)) = lost_logs.get(index) {
+            let heads = heads.iter().filter(|(_, head)| is_same_log(head, latest, configuration));
+            let mut sources = Sources { raft_node: &raft_node, heads: heads.collect() };
+            recovery.discarded_rounds = import_rounds(&mut sources, latest, configuration, options).await?;
+            recovery.has_action_gap |= !import_actions(&mut sources, latest).await?;
+        }
+        let command = Command::Timeline(TimelineCommand::Recover(Box::new(recovery)));
+        propose_command_as(&raft_node, Some(caller.clone()), command).await?;
     }
-    let (mut discarded_rounds, mut has_action_gap) = (Vec::new(), has_silent_aggregator);
-    if let Some((latest, configuration)) = &source {
-        // Aggregators of another lost log have other records under the same numbers.
-        sources
-            .heads
-            .retain(|(_, head)| head.fork_count == latest.fork_count && configuration.has_reached(head.position));
-        discarded_rounds = import_rounds(&mut sources, latest, configuration, options).await?;
-        has_action_gap |= !import_actions(&mut sources, latest).await?;
+    tracing::info!(?options, "recovered");
+    Ok(())
+}
+
+/// Returns the later heads. An aggregator that has stopped since it reported one is silent again.
+async fn list_reachable_heads(raft_node: &RaftNode, reports: &mut PositionReports) -> Vec<(NodeName, MetadataHead)> {
+    let heads = reports.list_later_heads(&raft_node.storage.machine.read_state());
+    let probes: Vec<_> = heads.iter().map(|(node, head)| is_reachable(raft_node, node, &head.address)).collect();
+    for (has_answered, (node, _)) in join_all(probes).await.into_iter().zip(&heads) {
+        if !has_answered {
+            reports.remove_report(node);
+        }
     }
-    let feature_version = FeatureVersion::BASELINE;
-    let recovery =
-        Recovery { timeline, source, has_silent_aggregator, feature_version, has_action_gap, discarded_rounds };
-    let command = Command::Timeline(TimelineCommand::Recover(Box::new(recovery)));
-    propose_command_as(&raft_node, Some(caller), command).await.inspect(|()| tracing::info!(?options, "recovered"))
+    reports.list_later_heads(&raft_node.storage.machine.read_state())
+}
+
+/// Aggregators of another lost log have other records under the same numbers.
+fn is_same_log(head: &MetadataHead, latest: &MetadataHead, configuration: &Configuration) -> bool {
+    head.fork_count == latest.fork_count && configuration.has_reached(head.position)
+}
+
+/// Returns the last head and the configuration of each log among `heads`. Each earlier restore may have left one.
+async fn read_lost_logs(
+    raft_node: &RaftNode,
+    heads: &[(NodeName, MetadataHead)],
+) -> Result<Vec<(MetadataHead, Configuration)>> {
+    let mut logs: Vec<(MetadataHead, Configuration)> = Vec::new();
+    for (_, latest) in heads {
+        if logs.iter().any(|(_, configuration)| configuration.has_reached(latest.position)) {
+            continue;
+        }
+        let mut sources = Sources { raft_node, heads: heads.iter().collect() };
+        let read = sources.read_part(MetadataPart::Configuration, |head| head.configuration == latest.configuration);
+        let configuration = read
+            .await?
+            .map_err(|error| Error::new(error.code, format!("cannot recover the list of sites and nodes: {error}")))?;
+        let mut merged = latest.clone();
+        for (_, head) in heads.iter().filter(|(_, head)| is_same_log(head, latest, &configuration)) {
+            merged.surplus_records.iter_mut().zip(&head.surplus_records).for_each(|(all, numbers)| *all |= numbers);
+        }
+        logs.push((merged, configuration));
+    }
+    Ok(logs)
 }
 
 /// Returns the committed rounds that it could not import.
@@ -97,41 +157,46 @@ async fn import_rounds(
     configuration: &Configuration,
     options: RecoveryOptions,
 ) -> Result<Vec<RoundId>> {
-    let (raft_node, mut discarded_rounds) = (sources.raft_node, Vec::new());
+    let (raft_node, mut failures) = (sources.raft_node, Vec::new());
     let lost_rounds = raft_node.storage.machine.read_state().list_lost_rounds(latest, configuration);
     for id in lost_rounds.into_iter().map(RoundId) {
+        let round = sources.read_part(MetadataPart::Round(id), |_| true).await?;
         let import = async {
-            let round = sources.read_part(MetadataPart::Round(id), |_| true).await?;
-            let command = raft_node.storage.machine.read_state().build_import(latest, configuration, round)?;
+            let command = raft_node.storage.machine.read_state().build_import(latest, configuration, round?)?;
             let Some(command) = command else { return Ok(()) };
             propose_command(raft_node, command).await.inspect(|()| tracing::info!(round = %id, "recovered a round"))
         };
         match import.await {
             Ok(()) => {}
             Err(error) if error.code != ErrorCode::Conflict => return Err(error),
-            Err(error) if latest.rounds.kept.contains(id.0) && !options.discard_unrecoverable => {
-                let message =
-                    format!("cannot recover round {id}: {error}; pass --discard-unrecoverable to delete its result");
-                return Err(Error::new(error.code, message));
-            }
             Err(error) => {
-                tracing::warn!(round = %id, "discarding a round: {error}");
-                discarded_rounds.extend(latest.rounds.committed.contains(id.0).then_some(id));
+                tracing::warn!(round = %id, "cannot recover a round: {error}");
+                failures.push((id, error));
             }
         }
     }
-    Ok(discarded_rounds)
+    let kept: Vec<_> = failures.iter().filter(|(id, _)| latest.rounds.kept.contains(id.0)).collect();
+    if let Some((id, error)) = kept.first().filter(|_| !options.discard_unrecoverable) {
+        let numbers: Vec<_> = kept.iter().map(|(id, _)| id.to_string()).collect();
+        let message = format!(
+            "cannot recover round {id}: {error}; pass --discard-unrecoverable to delete the results of these rounds: {}",
+            numbers.join(", ")
+        );
+        return Err(Error::new(error.code, message));
+    }
+    Ok(failures.into_iter().map(|(id, _)| id).filter(|id| latest.rounds.committed.contains(id.0)).collect())
 }
 
 /// Returns whether the readable pages reach back to an action that the state had, or to the cluster's creation.
 async fn import_actions(sources: &mut Sources<'_>, latest: &MetadataHead) -> Result<bool> {
     let (raft_node, mut is_complete) = (sources.raft_node, latest.actions.is_complete);
-    for index in &latest.actions.indexes {
+    let [_, surplus_pages] = &latest.surplus_records;
+    for index in &latest.actions.indexes | surplus_pages {
         let page: Result<Vec<ActionRecord>> = sources
             .read_part(MetadataPart::Actions(index), |head| {
                 head.actions.last_version == latest.actions.last_version || head.actions.indexes.max() > Some(index)
             })
-            .await;
+            .await?;
         is_complete &= page.is_ok();
         for action in page.unwrap_or_default() {
             is_complete |= action.entry.is_some_and(|entry| raft_node.storage.machine.read_state().has_reached(entry));
@@ -139,6 +204,8 @@ async fn import_actions(sources: &mut Sources<'_>, latest: &MetadataHead) -> Res
                 propose_command(raft_node, TimelineCommand::ImportAction(Box::new(action))).await?;
             }
         }
+        // No index says which pages followed one this old.
+        is_complete &= latest.actions.indexes.contains(index);
     }
     Ok(is_complete)
 }

@@ -1,17 +1,18 @@
 //! What an elected coordinator does in place of leading, while its state may be or is an old copy.
 //!
 //! Coordinators that were all restored agree with each other, so only the aggregators can tell. A leader asks them
-//! unless it has followed, since it started, a leader that did.
+//! unless the `Continuity` of the coordinators is `Confirmed`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use shardfold_core::cluster::{Command, PositionReports, TimelineCommand};
+use shardfold_core::cluster::{ClusterState, Command, FeatureVersion, PositionReports, TimelineCommand};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
-use shardfold_core::ids::{RoundId, TimelineId};
+use shardfold_core::ids::{NodeName, RoundId, TimelineId};
 use shardfold_core::protocol::control::{LONG_POLL_MS, Request, Response};
+use shardfold_core::protocol::hello::Hello;
 use shardfold_core::protocol::metadata::RecoveryOptions;
 use shardfold_core::settings::NodeSpec;
 use tokio::sync::{Mutex, watch};
@@ -19,18 +20,20 @@ use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::mirrors::check_position_report;
-use super::recovery::recover_state;
-use crate::consensus::RaftNode;
+use super::recovery::{Findings, recover_state};
+use crate::consensus::{Continuity, RaftNode};
 use crate::types::{Proposal, Raft};
 
 /// How long every aggregator is awaited before a quorum of them is enough.
 const GRACE_PERIOD: Duration = Duration::from_secs(2);
 const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
+const CONTINUITY_TIMEOUT: Duration = Duration::from_secs(3);
 const LISTED_NAME_COUNT: usize = 8;
 
 pub struct RestoreCheck {
     raft_node: Arc<RaftNode>,
     started_at: Instant,
+    continuity: parking_lot::Mutex<Continuity>,
     reports: watch::Sender<PositionReports>,
     recovery: Mutex<Option<AbortOnDropHandle<Result<()>>>>,
 }
@@ -50,8 +53,11 @@ pub async fn propose_command_as(raft_node: &RaftNode, caller: Option<Identity>, 
         .map(drop)
 }
 
-pub fn format_names(specs: &[&NodeSpec]) -> String {
-    let names: Vec<_> = specs.iter().take(LISTED_NAME_COUNT).map(|spec| spec.name.as_str()).collect();
+pub fn format_silent_names(specs: &[&NodeSpec], reports: &PositionReports) -> String {
+    let describe_node = |spec: &&NodeSpec| {
+        format!("{}{}", spec.name, if reports.has_empty_disk(&spec.name) { " on its earlier disk" } else { "" })
+    };
+    let names: Vec<_> = specs.iter().take(LISTED_NAME_COUNT).map(describe_node).collect();
     match specs.len() - names.len() {
         0 => names.join(", "),
         count => format!("{} and {count} more", names.join(", ")),
@@ -59,9 +65,18 @@ pub fn format_names(specs: &[&NodeSpec]) -> String {
 }
 
 impl RestoreCheck {
-    pub fn is_needed(raft_node: &RaftNode) -> bool {
-        !raft_node.peers.is_state_confirmed.load(Ordering::Relaxed)
-            || raft_node.storage.machine.read_state().get_suspension().is_some()
+    /// Returns `None` if the coordinator, which was just elected, may lead at once. `is_confirmed` is about this term.
+    pub async fn start_if_needed(raft_node: &Arc<RaftNode>, is_confirmed: bool) -> Option<Self> {
+        let continuity =
+            if is_confirmed { Continuity::Confirmed } else { raft_node.fetch_continuity(CONTINUITY_TIMEOUT).await };
+        let is_suspended = raft_node.storage.machine.read_state().get_suspension().is_some();
+        (is_suspended || continuity != Continuity::Confirmed).then(|| Self {
+            raft_node: raft_node.clone(),
+            started_at: Instant::now(),
+            continuity: continuity.into(),
+            reports: Default::default(),
+            recovery: Mutex::default(),
+        })
     }
 
     pub async fn wait_for_suspension(raft_node: &RaftNode) {
@@ -71,12 +86,23 @@ impl RestoreCheck {
         }
     }
 
-    pub fn new(raft_node: Arc<RaftNode>) -> Self {
-        Self { raft_node, started_at: Instant::now(), reports: Default::default(), recovery: Mutex::default() }
+    /// Returns true when a new timeline has begun, and false when this coordinator is no longer the leader.
+    pub async fn run_until_decided(&self, raft: &Raft) -> bool {
+        let refresh_continuity = async {
+            loop {
+                tokio::time::sleep(GRACE_PERIOD / 2).await;
+                let fetched = self.raft_node.fetch_continuity(CONTINUITY_TIMEOUT).await;
+                let mut continuity = self.continuity.lock();
+                *continuity = fetched.max(*continuity);
+            }
+        };
+        tokio::select! {
+            has_begun = self.review_reports(raft) => has_begun,
+            never = refresh_continuity => never,
+        }
     }
 
-    /// Returns when a new timeline has begun, or this coordinator is no longer the leader.
-    pub async fn run_until_decided(&self, raft: &Raft) {
+    async fn review_reports(&self, raft: &Raft) -> bool {
         let machine = &self.raft_node.storage.machine;
         let timeline = machine.read_state().get_head_position().timeline;
         let (mut reports, mut logged_error) = (self.reports.subscribe(), None);
@@ -84,8 +110,12 @@ impl RestoreCheck {
             if self.is_confirmed() {
                 let _ = propose_command(&self.raft_node, TimelineCommand::Begin(TimelineId(rand::random()))).await;
             }
-            if machine.read_state().get_head_position().timeline != timeline {
-                return self.raft_node.peers.is_state_confirmed.store(true, Ordering::Relaxed);
+            let has_begun = |state: &ClusterState| {
+                state.get_head_position().timeline != timeline && state.get_suspension().is_none()
+            };
+            if has_begun(&machine.read_state()) {
+                self.raft_node.confirm_log().await;
+                return true;
             }
             let error = self.build_refusal();
             if self.started_at.elapsed() > GRACE_PERIOD && logged_error.replace(error.clone()).as_ref() != Some(&error)
@@ -94,28 +124,47 @@ impl RestoreCheck {
             }
             let _ = timeout(REVIEW_INTERVAL, reports.changed()).await;
         }
+        false
     }
 
     fn is_confirmed(&self) -> bool {
         let (state, reports) = (self.raft_node.storage.machine.read_state(), self.reports.borrow());
-        let has_quorum = self.started_at.elapsed() > GRACE_PERIOD && reports.has_quorum(&state);
-        state.get_suspension().is_none() && (has_quorum || reports.list_silent_aggregators(&state, None).is_empty())
+        let has_quorum = match *self.continuity.lock() {
+            _ if self.started_at.elapsed() <= GRACE_PERIOD => false,
+            // Any one aggregator may be the only one that has stored a change, or the addition of further aggregators.
+            Continuity::Unknown => false,
+            Continuity::Restarted => reports.has_quorum(&state),
+            Continuity::PartlyRestarted | Continuity::Confirmed => true,
+        };
+        state.get_suspension().is_none() && (has_quorum || reports.list_silent_aggregators(&state, &[]).is_empty())
     }
 
     /// Returns why no request is answered, and the remedy.
     pub fn build_refusal(&self) -> Error {
         let state = self.raft_node.storage.machine.read_state();
         state.get_suspension().cloned().unwrap_or_else(|| {
+            let cause = match *self.continuity.lock() {
+                Continuity::Unknown => {
+                    "run on new or restored data directories, and answer once every aggregator confirms"
+                }
+                _ => "have restarted, and answer once the aggregators confirm",
+            };
+            let reports = self.reports.borrow();
             let message = format!(
-                "the coordinators have restarted, and answer once the aggregators confirm that their disks are not old \
-                 copies; start {}, or run `shardfold recover --skip-silent` if those are lost",
-                format_names(&self.reports.borrow().list_silent_aggregators(&state, None))
+                "the coordinators {cause} that their disks are not old copies; start {}, or run `shardfold recover \
+                 --skip-silent` if those are lost",
+                format_silent_names(&reports.list_silent_aggregators(&state, &[]), &reports)
             );
             Error::new(ErrorCode::Unavailable, message)
         })
     }
 
-    pub async fn handle_request(&self, identity: Option<&Identity>, request: &Request) -> Result<Response> {
+    pub async fn handle_request(
+        &self,
+        identity: Option<&Identity>,
+        request: &Request,
+        collect_hellos: impl FnOnce() -> BTreeMap<NodeName, Hello>,
+    ) -> Result<Response> {
         match (identity, request) {
             (Some(Identity::Aggregator(node)), Request::PollMetadata(report)) => {
                 let mut changes = self.raft_node.storage.machine.watch_head();
@@ -133,8 +182,8 @@ impl RestoreCheck {
             // `Unavailable` would send all of the aggregator's calls to another coordinator, its poll included.
             (Some(Identity::Aggregator(_)), _) => Err(Error { code: ErrorCode::Overloaded, ..self.build_refusal() }),
             (Some(caller @ Identity::Operator { .. }), &Request::Recover(options)) => {
-                let recovery =
-                    timeout(Duration::from_millis(LONG_POLL_MS), self.wait_for_recovery(caller, options)).await;
+                let recovery = self.wait_for_recovery(caller, options, collect_hellos);
+                let recovery = timeout(Duration::from_millis(LONG_POLL_MS), recovery).await;
                 recovery.map_or(Ok(Response::Pending), |result| result.map(|()| Response::Done))
             }
             (None | Some(Identity::Site { .. }), _) => {
@@ -145,15 +194,22 @@ impl RestoreCheck {
     }
 
     /// A recovery outlasts a long poll, so it runs in a task for which each repetition of the request waits.
-    async fn wait_for_recovery(&self, caller: &Identity, options: RecoveryOptions) -> Result<()> {
+    async fn wait_for_recovery(
+        &self,
+        caller: &Identity,
+        options: RecoveryOptions,
+        collect_hellos: impl FnOnce() -> BTreeMap<NodeName, Hello>,
+    ) -> Result<()> {
         // The aggregators that run must have had the time to report.
         tokio::time::sleep_until((self.started_at + GRACE_PERIOD).into()).await;
         let mut recovery = self.recovery.lock().await;
         let start_task = || {
-            let reports = self.reports.borrow().clone();
+            let outdated = collect_hellos().into_iter().find(|(_, hello)| hello.feature_version < FeatureVersion::V4);
+            let (reports, continuity) = (self.reports.borrow().clone(), *self.continuity.lock());
+            let findings = Findings { reports, continuity, outdated_node: outdated.map(|(name, _)| name) };
             AbortOnDropHandle::new(tokio::spawn(recover_state(
                 self.raft_node.clone(),
-                reports,
+                findings,
                 caller.clone(),
                 options,
             )))

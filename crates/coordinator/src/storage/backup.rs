@@ -18,7 +18,8 @@ use super::{
     HISTORY_FILE, HistoryFile, HistoryRow, RAFT_DIRECTORY, RANDOM_RAFT_IDS, StateMachine, StorageError, decode_record,
     discard_directory, encode_record, open_database, write_first_state,
 };
-use crate::types::{LogId, NO_RAFT_ID, Vote};
+use crate::clock::get_wall_time;
+use crate::types::{LogId, NO_RAFT_ID, Snapshot, Vote};
 
 const MAGIC: &[u8; 16] = b"shardfold backup";
 const BATCH_BYTES: usize = 4 << 20;
@@ -28,7 +29,10 @@ pub fn build_backup_record(machine: &StateMachine, cursor: Option<BackupCursor>)
     // The leader may have changed since the snapshot was read, so each call writes the buffered rows.
     let applied = machine.prepare_snapshot();
     let Some(after) = cursor else {
-        return BackupRecord { bytes: encode_record(&applied).into(), next: Some(BackupCursor::default()) };
+        // If this disk misses a restore, only the `Lineage` of its snapshot shows that those rows are of another log.
+        let bytes = encode_record(&applied);
+        machine.store_snapshot(Snapshot { meta: applied.meta, snapshot: bytes.as_slice().into() });
+        return BackupRecord { bytes: bytes.into(), next: Some(BackupCursor::default()) };
     };
     let rows = machine.get_history().read_rows(after, BATCH_BYTES);
     BackupRecord { bytes: encode_record(&rows).into(), next: rows.last().map(|row| row.key) }
@@ -97,7 +101,10 @@ fn write_state(
     let vote = Vote::new(last_log_id.leader_id.term + FENCE_TERM_MARGIN * 1000, NO_RAFT_ID);
     let checksum = u64::from_le_bytes(*snapshot.last_chunk().expect("a record ends with its checksum"));
     let (log_id, first_raft_id) = (LogId::new(vote.leader_id, last_log_id.index), RANDOM_RAFT_IDS.start + checksum / 2);
-    write_first_state(data_directory, &config.name, state.clone(), history_version, log_id, first_raft_id)?;
+    // A disk of an earlier restore of this backup has the same Raft IDs, so its log must lose every election. A fence
+    // takes over a second, so no cluster's terms rise as fast as this one.
+    let vote = Vote::new(vote.leader_id.term.max(get_wall_time() / 1000 * FENCE_TERM_MARGIN), NO_RAFT_ID);
+    write_first_state(data_directory, &config.name, state.clone(), history_version, log_id, first_raft_id, Some(vote))?;
 
     let history = HistoryFile::open_file(&data_directory.join(RAFT_DIRECTORY).join(HISTORY_FILE))?;
     loop {

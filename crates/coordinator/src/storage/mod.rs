@@ -3,6 +3,7 @@
 mod backup;
 mod database;
 mod events;
+mod fingerprint;
 mod history;
 mod log_store;
 mod record;
@@ -13,7 +14,7 @@ mod tests;
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 pub use backup::{build_backup_record, restore_backup, write_backup_header, write_backup_record};
@@ -47,6 +48,9 @@ pub struct Storage {
     pub machine: StateMachine,
     /// Whether this process drew the Raft ID, because the directory held no Raft state.
     pub is_fresh: bool,
+    /// Whether `mark_as_original` was called on these very files before they were opened.
+    pub is_original: bool,
+    directory: PathBuf,
 }
 
 impl Storage {
@@ -81,7 +85,15 @@ impl Storage {
             database.commit_changes([Change::Truncate(0), Change::SetHeader(header.clone())])?;
         }
         machine.set_replayed_index(entries.keys().next_back().copied().unwrap_or(0));
-        Ok(Self { log: LogStore::start_writer(database, header, entries, commit_seconds)?, machine, is_fresh })
+        let directory = data_directory.join(RAFT_DIRECTORY);
+        let is_original = !is_fresh && fingerprint::has_own_fingerprint(&directory);
+        let log = LogStore::start_writer(database, header, entries, commit_seconds)?;
+        Ok(Self { log, machine, is_fresh, is_original, directory })
+    }
+
+    pub async fn mark_as_original(&self) -> anyhow::Result<()> {
+        let directory = self.directory.clone();
+        tokio::task::spawn_blocking(move || fingerprint::write_fingerprint(&directory)).await?
     }
 
     /// Returns the durable Raft state for a restart gate, and the newest membership.
@@ -109,7 +121,7 @@ pub fn format_directory(data_directory: &Path, name: &str, genesis: &Genesis) ->
     let log_id = LogId::new(Vote::new(0, NO_RAFT_ID).leader_id, 1);
     let mut state = ClusterState::default();
     state.apply(Version(log_id.index), 0, Command::Genesis(genesis.clone()))?;
-    write_first_state(data_directory, name, state, Version::default(), log_id, 1)
+    write_first_state(data_directory, name, state, Version::default(), log_id, 1, None)
 }
 
 /// The coordinators of `state` become the voters, with consecutive Raft IDs.
@@ -120,6 +132,7 @@ fn write_first_state(
     history_version: Version,
     log_id: LogId,
     first_raft_id: RaftId,
+    vote: Option<Vote>,
 ) -> anyhow::Result<()> {
     let coordinators = state.iterate_nodes().filter(|node| node.role == NodeRole::Coordinator);
     let members = coordinators.map(|node| Member { name: node.name.clone(), address: node.private_address.clone() });
@@ -133,7 +146,7 @@ fn write_first_state(
     ensure!(!directory.try_exists()?, "{} already exists", directory.display());
     let database = open_database(data_directory)?;
     write_private_file(&directory.join(SNAPSHOT_FILE), &encode_record(&applied))?;
-    let header = Header { name: name.into(), raft_id, vote: None, last_purged: Some(log_id) };
+    let header = Header { name: name.into(), raft_id, vote, last_purged: Some(log_id) };
     Ok(database.commit_changes([Change::SetHeader(header)])?)
 }
 

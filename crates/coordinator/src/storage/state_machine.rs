@@ -128,7 +128,7 @@ impl StateMachine {
     }
 
     /// Replaces the snapshot file, unless a later snapshot was installed while this one was built.
-    fn store_snapshot(&self, snapshot: Snapshot) {
+    pub(super) fn store_snapshot(&self, snapshot: Snapshot) {
         let path = self.0.snapshot_path.lock();
         if snapshot.meta.last_log_id >= self.get_snapshot_meta().last_log_id {
             fail::fail_point!("coordinator-before-snapshot-write");

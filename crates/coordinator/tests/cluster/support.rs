@@ -15,6 +15,7 @@ use shardfold_core::identity::Identity;
 use shardfold_core::ids::SiteId;
 use shardfold_core::layout::{LaneType, Layout, TensorSpec};
 use shardfold_core::protocol::control::{NewSite, Request, Response};
+use shardfold_core::protocol::metadata::PositionReport;
 use shardfold_core::protocol::view::{ClusterStatus, NodeState};
 use shardfold_core::settings::{ClusterSettings, Genesis, NodeRole, NodeSpec};
 use shardfold_transport::pki::CertificateAuthority;
@@ -41,8 +42,22 @@ pub struct Cluster {
     added_sites: BTreeSet<SiteId>,
 }
 
+/// The coordinators answer only after the aggregators' reports, and confirm only what one of them has stored.
+async fn confirm_heads(client: ControlClient) {
+    let mut report = PositionReport::default();
+    loop {
+        if let Ok(Response::MetadataHead(head)) =
+            client.call(&Request::PollMetadata(report.clone().into()), TIMEOUT).await
+        {
+            // The client learns the addresses of added coordinators from this.
+            let _ = client.call(&Request::GetDirectory, Duration::ZERO).await;
+            (report.assigned, report.stored) = (head.position, Some(*head));
+        }
+    }
+}
+
 impl Cluster {
-    /// Formats and starts `coordinator_count` coordinators. The cluster's two aggregators never run.
+    /// Formats and starts `coordinator_count` coordinators. The cluster's two aggregators only confirm heads.
     pub fn start(coordinator_count: usize) -> Self {
         let filter = tracing_subscriber::EnvFilter::new("info,openraft=off");
         let _ = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
@@ -59,6 +74,9 @@ impl Cluster {
         for index in 0..coordinator_count {
             format_coordinator(&cluster.nodes[index].config, &genesis).unwrap();
             cluster.start_node(index);
+        }
+        for name in ["aggregator-0", "aggregator-1"] {
+            cluster.runtime.spawn(confirm_heads(cluster.create_client(&Identity::Aggregator(name.into()))));
         }
         cluster.wait_until_voting(coordinator_count);
         cluster

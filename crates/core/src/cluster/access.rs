@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::lost_revocations::{AccessEvent, Change};
+use super::setting_changes::{LostSettings, Setting};
 use super::{ClusterState, FeatureVersion, Outcome, Site, check_argument};
 use crate::error::{Error, ErrorCode, Result};
 use crate::gateway::build_routed_address;
@@ -223,7 +224,7 @@ impl ClusterState {
         &mut self,
         other: Access,
         revocations: BTreeMap<String, OperatorRevocation>,
-        has_forked: bool,
+        lost: &LostSettings,
     ) {
         for (name, operator) in other.operators {
             let own = self.access.operators.entry(name).or_insert(operator);
@@ -243,8 +244,7 @@ impl ClusterState {
         let own = &mut self.access.trusted_cas;
         own.first_index = own.first_index.max(other.trusted_cas.first_index);
         own.last_index = own.last_index.max(other.trusted_cas.last_index);
-        if !has_forked {
-            (self.access.gateway, self.access.caches) = (other.gateway, other.caches);
-        }
+        lost.merge_value(Setting::Gateway, &mut self.access.gateway, other.gateway);
+        lost.merge_value(Setting::Caches, &mut self.access.caches, other.caches);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{ClusterState, Configuration, Round, TimelineCommand};
+use super::{ClusterState, Configuration, FeatureVersion, Round, TimelineCommand};
 use crate::error::{Error, ErrorCode, Result};
 use crate::ids::{RoundId, RoundSet};
 use crate::model::{Model, ModelName};
@@ -35,7 +35,8 @@ impl ClusterState {
         // After a merge of diverged logs, two logs with a common timeline can have different rounds under one number.
         let last_shared_round = last_shared_round.filter(|_| self.timelines.fork_count + head.fork_count == 0);
         shared_rounds.remove_range(last_shared_round.unwrap_or_default().0 + 1..);
-        head.collect_mirrored_rounds(MIRRORED_RECORD_COUNT) - shared_rounds
+        let [surplus_rounds, _] = &head.surplus_records;
+        (head.collect_mirrored_rounds(MIRRORED_RECORD_COUNT) | surplus_rounds) - shared_rounds
     }
 
     /// Returns the entry that imports `round`, which an aggregator has stored at any time since its end, or
@@ -71,6 +72,9 @@ impl ClusterState {
         let id = round.shape.round;
         match self.load_round(id) {
             Ok(known) if has_same_outcome(&known, &round) => return Ok(()),
+            // No site waits for the outcome of a round without offers, so none can mistake another round's for it.
+            Ok(known)
+                if known.is_live() && known.members.is_empty() && self.has_feature_version(FeatureVersion::V4) => {}
             Ok(known) => check_same_round(&known, &round)?,
             Err(_) => {}
         }
@@ -95,7 +99,7 @@ impl ClusterState {
     }
 
     fn insert_recovered_round(&mut self, round: Arc<Round>) {
-        self.last_round = self.last_round.max(round.shape.round);
+        self.add_opened_rounds([round.shape.round.0].into());
         self.rounds.insert(round.shape.round, round);
         if let Some(last_round) = self.find_eviction_limit() {
             self.evict_kept_rounds(last_round);

@@ -145,7 +145,7 @@ impl ClusterState {
         let groups = build_groups(&invited, options.pass_size, self.is_upgraded(), is_unreliable);
         Round {
             shape: RoundShape {
-                round: RoundId(self.last_round.0 + 1),
+                round: self.get_next_round(),
                 kind,
                 groups,
                 step_output_count: 0,
@@ -202,7 +202,7 @@ impl ClusterState {
             self.step_base =
                 round.step.as_ref().and(round.base).and_then(|base| self.load_manifest(base)).map(Arc::new);
         }
-        self.last_round = round.shape.round;
+        self.add_opened_rounds([round.shape.round.0].into());
         self.rounds.insert(self.last_round, Arc::new(round));
         self.round_opened_at = self.version;
         self.reassign_slices();

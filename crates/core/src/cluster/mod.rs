@@ -14,6 +14,7 @@ mod groups;
 mod history;
 mod imports;
 mod lifecycle;
+mod lineage;
 mod lost_retention;
 mod lost_revocations;
 mod model_repair;
@@ -24,7 +25,9 @@ mod recovery;
 mod request_results;
 mod retention;
 mod round;
+mod setting_changes;
 mod sites;
+mod skipped_log;
 mod state_import;
 mod steps;
 #[cfg(test)]
@@ -42,6 +45,7 @@ use actions::ActionIndex;
 pub use command::{Acceptance, Command, Outcome, SliceCopies, SliceMove};
 pub use feature_version::FeatureVersion;
 pub use history::{History, HistoryStore, MemoryHistory};
+pub use lineage::Lineage;
 use models::Models;
 pub use nodes::{Node, Registration, Shard};
 pub use position_reports::PositionReports;
@@ -195,6 +199,11 @@ impl ClusterState {
         }
         self.timelines.admit_command(version, &command)?;
         self.track_lost_retention(&command);
+        let setting_keys = command.list_setting_keys();
+        self.apply_command(previous_version, command).inspect(|_| self.record_setting_changes(setting_keys))
+    }
+
+    fn apply_command(&mut self, previous_version: Version, command: Command) -> Result<Outcome> {
         let had_version_4 = self.has_feature_version(FeatureVersion::V4);
         match command {
             Command::Timeline(command) => self.apply_timeline_command(previous_version, command)?,
@@ -243,7 +252,13 @@ impl ClusterState {
             Command::Offer { round, site, offer, base, waited_ms } => {
                 self.record_offer(round, site, offer, base, waited_ms)?
             }
-            Command::Decline { round, site } => self.update_round(round, |round, _| round.decline(site))?,
+            Command::Decline { round, site } => {
+                self.update_round(round, |round, _| round.decline(site))?;
+                // A site repeats an offer that a restore has lost, but not this.
+                if self.has_feature_version(FeatureVersion::V4) {
+                    self.timelines.mark_head_changed(self.version);
+                }
+            }
             Command::DropSites { round, drops } => self.update_round(round, |round, version| {
                 drops.into_iter().for_each(|(site, reason)| round.drop_site(version, site, reason));
                 Ok(())

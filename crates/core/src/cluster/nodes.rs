@@ -125,6 +125,7 @@ impl ClusterState {
         }
         self.check_remaining_nodes(self.get_node(name)?)?;
         self.nodes.remove(name);
+        self.resolve_skipped_aggregator(name);
         self.revocations.removed_nodes.insert(name.into());
         (self.nodes_changed_at, self.revocations_changed_at) = (self.version, self.version);
         Ok(())
@@ -149,6 +150,7 @@ impl ClusterState {
         if let Some(registration) = node.registration.filter(|known| (known.disk, known.boot_id) == (disk, boot_id)) {
             return Ok(registration.incarnation);
         }
+        self.resolve_skipped_aggregator(name);
         let incarnation = Incarnation(self.version.0);
         self.change_node(name).registration = Some(Registration { disk, boot_id, incarnation });
         self.shards.iter_mut().filter(|shard| shard.owner == name).for_each(|shard| shard.epoch += 1);

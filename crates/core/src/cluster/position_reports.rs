@@ -1,32 +1,25 @@
 //! Decides whether enough aggregators have confirmed that the coordinators' state is not an old copy.
+//!
+//! Missing evidence confirms nothing: an aggregator without a stored head is as silent as one that does not report.
 
 use std::collections::BTreeMap;
 
-use super::{ClusterState, Configuration, Node};
+use super::{ClusterState, Configuration};
 use crate::failure_domain::has_independent_pair;
 use crate::ids::{NodeName, TimelineId, Version};
 use crate::protocol::metadata::{MetadataHead, PositionReport};
-use crate::settings::NodeSpec;
+use crate::settings::{NodeRole, NodeSpec};
 
 /// The reports that one leader has received before it begins a timeline.
 ///
 /// Call order: pass each report to `ClusterState::is_behind`, log `TimelineCommand::Suspend` if that holds, and then
-/// `record_report`. Log `TimelineCommand::Begin` once nobody is silent, or after a grace period once `has_quorum`.
+/// `record_report`. Log `TimelineCommand::Begin` once nobody is silent. If the coordinators run on their original data
+/// directories, `has_quorum` is enough after a grace period.
 #[derive(Clone, Default)]
 pub struct PositionReports(BTreeMap<NodeName, Option<MetadataHead>>);
 
 fn rank_head(head: &MetadataHead) -> (u64, Version) {
     (head.timeline_count, head.position.version)
-}
-
-fn iterate_registered(nodes: &BTreeMap<NodeName, Node>) -> impl Iterator<Item = &NodeSpec> + Clone {
-    nodes.values().filter(|node| node.registration.is_some()).map(|node| &node.spec)
-}
-
-impl ClusterState {
-    pub fn has_registered_aggregator(&self) -> bool {
-        iterate_registered(&self.nodes).next().is_some()
-    }
 }
 
 impl PositionReports {
@@ -38,32 +31,45 @@ impl PositionReports {
         }
     }
 
-    /// Returns the aggregators that have ever run and have not reported, by `state` and a `later` configuration.
+    pub fn remove_report(&mut self, node: &str) {
+        self.0.remove(node);
+    }
+
+    pub fn has_empty_disk(&self, node: &str) -> bool {
+        self.0.get(node).is_some_and(Option::is_none)
+    }
+
+    /// Returns the aggregators of `state` and of the `lost_logs` that have not reported a head.
+    ///
+    /// One that has never registered counts too, because its registration may be among the lost entries.
     pub fn list_silent_aggregators<'a>(
         &self,
         state: &'a ClusterState,
-        later: Option<&'a Configuration>,
+        lost_logs: &'a [(MetadataHead, Configuration)],
     ) -> Vec<&'a NodeSpec> {
-        let added = later.iter().flat_map(|later| iterate_registered(&later.nodes));
-        let specs: BTreeMap<_, _> =
-            iterate_registered(&state.nodes).chain(added).map(|spec| (&spec.name, spec)).collect();
-        let is_removed = |name| {
-            let mut revocations = later.map(|later| &later.revocations).into_iter().chain([&state.revocations]);
-            revocations.any(|revocations| revocations.removed_nodes.contains(name))
-        };
-        specs.into_values().filter(|spec| !self.0.contains_key(&spec.name) && !is_removed(&spec.name)).collect()
+        let lost = lost_logs.iter().map(|(_, configuration)| (&configuration.nodes, &configuration.revocations));
+        let logs = lost.chain([(&state.nodes, &state.revocations)]);
+        let mut nodes: BTreeMap<_, _> = logs.clone().flat_map(|(nodes, _)| nodes).collect();
+        nodes.retain(|name, node| {
+            node.spec.role == NodeRole::Aggregator
+                && logs.clone().all(|(_, revocations)| !revocations.removed_nodes.contains(*name))
+        });
+        // The aggregators of a new cluster have no head, and neither have those of version 0.1.0.
+        let has_served = state.timelines.current != TimelineId::default()
+            && state.nodes.values().any(|node| node.registration.is_some());
+        let is_head_expected = has_served || state.get_suspension().is_some();
+        let has_reported = |name| self.0.get(name).is_some_and(|head: &Option<_>| head.is_some() || !is_head_expected);
+        nodes.into_values().map(|node| &node.spec).filter(|spec| !has_reported(&spec.name)).collect()
     }
 
-    /// Returns whether each set of aggregators that can commit a round has a member that reported with its disk.
+    /// Returns whether the silent aggregators are in one failure domain, so that they cannot have committed a round.
     /// A majority is not enough, because two failure domains can commit without it.
     pub fn has_quorum(&self, state: &ClusterState) -> bool {
-        // Aggregators of version 0.1.0 stored no head.
-        let is_head_expected = state.timelines.current != TimelineId::default();
-        let has_disk = |spec: &NodeSpec| self.0.get(&spec.name).is_some_and(|head| head.is_some() || !is_head_expected);
-        !has_independent_pair(iterate_registered(&state.nodes).filter(|spec| !has_disk(spec)))
+        let silent = self.list_silent_aggregators(state, &[]);
+        self.0.keys().any(|name| silent.iter().all(|spec| spec.name != *name)) && !has_independent_pair(silent)
     }
 
-    /// Returns the heads that `state` has not reached, latest first.
+    /// Returns the heads that `state` has not reached. Each precedes those that its log has reached.
     pub fn list_later_heads(&self, state: &ClusterState) -> Vec<(NodeName, MetadataHead)> {
         let heads = self.0.iter().filter_map(|(node, head)| Some((node.clone(), head.clone()?)));
         let mut heads: Vec<_> = heads.filter(|(_, head)| !state.has_reached(head.position)).collect();

@@ -1,9 +1,9 @@
 //! Merges what the aggregators have stored into a state that was restored from an old copy.
 //!
 //! The restored state has *forked* if it has changes that the aggregators' copy lacks, as when it ran before any of
-//! them showed that it was old. It then keeps its own settings and rounds wherever the two differ.
+//! them showed that it was old. It then keeps the changes of both logs, and its own round where both used a number.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::archives::Archive;
 use super::lost_revocations::LostRevocations;
 use super::models::Models;
+use super::setting_changes::{LostSettings, Setting};
 use super::timeline::{TimelineEnd, Timelines};
 use super::{Access, ClusterState, FeatureVersion, Node, Round, Site, UpdateRules};
 use crate::geometry::RoundKind;
@@ -19,6 +20,7 @@ use crate::ids::{NodeName, RoundId, RoundSet, SiteId, TimelineId, UnixMillis, Ve
 use crate::protocol::control::{RoundChange, Schedule};
 use crate::protocol::metadata::{MetadataHead, Position, RoundSets};
 use crate::settings::{ClusterSettings, NodeRole};
+use crate::statistics::Statistic;
 use crate::step::Step;
 
 const ABORT_REASON: &str = "it had not committed when the coordinators lost their state";
@@ -29,7 +31,7 @@ pub struct Configuration {
     pub(super) timelines: Timelines,
     #[serde(deserialize_with = "Models::decode_any_version")]
     pub(super) models: Models,
-    settings: ClusterSettings,
+    pub(super) settings: ClusterSettings,
     schedule: Option<Schedule>,
     pub(super) sites: BTreeMap<SiteId, Site>,
     /// Of the invitations' expiry times.
@@ -122,6 +124,18 @@ pub struct Recovery {
     /// The committed rounds that were not imported. They are listed for the record of this action.
     #[serde(default)]
     pub discarded_rounds: Vec<RoundId>,
+    /// The names behind `has_silent_aggregator`.
+    #[serde(default)]
+    pub skipped_aggregators: BTreeSet<NodeName>,
+    /// The time of the entry can be that of the restored copy.
+    #[serde(default)]
+    pub wall_time_ms: UnixMillis,
+    /// On this timeline the entry also applies without a suspension, as when only skipped aggregators have a later state.
+    #[serde(default)]
+    pub ended_timeline: Option<TimelineId>,
+    /// The committed rounds of the lost logs that are merged next. With `Some`, the suspension continues.
+    #[serde(default)]
+    pub further_commits: Option<RoundSet>,
 }
 
 impl ClusterState {
@@ -140,22 +154,54 @@ impl ClusterState {
         }
     }
 
+    /// Returns the entry that merges the first of `lost_logs`, after its records are imported.
+    pub fn build_recovery(
+        &self,
+        timeline: TimelineId,
+        lost_logs: &[(MetadataHead, Configuration)],
+        skipped_aggregators: &BTreeSet<NodeName>,
+        wall_time_ms: UnixMillis,
+    ) -> Recovery {
+        let further_commits = lost_logs.iter().skip(1).map(|(head, _)| head.rounds.committed.clone());
+        Recovery {
+            timeline,
+            source: lost_logs.first().cloned(),
+            has_silent_aggregator: !skipped_aggregators.is_empty(),
+            feature_version: FeatureVersion::V4,
+            has_action_gap: !skipped_aggregators.is_empty(),
+            discarded_rounds: Vec::new(),
+            skipped_aggregators: skipped_aggregators.clone(),
+            wall_time_ms,
+            ended_timeline: Some(self.timelines.current),
+            further_commits: further_commits.reduce(|first, second| first | second),
+        }
+    }
+
     pub(super) fn apply_recovery(&mut self, recovery: Recovery) {
         let Recovery { timeline, source, has_silent_aggregator, feature_version, has_action_gap, .. } = recovery;
         self.feature_version = self.feature_version.max(feature_version);
+        let is_v4 = self.has_feature_version(FeatureVersion::V4);
         self.timelines.action_gaps_at_ms.extend(has_action_gap.then_some(self.applied_at_ms));
-        let (mut possibly_committed, live_round) = match &source {
-            Some((head, _)) => (
-                &head.rounds.committed | &head.rounds.unrecorded,
-                (!head.has_last_round_ended).then_some(head.last_round),
-            ),
-            None => (RoundSet::new(), self.get_live_round().map(|round| round.shape.round)),
-        };
-        possibly_committed.extend(live_round.filter(|_| has_silent_aggregator).map(|id| id.0));
+        let mut possibly_committed = recovery.further_commits.unwrap_or_default();
+        if let Some((head, _)) = &source {
+            possibly_committed |= &head.rounds.committed | &head.rounds.unrecorded;
+            possibly_committed
+                .extend((has_silent_aggregator && !head.has_last_round_ended).then_some(head.last_round.0));
+        }
+        let has_forked = source.as_ref().is_some_and(|(_, other)| self.timelines.has_forked_from(&other.timelines));
+        if let Some((&id, _)) = self.rounds.iter().rfind(|(_, round)| round.is_live()) {
+            // The discarded commit is of another round than this one, which has its number.
+            if is_v4 && has_forked && recovery.discarded_rounds.contains(&id) {
+                possibly_committed.remove(id.0);
+            }
+            possibly_committed.extend((has_silent_aggregator && (is_v4 || source.is_none())).then_some(id.0));
+        }
         self.end_live_rounds(&possibly_committed);
         let mut revocations = LostRevocations::default();
         if let Some((head, configuration)) = source {
-            let has_forked = self.timelines.has_forked_from(&configuration.timelines);
+            let position = Position { timeline, version: self.version };
+            let keys = if is_v4 { self.merge_setting_changes(&configuration, position) } else { BTreeSet::new() };
+            let lost_settings = if has_forked { LostSettings::Listed(keys) } else { LostSettings::All };
             self.timelines.fork_count = self.timelines.fork_count.max(head.fork_count) + u64::from(has_forked);
             self.add_aborted_rounds(&head, &possibly_committed);
             if self.is_upgraded() {
@@ -171,7 +217,16 @@ impl ClusterState {
             }
             self.merge_round_sets(&head.rounds, has_forked);
             self.merge_timelines(&head, &configuration.timelines);
-            self.merge_configuration(configuration, has_forked);
+            self.merge_configuration(configuration, &lost_settings);
+            if is_v4 {
+                let lost_ms = head.scheduled_at_ms.map(|at_ms| at_ms.saturating_add_signed(self.clock_offset_ms));
+                self.scheduled_at_ms = self.scheduled_at_ms.max(lost_ms).filter(|_| self.schedule.is_some());
+            }
+        }
+        if is_v4 {
+            self.skip_aggregators(recovery.skipped_aggregators, recovery.wall_time_ms);
+        } else {
+            self.timelines.opened_rounds = None;
         }
         self.reassign_slices();
         self.timelines.suspension = None;
@@ -190,9 +245,13 @@ impl ClusterState {
     }
 
     fn add_aborted_rounds(&mut self, head: &MetadataHead, possibly_committed: &RoundSet) {
-        let first_id = self.timelines.ends[&self.timelines.current].last_ended_round.0 + 1;
-        let recorded = self.collect_recorded_rounds() | possibly_committed;
-        for id in (first_id..=head.last_round.0).filter(|&id| !recorded.contains(id)).map(RoundId) {
+        let mut rounds = head.collect_opened_rounds() - self.collect_recorded_rounds() - possibly_committed;
+        if self.has_feature_version(FeatureVersion::V4) {
+            rounds -= self.collect_opened_rounds();
+        } else {
+            rounds.remove_range(..=self.timelines.ends[&self.timelines.current].last_ended_round.0);
+        }
+        for id in rounds.into_iter().map(RoundId) {
             let mut round = Round { invited: Vec::new(), ..self.build_publish_round() };
             (round.shape.round, round.shape.kind) = (id, RoundKind::Average);
             if let Some(opening) = head.live_round.as_ref().filter(|_| id == head.last_round) {
@@ -201,7 +260,7 @@ impl ClusterState {
             abort_round(&mut round, self.applied_at_ms);
             self.rounds.insert(id, Arc::new(round));
         }
-        self.last_round = self.last_round.max(head.last_round);
+        self.add_opened_rounds(head.collect_opened_rounds());
         self.evict_rounds_without_result();
     }
 
@@ -230,6 +289,7 @@ impl ClusterState {
 
     fn merge_timelines(&mut self, head: &MetadataHead, other: &Timelines) {
         self.timelines.action_gaps_at_ms.extend(&other.action_gaps_at_ms);
+        self.timelines.skipped_log.merge_rounds(&other.skipped_log);
         let last_ended_round = RoundId(head.rounds.committed.max().unwrap_or_default());
         let head_end = TimelineEnd { version: head.position.version, last_ended_round, is_recovered: true };
         for (&timeline, &end) in other.ends.iter().chain([(&head.position.timeline, &head_end)]) {
@@ -238,7 +298,8 @@ impl ClusterState {
         }
     }
 
-    fn merge_configuration(&mut self, other: Configuration, has_forked: bool) {
+    fn merge_configuration(&mut self, other: Configuration, lost: &LostSettings) {
+        let has_forked = !matches!(lost, LostSettings::All);
         let Configuration {
             timelines: _,
             models,
@@ -253,18 +314,29 @@ impl ClusterState {
         } = other;
         self.merge_archives(archives, has_forked);
         let Revocations { site_generations, mut removed_nodes, operators } = revocations;
-        self.merge_access(access, operators, has_forked);
+        self.merge_access(access, operators, lost);
         self.models.max_slice_count = self.models.max_slice_count.max(models.max_slice_count);
-        if !has_forked {
-            (self.settings, self.schedule) = (settings, schedule);
-        }
+        let ClusterSettings { site_timeout_ms, keep_rounds, max_norm, max_magnitude } = settings;
+        let own = &mut self.settings;
+        lost.merge_value(Setting::SiteTimeout, &mut own.site_timeout_ms, site_timeout_ms);
+        lost.merge_value(Setting::KeepRounds, &mut own.keep_rounds, keep_rounds);
+        lost.merge_value(Setting::UpdateLimit(Statistic::Norm), &mut own.max_norm, max_norm);
+        lost.merge_value(Setting::UpdateLimit(Statistic::MaxMagnitude), &mut own.max_magnitude, max_magnitude);
+        lost.merge_value(Setting::Schedule, &mut self.schedule, schedule);
         for (id, mut site) in sites {
             site.shift_invitation(self.clock_offset_ms - clock_offset_ms);
             let order = site_generations.get(&id).cmp(&self.revocations.site_generations.get(&id));
             // Within one generation, a site's admission follows its revocation.
             let is_readmitted =
                 self.is_upgraded() && self.sites.get(&id).is_some_and(|own| own.is_revoked && !site.is_revoked);
-            if order.is_gt() || order.is_eq() && (!has_forked || is_readmitted) || !self.sites.contains_key(&id) {
+            let is_changed = !has_forked || !site.is_revoked && lost.contains(Setting::Admission(id));
+            if self.has_feature_version(FeatureVersion::V4)
+                && let Some(own) = self.sites.get_mut(&id)
+            {
+                lost.merge_value(Setting::MaxWeight(id), &mut own.max_weight, site.max_weight);
+                site.max_weight = own.max_weight;
+            }
+            if order.is_gt() || order.is_eq() && (is_changed || is_readmitted) || !self.sites.contains_key(&id) {
                 self.sites.insert(id, site);
                 self.revocations.site_generations.extend(site_generations.get_key_value(&id));
             }
@@ -276,6 +348,9 @@ impl ClusterState {
             match (node.spec.role, self.nodes.contains_key(&name)) {
                 (NodeRole::Coordinator, false) => _ = removed_nodes.insert(name),
                 (NodeRole::Aggregator, is_known) if !is_known || !has_forked => _ = self.nodes.insert(name, node),
+                (_, _) if let Some(own) = self.nodes.get_mut(&name) => {
+                    lost.merge_value(Setting::Drain(&name), &mut own.is_draining, node.is_draining)
+                }
                 _ => {}
             }
         }

@@ -104,7 +104,7 @@ impl ClusterState {
     }
 
     pub(super) fn build_missing_round_error(&self, id: RoundId) -> Error {
-        if (RoundId(1)..=self.last_round).contains(&id) {
+        if (RoundId(1)..self.get_next_round()).contains(&id) {
             let message = format!(
                 "the outcome of round {id} is unknown: it is older than the kept history, or a restore lost it"
             );
@@ -127,9 +127,7 @@ impl ClusterState {
             self.rounds.values().for_each(|round| all.insert_round(round));
             all
         };
-        let mut opened = RoundSet::new();
-        opened.insert_range(1..=self.last_round.0);
-        let mut unrecorded = opened - recorded;
+        let mut unrecorded = self.collect_opened_rounds() - recorded;
         unrecorded.optimize();
         RoundSets { committed, kept, pinned, hidden, unrecorded }
     }
@@ -183,7 +181,7 @@ impl ClusterState {
         let site = Identity::Site { site: SiteId(0), generation: 0 };
         let site_round =
             self.find_latest_readable_round(&site).filter(|_| self.has_feature_version(FeatureVersion::V4));
-        old.filter(|&id| !self.is_unarchived(id) && Some(id) != site_round)
+        old.filter(|&id| !self.is_unarchived(id) && Some(id) != site_round && !self.precedes_skipped_log(id))
             .filter(|&id| {
                 !self.is_pinned(id) && !self.is_step_base(id) && is_candidate(id) && !self.has_needed_frozen_tensors(id)
             })
@@ -195,6 +193,7 @@ impl ClusterState {
     pub(crate) fn is_round_expiring(&self, id: RoundId) -> bool {
         self.get_kept_round_limit().is_some_and(|keep_count| self.count_kept_rounds() >= keep_count.into())
             && Some(id) != self.get_latest_kept_round()
+            && !self.precedes_skipped_log(id)
             && !self.is_pinned(id)
             && !self.has_needed_frozen_tensors(id)
     }

@@ -9,9 +9,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterState, Command, Recovery, Round, RoundOpening};
+use super::setting_changes::SettingChanges;
+use super::skipped_log::SkippedLog;
+use super::{ClusterState, Command, FeatureVersion, Recovery, Round, RoundOpening};
 use crate::error::{Error, ErrorCode, Result};
-use crate::ids::{Incarnation, NodeName, RoundId, TimelineId, UnixMillis, Version};
+use crate::ids::{Incarnation, NodeName, RoundId, RoundSet, TimelineId, UnixMillis, Version};
 use crate::model::Model;
 use crate::protocol::archive::ArchiveChange;
 use crate::protocol::metadata::{MetadataHead, Position, PositionReport};
@@ -34,7 +36,7 @@ pub enum TimelineCommand {
         definition: Option<Model>,
     },
     ImportAction(Box<ActionRecord>),
-    /// Ends the suspension.
+    /// Merges one lost log, and ends the suspension unless another follows.
     Recover(Box<Recovery>),
 }
 
@@ -48,12 +50,28 @@ pub(crate) struct Timelines {
     pub suspension: Option<Error>,
     head_changed_at: Version,
     pub(super) configuration_changed_at: Version,
-    /// The head when the last suspension began.
+    /// The last change before the last suspension.
     #[serde(default)]
     suspended_head: Option<Position>,
     /// The time of each recovery that may have missed actions.
     #[serde(default)]
     pub action_gaps_at_ms: BTreeSet<UnixMillis>,
+    /// The version of the last `Begin`, which changes nothing that a recovery merges, and the last change before it.
+    #[serde(default)]
+    last_restart: Option<(Version, Position)>,
+    /// When the current timeline began.
+    #[serde(default)]
+    pub(super) began_at_ms: UnixMillis,
+    #[serde(default)]
+    pub(super) setting_changes: SettingChanges,
+    #[serde(default)]
+    pub(super) skipped_log: SkippedLog,
+    /// See `MetadataHead::opened_rounds`.
+    #[serde(default)]
+    pub(super) opened_rounds: Option<RoundSet>,
+    /// By the version that began a timeline. See `Lineage`.
+    #[serde(default)]
+    pub(super) lineage_checksums: BTreeMap<Version, u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -79,7 +97,15 @@ impl Timelines {
 
     /// Returns whether this suspended log has changes that the log of `other` lacks.
     pub fn has_forked_from(&self, other: &Self) -> bool {
-        !other.is_known(self.current) || self.suspended_head.is_some_and(|head| !other.has_reached(head, head.version))
+        self.suspended_head.map_or(!other.is_known(self.current), |head| !other.has_reached(head, head.version))
+    }
+
+    /// Returns the head, or the change that precedes it if only restarts have followed.
+    fn find_last_change(&self) -> Position {
+        match self.last_restart {
+            Some((version, last_change)) if version == self.head_changed_at => last_change,
+            _ => Position { timeline: self.current, version: self.head_changed_at },
+        }
     }
 
     /// Refuses `command` during a suspension, and otherwise notes what the aggregators must store because of it.
@@ -139,6 +165,9 @@ impl ClusterState {
             actions: self.actions.pages.clone(),
             retired_ca_count: self.access.trusted_cas.first_index,
             live_round: self.get_live_round().map(|round| RoundOpening::from_round(round).into()),
+            opened_rounds: self.timelines.opened_rounds.clone(),
+            surplus_records: Default::default(),
+            scheduled_at_ms: self.scheduled_at_ms.map(|at_ms| at_ms.saturating_add_signed(-self.clock_offset_ms)),
         }
     }
 
@@ -162,6 +191,9 @@ impl ClusterState {
         match (command, self.timelines.suspension.clone()) {
             (TimelineCommand::Begin(_), Some(suspension)) => return Err(suspension),
             (TimelineCommand::Begin(timeline), None) => {
+                if self.has_feature_version(FeatureVersion::V4) {
+                    self.timelines.last_restart = Some((self.version, self.timelines.find_last_change()));
+                }
                 self.end_timeline(previous_version);
                 self.begin_timeline(timeline);
             }
@@ -169,9 +201,7 @@ impl ClusterState {
                 // First, because the aggregator cannot have seen this entry, but may have seen another of its version.
                 self.end_timeline(previous_version);
                 if self.is_behind(&report) {
-                    self.timelines.suspension = Some(self.build_suspension_error(&node, &report));
-                    self.timelines.suspended_head = self.is_upgraded().then(|| self.get_head_position());
-                    self.timelines.mark_head_changed(self.version);
+                    self.suspend_cluster(self.build_suspension_error(&node, &report));
                 } else {
                     self.timelines.ends.remove(&self.timelines.current);
                 }
@@ -180,10 +210,27 @@ impl ClusterState {
             (TimelineCommand::ImportRound(round), Some(_)) => self.import_unnamed_round(round)?,
             (TimelineCommand::ImportRecord { round, definition }, Some(_)) => self.import_round(round, definition)?,
             (TimelineCommand::ImportAction(action), Some(_)) => self.import_action(*action),
-            (TimelineCommand::Recover(recovery), Some(_)) => self.apply_recovery(*recovery),
+            (TimelineCommand::Recover(recovery), Some(suspension)) => {
+                let has_further_log = recovery.further_commits.is_some();
+                self.apply_recovery(*recovery);
+                if has_further_log {
+                    self.end_timeline(self.version);
+                    self.suspend_cluster(suspension);
+                }
+            }
+            (TimelineCommand::Recover(recovery), None) if recovery.ended_timeline == Some(self.timelines.current) => {
+                self.end_timeline(previous_version);
+                self.apply_recovery(*recovery);
+            }
             (_, None) => return Err(Error::new(ErrorCode::Unavailable, "the cluster is no longer suspended")),
         }
         Ok(())
+    }
+
+    fn suspend_cluster(&mut self, cause: Error) {
+        self.timelines.suspension = Some(cause);
+        self.timelines.suspended_head = self.is_upgraded().then(|| self.timelines.find_last_change());
+        self.timelines.mark_head_changed(self.version);
     }
 
     fn build_suspension_error(&self, node: &str, report: &PositionReport) -> Error {
@@ -207,6 +254,10 @@ impl ClusterState {
     /// No aggregator gets an assignment until it has reported its position and registered on the new timeline.
     pub(super) fn begin_timeline(&mut self, timeline: TimelineId) {
         self.timelines.current = timeline;
+        if self.has_feature_version(FeatureVersion::V4) {
+            self.timelines.began_at_ms = self.applied_at_ms;
+            self.extend_lineage(timeline);
+        }
         (self.timelines.head_changed_at, self.timelines.configuration_changed_at) = (self.version, self.version);
         for registration in self.nodes.values_mut().filter_map(|node| node.registration.as_mut()) {
             registration.incarnation = Incarnation::default();

@@ -145,7 +145,11 @@ impl ClusterState {
     /// Returns the commit that `round` continues. A rollback continues its target, and a publish none, so that no delta
     /// of the weights that either discards enters a later round.
     fn find_parent_round(&self, round: &Round) -> Option<RoundId> {
-        let find_previous_commit = || (1..round.shape.round.0).map(RoundId).rfind(|&id| self.is_committed(id));
+        let find_previous_commit = || {
+            let mut earlier = self.collect_opened_rounds();
+            earlier.remove_range(round.shape.round.0..);
+            earlier.iter().map(RoundId).rfind(|&id| self.is_committed(id))
+        };
         round.base.or_else(|| (round.shape.kind == RoundKind::Average).then(find_previous_commit)?)
     }
 

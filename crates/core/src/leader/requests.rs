@@ -410,7 +410,12 @@ impl Leader {
         reader: ReaderId,
         may_wait: bool,
     ) -> Result<Step> {
-        let id = match (selector, state.find_latest_readable_round(identity)) {
+        let latest = state.find_latest_readable_round(identity);
+        let latest = match (selector, state.check_latest_round(latest)) {
+            (RoundSelector::Latest, Err(error)) => return Err(error),
+            (_, result) => latest.filter(|_| result.is_ok()),
+        };
+        let id = match (selector, latest) {
             (RoundSelector::Exactly(id), _) | (RoundSelector::Latest, Some(id)) => id,
             (RoundSelector::Latest, None) => return Err(Error::new(ErrorCode::NotFound, "no committed round exists")),
             (RoundSelector::After(after), Some(id)) if id > after => id,

@@ -17,19 +17,15 @@ const MAX_PINS_PER_IDENTITY: usize = 4096;
 pub(super) struct ReaderPins {
     /// When each reader's pin of a round expires.
     expirations: HashMap<Identity, BTreeMap<(RoundId, ReaderId), u64>>,
-    /// The rounds up to this one may have been pinned with the previous leader.
-    last_inherited_round: Option<RoundId>,
+    /// These may have been pinned with the previous leader.
+    inherited_rounds: RoundSet,
     /// An opening has lacked disk space since the last expiry was planned.
     is_opening_blocked: bool,
 }
 
 impl ReaderPins {
     pub fn new(state: &ClusterState) -> Self {
-        Self {
-            expirations: HashMap::new(),
-            last_inherited_round: state.get_latest_kept_round(),
-            is_opening_blocked: false,
-        }
+        Self { expirations: HashMap::new(), inherited_rounds: state.collect_kept_rounds(), is_opening_blocked: false }
     }
 
     pub fn pin_round(&mut self, round: RoundId, identity: &Identity, reader: ReaderId, now: u64) -> Result<()> {
@@ -56,8 +52,8 @@ impl ReaderPins {
             rounds.extend(pins.keys().map(|(round, _)| round.0));
             !pins.is_empty()
         });
-        if let Some(last_round) = self.last_inherited_round.filter(|_| now < READER_PIN_MS) {
-            rounds.insert_range(..=last_round.0);
+        if now < READER_PIN_MS {
+            rounds |= &self.inherited_rounds;
         }
         rounds
     }

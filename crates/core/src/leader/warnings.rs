@@ -58,6 +58,12 @@ impl Leader {
                     .into(),
             );
         }
+        warnings.extend(format_list(state.get_skipped_aggregators()).map(|names| {
+            format!(
+                "`recover --skip-silent` skipped {names}, so retention deletes no earlier round; start or remove each \
+                 of them"
+            )
+        }));
         warnings.extend(status.outliers.as_ref().and_then(super::outliers::describe_outliers));
         warnings.extend(format_list(state.iterate_mismatched_rounds()).map(|rounds| {
             format!("a recovery by release 0.2.0 lost the model of these rounds, so they are unreadable: {rounds}; `round delete` them")

@@ -8,7 +8,7 @@ use serde_bytes::ByteBuf;
 use crate::cluster::RoundOpening;
 use crate::ids::{RoundId, RoundSet, TimelineId, Version};
 
-/// Aggregators store this many pages of actions, and the records of this many recent rounds besides the kept ones.
+/// Aggregators fetch this many pages of actions, and the records of this many recent rounds besides the kept ones.
 pub const MIRRORED_RECORD_COUNT: u64 = 1024;
 /// A page has the actions of this many consecutive versions.
 pub const PAGE_VERSION_COUNT: u64 = 256;
@@ -43,14 +43,40 @@ pub struct MetadataHead {
     /// `None` if the last round has ended, and in a head of release 0.2.0.
     #[serde(default)]
     pub live_round: Option<Box<RoundOpening>>,
+    /// `None` unless `recover --skip-silent` has left a gap in the numbers up to `last_round`.
+    #[serde(default)]
+    pub opened_rounds: Option<RoundSet>,
+    /// When the schedule last opened a round, on the cluster clock.
+    #[serde(default)]
+    pub scheduled_at_ms: Option<u64>,
+    /// Only in a report: the rounds and the pages that the aggregator still has, beyond those that it must store.
+    #[serde(default)]
+    pub surplus_records: [RoundSet; 2],
+}
+
+/// `opened` is `None` if every number up to `last_round` was used.
+pub(crate) fn expand_opened_rounds(opened: Option<&RoundSet>, last_round: RoundId) -> RoundSet {
+    opened.cloned().unwrap_or_else(|| {
+        let mut rounds = RoundSet::new();
+        rounds.insert_range(1..=last_round.0);
+        rounds
+    })
 }
 
 impl MetadataHead {
+    pub fn collect_opened_rounds(&self) -> RoundSet {
+        expand_opened_rounds(self.opened_rounds.as_ref(), self.last_round)
+    }
+
     /// Returns the kept rounds, and those of the last `recent_count` ended rounds that have a record.
     pub fn collect_mirrored_rounds(&self, recent_count: u64) -> RoundSet {
-        let last_ended = self.last_round.0.saturating_sub(u64::from(!self.has_last_round_ended));
-        let mut rounds = RoundSet::new();
-        rounds.insert_range(last_ended.saturating_sub(recent_count) + 1..=last_ended);
+        let mut rounds = self.collect_opened_rounds();
+        if !self.has_last_round_ended {
+            rounds.remove(self.last_round.0);
+        }
+        if let Some(first) = rounds.select(rounds.len().saturating_sub(recent_count)) {
+            rounds.remove_range(..first);
+        }
         (rounds - &self.rounds.unrecorded) | &self.rounds.kept
     }
 }
@@ -101,6 +127,9 @@ pub struct PositionReport {
     pub stored: Option<MetadataHead>,
     /// The assignment that this process has applied.
     pub assigned: Position,
+    /// It has not yet fetched the record of every kept round of `stored`.
+    #[serde(default)]
+    pub lacks_records: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -155,16 +155,26 @@ impl Archiver<'_> {
         }
     }
 
-    async fn print_skipped_rounds(&self, ids: std::ops::Range<u64>) {
-        for round in ids.map(RoundId) {
-            let (reason, cause) = match self.client.get_round(round).await {
-                Ok(view) if view.state == RoundState::Aborted => (ErrorCode::Aborted, "was aborted"),
-                Ok(view) if view.is_deleted => (ErrorCode::Expired, "is deleted"),
-                Err(error) if error.code == ErrorCode::Expired => (ErrorCode::Expired, "has no record"),
-                _ => continue,
-            };
+    async fn print_skipped_rounds(&self, mut ids: std::ops::Range<u64>) {
+        let print_round = |round: u64, reason: ErrorCode, cause: &str| {
             let event = json!({"event": "skipped", "round": round, "reason": reason});
             self.context.output.print_event(&event, format!("Skipped: round {round} {cause}"));
+        };
+        while let Some(id) = ids.next() {
+            match self.client.get_round(RoundId(id)).await {
+                Ok(view) if view.state == RoundState::Aborted => print_round(id, ErrorCode::Aborted, "was aborted"),
+                Ok(view) if view.is_deleted => print_round(id, ErrorCode::Expired, "is deleted"),
+                // `recover --skip-silent` leaves too many numbers unused to ask for each.
+                Err(error) if error.code == ErrorCode::Expired => {
+                    let records = self.client.list_round_records(RoundId(id)).await.unwrap_or_default();
+                    ids.start = records.first().map_or(ids.end, |record| record.round.0);
+                    let gaps = self.client.get_record_gaps().await.into_iter().flat_map(|gaps| gaps.missing_rounds);
+                    for missing in gaps.flat_map(|(first, last)| first.0.max(id)..ids.start.min(last.0 + 1)) {
+                        print_round(missing, ErrorCode::Expired, "has no record");
+                    }
+                }
+                _ => {}
+            }
         }
     }
 

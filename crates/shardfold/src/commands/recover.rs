@@ -1,26 +1,38 @@
 //! `recover`: resumes a cluster whose coordinators were restored from an old copy.
 
+use std::path::PathBuf;
+
 use clap::Args;
 use serde_json::json;
+use shardfold_config::Profile;
+use shardfold_core::identity::Identity;
 use shardfold_core::protocol::metadata::RecoveryOptions;
 
 use super::records::finish_with_gaps;
 use crate::context::Context;
+use crate::deploy::load_authority;
 use crate::output::CommandResult;
 
 #[derive(Args)]
 pub struct RecoverArguments {
-    /// Go on without the aggregators that do not answer. One that returns with later rounds suspends the cluster again
+    /// Go on without the aggregators that are down or have lost their disks. After a restore, round numbers then jump
     #[arg(long)]
     skip_silent: bool,
     /// Delete the results of the later rounds that have no readable record, or whose numbers were used again
     #[arg(long)]
     discard_unrecoverable: bool,
+    /// Authenticate with the cluster's authority.toml, and take only the addresses from the profile
+    #[arg(long, value_name = "FILE")]
+    authority: Option<PathBuf>,
 }
 
 pub async fn recover_cluster(arguments: RecoverArguments, context: &Context) -> CommandResult {
-    let RecoverArguments { skip_silent, discard_unrecoverable } = arguments;
-    let client = context.create_client()?;
+    let RecoverArguments { skip_silent, discard_unrecoverable, authority } = arguments;
+    let mut caller = Profile::load(context.get_profile_path()?)?;
+    if let Some(path) = authority {
+        caller.credentials = load_authority(&path)?.issue_credentials(&Identity::AUTHORITY)?;
+    }
+    let client = context.create_client_for(&caller)?;
     client.recover_state(RecoveryOptions { skip_silent, discard_unrecoverable }).await?;
     // This returns once the leader answers ordinary requests.
     client.get_directory().await?;

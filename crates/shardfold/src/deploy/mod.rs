@@ -27,6 +27,7 @@ use std::path::Path;
 use clap::Subcommand;
 use shardfold_core::error::{Error, ErrorCode};
 
+pub use self::directory::load_authority;
 pub use self::local::{LocalCluster, LocalClusterOptions, StartOutcome};
 pub use self::options::{AggregatorOptions, ClusterOptions};
 use crate::context::Context;

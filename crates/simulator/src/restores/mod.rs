@@ -1,15 +1,17 @@
 //! Restores that let logs diverge, on the production `ClusterState` and `Leader` without a network or tensor data.
 //!
-//! Half of the aggregators may be down at a restore. The cluster continues without them, can reuse round numbers, and
-//! merges the lost log when they return. Any backup may be restored at any time, so several lost logs can coexist.
+//! Any aggregators may be down at a restore, have lost their disks, or have been added since the backup. The cluster
+//! continues without the missing ones, and merges the lost log when they return. Any backup may be restored at any time,
+//! so several lost logs can coexist.
 
 mod access;
+mod confirmed;
 mod rounds;
 
 use std::rc::Rc;
 use std::sync::Arc;
 
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use shardfold_core::cluster::{ClusterState, Command, History, MemoryHistory, Outcome};
@@ -18,12 +20,16 @@ use shardfold_core::identity::Identity;
 use shardfold_core::ids::{DiskId, Holder, TimelineId, Version};
 use shardfold_core::leader::{Leader, Step};
 use shardfold_core::protocol::control::Request;
+use shardfold_core::settings::NodeSpec;
 
 use crate::config::get_aggregator_name;
 use crate::recovery::{Mirror, recover_state};
 use crate::{Config, Statistics, catch_violation};
 
 const EVENT_COUNT: usize = 150;
+const MAX_AGGREGATOR_COUNT: usize = 7;
+/// Round numbers jump to the time, so an iteration over them must not end quickly.
+const START_TIME_MS: u64 = 1_800_000_000_000;
 const ENTRY_INTERVAL_MS: u64 = 1500;
 
 struct Cluster {
@@ -40,6 +46,11 @@ struct Cluster {
     certificates: Vec<access::Certificate>,
     /// The time of every action of any log. No two entries have the same one.
     action_times_ms: Vec<u64>,
+    /// The coordinators cannot tell a restore from a restart, so a number can be reused after `--skip-silent`.
+    has_block_snapshots: bool,
+    /// The only disk with the end of some log was wiped.
+    has_destroyed_log: bool,
+    confirmed: confirmed::ConfirmedChanges,
 }
 
 fn copy_history(history: &MemoryHistory) -> Arc<MemoryHistory> {
@@ -64,7 +75,7 @@ fn run_events(seed: u64) -> Statistics {
         running: (0..genesis.nodes.len()).map(build_mirror).collect(),
         config,
         random,
-        now_ms: 0,
+        now_ms: START_TIME_MS,
         state: ClusterState::default(),
         history: history.clone(),
         backups: Vec::new(),
@@ -73,6 +84,9 @@ fn run_events(seed: u64) -> Statistics {
         results: rounds::Results::new(),
         certificates: Vec::new(),
         action_times_ms: Vec::new(),
+        has_block_snapshots: seed.is_multiple_of(2),
+        has_destroyed_log: false,
+        confirmed: Default::default(),
     };
     cluster.state.history = History(history);
     cluster.state.apply(Version(1), 0, Command::Genesis(genesis)).expect("the genesis entry applies");
@@ -91,11 +105,36 @@ impl Cluster {
         match self.random.random_range(0..20) {
             0 => self.backups.push((self.state.clone(), copy_history(&self.history))),
             1 => self.restore_backup(),
-            2 | 3 if self.stopped.is_empty() => self.stopped = self.running.split_off(2),
+            2 | 3 if self.stopped.is_empty() => {
+                self.running.shuffle(&mut self.random);
+                self.stopped = self.running.split_off(self.random.random_range(1..=3));
+                self.register_aggregators();
+            }
             2 => self.start_aggregators(),
-            3..10 => self.change_access(),
+            3..9 => self.change_access(),
+            9 => self.change_settings(),
+            _ if self.running.len() < 2 => self.add_aggregator(),
             _ => self.advance_rounds(),
         }
+    }
+
+    fn add_aggregator(&mut self) {
+        let count = self.running.len() + self.stopped.len();
+        if count == MAX_AGGREGATOR_COUNT {
+            return self.start_aggregators();
+        }
+        let node = get_aggregator_name(count);
+        let spec = NodeSpec { name: node.clone(), failure_domain: node.clone(), ..NodeSpec::default() };
+        self.apply_command(Some(&Identity::AUTHORITY), Command::AddNode(spec)).expect("the name is new");
+        self.running.push(Mirror { node, stored: None, assigned: Default::default() });
+        self.register_aggregators();
+    }
+
+    fn wipe_aggregator(&mut self) {
+        let index = self.random.random_range(0..self.running.len());
+        let head = self.running[index].stored.take().expect("it has registered").get_head_position();
+        let mut states = self.running.iter().chain(&self.stopped).flat_map(|mirror| &mirror.stored);
+        self.has_destroyed_log |= !states.any(|state| state.has_reached(head));
     }
 
     fn restore_backup(&mut self) {
@@ -105,6 +144,9 @@ impl Cluster {
         if !self.stopped.is_empty() && self.random.random_bool(0.8) {
             std::mem::swap(&mut self.running, &mut self.stopped);
         }
+        if self.random.random_bool(0.15) {
+            self.wipe_aggregator();
+        }
         self.restart_coordinators();
     }
 
@@ -112,7 +154,12 @@ impl Cluster {
     fn start_aggregators(&mut self) {
         self.running.append(&mut self.stopped);
         self.restart_coordinators();
+        if self.has_destroyed_log {
+            let has_gap = !self.state.find_record_gaps().action_gaps_at_ms.is_empty();
+            return assert!(has_gap || self.has_block_snapshots, "a log was lost without notice");
+        }
         self.check_revocations();
+        self.check_settings();
         let actions = self.state.list_actions(Version::default(), usize::MAX);
         assert!(actions.is_sorted_by(|first, second| first.version < second.version));
         let mut times_ms: Vec<_> = actions.iter().map(|action| action.time_ms).collect();
@@ -121,16 +168,18 @@ impl Cluster {
     }
 
     fn restart_coordinators(&mut self) {
-        for attempt in 0.. {
-            assert!(attempt < self.running.len(), "the suspension does not end");
-            let timeline = TimelineId(self.random.random());
-            if let Some(outcome) = recover_state(&mut self.state, &self.running, timeline, self.now_ms) {
-                self.check_recovered_rounds(outcome);
-            }
-            if !self.running.iter().any(|mirror| self.state.is_behind(&mirror.build_position_report())) {
-                break;
-            }
+        let (is_copy, timeline) = (!self.has_block_snapshots, TimelineId(self.random.random()));
+        if let Some(outcome) = recover_state(&mut self.state, &self.running, is_copy, timeline, self.now_ms) {
+            self.check_recovered_rounds(outcome);
         }
+        let is_behind = self.running.iter().any(|mirror| self.state.is_behind(&mirror.build_position_report()));
+        assert!(!is_behind && self.state.get_suspension().is_none(), "one recovery does not end the suspension");
+        self.check_latest_round();
+        self.register_aggregators();
+        self.check_results();
+    }
+
+    fn register_aggregators(&mut self) {
         self.holders.clear();
         for node in self.running.iter().map(|mirror| mirror.node.clone()).collect::<Vec<_>>() {
             let (disk, boot_id) = (DiskId(0), self.random.random());
@@ -146,6 +195,9 @@ impl Cluster {
         let (version, head) = (Version(self.state.get_version().0 + 1), self.state.get_head_position());
         let action = caller.and_then(|caller| command.build_action(version, self.now_ms, caller.clone()));
         let result = self.state.apply(version, self.now_ms, command);
+        if let Ok(Outcome::Opened(round)) = result {
+            self.record_opening(round);
+        }
         if let Some(action) = action {
             self.action_times_ms.push(action.time_ms);
             self.state.record_action(action);

@@ -60,6 +60,7 @@ impl Cluster {
             self.accept_sums(&outputs);
         }
         let result = self.read_result(round);
+        self.confirmed.last_commit = Some(round);
         self.results.insert(result.1[0], result);
     }
 
@@ -92,13 +93,18 @@ impl Cluster {
         }
     }
 
-    pub(super) fn check_recovered_rounds(&self, RecoveryOutcome { source, discarded_rounds }: RecoveryOutcome) {
-        let Some(source) = source else { return };
-        let committed = source.build_metadata_head(String::new()).rounds.committed;
-        for round in committed.into_iter().map(RoundId).filter(|round| !discarded_rounds.contains(round)) {
-            let [expected, actual] = [&*source, &self.state]
-                .map(|state| state.load_round(round).ok().map(|round| round.compute_result_digest()));
-            assert_eq!(actual, expected, "P1: round {round} was lost without notice");
+    pub(super) fn check_recovered_rounds(&self, RecoveryOutcome { sources, discarded_rounds }: RecoveryOutcome) {
+        for (round, error) in discarded_rounds.iter().filter(|_| !self.has_block_snapshots) {
+            // An operator can delete the frozen tensors that only the rounds of a lost log need.
+            assert!(error.message.contains("frozen tensors"), "P1: round {round} was discarded: {error}");
+        }
+        for source in sources {
+            let committed = source.build_metadata_head(String::new()).rounds.committed;
+            for round in committed.into_iter().map(RoundId).filter(|round| !discarded_rounds.contains_key(round)) {
+                let [expected, actual] = [&*source, &self.state]
+                    .map(|state| state.load_round(round).ok().map(|round| round.compute_result_digest()));
+                assert_eq!(actual, expected, "P1: round {round} was lost without notice");
+            }
         }
     }
 }

@@ -1,0 +1,62 @@
+//! Checks that no restore takes back a round number, the latest commit or a setting.
+
+use rand::Rng;
+use shardfold_core::cluster::Command;
+use shardfold_core::identity::Identity;
+use shardfold_core::ids::{RoundId, RoundSet};
+use shardfold_core::leader::Step;
+use shardfold_core::protocol::control::{Request, Response, RoundSelector};
+
+use super::{Cluster, EVENT_COUNT};
+
+/// What clients were told by any log.
+#[derive(Default)]
+pub(super) struct ConfirmedChanges {
+    opened_rounds: RoundSet,
+    pub last_commit: Option<RoundId>,
+    site_timeout_ms: Option<u64>,
+    keep_rounds: Option<u32>,
+}
+
+impl Cluster {
+    pub(super) fn record_opening(&mut self, round: RoundId) {
+        let is_new = self.confirmed.opened_rounds.insert(round.0);
+        assert!(is_new || self.has_block_snapshots, "the number {round} is used again");
+    }
+
+    pub(super) fn check_latest_round(&mut self) {
+        let request = Request::GetDownload { selector: RoundSelector::Latest, reader: 0 };
+        let step = self.call_leader(&Identity::AUTHORITY, &request);
+        let is_refused = matches!(step, Step::Respond(Response::Error(error)) if error.code.is_retryable());
+        if !is_refused && !self.has_block_snapshots && !self.has_destroyed_log {
+            assert_eq!(
+                self.state.get_last_committed_round(),
+                self.confirmed.last_commit,
+                "P1: the latest round is stale"
+            );
+        }
+    }
+
+    pub(super) fn change_settings(&mut self) {
+        // No round expires, so that every result can be checked.
+        let value = self.random.random_range(EVENT_COUNT as u32..100_000);
+        let command = if self.random.random() {
+            self.confirmed.keep_rounds = Some(value);
+            Command::SetSettings { site_timeout_ms: None, keep_rounds: Some(Some(value)) }
+        } else {
+            self.confirmed.site_timeout_ms = Some(self.config.settings.site_timeout_ms + u64::from(value));
+            Command::SetSettings { site_timeout_ms: self.confirmed.site_timeout_ms, keep_rounds: None }
+        };
+        self.apply_command(Some(&Identity::AUTHORITY), command).expect("the value is valid");
+    }
+
+    /// Call it once every log is merged.
+    pub(super) fn check_settings(&self) {
+        let (actual, expected) = (self.state.get_settings(), &self.confirmed);
+        assert!(
+            expected.site_timeout_ms.is_none_or(|value| value == actual.site_timeout_ms),
+            "site_timeout is reverted"
+        );
+        assert!(actual.keep_rounds.is_none() || actual.keep_rounds >= expected.keep_rounds, "keep_rounds is lowered");
+    }
+}

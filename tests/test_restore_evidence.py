@@ -1,0 +1,217 @@
+"""Which reports let restarted or restored coordinators answer, and which changes they confirm."""
+
+import contextlib
+import socket
+import time
+
+import pytest
+
+from tests.support.cluster import Cluster
+from tests.support.command import EXIT_REFUSED, EXIT_UNAVAILABLE, wait_until
+from tests.support.disks import restore_disk
+from tests.support.recovery import (
+    fail_metadata_writes,
+    recover_after_all_reports,
+    restore_coordinators,
+    save_coordinators,
+    wait_for_silent_aggregators,
+    wait_for_stored_actions,
+    wait_for_warning,
+)
+from tests.test_backup import create_backup, publish_rounds, restore_backup
+from tests.test_deploy import run_init
+
+
+def expect_no_answer(cluster):
+    """The timeout is twice the time after which restarted coordinators continue without an aggregator."""
+    cluster.run_command("round", "list", site=1, leader_timeout="4s").expect_error(EXIT_UNAVAILABLE)
+
+
+@pytest.mark.parametrize("source", ["backup", "directories"])
+def test_restored_coordinators_wait_for_the_only_aggregator_that_knows_an_added_one(
+    start_cluster, workload, source
+):
+    cluster = start_cluster(workload.model_path, workload.sites, aggregators=3)
+    backup_path, snapshots = create_backup(cluster), save_coordinators(cluster)
+    stale_nodes = cluster.list_nodes("aggregator")[:2]
+    cluster.kill_nodes(*stale_nodes)
+    cluster.run_command("node", "add", cluster.directory).expect_success()
+    workload.run_round(cluster)
+    cluster.kill_nodes(*cluster.list_nodes())
+    for node, snapshot_directory in snapshots.items():
+        if source == "backup":
+            restore_backup(cluster, backup_path, node, "--replace").expect_success()
+        else:
+            restore_disk(cluster, node, snapshot_directory)
+    cluster.start_nodes(*snapshots, *stale_nodes)
+    expect_no_answer(cluster)
+
+    cluster.spawn_nodes(["aggregator-2"])
+    wait_for_silent_aggregators(cluster, ["aggregator-3"])
+    cluster.spawn_nodes(["aggregator-3"])
+    assert recover_after_all_reports(cluster)["latest_committed_round"] == 1
+    assert workload.run_round(cluster) == 2
+
+
+def test_recover_waits_for_an_added_aggregator_whose_registration_is_lost(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, aggregators=2)
+    snapshots = save_coordinators(cluster)
+    cluster.run_command("node", "add", cluster.directory).expect_success()
+    cluster.kill_nodes("aggregator-2")
+    restore_coordinators(cluster, snapshots)
+    wait_for_silent_aggregators(cluster, ["aggregator-2"])
+
+
+def test_coordinator_on_an_unused_directory_waits_for_every_aggregator(tmp_path, workload):
+    roles, subnet = {"c": "coordinator", "a0": "aggregator", "a1": "aggregator"}, "127.0.9"
+    with (
+        socket.create_server(("127.0.0.1", 0)) as reservation,
+        contextlib.closing(Cluster(tmp_path / "cluster")) as cluster,
+    ):
+        port = reservation.getsockname()[1]
+        inventory = "".join(
+            f'[[{role}]]\nname = "{name}"\naddress = "{subnet}.{index}:{port}"\n'
+            f'listen = "{subnet}.{index}:{port}"\nmonitor_listen = "{subnet}.{index + 100}:{port}"\n'
+            for index, (name, role) in enumerate(roles.items(), 1)
+        )
+        run_init(cluster.directory, inventory, workload, "--sites", "1-4").expect_success()
+        for name, role in roles.items():
+            if role == "aggregator":
+                expect_no_answer(cluster)
+            cluster.spawn(role, "--config", cluster.directory / "nodes" / name / "config.toml")
+        assert workload.run_round(cluster) == 1
+
+
+def test_empty_disks_in_two_domains_confirm_no_restart(cluster, workload):
+    workload.run_round(cluster)
+    coordinators, wiped_nodes = cluster.list_nodes("coordinator"), cluster.list_nodes("aggregator")[2:]
+    cluster.kill_nodes(*coordinators)
+    for node in wiped_nodes:
+        cluster.wipe_disk(node)
+    cluster.start_nodes(*coordinators, *wiped_nodes)
+    expect_no_answer(cluster)
+    cluster.run_command("recover", "--skip-silent").expect_success()
+    assert workload.run_round(cluster) == 2
+
+
+def test_recover_counts_an_empty_disk_as_silent(cluster, workload):
+    snapshots = save_coordinators(cluster)
+    workload.run_round(cluster)
+    cluster.kill_nodes(*snapshots)
+    cluster.wipe_disk("aggregator-0")
+    restore_coordinators(cluster, snapshots)
+    cluster.spawn_nodes(["aggregator-0"])
+    wait_for_silent_aggregators(cluster, ["aggregator-0 on its earlier disk"])
+    assert cluster.run_command("recover", "--skip-silent").expect_success()["action_gaps_at_ms"]
+    assert cluster.run_command("fetch", cluster.get_output_path()).expect_success()["round"] == 1
+    cluster.wait_until_healthy()
+
+
+def test_rounds_of_aggregators_that_stop_after_their_report_are_not_discarded(cluster, workload):
+    stale_nodes, holders = cluster.list_nodes("aggregator")[:2], cluster.list_nodes("aggregator")[2:]
+    snapshots = save_coordinators(cluster)
+    publish_rounds(cluster, workload.model_path, 1)
+    wait_for_stored_actions(cluster, stale_nodes[0])
+    cluster.kill_nodes(*stale_nodes)
+    workload.run_round(cluster)
+    restore_coordinators(cluster, snapshots)
+    wait_for_silent_aggregators(cluster, stale_nodes)
+    cluster.kill_nodes(*holders)
+    cluster.start_nodes(*stale_nodes)
+    cluster.run_command("recover", "--discard-unrecoverable").expect_error(EXIT_REFUSED, *holders)
+    cluster.spawn_nodes(holders)
+    recover_after_all_reports(cluster)
+    workload.check_output(cluster.fetch_round(2))
+
+
+def test_refusal_names_every_round_that_would_be_discarded(cluster, workload):
+    snapshots = save_coordinators(cluster)
+    publish_rounds(cluster, workload.model_path, 3)
+    restore_coordinators(cluster, snapshots)
+    wait_for_warning(cluster, "suspended")
+    for path in cluster.directory.glob("nodes/*/data/metadata/round-[12]"):
+        path.unlink()
+    message = wait_until(
+        lambda: cluster.run_command("recover").expect_error(EXIT_REFUSED)["message"],
+        "report of every aggregator",
+        lambda message: "have not reported" not in message,
+    )
+    assert message.endswith("these rounds: 1, 2")
+
+
+def test_coordinator_that_was_removed_since_the_backup_leads_the_recovery(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, coordinators=2, aggregators=2)
+    backup_path, coordinators = create_backup(cluster), cluster.list_nodes("coordinator")
+    # The first of the restored coordinators campaigns first.
+    cluster.run_command("node", "remove", coordinators[0]).expect_success()
+    workload.run_round(cluster)
+    cluster.kill_nodes(*coordinators)
+    for node in coordinators:
+        restore_backup(cluster, backup_path, node, "--replace").expect_success()
+    cluster.start_nodes(*coordinators)
+    recover_after_all_reports(cluster)
+    workload.check_output(cluster.fetch_round(1))
+    assert workload.run_round(cluster) == 2
+
+
+def test_no_change_is_confirmed_before_an_aggregator_has_stored_it(cluster, workload):
+    round_number = cluster.open_round()
+    submits = workload.start_submits(cluster, round_number, [1, 2, 3])
+    cluster.wait_for_offers(round_number, submits)
+    with fail_metadata_writes(cluster, cluster.list_nodes("aggregator")):
+        submits |= workload.start_submits(cluster, round_number, [4])
+        wait_until(lambda: cluster.get_status().get("latest_committed_round"), "commit")
+        for arguments in [("round", "wait", round_number), ("round", "pin", round_number)]:
+            cluster.run_command(*arguments, leader_timeout="1s").expect_error(EXIT_UNAVAILABLE)
+        wait_for_warning(cluster, "unconfirmed")
+        assert all(submit.is_running() for submit in submits.values())
+    workload.check_commit(cluster, round_number, submits)
+
+
+def test_restart_of_the_leader_needs_no_report_of_dead_aggregators(cluster, workload):
+    cluster.kill_nodes(*cluster.list_nodes("aggregator")[:2])
+    for _ in range(4):
+        leader = cluster.get_leader()
+        cluster.kill_nodes(leader)
+        # It then campaigns after the followers' lease has expired, and before they do.
+        time.sleep(0.9)
+        cluster.start_nodes(leader)
+        wait_until(
+            lambda: [node["state"] for node in cluster.run_command("node", "list").expect_success()["nodes"]],
+            "three coordinators and two aggregators",
+            lambda states: states.count("up") == 5,
+        )
+    assert workload.run_round(cluster) == 1
+
+
+def test_two_old_disks_and_a_coordinator_that_missed_a_change_do_not_resume(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, aggregators=2, isolated=True)
+    survivor = min(set(cluster.list_nodes("coordinator")) - {cluster.get_leader()})
+    snapshots = save_coordinators(cluster)
+    del snapshots[survivor]
+    cluster.run_command("site", "add", 9).expect_success()
+    cluster.wait_until_healthy()
+    cluster.cut_off(survivor)
+    cluster.kill_nodes("aggregator-0")
+    wait_for_warning(cluster, survivor)
+    cluster.run_command("site", "revoke", 1).expect_success()
+    cluster.kill_nodes("aggregator-1")
+    restore_coordinators(cluster, snapshots)
+    cluster.network.heal_partitions()
+    cluster.start_nodes("aggregator-0")
+    expect_no_answer(cluster)
+    cluster.spawn_nodes(["aggregator-1"])
+    recover_after_all_reports(cluster)
+    cluster.run_command("round", "list", site=1).expect_error(EXIT_REFUSED, "revoked")
+
+
+def test_restore_does_not_undo_a_confirmed_decline(cluster):
+    round_number = cluster.open_round()
+    snapshots = save_coordinators(cluster)
+    cluster.run_command("round", "decline", round_number, site=1).expect_success()
+    cluster.kill_nodes(*cluster.list_nodes())
+    restore_coordinators(cluster, snapshots)
+    cluster.spawn_nodes(cluster.list_nodes("aggregator"))
+    expect_no_answer(cluster)
+    recover_after_all_reports(cluster)
+    assert cluster.show_round(round_number)["state"] == "aborted"
