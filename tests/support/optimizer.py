@@ -28,7 +28,7 @@ class ExpectedRound:
             if name.endswith("running_var"):
                 result = mean if updates == "weights" else np.where(base + mean < 0, base, base + mean)
             else:
-                rounded_base = served_base.astype(dtype).astype(np.float32)
+                rounded_base = served_base.astype(dtype).astype(np.float32) if is_output_f32 else served_base
                 gradient = rounded_base - mean if updates == "weights" else -mean
                 step = self._compute_step(stepped.moments, name, gradient, optimizer, constants)
                 result = base - constants["learning_rate"] * step
