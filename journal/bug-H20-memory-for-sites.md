@@ -1,0 +1,14 @@
+# H20: memory grew with the site count
+
+**Found by** an independent test of scale, by a model.
+
+**Symptom.** 10,000 to 14,000 sites took 76 to 85 MB under a cap of 64 MB.
+
+**Cause.** A pending site's state, about 2 kB, was in no budget. The connection counter of every site that had ever connected also stayed.
+
+**Fix.** Each invited site is charged 2 kB, like the slices of [H1](bug-H1-sites-times-slices.md), and idle counters are freed. 2,800 sites peaked at
+44 of 64 MB, and 6,000 at 67 of 96 MB (updates of 400 kB, one run each).
+
+**Test.** tests/test_site_memory.py, and `hold_the_documented_sizes` in crates/core/src/slice_memory.rs.
+
+**Cost.** A round has under 3,000 sites at 64 MB, and under 27,000 at 256 MB.
