@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from tests.support.command import EXIT_REFUSED, EXIT_USAGE, FAILPOINTS_BINARY, wait_until
+from tests.support.connections import create_tls_context, exchange_messages, get_node_address, open_connection
 from tests.support.monitor import fetch_metrics
 from tests.support.optimizer import ExpectedRound
 from tests.support.reference import assert_same_bits
@@ -160,3 +161,20 @@ def test_reference_or_update_that_matches_nothing_is_refused(cluster, workload, 
     assert cluster.show_round(live)["offered"] == [] and not list(output_path.parent.iterdir())
     updates = [f"{site}={path}" for site, path in (workload.paths | {9: tmp_path / "missing.npy"}).items()]
     cluster.run_command("verify", committed, "--update", *updates).expect_error(EXIT_USAGE, "missing.npy")
+
+
+def test_max_norm_bounds_each_value_of_a_site_that_understates_its_norm(cluster, workload, tmp_path):
+    cluster.run_command(
+        "receipt", "get", workload.run_round(cluster), tmp_path / "receipt", site=1
+    ).expect_success()
+    layout_id = json.loads((tmp_path / "receipt").read_text())["statement"]["vector"]["layout_id"]
+    cluster.run_command("settings", "set", max_norm=2).expect_success()
+    offer = {"weight": 1, "digest": bytes(32), "statistics": {"norm": 1.0, "max_magnitude": 3.0}}
+    request = {"round": cluster.open_round(), "offer": offer, "layout_id": bytes.fromhex(layout_id)}
+    address, context = (
+        get_node_address(cluster, cluster.get_leader()),
+        create_tls_context(cluster.get_profile(1)),
+    )
+    with open_connection(address, context) as connection:
+        reply = exchange_messages(connection, [{"Offer": {**request, "base": None, "waited_ms": 0}}])[-1]
+    assert reply != "Done" and reply["Error"]["code"] == "value_limit"

@@ -198,8 +198,10 @@ def test_each_iteration_without_submit_declines_one_round(operator, client):
     with shardfold.SiteLoop(client, np.zeros(8, np.float32)) as loop:
         next(iter(loop))
         next(iter(loop))  # Its round is not open yet.
+        wait_until(lambda: operator.get_round(first)["ended_at_ms"])
         second = open_round(operator, base, max_staleness=1)
         next(iter(loop))
+        wait_until(lambda: operator.get_round(second)["ended_at_ms"])
         third = open_round(operator, base, max_staleness=1)
     for round in (first, second, third):
         assert [refusal["reason"] for refusal in operator.get_round(round)["refused"]] == ["declined"]

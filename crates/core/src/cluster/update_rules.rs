@@ -35,6 +35,8 @@ pub struct OfferLimits {
     max_weight: Option<u64>,
     max_norm: Option<Constant>,
     max_magnitude: Option<Constant>,
+    /// `max_norm`, because no value exceeds the norm. Aggregators check only the magnitude.
+    implied_max_magnitude: Option<Constant>,
 }
 
 impl OfferLimits {
@@ -43,7 +45,11 @@ impl OfferLimits {
             let message = format!("weight {} is above max_weight {limit} of site {site}", offer.weight);
             return Err(Error::new(ErrorCode::WeightLimit, message));
         }
-        for (statistic, limit) in [(Statistic::MaxMagnitude, self.max_magnitude), (Statistic::Norm, self.max_norm)] {
+        for (statistic, limit) in [
+            (Statistic::MaxMagnitude, self.max_magnitude),
+            (Statistic::Norm, self.max_norm),
+            (Statistic::MaxMagnitude, self.implied_max_magnitude),
+        ] {
             let value = offer.statistics.map_or(f32::INFINITY, |statistics| statistics.get_value(statistic));
             if let Some(Constant(limit)) = limit.filter(|limit| value > limit.0) {
                 let message = format!("the update's {statistic} is {value:?}, above the cluster's limit of {limit:?}");
@@ -123,7 +129,8 @@ impl ClusterState {
 
     pub(super) fn get_offer_limits(&self, site: SiteId) -> Result<OfferLimits> {
         let (max_norm, max_magnitude) = (self.settings.max_norm, self.settings.max_magnitude);
-        Ok(OfferLimits { max_weight: self.get_site(site)?.max_weight, max_norm, max_magnitude })
+        let implied_max_magnitude = max_norm.filter(|_| self.has_feature_version(FeatureVersion::V4));
+        Ok(OfferLimits { max_weight: self.get_site(site)?.max_weight, max_norm, max_magnitude, implied_max_magnitude })
     }
 
     pub(super) fn build_update_rules(&self, options: &RoundOptions) -> UpdateRules {
