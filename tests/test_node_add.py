@@ -2,6 +2,7 @@
 
 import shutil
 
+from tests.support.command import EXIT_USAGE
 from tests.test_firewalls import HOST, pytestmark, remote_cluster  # noqa: F401
 
 
@@ -26,3 +27,15 @@ def test_node_add_without_the_files_of_members_keeps_a_drain(remote_cluster, tmp
     states = {node["name"]: node["state"] for node in cluster.get_status()["nodes"]}
     assert states["a1"] in ("draining", "drained")
     assert added_names == ["a4"]
+
+
+def test_concurrent_additions_give_one_host_one_failure_domain(remote_cluster, tmp_path):  # noqa: F811
+    cluster, additions = remote_cluster, []
+    for index in range(4):
+        inventory_path = tmp_path / f"new-{index}.toml"
+        inventory_path.write_text(
+            f'[[aggregator]]\nname = "b{index}"\naddress = "192.0.2.3:750{index}"\n'
+            f'failure_domain = "rack-{index}"\n'
+        )
+        additions.append(cluster.start_command("node", "add", cluster.directory, inventory=inventory_path))
+    assert sorted(addition.wait_for_exit().exit_code for addition in additions) == [0, *[EXIT_USAGE] * 3]
