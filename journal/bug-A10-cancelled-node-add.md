@@ -7,7 +7,8 @@
 **Cause.** The log entry precedes the files, and the next name was chosen after all members.
 
 **Fix.** The repeated command completes a member of its role that has no files, under that member's name and address.
+A test of this fix, by a model, found that it also recreated a drained node whose directory was deleted. Such a node is now skipped.
 
-**Test.** `test_repeated_node_add_completes_a_cancelled_one` in `tests/test_renewal.py`.
+**Test.** `test_node_add_does_not_recreate_a_drained_node` and `test_repeated_node_add_completes_a_cancelled_one` in `tests/test_renewal.py`.
 
 **Cost and limits.** A command that was cancelled after it wrote the files has added its node. `local start` starts it.

@@ -8,7 +8,8 @@
 
 **Fix.** A command holds a lock from before it reads the file and the trusted CAs until it ends. The lock is `flock` on `.NAME.lock`, because each write
 replaces the inode of the file itself. The second command waits and then rotates again, as it would in sequence. `node add` locks its directory in the same way.
+The first version left the lock file in place, where it kept its owner through a `chown` of the profile.
 
 **Test.** `test_concurrent_rotations_keep_the_ca_key` and `test_concurrent_node_additions_add_different_nodes` in `tests/test_renewal.py`.
 
-**Cost and limits.** An empty lock file stays beside each changed file. Two copies of a file, or a file system that refuses `flock`, get no exclusion.
+**Cost and limits.** Two copies of a file, or a file system that refuses `flock`, get no exclusion.

@@ -7,8 +7,9 @@ copies there.
 
 **Cause.** Hosts and the spelling of domains were compared only within the inventory file.
 
-**Fix.** Each new node is also compared with the cluster's members, before any node is added.
+**Fix.** Each new node is also compared with the cluster's members, before any node is added. A test of this fix, by a model, bypassed it with two
+concurrent commands, so `node add` now locks its directory. Commands on different copies of that directory are not excluded.
 
-**Test.** tests/test_firewalls.py, `test_added_aggregator_has_the_failure_domain_of_a_member_on_its_host`.
+**Test.** tests/test_firewalls.py, `test_added_aggregator_has_the_failure_domain_of_a_member_on_its_host`, and tests/test_node_add.py.
 
 **Cost.** A host changes its domain only after its aggregators are removed.

@@ -236,3 +236,23 @@ def test_verify_of_an_optimizer_round_outlasts_a_renewal(start_cluster, tmp_path
     wait_until(lambda: not verify.is_running() or len(list_sockets(verify.child.pid)) > 1, "read of the base")
     cluster.run_command("renew").expect_success()
     verify.wait_for_exit().expect_success()
+
+
+def test_renewal_of_a_copy_leaves_the_site_listed_until_it_is_deployed(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, [1, 2], aggregators=2, coordinators=1)
+    round_number = cluster.open_round()
+    workload.start_submit(cluster, 1, round_number).wait_for_bytes_sent(1)
+    rotate_ca(cluster).expect_success()
+    copy_path = copy_file(cluster, cluster.get_profile(1))
+    cluster.run_command("renew", profile=copy_path).expect_success()
+    assert "site 1" in list_outdated(cluster)
+    os.replace(copy_path, cluster.get_profile(1))
+    wait_for_outdated(cluster, ["site 2"])
+
+
+def test_node_add_does_not_recreate_a_drained_node(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, [1], aggregators=3, coordinators=1)
+    cluster.run_command("node", "drain", "aggregator-0", wait=True).expect_success()
+    cluster.kill_nodes("aggregator-0")
+    shutil.rmtree(cluster.directory / "nodes/aggregator-0")
+    assert cluster.run_command("node", "add", cluster.directory).expect_success()["nodes"] == ["aggregator-3"]

@@ -8,11 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use shardfold_config::IdentityFile;
 use shardfold_core::error::{ErrorCode, Result};
 use shardfold_core::identity::Identity;
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_transport::renewal::Renewer;
 use shardfold_transport::{ControlClient, RequestTagger, TlsContext};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
@@ -32,6 +34,8 @@ struct FollowedProfile {
     reloaded_at: Mutex<Instant>,
     /// When the site last checked whether its certificate is due for renewal.
     checked_at: Mutex<Option<Instant>>,
+    /// Has changed if the credentials were replaced since that check, which also reports them.
+    replacements: Mutex<watch::Receiver<Option<IdentityFile>>>,
     /// Held by the background task, so that a file system that hangs does not accumulate them.
     task_lock: Arc<tokio::sync::Mutex<()>>,
 }
@@ -45,11 +49,12 @@ impl FollowedProfile {
         }
     }
 
-    /// Checks once in each `SITE_CHECK_INTERVAL`. A failure fails no call.
+    /// Checks once in each `SITE_CHECK_INTERVAL`, and after a replacement. A failure fails no call.
     async fn renew_due_certificate(&self) {
         {
-            let mut checked_at = self.checked_at.lock();
-            if !self.is_site || checked_at.is_some_and(|time| time.elapsed() < SITE_CHECK_INTERVAL) {
+            let (mut checked_at, mut replacements) = (self.checked_at.lock(), self.replacements.lock());
+            let is_replaced = replacements.borrow_and_update().has_changed();
+            if !self.is_site || !is_replaced && checked_at.is_some_and(|time| time.elapsed() < SITE_CHECK_INTERVAL) {
                 return;
             }
             *checked_at = Some(Instant::now());
@@ -98,9 +103,12 @@ impl ReloadingControl {
 
     /// Keeps `tls` and the coordinators' addresses equal to the profile at `path` while this client is in use.
     pub fn follow_profile(&mut self, path: &Path, tls: TlsContext) {
+        let is_site = matches!(tls.get_identity(), Identity::Site { .. });
+        let renewer = Renewer::new(path.into(), tls, self.control.clone());
         self.profile = Some(Arc::new(FollowedProfile {
-            is_site: matches!(tls.get_identity(), Identity::Site { .. }),
-            renewer: Renewer::new(path.into(), tls, self.control.clone()),
+            is_site,
+            replacements: Mutex::new(renewer.replacements.subscribe()),
+            renewer,
             reloaded_at: Mutex::new(Instant::now()),
             checked_at: Mutex::default(),
             task_lock: Arc::default(),

@@ -3,7 +3,7 @@
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use shardfold_core::error::Result;
 
@@ -11,25 +11,42 @@ use crate::build_file_error;
 
 /// Holds `flock` on `.NAME.lock` beside the file, because each write replaces the file's own inode.
 pub struct FileLock {
+    lock_path: PathBuf,
     _file: File,
 }
 
 impl FileLock {
     /// Returns `None` while another holds the lock. A file system that refuses `flock` excludes nobody.
     pub fn try_acquire(path: &Path) -> Result<Option<Self>> {
-        let file = open_lock_file(path).map_err(|error| build_file_error("write", path, error))?;
-        Ok((!matches!(file.try_lock(), Err(TryLockError::WouldBlock))).then_some(Self { _file: file }))
+        Self::try_lock_path(path).map_err(|error| build_file_error("write", path, error))
+    }
+
+    fn try_lock_path(path: &Path) -> io::Result<Option<Self>> {
+        let target = fs::canonicalize(path)?;
+        let lock_path = target.with_file_name(format!(".{}.lock", target.file_name().unwrap_or_default().display()));
+        let file = match File::options().write(true).create_new(true).mode(0o600).open(&lock_path) {
+            // With the owner of `path`, a lock file that a killed command of root leaves does not exclude that user.
+            Ok(file) => fchown(&file, Some(fs::metadata(&target)?.uid()), None).map(|()| file)?,
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
+            Err(_) => match File::options().write(true).open(&lock_path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+                opened => opened?,
+            },
+        };
+        if matches!(file.try_lock(), Err(TryLockError::WouldBlock)) {
+            return Ok(None);
+        }
+        // The previous holder may have deleted the file after it was opened here.
+        let inode = file.metadata()?.ino();
+        let is_current = fs::metadata(&lock_path).is_ok_and(|current| current.ino() == inode);
+        Ok(if is_current { Some(Self { lock_path, _file: file }) } else { None })
     }
 }
 
-/// A new lock file gets the owner of `path`, so that a command run as root does not exclude that user.
-fn open_lock_file(path: &Path) -> io::Result<File> {
-    let target = fs::canonicalize(path)?;
-    let lock_path = target.with_file_name(format!(".{}.lock", target.file_name().unwrap_or_default().display()));
-    match File::options().write(true).create_new(true).mode(0o600).open(&lock_path) {
-        Ok(file) => fchown(&file, Some(fs::metadata(&target)?.uid()), None).map(|()| file),
-        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => File::options().write(true).open(&lock_path),
-        Err(error) => Err(error),
+impl Drop for FileLock {
+    /// A lock file that stayed would keep its owner through a `chown` of the locked file.
+    fn drop(&mut self) {
+        fs::remove_file(&self.lock_path).unwrap_or_default();
     }
 }
 
@@ -49,5 +66,6 @@ mod tests {
         assert!(FileLock::try_acquire(&link_path).unwrap().is_none());
         drop(lock);
         assert!(FileLock::try_acquire(&link_path).unwrap().is_some());
+        assert!(!directory.path().join(".operator.toml.lock").exists());
     }
 }

@@ -103,8 +103,8 @@ async fn fetch_node_state(client: &Client, name: &str) -> Result<NodeState> {
 
 async fn add_nodes(arguments: AddArguments, context: &Context) -> Result<()> {
     let directory = ClusterDirectory::new(&arguments.directory)?;
-    let authority = directory.load_authority()?;
     let _lock = directory.lock_nodes().await?;
+    let authority = directory.load_authority()?;
     // SHARDFOLD_PROFILE may name a site, or another cluster than DIR.
     let is_suitable = |client: &Client| {
         client.get_identity().is_operator()
@@ -125,10 +125,15 @@ async fn add_nodes(arguments: AddArguments, context: &Context) -> Result<()> {
         directory.write_node(&authority, plan, &client.get_directory().await?.0)
     };
 
+    // A member that runs or was drained has had its files, also if they were moved or deleted since.
+    let is_installed = |node: &NodeStatus| !matches!(node.state, NodeState::Down | NodeState::Unknown);
+    let installed_names: Vec<_> =
+        client.list_nodes().await?.into_iter().filter(is_installed).map(|node| node.name).collect();
+
     let (names, text) = match (&arguments.inventory, LocalCluster::is_cluster_directory(&directory.path)) {
         (None, true) => {
             let cluster = LocalCluster::open(&directory.path)?;
-            let mut plan = cluster.plan_next_node(arguments.role, &members)?;
+            let mut plan = cluster.plan_next_node(arguments.role, &members, &installed_names)?;
             plan.resources = arguments.aggregator.merge_defaults(&plan.resources);
             add_node(&plan).await?;
             cluster.start(Some(&plan.spec.name)).await?;
@@ -137,13 +142,7 @@ async fn add_nodes(arguments: AddArguments, context: &Context) -> Result<()> {
         (Some(inventory_path), false) => {
             let inventory = Inventory::load(inventory_path, &arguments.aggregator)?;
             let mut names = Vec::new();
-            // A running member has its files, also if they were moved to its machine.
-            let running = client
-                .list_nodes()
-                .await?
-                .into_iter()
-                .filter(|node| !matches!(node.state, NodeState::Down | NodeState::Unknown));
-            let written_names: Vec<_> = running.map(|node| node.name).chain(directory.list_node_names()?).collect();
+            let written_names = [installed_names, directory.list_node_names()?].concat();
             for plan in select_new_plans(&inventory, &members, &written_names)? {
                 add_node(plan).await?;
                 inventory.service.write_unit(&directory, plan)?;

@@ -36,7 +36,7 @@ pub async fn run_renew(arguments: RenewArguments, context: &Context) -> Result<(
     let note = match (identity.is_operator(), arguments.authority) {
         (true, None) => " Its other profiles are revoked.",
         (true, Some(_)) => " Its other profiles stay valid until `renew` runs without --authority.",
-        (false, _) => "",
+        (false, _) => " `ca status` counts it once another command or the node has used it.",
     };
     let text = format!("The new certificate of {identity} is valid until {expires_at}.{note}");
     context.output.print_result(&json!({"identity": identity.to_string(), "expires_at": expires_at}), text);
@@ -73,8 +73,8 @@ pub async fn renew_file(
                 )
             })?;
         }
-        // A node reports the certificate once it uses it. This file may be a copy that is not deployed yet.
-        if !identity.is_node() {
+        // A node or site reports the certificate once it uses it. This file may be a copy that is not deployed yet.
+        if identity.is_operator() {
             renewed_client.report_certificate().await?;
         }
     }

@@ -231,7 +231,12 @@ impl LocalCluster {
 
     /// Plans the member that an interrupted `node add` has left without files, or else a node with the next unused index.
     /// An aggregator gets the resources of the newest one.
-    pub(super) fn plan_next_node(&self, role: NodeRole, members: &[NodeSpec]) -> Result<NodePlan> {
+    pub(super) fn plan_next_node(
+        &self,
+        role: NodeRole,
+        members: &[NodeSpec],
+        installed_names: &[NodeName],
+    ) -> Result<NodePlan> {
         let nodes = self.load_nodes()?;
         let mut used_addresses = Vec::new();
         for node in &nodes {
@@ -245,7 +250,11 @@ impl LocalCluster {
         };
         used_addresses
             .extend(members.iter().filter_map(|member| member.private_address.parse::<std::net::SocketAddr>().ok()));
-        let lacks_files = |member: &&NodeSpec| member.role == role && nodes.iter().all(|node| node.name != member.name);
+        let lacks_files = |member: &&NodeSpec| {
+            member.role == role
+                && !installed_names.contains(&member.name)
+                && nodes.iter().all(|node| node.name != member.name)
+        };
         if let Some(member) = members.iter().find(lacks_files)
             && let Ok(listen) = member.private_address.parse()
         {
