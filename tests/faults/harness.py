@@ -233,7 +233,7 @@ class _Harness:
             )
 
         round_options = self.prepare_round(generator, fault)
-        open_start = time.time()
+        previous_number, open_start = self.recorder.last_round, time.time()
         number = self.recorder.open_round(
             SITES, MIN_SITES, cutoff=f"{cutoff_ms}ms", pass_size=pass_size, **limits, **round_options
         )
@@ -272,7 +272,7 @@ class _Harness:
             self.injector.finish_fault(fault)
         for round_number in self.committed_rounds[-KEEP_ROUNDS:]:
             self.record_copies(round_number)
-        for round_number in range(max(1, number - 1), number + 1):
+        for round_number in filter(None, (previous_number, number)):
             self.recorder.show_round(round_number)
             self.recorder.fetch_round(SITES[2], round_number)
         self.trainer.record_revoked_access()
