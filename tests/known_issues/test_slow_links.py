@@ -1,8 +1,10 @@
-"""Links that are slow, or that lose only some packets."""
+"""Links that are slow."""
 
 import re
 import sys
 import time
+
+import pytest
 
 from tests.support.command import Process
 from tests.support.known_bugs import check_promise, known_bug
@@ -31,14 +33,6 @@ def list_aggregator_ports(cluster):
     return [port for node in cluster.list_nodes("aggregator") for port in cluster.get_listen_ports(node)]
 
 
-def wait_for_refusal_or_end(cluster, round_number, timeout_seconds):
-    return poll_until(
-        lambda: cluster.show_round(round_number),
-        lambda shown: shown["refused"] or shown["ended_at_ms"],
-        timeout_seconds,
-    )
-
-
 @known_bug("K9", "the last site is dropped as slow when the aggregators' links slow down")
 def test_last_site_has_the_overtime_when_the_aggregator_links_slow_down(start_cluster, tmp_path):
     """Site 3 needs about 30 s of its 5 minutes."""
@@ -46,12 +40,15 @@ def test_last_site_has_the_overtime_when_the_aggregator_links_slow_down(start_cl
     cluster = start_cluster(workload.model_path, workload.sites, isolated=True, site_timeout="10s")
     for port in list_aggregator_ports(cluster):
         cluster.network.limit_ingress([port], None)
+    opened_at = time.monotonic()
     round_number = cluster.open_round(cutoff="10s", deadline="10s", max_overtime="5m", pass_size=1)
     for submit in workload.start_submits(cluster, round_number, [1, 2]).values():
         submit.wait_for_bytes_sent(workload.update_bytes)
     time.sleep(0.5)
     for port in list_aggregator_ports(cluster):
         cluster.network.limit_ingress([port], 1.5)
+    if time.monotonic() > opened_at + 6:
+        pytest.skip("sites 1 and 2 took over 6 s, so site 3 would be late or not 4 times slower")
     result = workload.start_submit(cluster, 3, round_number).wait_for_exit()
     with check_promise():
         assert not result.last_line.get("error", "").startswith("dropped"), result.last_line
