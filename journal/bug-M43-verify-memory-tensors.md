@@ -1,7 +1,6 @@
 # M43: The memory of `verify` grew with sites times tensors
 
-**Found.** An independent test of the client, by a model. `verify` of 93,696 tensors took 446 to 583 MB. A lead from the same
-test, that it keeps every site's files open, failed with 144 shards under a limit of 128 descriptors.
+**Found.** An independent test of the client, by a model. `verify` of 93,696 tensors took 446 to 583 MB.
 
 **Cause.** It parsed eight headers at once, and kept every update open, with an extent for each tensor.
 

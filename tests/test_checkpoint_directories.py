@@ -87,6 +87,7 @@ def test_later_save_is_refused(cluster, tmp_path, later_name):
     files = {"model.safetensors": MODEL, later_name: MODEL, "optimizer.safetensors": TRAINING_STATE}
     save_in_order(tmp_path, files)
     expect_refused_submit(cluster, tmp_path, f"{later_name} is newer")
+    cluster.run_command("model", "publish", tmp_path).expect_error(EXIT_USAGE, f"{later_name} is newer")
 
 
 def test_earlier_saves_and_training_state_are_ignored(start_cluster, tmp_path):

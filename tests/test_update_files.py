@@ -74,3 +74,16 @@ def test_uncompressed_npz_member_with_a_wrong_checksum_is_refused(create_cluster
     round_number = cluster.open_round(min_sites=1)
     cluster.submit_update(1, update_path, round_number).expect_error(EXIT_USAGE, "update.npz", "weight")
     assert cluster.show_round(round_number)["offered"] == []
+
+
+def test_submit_that_cannot_read_its_update_is_dropped_before_it_exits(create_cluster, workload):
+    cluster = create_cluster(workload.model_path, workload.sites)
+    round_number = cluster.open_round(min_sites=1)
+    submit = workload.start_submit(cluster, 1, round_number, max_rate=workload.get_rate(30))
+    submit.wait_for_bytes_sent(1)
+    workload.paths[1].write_bytes(b"")
+    submit.wait_for_exit().expect_error(EXIT_USAGE, workload.paths[1].name)
+    assert "dropped_bad_data" in str(cluster.show_round(round_number)["refused"])
+    workload.check_commit(
+        cluster, round_number, workload.start_submits(cluster, round_number, workload.sites[1:])
+    )

@@ -226,9 +226,20 @@ impl Client {
         self.wait_for_future(py, future, &Progress::default(), on_poll)
     }
 
-    fn find_result(&self, py: Python<'_>, selector: &str, on_poll: PollCallback<'_>) -> PyResult<RoundResult> {
+    fn find_result(
+        &self,
+        py: Python<'_>,
+        selector: &str,
+        output: Option<PathBuf>,
+        on_poll: PollCallback<'_>,
+    ) -> PyResult<RoundResult> {
         let (client, selector) = (self.clone_client(), parse_arguments(selector)?);
-        let future = async move { client.find_result(selector).await };
+        let future = async move {
+            match output {
+                Some(output) => client.find_result_for_output(selector, &output).await,
+                None => client.find_result(selector).await,
+            }
+        };
         self.wait_for_future(py, future, &Progress::default(), on_poll).map(RoundResult)
     }
 

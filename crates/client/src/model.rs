@@ -1,7 +1,7 @@
 //! The model of a round, and matching an update to it.
 
 use std::borrow::Cow;
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -9,7 +9,7 @@ use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::geometry::VectorSpec;
 use shardfold_core::ids::RoundId;
-use shardfold_core::layout::Layout;
+use shardfold_core::layout::{Layout, TensorSpec};
 use shardfold_core::model::{Model, ModelName};
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::view::RoundView;
@@ -17,7 +17,7 @@ use tokio::sync::OnceCell;
 
 use crate::archive;
 use crate::client::{Client, expect_response};
-use crate::files::TensorSet;
+use crate::files::{TensorSet, iterate_tied_names};
 use crate::parallel::run_blocking;
 use crate::source::{RangeSource, Update};
 
@@ -125,19 +125,34 @@ pub(crate) async fn open_tensors(update: Update) -> Result<TensorSet> {
     }
 }
 
-/// Appends to `layout` the frozen tensors of `model` that are among `names`. They are then matched like the others,
-/// but lie beyond the vector, where no byte is read or written.
-pub(crate) fn append_frozen_tensors(layout: &Layout, model: &Model, names: &HashSet<&String>) -> Layout {
-    let mut layout = layout.clone();
-    let frozen = model.frozen.iter().flat_map(|frozen| &frozen.layout.tensors);
-    layout.tensors.extend(frozen.filter(|tensor| names.contains(&tensor.name)).cloned());
-    layout
+/// Appends to `layout` the frozen tensors of `model` that are among `names`, or are tied to one of them by `metadata` or
+/// by the model's. They are then matched like the others, but lie beyond the vector, where no byte is read or written.
+pub(crate) fn append_frozen_tensors(
+    layout: &Layout,
+    model: &Model,
+    mut names: HashSet<&str>,
+    metadata: &BTreeMap<String, String>,
+) -> Layout {
+    for tensor in &layout.tensors {
+        names.remove(tensor.name.as_str());
+    }
+    let is_given = |tensor: &&TensorSpec| {
+        iterate_tied_names(&tensor.name, [metadata, &layout.metadata]).any(|name| names.contains(name))
+    };
+    let mut extended = layout.clone();
+    extended.tensors.extend(model.frozen.iter().flat_map(|frozen| &frozen.layout.tensors).filter(is_given).cloned());
+    extended
+}
+
+/// Returns the tensors of `model` that are not frozen, and the frozen ones that `given` has.
+pub(crate) fn build_update_layout(given: &Layout, model: &Model) -> Layout {
+    let names = given.tensors.iter().map(|tensor| tensor.name.as_str()).collect();
+    append_frozen_tensors(&model.layout, model, names, &given.metadata)
 }
 
 /// An update may have any of the frozen tensors.
 pub(crate) async fn bind_update(tensors: TensorSet, model: &Model) -> Result<Arc<dyn RangeSource>> {
-    let given = tensors.describe_tensors().tensors;
-    let layout = append_frozen_tensors(&model.layout, model, &given.iter().map(|tensor| &tensor.name).collect());
+    let layout = build_update_layout(&tensors.describe_tensors(), model);
     run_blocking(move || tensors.bind(&layout)).await
 }
 

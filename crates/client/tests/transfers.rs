@@ -104,14 +104,25 @@ async fn report_only_silent_aggregators_as_unreachable() {
 }
 
 #[tokio::test]
-async fn fail_when_the_update_shrinks_during_the_upload() {
-    let fixture = Fixture::new([Fault::Overloaded; 4]);
-    let submit = fixture.start_submit(SubmitOptions::default());
-    wait_until(|| fixture.cluster.state.lock().offer.is_some()).await;
-    std::fs::write(&fixture.update_path, "").unwrap();
-    fixture.cluster.state.lock().faults.fill(Fault::None);
-    let error = submit.await.unwrap().unwrap_err();
-    assert!(error.code == ErrorCode::InvalidFile && error.message.contains("update.f32: the file changed"), "{error}");
+async fn fail_when_the_update_shrinks_during_the_upload_unless_it_is_accepted() {
+    for is_withdrawal_late in [false, true] {
+        let fixture = Fixture::new([Fault::Overloaded; 4]);
+        fixture.cluster.state.lock().is_withdrawal_late = is_withdrawal_late;
+        let submit = fixture.start_submit(SubmitOptions::default());
+        wait_until(|| fixture.cluster.state.lock().offer.is_some()).await;
+        std::fs::write(&fixture.update_path, "").unwrap();
+        fixture.cluster.state.lock().faults.fill(Fault::None);
+        let outcome = submit.await.unwrap();
+        if is_withdrawal_late {
+            assert!(outcome.unwrap().is_committed);
+            continue;
+        }
+        let error = outcome.unwrap_err();
+        assert!(
+            error.code == ErrorCode::InvalidFile && error.message.contains("update.f32: the file changed"),
+            "{error}"
+        );
+    }
 }
 
 #[tokio::test]

@@ -247,7 +247,7 @@ class Client:
         )
 
     def _find_result(
-        self, round: int | None, after: int | None, timeout: float | None
+        self, round: int | None, after: int | None, timeout: float | None, output: str | None = None
     ) -> _native.RoundResult:
         if round is not None and after is not None:
             raise build_argument_error(f"round={round} and after={after} exclude each other")
@@ -255,7 +255,7 @@ class Client:
             {"Exactly": round} if round is not None else "Latest" if after is None else {"After": after}
         )
         check_timeout = self._add_cancellation(build_timeout_check(timeout, "committed round"))
-        return self._get_native().find_result(encode_arguments(selector), check_timeout)
+        return self._get_native().find_result(encode_arguments(selector), output, check_timeout)
 
     def _find_common_result(
         self, collective: Collective | None, round: int | None, after: int | None, timeout: float | None
@@ -322,7 +322,7 @@ class Client:
             raise build_argument_error(f"output={output} names a pickle file; use the suffix .safetensors")
         if after is not None:
             self._get_native().check_output(output, build_timeout_check(timeout, "committed round"))
-        result = self._find_result(round, after, timeout)
+        result = self._find_result(round, after, timeout, output)
         return self._download(
             result.skip_frozen_tensors() if skip_frozen else result, output, max_rate, progress, reference
         )

@@ -97,8 +97,8 @@ impl RoundResult {
 
     fn build_target_layout<'a>(&self, targets: impl Iterator<Item = &'a MemoryTensor>) -> Layout {
         let is_skipping = self.layout.tensors.len() == self.model.layout.tensors.len();
-        let names = targets.filter(|_| is_skipping).map(|tensor| &tensor.name).collect();
-        append_frozen_tensors(&self.layout, &self.model, &names)
+        let names = targets.filter(|_| is_skipping).map(|tensor| tensor.name.as_str()).collect();
+        append_frozen_tensors(&self.layout, &self.model, names, &Default::default())
     }
 }
 
@@ -115,6 +115,17 @@ impl Client {
             return Err(Error::new(ErrorCode::LayoutMismatch, message));
         }
         Ok(result)
+    }
+
+    /// Like `find_result`. If the round is deleted, it removes what an interrupted `fetch_to_path` staged for `output`.
+    pub async fn find_result_for_output(&self, selector: RoundSelector, output: &Path) -> Result<RoundResult> {
+        let (result, path) = (self.find_result(selector).await, output.to_owned());
+        if result.as_ref().is_err_and(|error| error.code == ErrorCode::Expired)
+            && let Err(error) = run_blocking(move || StagedOutput::discard_abandoned(&path)).await
+        {
+            tracing::debug!("keeping the staged files: {error}");
+        }
+        result
     }
 
     /// Fails if `fetch_to_path` would refuse `output` for any round. Call it before a long wait in `find_result`.
@@ -134,8 +145,8 @@ impl Client {
         let slices = &result.download.slices[..result.geometry.slice_count as usize];
         let slice_digests: Vec<&[u8]> = slices.iter().map(|slice| &slice.digest.0[..]).collect();
         let content_id = Digest::hash_parts(&[&result.download.layout_id.0, &slice_digests.concat()]);
-        let (path, layout) = (output.to_owned(), result.layout.clone());
-        let staged = Arc::new(run_blocking(move || StagedOutput::open(&path, &layout, content_id)).await?);
+        let (path, layout, round) = (output.to_owned(), result.layout.clone(), result.round);
+        let staged = Arc::new(run_blocking(move || StagedOutput::open(&path, &layout, round, content_id)).await?);
         let writing = async {
             let plan = self.plan_fetch(result, options, Some(output)).await?;
             let (path, layout) = (output.to_owned(), result.layout.clone());

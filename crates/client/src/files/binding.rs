@@ -1,6 +1,6 @@
 //! Matches an update's tensors to the model's by name, and explains a mismatch.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::io::IoSliceMut;
 use std::sync::Arc;
 
@@ -105,13 +105,9 @@ impl TensorSet {
         Ok(Matches { bound, copies })
     }
 
-    /// Finds the stored tensor that is tied to `name`. The metadata maps each omitted name to the stored one.
+    /// Finds the stored tensor that is tied to `name`.
     fn find_alias(&self, name: &str, model: &Layout) -> Option<&StoredTensor> {
-        [&self.metadata, &model.metadata].into_iter().find_map(|aliases| {
-            let stored_name = aliases.get(name).map_or(name, String::as_str);
-            let omitted_names = aliases.iter().filter(|(_, target)| *target == stored_name).map(|(alias, _)| alias);
-            self.find_tensor(stored_name).or_else(|| omitted_names.filter_map(|alias| self.find_tensor(alias)).next())
-        })
+        iterate_tied_names(name, [&self.metadata, &model.metadata]).find_map(|name| self.find_tensor(name))
     }
 
     /// Returns whether `tensor` is a copy of a matrix in `bound`. Equal vectors prove no tie: biases start as zeros.
@@ -138,6 +134,18 @@ impl TensorSet {
         }
         Ok(true)
     }
+}
+
+/// Returns the names under which the tensor `name` may be stored. `metadata` maps each omitted name to the stored one.
+pub(crate) fn iterate_tied_names<'a>(
+    name: &'a str,
+    metadata: [&'a BTreeMap<String, String>; 2],
+) -> impl Iterator<Item = &'a str> {
+    metadata.into_iter().flat_map(move |aliases| {
+        let stored_name = aliases.get(name).map_or(name, String::as_str);
+        let omitted = aliases.iter().filter(move |(_, target)| *target == stored_name);
+        std::iter::once(stored_name).chain(omitted.map(|(alias, _)| alias.as_str()))
+    })
 }
 
 /// Returns the index of the tensor to which the metadata of `model` maps `name`.

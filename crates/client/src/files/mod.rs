@@ -23,6 +23,7 @@ use std::path::Path;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::layout::{LaneType, Layout, TensorSpec};
 
+pub(crate) use self::binding::iterate_tied_names;
 pub(crate) use self::staging::StagedOutput;
 pub use self::targets::bind_targets;
 pub use self::tensor_set::TensorSet;

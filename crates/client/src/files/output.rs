@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use shardfold_core::error::Result;
+use shardfold_core::ids::RoundId;
 use shardfold_core::layout::{Layout, TensorSpec};
 
 use super::build_file_error;
@@ -15,6 +16,9 @@ use super::tensor_set::get_extension;
 
 /// A shard exceeds this only if it is one tensor.
 const MAX_SHARD_BYTES: u64 = 5_000_000_000;
+/// A round's tag is above any real shard count. The libraries match five digits, which hold two tags for each round.
+const MIN_ROUND_TAG: usize = 10_000;
+const ROUND_TAG_COUNT: usize = 40_000;
 
 pub(super) struct PlannedFile {
     pub name: String,
@@ -33,7 +37,7 @@ pub(super) struct OutputPlan {
 
 impl OutputPlan {
     /// Chooses the format by the extension of `path`, and the file names in a directory by what it holds.
-    pub fn new(path: &Path, layout: &Layout) -> Result<Self> {
+    pub fn new(path: &Path, layout: &Layout, round: RoundId) -> Result<Self> {
         let mut plan = Self::default();
         let extension = get_extension(path);
         let has_trailing_slash = path.as_os_str().as_encoded_bytes().ends_with(b"/");
@@ -60,7 +64,7 @@ impl OutputPlan {
             match names {
                 OutputNames::Single(name) => plan.add_safetensors(name, &layout.tensors, layout),
                 OutputNames::Sharded { index_name, listed_names } => {
-                    plan.add_shards(layout, &stem, index_name, &listed_names)
+                    plan.add_shards(layout, round, &stem, index_name, &listed_names)
                 }
             }
         };
@@ -100,24 +104,25 @@ impl OutputPlan {
         Ok(())
     }
 
-    /// A reader of the old index must never open a new shard, so no shard gets one of the `listed_names`. The libraries
-    /// delete old shards only under their own pattern, in which the shard count is all that can differ.
+    /// A reader of an earlier index must never open a new shard. The libraries delete old shards only under their own
+    /// pattern, so shards that replace an index have a tag of `round` as their count, and none of the `listed_names`.
     fn add_shards(
         &mut self,
         layout: &Layout,
+        round: RoundId,
         stem: &str,
         index_name: String,
         listed_names: &BTreeSet<String>,
     ) -> ParseResult<()> {
-        let mut shards = split_shards(&layout.tensors, MAX_SHARD_BYTES);
-        while (0..shards.len()).any(|index| listed_names.contains(&format_shard_name(stem, index, shards.len()))) {
-            let index = (0..shards.len()).max_by_key(|&index| shards[index].len()).expect("a name matched");
-            let (head, tail) = shards[index].split_at(shards[index].len().div_ceil(2));
-            shards.splice(index..=index, [head, tail]);
+        let shards = split_shards(&layout.tensors, MAX_SHARD_BYTES);
+        let round_tag = MIN_ROUND_TAG + round.0 as usize % ROUND_TAG_COUNT;
+        let mut tag = if listed_names.is_empty() { shards.len() } else { round_tag };
+        while (0..shards.len()).any(|index| listed_names.contains(&format_shard_name(stem, index, tag))) {
+            tag += ROUND_TAG_COUNT;
         }
         let mut weight_map = BTreeMap::new();
-        for (index, tensors) in shards.iter().enumerate().filter(|(_, tensors)| !tensors.is_empty()) {
-            let name = format_shard_name(stem, index, shards.len());
+        for (index, tensors) in shards.iter().enumerate() {
+            let name = format_shard_name(stem, index, tag);
             weight_map.extend(tensors.iter().map(|tensor| (tensor.name.as_str(), name.clone())));
             self.add_safetensors(name, tensors, layout)?;
         }

@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 use rustix::io::Errno;
 use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, Result};
-use shardfold_core::ids::SliceIndex;
+use shardfold_core::ids::{RoundId, SliceIndex};
 use shardfold_core::layout::Layout;
 
 use super::build_file_error;
@@ -44,8 +44,8 @@ pub(crate) struct StagedOutput {
 
 impl StagedOutput {
     /// Creates the staging files for `path`, or reopens them if they are for the same `content_id`.
-    pub fn open(path: &Path, layout: &Layout, content_id: Digest) -> Result<Self> {
-        let plan = OutputPlan::new(path, layout)?;
+    pub fn open(path: &Path, layout: &Layout, round: RoundId, content_id: Digest) -> Result<Self> {
+        let plan = OutputPlan::new(path, layout, round)?;
         let mut output = Self::lock_staging_directory(path, plan).map_err(|error| build_write_error(path, error))?;
         if let Err(error) = output.open_files(content_id) {
             output.discard();
@@ -54,9 +54,18 @@ impl StagedOutput {
         Ok(output)
     }
 
+    /// Removes the staging directory of `path`. Fails if another process is using it.
+    pub fn discard_abandoned(path: &Path) -> Result<()> {
+        let discard_files = || {
+            let output = Self::lock_staging_directory(path, OutputPlan::default())?;
+            output.remove_other_data().map(|()| output.discard())
+        };
+        discard_files().map_err(|error| build_file_error(path, error))
+    }
+
     /// Fails, without creating anything, if `open` would refuse the name of `path` or cannot write to its directory.
     pub fn check_path(path: &Path, layout: &Layout) -> Result<()> {
-        OutputPlan::new(path, layout)?;
+        OutputPlan::new(path, layout, RoundId::default())?;
         let check_access = || -> io::Result<()> {
             // The empty file name leaves a trailing slash, which only a directory matches.
             let directory = locate_staging_directory(&std::path::absolute(path)?).with_file_name("");

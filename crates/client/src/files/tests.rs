@@ -8,6 +8,7 @@ use rand::{Rng, SeedableRng};
 use safetensors::tensor::{Dtype, SafeTensors, TensorView};
 use shardfold_core::digest::Digest;
 use shardfold_core::error::{ErrorCode, Result};
+use shardfold_core::ids::RoundId;
 use shardfold_core::ids::SliceIndex;
 use shardfold_core::layout::Layout;
 
@@ -55,7 +56,7 @@ fn read_update(path: &Path, layout: &Layout) -> Result<Vec<u8>> {
 }
 
 fn write_output(path: &Path, layout: &Layout, bytes: &[u8]) -> Result<()> {
-    let output = StagedOutput::open(path, layout, Digest::hash_parts(&[bytes]))?;
+    let output = StagedOutput::open(path, layout, RoundId(7), Digest::hash_parts(&[bytes]))?;
     for (index, chunk) in bytes.chunks(50_001).enumerate().rev() {
         output.write_range(index as u64 * 50_001, chunk)?;
     }
@@ -242,16 +243,16 @@ fn keep_the_file_names_of_a_directory() {
         ("adapter_config.json", "adapter_config.json adapter_model.ST"),
         ("adapter_model.ST model.INDEX>TAGGED TAGGED", "adapter_model.ST"),
         ("diffusion_pytorch_model.fp16.ST", "diffusion_pytorch_model.fp16.ST"),
-        ("model.INDEX>TAGGED TAGGED", "model-00001-of-00001.ST model.INDEX"),
+        ("model.INDEX>TAGGED TAGGED", "model-00001-of-10007.ST model.INDEX"),
         ("model.INDEX>TAGGED model.ST", "model.ST"),
         ("model.INDEX>model.ST model.ST", "model.ST"),
         ("model.ST update.ST", "model.ST update.ST"),
         ("config.json weights.ST", "config.json weights.ST"),
-        ("own.INDEX>part.ST part.ST", "own-00001-of-00001.ST own.INDEX"),
-        ("model.ST.index.ema.json>a.ST a.ST", "model.ema-00001-of-00001.ST model.ST.index.ema.json"),
+        ("own.INDEX>part.ST part.ST", "own-00001-of-10007.ST own.INDEX"),
+        ("model.ST.index.ema.json>a.ST a.ST", "model.ema-00001-of-10007.ST model.ST.index.ema.json"),
         (
             "model.INDEX>model-00001-of-00001.ST model-00001-of-00001.ST model-00007-of-00009.ST model.ST",
-            "model-00001-of-00002.ST model-00002-of-00002.ST model.INDEX",
+            "model-00001-of-10007.ST model.INDEX",
         ),
     ] {
         let directory = create_directory(&expand(before), &tensors);
@@ -340,7 +341,7 @@ fn keep_the_mode_of_replaced_files() {
 fn resume_only_the_same_content_and_in_one_process() {
     let directory = tempfile::tempdir().unwrap();
     let (path, layout) = (directory.path().join("output.npy"), build_flat_layout(100));
-    let open = |content| StagedOutput::open(&path, &layout, Digest([content; 32]));
+    let open = |content| StagedOutput::open(&path, &layout, RoundId(7), Digest([content; 32]));
     let first = open(1).unwrap();
     first.write_range(8, b"kept").unwrap();
     first.record_slice(SliceIndex(3)).unwrap();

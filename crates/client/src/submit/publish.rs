@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::geometry::{Geometry, RoundKind, VectorSpec};
@@ -9,15 +10,21 @@ use shardfold_core::ids::RoundId;
 use shardfold_core::layout::{LaneType, Layout, TensorSpec};
 use shardfold_core::model::{FrozenTensors, MAX_SLICE_COUNT, Model, ModelName, choose_slice_count};
 use shardfold_core::protocol::control::{Request, RoundChange};
+use shardfold_core::protocol::view::{Download, NodeState, NodeStatus};
 use shardfold_core::settings::NodeRole;
 
 use super::{Receipt, SubmitOptions};
 use crate::archive::{open_state, prepare_import};
 use crate::client::Client;
 use crate::fetch::LocalCopy;
-use crate::files::TensorSet;
-use crate::model::{bind_published_tensors, open_tensors};
+use crate::files::{TensorSet, check_latest_save};
+use crate::model::{bind_published_tensors, build_update_layout, open_tensors};
+use crate::parallel::run_blocking;
 use crate::source::{RangeSource, Update};
+
+/// The metadata of the frozen layout, which no output repeats, has this value for each name that `--copy` has matched.
+const COPIED_MARKER: &str = "copied";
+const NODE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// How a publish changes the model. The default changes nothing.
 #[derive(Clone, Debug, Default, serde::Deserialize)]
@@ -54,6 +61,10 @@ impl Client {
 
     /// Like `publish`. The changed model applies from this round on, if it commits.
     pub async fn publish_model(&self, update: Update, change: ModelChange, options: &SubmitOptions) -> Result<Receipt> {
+        if let Update::Path(path) = &update {
+            let path = path.clone();
+            run_blocking(move || check_latest_save(&path)).await?;
+        }
         let state = if change.should_skip_optimizer_state { None } else { open_state(&update).await? };
         let (name, current) = self.get_named_model().await?;
         let Publication { source, kind, new_model } = match update {
@@ -145,9 +156,7 @@ impl Client {
             model.vector = Arc::new(VectorSpec { block_lane_count, ..vector });
         }
         let given = tensors.describe_tensors();
-        let names: HashSet<_> = given.tensors.iter().map(|tensor| &tensor.name).collect();
-        let has_frozen = (model.frozen.as_ref())
-            .is_some_and(|frozen| frozen.layout.tensors.iter().any(|tensor| names.contains(&tensor.name)));
+        let has_frozen = build_update_layout(&given, &model).tensors.len() > model.layout.tensors.len();
         let kind = choose_round_kind(&given, &model);
         let published = model.clone().apply_result_dtypes(kind);
         let binding = bind_published_tensors(tensors, &published, has_frozen || slice_count.is_some()).await;
@@ -174,7 +183,7 @@ impl Client {
         let own_slices: Vec<_> = geometry.iterate_slices().filter(|&slice| self.is_own_slice(slice)).collect();
         let frozen_slices = &own_slices[own_slices.partition_point(|slice| slice.0 < model.vector.slice_count)..];
         let is_stored = match self.fetch_manifest(model.origin).await {
-            Ok(download) if download.slices.iter().all(|slice| !slice.holders.is_empty()) => {
+            Ok(download) if self.has_working_holders(&download).await? => {
                 let copy = LocalCopy { source, geometry: &geometry, download: &download };
                 copy.find_current_slices(frozen_slices).await? == frozen_slices
             }
@@ -183,6 +192,29 @@ impl Client {
         };
         Ok(!self.gather_slice_values(vec![is_stored; own_slices.len()]).await?.contains(&false))
     }
+
+    /// Returns whether each slice has a holder that can serve it. It waits for the first reports to a new leader.
+    async fn has_working_holders(&self, download: &Download) -> Result<bool> {
+        loop {
+            let nodes = self.list_nodes().await?;
+            let has_holders = |is_match: fn(&&NodeStatus) -> bool| {
+                let names: HashSet<_> = nodes.iter().filter(is_match).map(|node| &node.name).collect();
+                let is_holder = |&index: &u32| names.contains(&download.endpoints[index as usize].node);
+                download.slices.iter().all(|slice| slice.holders.iter().any(is_holder))
+            };
+            let is_readable = has_holders(|node| is_working(node));
+            if is_readable || !has_holders(|node| is_working(node) || node.state == NodeState::Unknown) {
+                return Ok(is_readable);
+            }
+            tokio::time::sleep(NODE_POLL_INTERVAL).await;
+        }
+    }
+}
+
+/// Only a connected node has a version.
+fn is_working(node: &NodeStatus) -> bool {
+    node.state == NodeState::Up
+        || matches!(node.state, NodeState::Draining | NodeState::Drained) && node.version.is_some()
 }
 
 /// Under `--output-dtype f32`, `given` may have the dtypes of a result instead of the model's.
@@ -202,16 +234,22 @@ fn build_layouts(tensors: &TensorSet, change: &ModelChange, previous: &Model) ->
         let given = tensors.describe_tensors().tensors;
         let unaveraged: HashSet<_> =
             given.iter().filter(|tensor| tensor.lane_type == LaneType::Byte).map(|tensor| &tensor.name).collect();
+        let marked = previous.frozen.iter().flat_map(|FrozenTensors { layout, .. }| {
+            layout.tensors.iter().filter(|tensor| layout.metadata.contains_key(&tensor.name))
+        });
         // A tensor that was copied only because of its dtype is averaged once its dtype allows that.
-        let copied = previous.layout.tensors.iter().filter(|tensor| {
+        let copied = previous.layout.tensors.iter().chain(marked).filter(|tensor| {
             tensor.lane_type == LaneType::Byte
                 && (matches!(tensor.dtype.as_str(), "F32" | "BF16" | "F16") || unaveraged.contains(&tensor.name))
         });
         copied_names.extend(copied.map(|tensor| tensor.name.clone()));
     }
     let mut layout = tensors.build_layout_copying(&(&copied_names | &frozen_names))?;
-    let frozen = layout.tensors.extract_if(.., |tensor| frozen_names.contains(&tensor.name)).collect();
-    let frozen = Layout { tensors: frozen, metadata: Default::default() };
+    let frozen: Vec<_> = layout.tensors.extract_if(.., |tensor| frozen_names.contains(&tensor.name)).collect();
+    let is_marked =
+        |tensor: &&TensorSpec| copied_names.contains(&tensor.name) && !matches!(tensor.dtype.as_str(), "I64" | "BOOL");
+    let metadata = frozen.iter().filter(is_marked).map(|tensor| (tensor.name.clone(), COPIED_MARKER.into())).collect();
+    let frozen = Layout { tensors: frozen, metadata };
     tensors.record_ties(&mut layout, &frozen, &previous.build_full_layout());
     if layout.count_bytes() == 0 || !frozen_names.is_empty() && frozen.count_bytes() == 0 {
         return Err(Error::new(ErrorCode::InvalidArgument, "--freeze must match some tensor data, but not all of it"));

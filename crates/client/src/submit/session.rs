@@ -82,7 +82,11 @@ pub(super) async fn run_session(
     let (failure_sender, mut failures) = mpsc::unbounded_channel();
     let is_committed = tokio::select! {
         outcome = follow_outcome(&session, first_view, &targets, &failure_sender) => outcome?,
-        Some(error) = failures.recv() => return Err(error),
+        Some(error) = failures.recv() => {
+            targets.lock().clear();
+            Box::pin(session.withdraw_offer(error)).await?;
+            Box::pin(follow_outcome(&session, None, &targets, &failure_sender)).await?
+        }
         never = count_silence(&targets) => match never {},
         never = client.serve_relays(&session.limiter) => match never {},
     };
@@ -194,6 +198,28 @@ impl Session {
             self.client.control.call_pipelined(build_request, Some(&heartbeat), self.client.get_outage_timeout());
         let (response, view) = call.await.map_err(|error| self.explain_failure(error))?;
         expect_response!(response, Response::Done => if let Some(Response::Site(view)) = view { Some(view) } else { None })
+    }
+
+    /// Fails with `cause`, an error of reading the update, once the update can no longer enter the result. Aggregators
+    /// may already have all of it, so the call succeeds if it is accepted.
+    async fn withdraw_offer(&self, cause: Error) -> Result<()> {
+        if cause.code.is_retryable() {
+            return Err(cause);
+        }
+        let (client, round) = (&self.client, self.round);
+        let withdrawing = async {
+            client.call(Request::Withdraw { round }).await?;
+            client.get_round(round).await
+        };
+        match withdrawing.await {
+            Ok(view) if view.accepted.is_empty() => Err(cause),
+            Ok(_) => Ok(()),
+            Err(error) => {
+                let message =
+                    format!("{cause}; the outcome is unknown, because the offer cannot be withdrawn: {error}");
+                Err(Error::new(ErrorCode::Unavailable, message))
+            }
+        }
     }
 
     /// Returns the site's view, with only the targets that this process serves. `received` replaces the heartbeat.

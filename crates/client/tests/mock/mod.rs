@@ -55,6 +55,8 @@ pub struct State {
     pub site_report: SiteReport,
     pub scrubbed_aggregators: BTreeSet<usize>,
     pub is_round_deleted: bool,
+    /// The round commits just before the leader handles a withdrawal.
+    pub is_withdrawal_late: bool,
     pub ignored_request_count: usize,
 }
 
@@ -169,7 +171,9 @@ impl MockCluster {
                 ended_at_ms: None,
                 invited: vec![SITE],
                 offered: state.offer.iter().filter(|offer| offer.0 == round).map(|_| SITE).collect(),
-                accepted: Vec::new(),
+                accepted: Vec::from_iter(
+                    (state.proven_slices.len() == self.geometry.slice_count as usize).then_some(SITE),
+                ),
                 refused: Vec::new(),
                 abort_reason: None,
                 is_pinned: false,
@@ -181,6 +185,10 @@ impl MockCluster {
                 if state.offer.replace((round, offer)) != Some((round, offer)) {
                     state.proven_slices.clear();
                 }
+                Response::Done
+            }
+            Request::Withdraw { .. } if state.is_withdrawal_late => {
+                state.proven_slices.extend(self.geometry.iterate_slices());
                 Response::Done
             }
             Request::PollSite { report, .. } => {

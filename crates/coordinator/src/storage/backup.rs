@@ -16,7 +16,7 @@ use shardfold_transport::ca_chain::is_same_cluster;
 use super::state_machine::Applied;
 use super::{
     HISTORY_FILE, HistoryFile, HistoryRow, RAFT_DIRECTORY, RANDOM_RAFT_IDS, StateMachine, StorageError, decode_record,
-    discard_directory, encode_record, open_database, write_first_state,
+    discard_directory, encode_record, open_database, preserve_discarded_directory, write_first_state,
 };
 use crate::clock::get_wall_time;
 use crate::types::{LogId, NO_RAFT_ID, Snapshot, Vote};
@@ -74,6 +74,7 @@ pub fn restore_backup(path: &Path, config: &CoordinatorConfig, should_replace: b
     let staging = tempfile::tempdir_in(data_directory)?;
     let state = write_state(&mut BufReader::new(File::open(path)?), config, staging.path())?;
     if has_state {
+        preserve_discarded_directory(data_directory)?;
         discard_directory(data_directory)?;
     }
     fs::rename(staging.path().join(RAFT_DIRECTORY), &directory)?;

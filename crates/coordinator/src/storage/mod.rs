@@ -160,6 +160,16 @@ pub fn discard_directory(data_directory: &Path) -> io::Result<()> {
     File::open(data_directory)?.sync_all()
 }
 
+/// Renames the discarded directory to a free numbered name, which `discard_directory` never deletes.
+fn preserve_discarded_directory(data_directory: &Path) -> io::Result<()> {
+    let discarded = data_directory.join(DISCARDED_DIRECTORY);
+    if !discarded.try_exists()? {
+        return Ok(());
+    }
+    let mut paths = (1u64..).map(|number| data_directory.join(format!("{DISCARDED_DIRECTORY}.{number}")));
+    fs::rename(discarded, paths.find(|path| !path.exists()).expect("a number is free"))
+}
+
 fn open_database(data_directory: &Path) -> Result<Database, StorageError> {
     let directory = std::path::absolute(data_directory)?.join(RAFT_DIRECTORY);
     fs::create_dir_all(&directory)?;

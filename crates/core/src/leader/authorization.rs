@@ -35,6 +35,7 @@ pub(super) fn authorize_request(state: &ClusterState, identity: &Identity, reque
         | Request::Enroll { .. } => true,
         Request::Offer { .. }
         | Request::Decline { .. }
+        | Request::Withdraw { .. }
         | Request::PollSite { .. }
         | Request::GetRound { .. }
         | Request::WaitRound { .. }

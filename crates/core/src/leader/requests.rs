@@ -69,6 +69,17 @@ fn handle_offer(state: &ClusterState, now_ms: UnixMillis, identity: &Identity, r
     Ok(Step::Propose(Command::Offer { round: id, site, offer, base, waited_ms }))
 }
 
+/// A delayed request can only drop the site, which a resumed submit then reports.
+fn handle_withdrawal(state: &ClusterState, identity: &Identity, id: RoundId) -> Result<Step> {
+    let round = &*state.load_round(id)?;
+    let site = get_participant(round, identity)?;
+    if round.get_site_outcome(site) != SiteOutcome::Uploading {
+        return Ok(Step::Respond(Response::Done));
+    }
+    let reason = Error::new(ErrorCode::DroppedBadData, format!("site {site} could not read its update in round {id}"));
+    Ok(Step::Propose(Command::DropSites { round: id, drops: vec![(site, reason)] }))
+}
+
 /// The caller repeats its request to this coordinator.
 fn build_resumption_error() -> Error {
     Error::new(ErrorCode::Overloaded, "the leader is resuming after an outage")
@@ -222,6 +233,7 @@ impl Leader {
                     false => propose(Command::Decline { round, site }),
                 }
             }
+            &Request::Withdraw { round } => handle_withdrawal(state, identity, round)?,
             Request::PollSite { round, known_serial, report } => {
                 self.handle_site_poll(state, identity, *round, *known_serial, report, may_wait)?
             }

@@ -54,6 +54,8 @@ pub enum Request {
     Offer { round: RoundId, offer: Offer, layout_id: Digest, base: Option<RoundId>, waited_ms: u64 },
     /// Replies `Done`.
     Decline { round: RoundId },
+    /// Drops the caller, which can no longer read its update, unless that is accepted. Replies `Done`.
+    Withdraw { round: RoundId },
     /// The heartbeat. Replies `Site`, at once if `known_serial` is not the view's.
     PollSite { round: RoundId, known_serial: u64, report: SiteReport },
     /// Replies `Round`. A site sees only its own ID in the lists.

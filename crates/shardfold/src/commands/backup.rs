@@ -57,7 +57,8 @@ async fn create_backup(path: &Path, context: &Context) -> Result<u64> {
     let profile = Profile::load(context.get_profile_path()?)?;
     let client = context.create_client()?;
     let build_error = |error: std::io::Error| build_file_error("write", path, error);
-    let directory = std::path::absolute(path).map_err(build_error)?.with_file_name("");
+    let target = path.canonicalize().or_else(|_| std::path::absolute(path)).map_err(build_error)?;
+    let directory = target.with_file_name("");
     let mut file = tempfile::NamedTempFile::new_in(&directory).map_err(build_error)?;
     write_backup_header(&mut file, &profile.credentials.ca_certificate).map_err(build_error)?;
     let mut cursor = None;
@@ -71,7 +72,7 @@ async fn create_backup(path: &Path, context: &Context) -> Result<u64> {
     }
     let persist_file = || {
         file.as_file().sync_all()?;
-        let byte_count = file.persist(path)?.metadata()?.len();
+        let byte_count = file.persist(&target)?.metadata()?.len();
         std::fs::File::open(&directory)?.sync_all().map(|()| byte_count)
     };
     persist_file().map_err(build_error)

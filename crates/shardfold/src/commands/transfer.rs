@@ -236,7 +236,7 @@ pub async fn fetch_round(arguments: FetchArguments, context: &Context) -> Comman
         client.check_reference(reference.as_ref()).await?;
         client.check_output(&output).await?;
     }
-    let result = client.find_result(selector.unwrap_or(RoundSelector::Latest)).await?;
+    let result = client.find_result_for_output(selector.unwrap_or(RoundSelector::Latest), &output).await?;
     let result = if skip_frozen { result.skip_frozen_tensors() } else { result };
     let options = FetchOptions {
         max_rate: transfer.max_rate,

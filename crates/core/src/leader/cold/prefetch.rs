@@ -35,6 +35,7 @@ fn iterate_current_rounds(state: &ClusterState) -> impl Iterator<Item = RoundId>
 pub fn list_requested_cold_rounds(state: &ClusterState, identity: &Identity, request: &Request) -> BTreeSet<RoundId> {
     match request {
         Request::Offer { round, .. }
+        | Request::Withdraw { round }
         | Request::PollSite { round, .. }
         | Request::Decline { round }
         | Request::GetRound { round }
