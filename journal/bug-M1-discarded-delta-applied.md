@@ -13,4 +13,7 @@ was trained on top of. If a rollback discards their round, it is discarded too, 
 **Test.** `test_delta_of_a_discarded_round_is_not_applied` and `test_rolled_back_delta_is_neither_applied_nor_continued` in
 python/tests/test_site_loop_start.py.
 
-**Cost.** A rollback can discard a sound update that was trained from an earlier download on top of another delta.
+**Cost.** The site loses those updates.
+
+**Failed attempt.** Any abandoned round after the base that included the site counted as a parent's. A second test, by a model, lost a valid
+delta that way. An update now records which rounds its parents can be in.

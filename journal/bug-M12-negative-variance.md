@@ -16,3 +16,6 @@ divide by its epsilon.
 **Test.** `test_stale_deltas_leave_no_negative_variance` in tests/test_optimizer.py.
 
 **Cost.** `verify` of 0.3.0 fails on a round in which the rule applied.
+
+**Failed attempt.** The rule was first only on the cluster. A second test, by a model, got a negative variance from the site loop's pending
+deltas, which now follow it too.

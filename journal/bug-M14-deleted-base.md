@@ -11,3 +11,6 @@
 **Test.** `test_loop_trains_from_the_latest_kept_round` in python/tests/test_site_loop_start.py.
 
 **Cost.** None.
+
+**Failed attempt.** A loop that started while no round could be downloaded never looked at the rounds, and so did not decline. It now does
+once its download has found no round for 2 s.

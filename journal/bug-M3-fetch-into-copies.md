@@ -6,11 +6,13 @@
 
 **Cause.** That state dict has clones of the parameters.
 
-**Fix.** A target that FSDP1 has marked as a clone is refused. For any other module's state dict, the call releases its target and raises if
-that frees memory that it wrote.
+**Fix.** FSDP1's state dicts are refused. Otherwise the call releases its target, and raises if that frees a PyTorch tensor that it wrote.
 
 **Not done.** Unmarked copies that the caller keeps cannot be told from a staging buffer.
 
 **Test.** The tests of M2.
 
-**Cost.** A program that fetched into FSDP1's state dict and then loaded it must use `fetch_state_dict`.
+**Cost.** A program that fetched into FSDP1's state dict and then loaded it must pass a dict of the tensors' `detach()`.
+
+**Failed attempt.** Checking only FSDP1's mark on full tensors, and only a module's own dict, missed sharded state dicts and PEFT's prompt
+adapters in a second test, by a model.

@@ -1,21 +1,39 @@
-"""Detects a download into copies that `state_dict()` made for the call, which leaves the module unchanged."""
+"""Detects a download into copies of a module's tensors, which leaves the module unchanged."""
 
 from collections.abc import Iterable, Mapping
 from typing import Any
 
 from shardfold._sharding import select_shards
-from shardfold._tensors import build_copy_error, is_instance
+from shardfold._tensors import is_instance, name_tensors
+from shardfold.errors import InvalidInputError, build_argument_error
+
+
+def build_copy_error(name: str) -> InvalidInputError:
+    return build_argument_error(
+        f"tensor {name!r} is a temporary copy, so writing it changes no model; pass the module to SiteLoop, "
+        "or fetch into state = {name: tensor.detach() ...} and load that with load_state_dict"
+    )
+
+
+def check_fsdp1_copies(target: Any) -> None:
+    """`FullyShardedDataParallel` marks its full tensors, and any state dict names the modules it is from."""
+    is_wrapped = any("_fsdp_wrapped_module" in prefix for prefix in getattr(target, "_metadata", ()))
+    for name, tensor in name_tensors(target).items():
+        if is_wrapped or getattr(tensor, "_has_been_cloned", False):
+            raise build_copy_error(name)
 
 
 def watch_storages(target: Any, names: Iterable[str]) -> dict[str, Any]:
-    """Returns weak references to the memory of `names`, if a module's `state_dict()` returned `target`."""
-    if not hasattr(target, "_metadata"):
-        return {}
-    from torch.multiprocessing.reductions import StorageWeakRef
+    """Returns weak references to the memory of the PyTorch tensors among `names`."""
+    shards, references = select_shards(name_tensors(target)), {}
+    for name in sorted(name for name in names if is_instance(shards[name], "torch", "Tensor")):
+        from torch.multiprocessing.reductions import StorageWeakRef
 
-    shards = select_shards(target)
-    tensors = {name: shards[name] for name in sorted(names) if is_instance(shards[name], "torch", "Tensor")}
-    return {name: StorageWeakRef(tensor.untyped_storage()) for name, tensor in tensors.items()}  # type: ignore[no-untyped-call]
+        # An array, a file or another process can own the memory of any other storage.
+        storage = shards[name].untyped_storage()
+        if storage.resizable() and not (shards[name].is_cpu and storage.is_shared()):
+            references[name] = StorageWeakRef(storage)  # type: ignore[no-untyped-call]
+    return references
 
 
 def check_storages(storages: Mapping[str, Any]) -> None:

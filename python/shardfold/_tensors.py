@@ -148,13 +148,6 @@ def build_sharing_error(names: Sequence[str]) -> LayoutMismatchError:
     return LayoutMismatchError(message, "layout_mismatch")
 
 
-def build_copy_error(name: str) -> InvalidInputError:
-    return build_argument_error(
-        f"tensor {name!r} is a temporary copy, as in the state dict of FullyShardedDataParallel, so writing "
-        "it changes no model; pass the module to SiteLoop, or load the result of fetch_state_dict"
-    )
-
-
 def check_torch_tensor(name: str, tensor: "torch.Tensor") -> None:
     import torch
 
@@ -207,8 +200,6 @@ class HostTensors:
         elif is_instance(tensor, "numpy", "generic") and not self._is_target:
             view = self._build_array_view(name, tensor[...])
         elif is_instance(tensor, "torch", "Tensor"):
-            if self._is_target and getattr(tensor, "_has_been_cloned", False):  # FullyShardedDataParallel
-                raise build_copy_error(name)
             tensor = self._torch_tensors[name] = tensor.detach()
             view = self._build_torch_view(name, tensor)
         else:

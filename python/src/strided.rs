@@ -1,8 +1,6 @@
 //! Copies byte ranges, in row-major order, from and to a tensor with any strides.
 
-use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 
 /// More rows than an L1 cache has ways would evict each other when their length is a power of two.
 const TILE_ROW_COUNT: usize = 8;
@@ -44,13 +42,18 @@ impl StridedMemory {
         });
     }
 
-    /// Like `read_bytes`, through this process's `memory_file`. A page that a truncation has removed from a mapped file
-    /// then gives an error, where a load would raise SIGBUS. Each run costs a system call.
-    pub fn read_mapped_bytes(&self, memory_file: &File, offset: usize, buffer: &mut [u8]) -> io::Result<()> {
+    /// Like `read_bytes`, but the kernel copies. A page that a truncation has removed from a mapped file then gives an
+    /// error, where a load would raise SIGBUS. Each run costs a system call.
+    pub fn read_mapped_bytes(&self, offset: usize, buffer: &mut [u8]) -> io::Result<()> {
         let mut result = Ok(());
-        self.visit_runs(offset, buffer.len(), |run, index, byte_count| {
-            if result.is_ok() {
-                result = memory_file.read_exact_at(&mut buffer[index..][..byte_count], run.addr() as u64);
+        self.visit_runs(offset, buffer.len(), |run, index, iov_len| {
+            let destination = libc::iovec { iov_base: buffer[index..][..iov_len].as_mut_ptr().cast(), iov_len };
+            let source = libc::iovec { iov_base: run.cast(), iov_len };
+            // SAFETY: `destination` lies in `buffer`, and the kernel checks `source`.
+            match unsafe { libc::process_vm_readv(libc::getpid(), &destination, 1, &source, 1, 0) } {
+                -1 => result = Err(io::Error::last_os_error()),
+                count if count as usize != iov_len => result = Err(io::ErrorKind::UnexpectedEof.into()),
+                _ => {}
             }
         });
         result

@@ -1,7 +1,6 @@
 //! Gives the client's threads access to Python's tensors, for the duration of one call and without the GIL.
 
 use std::collections::{HashMap, HashSet};
-use std::fs::File;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -29,26 +28,19 @@ pub struct TensorSet {
     views: Vec<(String, TensorView)>,
     /// For each view, whether a download has written to it. Tied views share the flag.
     modified_flags: Vec<Arc<AtomicBool>>,
-    mapping: Option<Arc<FileMapping>>,
+    /// The file whose memory mapping the views are in.
+    mapped_path: Option<PathBuf>,
     _owner: Py<PyAny>,
-}
-
-/// The file whose mapping the views are in.
-struct FileMapping {
-    path: PathBuf,
-    memory_file: File,
 }
 
 #[pymethods]
 impl TensorSet {
     #[new]
     #[pyo3(signature = (views, owner, mapped_path=None))]
-    fn new(views: Vec<(String, TensorView)>, owner: Py<PyAny>, mapped_path: Option<PathBuf>) -> PyResult<Self> {
-        let open_mapping = |path| File::open("/proc/self/mem").map(|memory_file| FileMapping { path, memory_file });
-        let mapping = mapped_path.map(open_mapping).transpose()?.map(Arc::new);
+    fn new(views: Vec<(String, TensorView)>, owner: Py<PyAny>, mapped_path: Option<PathBuf>) -> Self {
         let mut flag_by_view: HashMap<_, Arc<AtomicBool>> = HashMap::new();
         let modified_flags = views.iter().map(|(_, view)| flag_by_view.entry(view).or_default().clone()).collect();
-        Ok(Self { views, modified_flags, mapping, _owner: owner })
+        Self { views, modified_flags, mapped_path, _owner: owner }
     }
 
     /// Returns the names of the tensors that a download has written to.
@@ -79,7 +71,7 @@ impl Lease<'_> {
             let memory = memories.entry(view).or_insert_with(|| {
                 Arc::new(LeasedMemory {
                     memory: StridedMemory::new(view.address, view.item_size, &view.shape, &view.byte_strides),
-                    mapping: self.set.mapping.clone(),
+                    mapped_path: self.set.mapped_path.clone(),
                     is_valid: self.is_valid.clone(),
                     is_modified: is_modified.clone(),
                 })
@@ -99,7 +91,7 @@ impl Drop for Lease<'_> {
 
 struct LeasedMemory {
     memory: StridedMemory,
-    mapping: Option<Arc<FileMapping>>,
+    mapped_path: Option<PathBuf>,
     is_valid: Arc<RwLock<bool>>,
     is_modified: Arc<AtomicBool>,
 }
@@ -114,8 +106,8 @@ impl LeasedMemory {
 impl RangeSource for LeasedMemory {
     fn read_range(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
         let _guard = self.lock_lease()?;
-        if let Some(FileMapping { path, memory_file }) = self.mapping.as_deref() {
-            return self.memory.read_mapped_bytes(memory_file, offset as usize, buffer).map_err(|error| {
+        if let Some(path) = &self.mapped_path {
+            return self.memory.read_mapped_bytes(offset as usize, buffer).map_err(|error| {
                 Error::new(
                     ErrorCode::InvalidFile,
                     format!("{} was truncated or is unreadable: {error}", path.display()),

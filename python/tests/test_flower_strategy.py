@@ -131,16 +131,17 @@ def test_resumed_run_has_the_order_of_the_initial_arrays(cluster):
 def test_run_without_a_recorded_order_takes_that_of_the_replies(cluster):
     class PositionalGrid(LocalGrid):
         def train_model(self, message, context):
-            encoder, head = message.content["arrays"].to_numpy_ndarrays()
+            encoder, head, _ = message.content["arrays"].to_numpy_ndarrays()
             message.content["arrays"] = build_record({"encoder": encoder + 1, "head": head + 1})
             return super().train_model(message, context)
 
     calls = []
     grid = PositionalGrid(cluster, lambda arrays: calls.append(arrays) or {})
     arrays = {"encoder": np.full(3, 100, np.float32), "head": np.full(3, 500, np.float32)}
-    cluster.connect_operator().publish(arrays, new_layout=True)
-    assert list(grid.run_strategy({}, 3).items()) == [("encoder", 103), ("head", 503)]
+    cluster.connect_operator().publish(arrays | build_ones("backbone"), freeze="backbone")
+    assert list(grid.run_strategy({}, 3).items())[:2] == [("encoder", 103), ("head", 503)]
     assert len(calls) == 4 * len(SITES)
+    assert cluster.connect_operator().get_round(2)["offered"] == []
 
 
 def run_with_noise(grid, round_count):

@@ -48,6 +48,10 @@ def test_frozen_tensor_of_a_live_state_dict_keeps_its_tie():
     state = build_model(1).state_dict()
     with shardfold.LocalCluster(state, [1], aggregators=2, coordinators=1) as cluster:
         operator = cluster.connect_operator()
+        state["added.weight"] = state["projection.weight"]
+        for glob in ("head.*", "projection.*"):
+            with pytest.raises(shardfold.InvalidInputError, match="only one is frozen"):
+                operator.publish(state, freeze=glob)
         operator.publish(state, freeze="embedding.*")
         model = operator.describe_model()
     assert model["tied"] == {"head.weight": "embedding.weight"}

@@ -28,7 +28,7 @@ from support import (
     remove_tied_name,
     wait_until,
 )
-from torch.distributed.fsdp import FullyShardedDataParallel, fully_shard
+from torch.distributed.fsdp import FullyShardedDataParallel, StateDictType, fully_shard
 from torch.distributed.tensor import DTensor, Partial, Replicate, Shard, distribute_tensor, init_device_mesh
 from torch.distributed.tensor.parallel import ColwiseParallel, RowwiseParallel, parallelize_module
 from torch.distributed.tensor.placement_types import _StridedShard
@@ -443,7 +443,13 @@ def run_fsdp1_site(client, round):
     network = FullyShardedDataParallel(build_network(9), device_id=torch.device("cpu"), use_orig_params=True)
     state, group = network.state_dict(), distributed.group.WORLD
     with pytest.raises(shardfold.InvalidInputError, match="temporary copy"):
-        client.fetch_into(state, group=group)
+        client.fetch_into(dict(state), group=group)
+    mesh = init_device_mesh("cpu", (2,))
+    sharded = FullyShardedDataParallel(torch.nn.Linear(8, 8), device_id=torch.device("cpu"), device_mesh=mesh)
+    FullyShardedDataParallel.set_state_dict_type(sharded, StateDictType.SHARDED_STATE_DICT)
+    state = sharded.state_dict()
+    with pytest.raises(shardfold.InvalidInputError, match="temporary copy"):
+        client.fetch_into(state)
     with shardfold.SiteLoop(client, network, group=group, last_round=round) as loop:
         for _ in loop:
             network(torch.arange(5)).square().sum().backward()

@@ -172,7 +172,10 @@ def test_state_dict_of_copies_is_loaded_or_refused(operator, client):
     model.register_state_dict_post_hook(clone_tensors)
     open_round(operator, publish_model(operator, expected, freeze="bias"))
     with pytest.raises(shardfold.InvalidInputError, match="temporary copy"):
-        client.fetch_into(model.state_dict())
+        client.fetch_into(dict(model.state_dict()))
+    arrays = {name: np.zeros(tensor.shape, np.float32) for name, tensor in expected.items()}
+    client.fetch_into({name: torch.from_numpy(array) for name, array in arrays.items()})
+    np.testing.assert_array_equal(arrays["weight"], expected["weight"])
     with (
         pytest.raises(shardfold.InvalidInputError, match="new copy"),
         shardfold.SiteLoop(client, model.state_dict) as loop,
@@ -236,3 +239,38 @@ def test_rollback_to_a_mean_of_deltas_is_not_loaded(operator, client):
         shardfold.SiteLoop(client, vector) as loop,
     ):
         next(iter(loop))
+
+
+def test_round_that_was_abandoned_before_the_training_discards_no_delta(operator, client):
+    vector = np.zeros(8, np.float32)
+    base = publish_model(operator, vector)
+    client.submit(vector, open_round(operator, base), base=base, updates="deltas")
+    first = open_round(operator, base, [1, 2], max_staleness=1)
+    with shardfold.SiteLoop(client, vector) as loop:
+        assert [add_delta(loop, 1), add_delta(loop, 10)] == [0, 1]
+        wait_until(lambda: operator.get_round(first)["offered"])
+        operator.wait_for_round(operator.cut_off_round(first)["round"])
+        second = open_round(operator, first, max_staleness=1)
+    assert [receipt["round"] for receipt in loop.receipts] == [first, second]
+
+
+def test_pending_delta_leaves_no_negative_variance(operator, client):
+    model = {"running_var": torch.ones(2)}
+    base = publish_model(operator, model)
+    operator.abort_round(open_round(operator, base, max_staleness=1))
+    with shardfold.SiteLoop(client, model) as loop:
+        next(iter(loop))
+        model["running_var"] -= torch.tensor([0.5, 1.5])
+        loop.submit()
+        next(iter(loop))
+        assert model["running_var"].tolist() == [0.5, 1]
+        assert_same_tensors(operator.fetch_state_dict(commit_round(operator, base))[1], model)
+
+
+def test_loop_that_starts_without_any_result_declines():
+    vector = np.zeros(8, np.float32)
+    with shardfold.LocalCluster(vector, [1], aggregators=2, coordinators=1) as cluster:
+        round = cluster.connect_operator().open_round(min_sites=1)["round"]
+        with shardfold.SiteLoop(cluster.connect_site(1), vector, last_round=round) as loop:
+            assert list(loop) == []
+        assert cluster.connect_operator().get_round(round)["refused"][0]["reason"] == "declined"

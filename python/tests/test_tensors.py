@@ -1,7 +1,11 @@
 """Every form of update and of fetch target gives the reference's bits."""
 
+import ctypes
+import multiprocessing
+import os
 import subprocess
 import sys
+from unittest.mock import patch
 
 import ml_dtypes
 import numpy as np
@@ -11,6 +15,10 @@ import torch
 from support import SITES, assert_same_tensors, build_model, compute_mean, remove_tied_name, run_round
 
 import shardfold
+from shardfold._tensors import load_pickle_checkpoint
+
+PR_SET_DUMPABLE = 4
+NOBODY_ID = 65534
 
 
 def convert_to_arrays(state_dict):
@@ -64,6 +72,24 @@ def test_pickle_that_is_truncated_during_its_upload_is_an_invalid_file(operator,
         operator.publish(
             path, max_rate=5e4, progress=lambda event: event.transferred_bytes and path.write_bytes(b"")
         )
+
+
+def test_pickle_is_read_by_a_process_that_has_dropped_its_privileges(operator, tmp_path):
+    def publish_without_privileges():
+        # The new user cannot open the file or the profile.
+        tensors = load_pickle_checkpoint(path)
+        operator.describe_model()
+        ctypes.CDLL(None).prctl(PR_SET_DUMPABLE, 0)
+        os.setuid(os.getuid() or NOBODY_ID)
+        with patch("shardfold._tensors.load_pickle_checkpoint", return_value=tensors):
+            operator.publish(path)
+
+    path = tmp_path / "model.pt"
+    torch.save(build_model(4).state_dict(), path)
+    process = multiprocessing.get_context("fork").Process(target=publish_without_privileges)
+    process.start()
+    process.join()
+    assert process.exitcode == 0
 
 
 def test_pickle_from_before_pytorch_1_6_is_refused(operator, tmp_path):

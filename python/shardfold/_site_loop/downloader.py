@@ -25,6 +25,7 @@ class Downloader:
     """`options` are the `max_rate` and `progress` of a download."""
 
     future: "Future[Base]"
+    has_found_round: bool
     description: ModelDescription
     """The model of the last download, also if that failed."""
 
@@ -57,6 +58,7 @@ class Downloader:
     ) -> None:
         """The result has the frozen tensors only if its model is not that of `previous`."""
         results: list[Base] = []
+        self.has_found_round = False
 
         def download_once() -> None:
             try:
@@ -80,6 +82,7 @@ class Downloader:
         client, group = self._worker.client, self._worker.group
         with client._start_collective(shards, group) as collective:
             result = client._find_common_result(collective, round, after, None)
+        self.has_found_round = True
         description = self.description = client.describe_model(result.round)
         is_new_model = previous is None or previous.description["origin"] != description["origin"]
         has_frozen = is_new_model and not self._skip_frozen

@@ -30,7 +30,13 @@ from shardfold._site_loop.rounds import (
 )
 from shardfold._site_loop.updates import PendingUpdate, UpdateHeader, UpdateStore
 from shardfold._site_loop.uploader import Uploader
-from shardfold._site_loop.worker import WAIT_TIMEOUT_SECONDS, Cancelled, Worker, logger
+from shardfold._site_loop.worker import (
+    MAX_RETRY_DELAY_SECONDS,
+    WAIT_TIMEOUT_SECONDS,
+    Cancelled,
+    Worker,
+    logger,
+)
 from shardfold._tensors import FilePath, Tensors, is_instance
 from shardfold._ties import check_ties
 from shardfold.client import Client
@@ -158,9 +164,9 @@ class SiteLoop:
                     self._start_download(round)
                 case "reload", _:
                     self._reload_model()
-                case "train", (kind, round, serials):
+                case "train", (kind, round, serials, ended_round):
                     if base := self._load_base(kind, serials):
-                        self._unsubmitted_round = round
+                        self._unsubmitted_round, self._ended_round = round, ended_round
                         yield base.round
                     self._iteration = None
                 case _:
@@ -187,6 +193,12 @@ class SiteLoop:
         origin = base.description["origin"]
         header = UpdateHeader(self._serial, self._site, weight, kind, base.round, base.opened_at_ms, origin)
         header.loop_id, header.parent_serials = self._loop_id, [parent.header.serial for parent in parents]
+        header.ended_round = self._ended_round
+        header.parent_rounds = [
+            update.header.round or 0
+            for update in self._committed_updates
+            if update.header.serial in header.parent_serials
+        ]
         update = PendingUpdate(header, tensors)
         reference = base.tensors if kind == "weights" and self._group is None else None
         self._uploads.append((update, self._uploader.start_upload(update, reference)))
@@ -237,18 +249,23 @@ class SiteLoop:
             return "finish_upload", None
         if self._downloader.future.done():
             return "finish_download", None
-        if self._base is not None and (action := self._select_action(self._base)):
+        # Without a base, the rounds matter only if the download has found none.
+        if self._base is None and self._waiter.cancellation.wait(MAX_RETRY_DELAY_SECONDS):
+            raise TimeoutError
+        if (self._base or not self._downloader.has_found_round) and (
+            action := self._select_action(self._base)
+        ):
             return action
         self._waiter.cancellation.wait(WAIT_TIMEOUT_SECONDS)
         raise TimeoutError
 
-    def _select_action(self, base: Base) -> Action | None:
+    def _select_action(self, base: Base | None) -> Action | None:
         """Returns None to wait for a change in a transfer."""
         pending_rounds = [update.header.round for update, _ in self._uploads]
         known_round = max(self._known_round, self._downloaded_round, *filter(None, pending_rounds))
         newest = find_newest_round(self._client, known_round)
         if newest is None:
-            return "reload", None
+            return ("reload", None) if base else None
         self._known_round = newest["round"]
         # The uploader is about to learn the outcome of any other round, which decides what is pending.
         undecided_round = newest["round"] if is_live(newest) and not newest["refused"] else None
@@ -266,7 +283,7 @@ class SiteLoop:
             bases = []
         elif self._last_round is not None and round > self._last_round:
             return None if self._uploads else ("stop", None)
-        if base.round in bases:
+        if base and base.round in bases:
             base_view = find_round(self._client, base.round)
             if base_view is None or base_view["opened_at_ms"] != base.opened_at_ms:
                 return "reload", None
@@ -279,11 +296,11 @@ class SiteLoop:
                 if update.header.round in later_commits
             ]
             serials += self._list_acceptable_serials(newest, newest_bases, pending_rounds)
-            return "train", (newest["updates"], round, serials)
+            return "train", (newest["updates"], round, serials, newest["round"] - is_live(newest))
         for candidate in bases:
             if is_downloadable(find_round(self._client, candidate)):
-                is_skipped = candidate <= self._downloaded_round and candidate != self._requested_round
-                return ("download", candidate) if is_skipped else None
+                is_skipped = base is None or candidate <= self._downloaded_round
+                return ("download", candidate) if is_skipped and candidate != self._requested_round else None
         if self._uploads:
             return None
         if not self._unsubmitted_round and is_awaiting_offer(newest):

@@ -25,6 +25,7 @@ from shardfold.errors import LayoutMismatchError, build_argument_error
 from shardfold.views import ModelDescription, TensorSpec
 
 FLOAT_DTYPES = ("F16", "BF16", "F32", "F64")
+VARIANCE_SUFFIXES = ("running_var", "moving_variance")
 # Temporaries of this size stay in the cache, and the allocator reuses them without page faults.
 BLOCK_ELEMENT_COUNT = 1 << 18
 
@@ -150,12 +151,13 @@ class LocalModel:
     def load_values(self, base: Mapping[str, Any], deltas: Sequence[Shards] = ()) -> None:
         """Sets the tensors that `base` has to `base` plus `deltas`."""
         for stored_name in base:
-            names, values = self._local_names[stored_name], base[stored_name]
+            names = self._local_names[stored_name]
             tensors = [self._shards[name] for name in names]
             for name, tensor in zip(names, tensors, strict=True):
                 if is_torch_tensor(tensor):
                     check_torch_tensor(name, tensor.detach())
             terms = self._list_terms(stored_name, base, deltas)
+            values = terms[0]
             if len(terms) > 1:
                 values = tensors[0]
                 if is_on_device(values):
@@ -226,7 +228,7 @@ class LocalModel:
             tensor, spec = self._shards[name], self._get_spec(stored_name)
             if is_delta and spec["is_averaged"]:
                 terms, dtype_name = (
-                    [term[stored_name] for term in (base, *deltas)],
+                    self._list_terms(stored_name, base, deltas),
                     get_library_dtype(self._local_specs[name]),
                 )
                 tensor = tensor.cpu() if is_on_device(tensor) else tensor
@@ -242,7 +244,14 @@ class LocalModel:
 
     def _list_terms(self, stored_name: str, base: Mapping[str, Any], deltas: Sequence[Shards]) -> list[Any]:
         is_averaged = self._get_spec(stored_name)["is_averaged"]
-        return [base[stored_name], *(delta[stored_name] for delta in deltas if is_averaged)]
+        terms = [base[stored_name], *(delta[stored_name] for delta in deltas if is_averaged)]
+        if len(terms) == 1 or not stored_name.endswith(VARIANCE_SUFFIXES):
+            return terms
+        # As on the cluster, a delta that would make a variance negative is left out.
+        variance, *changes = map(convert_tensor, terms)
+        for change in changes:
+            variance = convert_tensor(variance + change * (variance + change >= 0))
+        return [variance]
 
     def _convert_blocks(self, stored_name: str, terms: Sequence[Any]) -> Iterator[Any]:
         return convert_blocks(terms, get_library_dtype(self._local_specs[self._local_names[stored_name][0]]))

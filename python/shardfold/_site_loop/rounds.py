@@ -72,6 +72,7 @@ def iterate_earlier_rounds(client: Client, round: int) -> Iterator[RoundView]:
 
 def find_newest_round(client: Client, known_round: int) -> RoundView | None:
     """A restore can have removed `known_round`, and even all rounds."""
+    known_round = known_round or max((summary["round"] for summary in client.list_rounds()), default=0)
     view = next(iterate_earlier_rounds(client, known_round + 1), None)
     try:
         while view and not is_live(view):
@@ -102,7 +103,11 @@ def has_valid_start(client: Client, header: UpdateHeader, newest_round: int, bas
     """
     if header.base not in bases or not header.parent_serials:
         return header.base in bases
-    views = takewhile(lambda view: view["round"] > header.base, iterate_earlier_rounds(client, newest_round))
+    if not set(header.parent_rounds) <= set(bases):
+        return False
+    views = takewhile(
+        lambda view: view["round"] > header.ended_round, iterate_earlier_rounds(client, newest_round)
+    )
     return all(view["round"] in bases for view in views if view["state"] == "committed" and view["accepted"])
 
 

@@ -36,6 +36,10 @@ class UpdateHeader:
     """Random, because a restart reuses serials. It is empty in the files of release 0.3.0."""
     parent_serials: list[int] = field(default_factory=list)
     """The updates whose deltas were added to `base` before the training."""
+    parent_rounds: list[int] = field(default_factory=list)
+    """The rounds of the parents that were committed by then."""
+    ended_round: int = 0
+    """The newest round that had ended by then. The other parents can enter only later ones."""
 
 
 @dataclass

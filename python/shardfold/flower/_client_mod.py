@@ -1,12 +1,9 @@
 """The ClientApp's side."""
 
 from collections.abc import Callable, Mapping
-from copy import deepcopy
-from logging import WARNING
 from typing import Any, cast
 
 from flwr.app import ArrayRecord, ConfigRecord, Context, Message, RecordDict
-from flwr.common import log
 
 from shardfold.client import Client
 from shardfold.errors import build_argument_error
@@ -26,10 +23,6 @@ def _get_weight(content: RecordDict, weight_key: str) -> int:
     if len(weights) != 1 or isinstance(weights[0], list) or not float(weights[0]).is_integer():
         raise build_argument_error(f"the reply has {weight_key}={weights}; expected one integer metric")
     return int(weights[0])
-
-
-def _list_array_names(reply: Message) -> list[str]:
-    return [name for record in reply.content.array_records.values() for name in record]
 
 
 def _connect_after_training(client: Client) -> Client:
@@ -59,33 +52,23 @@ def offload_arrays(
             )
 
         stored_names = dict(zip(settings["names"], settings["stored-names"], strict=True))
-        records_before = deepcopy(dict(message.content))
         base_record = fetch_record(client, settings["base"], stored_names)
         widened_names = list_widened_names(base_record, client.describe_model(settings["base"]))
         message.content[settings["arrays-key"]] = base_record
         reply = call_next(message, context)
         if "round" not in settings or reply.has_error():
             return reply
-        reply_names = _list_array_names(reply)
-        is_reordered = reply_names != list(stored_names) and set(reply_names) == stored_names.keys()
-        if is_reordered and settings.get("is-order-presumed"):
-            # Flower's own strategies send the arrays in the replies' order, and apps read them by position.
-            log(WARNING, "Training again with the arrays in the order of the ClientApp's reply")
-            del reply
-            stored_names = {name: stored_names[name] for name in reply_names}
-            base_record = fetch_record(_connect_after_training(client), settings["base"], stored_names)
-            message.content = RecordDict({**records_before, settings["arrays-key"]: base_record})
-            reply = call_next(message, context)
-            if reply.has_error():
-                return reply
-            reply.content[RECORD_KEY] = ConfigRecord({"names": reply_names})
 
         records = reply.content.array_records
         if len(records) != 1:
             raise build_argument_error(f"the reply has the ArrayRecords {list(records)}; expected one")
         [(key, record)] = records.items()
         weight = _get_weight(reply.content, settings["weight-key"])
-        if weight != 0:
+        ordered_names = [name for name in dict.fromkeys([*record, *stored_names]) if name in stored_names]
+        if settings.get("is-order-presumed") and ordered_names != list(stored_names):
+            # Flower's own strategies send the arrays in the replies' order, and apps read them by position.
+            reply.content[RECORD_KEY] = ConfigRecord({"names": ordered_names})
+        elif weight != 0:
             update = view_record(record, stored_names, settings["declared-names"])
             update |= {name: update[name].astype("float16") for name in update.keys() & widened_names}
             # A ClientApp can release the base's arrays to save memory, or reply with the same record.

@@ -2,7 +2,7 @@
 
 import json
 import weakref
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import ExitStack, suppress
 from logging import INFO, WARNING
 from typing import Any, cast
@@ -86,6 +86,7 @@ class ShardfoldFedAvg(FedAvg):
         self._stored_names: dict[str, str] = {}
         self._declared_ties: dict[str, str] = {}
         self._is_order_presumed = False
+        self._repeat_round: Callable[[], list[Message]] = list
         self._adds_noise = False
         # The frozen arrays of the last mean, before a wrapper added noise to them.
         self._frozen_arrays: dict[str, Array] = {}
@@ -223,15 +224,31 @@ class ShardfoldFedAvg(FedAvg):
         if adds_noise and self.build_optimizer(server_round):
             raise build_argument_error("the wrapper's noise is calibrated for a mean, not an optimizer step")
         messages = list(super().configure_train(server_round, ArrayRecord(), config, grid))
-        if not messages:
-            return []
+        contents = {message.metadata.dst_node_id: message.content for message in messages}
+        return self._start_round(server_round, arrays, contents, grid, timeout_seconds) if messages else []
+
+    def _start_round(
+        self,
+        server_round: int,
+        arrays: ArrayRecord,
+        contents: Mapping[int, RecordDict],
+        grid: Grid,
+        timeout_seconds: float,
+    ) -> list[Message]:
+        """Opens a round for the nodes of `contents`, and returns their messages."""
         settings = self._build_settings(arrays)
-        self._identify_sites({message.metadata.dst_node_id for message in messages}, grid, timeout_seconds)
+        if self._is_order_presumed:
+            self._repeat_round = lambda: list(
+                grid.send_and_receive(
+                    self._start_round(server_round, arrays, contents, grid, timeout_seconds),
+                    timeout=timeout_seconds,
+                )
+            )
+        self._identify_sites(set(contents), grid, timeout_seconds)
         message_by_site: dict[int, Message] = {}
         valid_sites = {info["site"] for info in self._waiting_operator.list_sites() if not info["is_revoked"]}
-        for message in messages:
-            node = message.metadata.dst_node_id
-            site = self._site_by_node.get(node)
+        for node, content in contents.items():
+            site, message = self._site_by_node.get(node), Message(content, node, MessageType.TRAIN)
             if site is not None and site not in valid_sites:
                 log(WARNING, "Node %d is left out: site %d is revoked or not in the cluster", node, site)
             elif site is not None and message_by_site.setdefault(site, message) is not message:
@@ -250,9 +267,9 @@ class ShardfoldFedAvg(FedAvg):
         )["round"]
         self._open_round = round
         self._round_cleanup.callback(setattr, self, "_open_round", None)
-        self._round_cleanup.callback(_end_round, self.operator, round, adds_noise)
+        self._round_cleanup.callback(_end_round, self.operator, round, self._adds_noise)
         self._round_cleanup.enter_context(observe_grid(grid, self._cut_off_when_decided))
-        if adds_noise:
+        if self._adds_noise:
             self._waiting_operator.hide_round(round)
         for message in message_by_site.values():
             message.content[RECORD_KEY] = settings
@@ -266,10 +283,19 @@ class ShardfoldFedAvg(FedAvg):
             return None, None
         valid_replies, _ = self._check_and_log_replies(replies, is_train=True)
         self._cut_off_when_decided(set())
-        for reply in valid_replies:
-            if record := reply.content.pop(RECORD_KEY, None):
-                self._stored_names = {name: self._stored_names[name] for name in cast(Any, record)["names"]}
-            self._is_order_presumed = False
+        reordered_replies = [reply for reply in valid_replies if RECORD_KEY in reply.content]
+        self._is_order_presumed &= not valid_replies
+        if reordered_replies:
+            names = cast(list[str], reordered_replies[0].content[RECORD_KEY]["names"])
+            self._stored_names = {name: self._stored_names[name] for name in names}
+        # A wrapper's noise is calibrated for a mean of all the replies that it has seen.
+        if reordered_replies and (self._adds_noise or len(reordered_replies) == len(valid_replies)):
+            log(WARNING, "Repeating the round with the arrays in the order of the replies")
+            self._round_cleanup.close()
+            replies = self._repeat_round()
+            if self._adds_noise and sum(not reply.has_error() for reply in replies) < len(valid_replies):
+                return None, None
+            return ShardfoldFedAvg.aggregate_train(self, server_round, replies)
         with ExitStack() as cleanup:
             cleanup.enter_context(self._round_cleanup)
             try:
@@ -282,9 +308,9 @@ class ShardfoldFedAvg(FedAvg):
                 arrays = fetch_record(self._waiting_operator, view["round"], self._stored_names)
             if self._adds_noise:
                 frozen = self._waiting_operator.describe_model(view["round"])["frozen"]
-                names = {spec["name"] for spec in frozen}
+                frozen_names = {spec["name"] for spec in frozen}
                 self._frozen_arrays = {
-                    name: arrays[name] for name in arrays if self._stored_names[name] in names
+                    name: arrays[name] for name in arrays if self._stored_names[name] in frozen_names
                 }
                 cleanup.pop_all()
         self.rounds[server_round] = view

@@ -250,7 +250,7 @@ fn build_layouts(tensors: &TensorSet, change: &ModelChange, previous: &Model) ->
         |tensor: &&TensorSpec| copied_names.contains(&tensor.name) && !matches!(tensor.dtype.as_str(), "I64" | "BOOL");
     let metadata = frozen.iter().filter(is_marked).map(|tensor| (tensor.name.clone(), COPIED_MARKER.into())).collect();
     let frozen = Layout { tensors: frozen, metadata };
-    tensors.record_ties(&mut layout, &frozen, &previous.build_full_layout());
+    tensors.record_ties(&mut layout, &frozen, &previous.build_full_layout())?;
     if layout.count_bytes() == 0 || !frozen_names.is_empty() && frozen.count_bytes() == 0 {
         return Err(Error::new(ErrorCode::InvalidArgument, "--freeze must match some tensor data, but not all of it"));
     }

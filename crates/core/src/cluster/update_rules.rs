@@ -144,8 +144,7 @@ impl ClusterState {
         }
         stale_bases.truncate(max_staleness as usize);
         let kind = options.get_update_kind();
-        let is_kind_required =
-            self.has_feature_version(FeatureVersion::V4) && (options.is_kind_required || kind == UpdateKind::Deltas);
+        let is_kind_required = self.has_feature_version(FeatureVersion::V4) && options.is_kind_required;
         UpdateRules { kind, is_kind_required, max_staleness, stale_bases, stale_members: BTreeMap::new() }
     }
 

@@ -305,7 +305,7 @@ pub struct RoundOptions {
     /// `None` if the operator omitted it.
     #[serde(default)]
     pub updates: Option<UpdateKind>,
-    /// Updates of weights must declare their kind too. The commands of release 0.3.0 do not set it.
+    /// Updates must declare their kind. The commands of release 0.3.0 do not set it.
     #[serde(default)]
     pub is_kind_required: bool,
     /// How many commits before `base` a delta may have been trained from.
