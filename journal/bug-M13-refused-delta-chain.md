@@ -11,3 +11,6 @@
 **Test.** `test_delta_above_a_limit_takes_its_successor_with_it` in python/tests/test_site_loop_start.py.
 
 **Cost.** The site loses its updates in flight.
+
+**Failed attempt.** The refusal was first only in memory, so a restart could offer a successor. Their files are now deleted before the
+refused update's. A delta that is discarded before any offer is never compared with the limits, and its successors are offered.

@@ -13,3 +13,5 @@ function that returns copies is refused.
 `test_fsdp1_module_is_loaded_by_the_loop_and_refused_as_a_target` in python/tests/test_ranks.py.
 
 **Cost.** Two state dicts exist at once at the start, and such a module is listed once more in each iteration. FSDP1 needs `group=`.
+
+**Failed attempt.** FSDP1 with `rank0_only=True` deadlocked in `load_state_dict`, as a second test by a model showed. It is now refused.

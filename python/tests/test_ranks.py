@@ -28,7 +28,7 @@ from support import (
     remove_tied_name,
     wait_until,
 )
-from torch.distributed.fsdp import FullyShardedDataParallel, StateDictType, fully_shard
+from torch.distributed.fsdp import FullStateDictConfig, FullyShardedDataParallel, StateDictType, fully_shard
 from torch.distributed.tensor import DTensor, Partial, Replicate, Shard, distribute_tensor, init_device_mesh
 from torch.distributed.tensor.parallel import ColwiseParallel, RowwiseParallel, parallelize_module
 from torch.distributed.tensor.placement_types import _StridedShard
@@ -455,6 +455,13 @@ def run_fsdp1_site(client, round):
             network(torch.arange(5)).square().sum().backward()
             torch.optim.SGD(network.parameters(), lr=0.1).step()
             loop.submit()
+    config = FullStateDictConfig(rank0_only=True)
+    FullyShardedDataParallel.set_state_dict_type(network, StateDictType.FULL_STATE_DICT, config)
+    with (
+        pytest.raises(shardfold.InvalidInputError, match="rank0_only"),
+        shardfold.SiteLoop(client, network, group=group) as loop,
+    ):
+        next(iter(loop))
 
 
 def test_fsdp1_module_is_loaded_by_the_loop_and_refused_as_a_target(start_ranks):

@@ -6,12 +6,14 @@ import select
 import signal
 from contextlib import suppress
 from functools import partial
+from unittest.mock import patch
 
 import numpy as np
 import pytest
 from support import SUM_OF_DELTAS, TIMEOUT_SECONDS, wait_until
 
 import shardfold
+from shardfold._site_loop.updates import UpdateStore
 
 pytestmark = pytest.mark.timeout(TIMEOUT_SECONDS)
 
@@ -102,6 +104,30 @@ def test_second_loop_of_a_process_is_refused_the_directory(cluster, base, tmp_pa
         create_loop(),
     ):
         pass
+    assert commit_after_restart(cluster, base, tmp_path) == {NEW_DELTA}
+
+
+def test_restart_does_not_offer_the_successor_of_a_refused_delta(cluster, operator, base, tmp_path, request):
+    operator.set_max_magnitude(100)
+    request.addfinalizer(lambda: operator.set_max_magnitude(None))
+    delete_update = UpdateStore.delete_update
+
+    def exit_after_first_update(store, serial):
+        if not (store.directory / "1.json").exists():
+            raise InterruptedError
+        delete_update(store, serial)
+
+    with (
+        pytest.raises(InterruptedError),
+        patch.object(UpdateStore, "delete_update", exit_after_first_update),
+        shardfold.SiteLoop(cluster.connect_site(1), build_vector(), state_directory=tmp_path) as loop,
+    ):
+        for delta in (1e6, SAVED_DELTA):
+            next(iter(loop))
+            loop.model += delta
+            loop.submit()
+        round = operator.open_round(base=base, **OPTIONS)["round"]
+    wait_until(lambda: operator.get_round(round)["ended_at_ms"])
     assert commit_after_restart(cluster, base, tmp_path) == {NEW_DELTA}
 
 

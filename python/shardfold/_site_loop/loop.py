@@ -387,6 +387,10 @@ class SiteLoop:
                 "the model check", lambda: self._detect_temporary_tensors(base)
             )
             self._has_temporary_tensors = any(flags)
+            if any(flags) and not all(
+                self._worker.run_on_all_ranks("the tensor count", base.tensors.__len__)
+            ):
+                raise build_argument_error("a rank has an empty state dict to load; set rank0_only=False")
             names = base.tensors.keys() & {spec["name"] for spec in base.description["frozen"]}
             frozen = {name: base.tensors.pop(name) for name in names}
             base = base._replace(tensors=Shards(base.tensors, base.tensors.parts))

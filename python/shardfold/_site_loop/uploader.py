@@ -47,6 +47,7 @@ class Uploader:
         # The site cannot offer to this round or an earlier one.
         self._used_round = 0
         self._diverged_serials: set[int] = set()
+        self._headers: dict[int, UpdateHeader] = {}
         self._saves = ThreadPoolExecutor(1, "shardfold-save")
         self._uploads = ThreadPoolExecutor(1, "shardfold-upload")
 
@@ -110,7 +111,13 @@ class Uploader:
     ) -> "Future[Receipt | None]":
         """The result is None if no round includes the update."""
         store = self._store
-        saving = self._saves.submit(lambda: store.save_update(update) if store and not is_saved else None)
+        self._headers[update.header.serial] = update.header
+
+        def save_update() -> None:
+            if store and not is_saved and not self.has_diverged(update.header):
+                store.save_update(update)
+
+        saving = self._saves.submit(save_update)
 
         def run_upload() -> Receipt | None:
             self._worker.run_on_all_ranks("the save of an update", saving.result)
@@ -128,7 +135,19 @@ class Uploader:
         future.add_done_callback(lambda _: self._on_change())
         return future
 
+    def _record_divergence(self, serial: int) -> None:
+        """Deletes the files of the update's descendants first, or a restart would offer them."""
+        self._diverged_serials.add(serial)
+        descendants = []
+        for header in list(self._headers.values()):
+            if header.serial > serial and self.has_diverged(header):
+                self._diverged_serials.add(header.serial)
+                descendants.append(header)
+        for header in reversed(descendants):
+            self._saves.submit(self._delete_update, header).result()
+
     def _delete_update(self, header: UpdateHeader) -> None:
+        self._headers.pop(header.serial, None)
         if self._store:
             self._store.delete_update(header.serial)
 
@@ -180,7 +199,7 @@ class Uploader:
             except (RefusedError, AbortedError) as error:
                 cause = str(error)
                 if error.code == "value_limit":
-                    self._diverged_serials.add(header.serial)
+                    self._record_divergence(header.serial)
                 if error.code in ("value_limit", "conflict", "expired", "not_found"):
                     decline_round(worker, selection)
                     break
