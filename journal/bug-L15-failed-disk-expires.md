@@ -16,4 +16,8 @@ sums as unverified in the same report, and so does each sum that a read finds lo
 **Other attempts.** Keeping the node `disk_failing` until the verification ends was rejected: with two failure domains, one stall of 20 s would stop
 rounds for as long as the whole disk takes to read.
 
+**What failed.** An independent test of the fix, by a model, found that a recovery restored the leader's earlier fingerprint. The cold rounds were not
+checked, and a verification reads only the files that exist, so a round that the disk had lost kept one copy. A recovery now counts as a lost sum
+(`test_cold_rounds_are_checked_after_a_disk_recovers`). An exceeded quota also counted as a failure, and now is a full disk.
+
 **Cost.** One lost sum makes its aggregator read all its sums, and `status` is not `healthy` until that ends.

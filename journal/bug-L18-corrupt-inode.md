@@ -12,5 +12,10 @@ repairs then stay in `sums/`. A file that cannot be deleted no longer stops a st
 
 **Test.** `test_corrupt_inode_is_repaired`: a hot file, with and without a restart, a cold file, and both levels of cold directories.
 
-**Cost.** None measured. An unreadable file keeps its space until the file system is repaired. An unreadable `disk` file or top-level directory still
-stops the start, with its error.
+**What failed.** An independent test of the fix, by a model, found that a disk outage of 45 s marked 1,024 cold directories as unreadable, which hid
+every cold file until a restart. A listing now blames its directory only if the probe succeeds
+(`test_disk_outage_makes_no_cold_directory_unreadable`), and a disk with that many unreadable paths is `disk_failing`. The same test found that a
+corrupt inode of `disk` still stopped the start. The record then moves to `spare-disk` (`test_aggregator_starts_with_an_unreadable_disk_record`).
+
+**Cost.** None measured. An unreadable file keeps its space until the file system is repaired. An unreadable top-level directory still stops the
+start, with its error.

@@ -128,3 +128,41 @@ def test_round_is_lost_although_a_holder_at_its_commit_is_up(start_cluster, work
     cluster.run_command("node", "remove", "aggregator-1", "--force").expect_success()
     result = cluster.run_command("fetch", cluster.get_output_path())
     assert result.expect_error(EXIT_REFUSED)["error"] == "data_lost"
+
+
+def test_cold_rounds_are_checked_after_a_disk_recovers(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, aggregators=2, coordinators=1, slices=2)
+    directory = cluster.get_data_directory(NODE)
+    workload.run_round(cluster)
+    # The periodic check takes 10 s for each batch of 32 rounds, and reaches round 1 last.
+    for _ in range(200):
+        cluster.run_command("model", "rollback", 1).expect_success()
+    errors = DiskErrors(cluster, NODE)
+    errors.fail_path(directory, errno.EIO)
+    cluster.fetch_round(201)
+    wait_until(lambda: get_node_state(cluster, NODE) == "disk_failing", "failing disk")
+    for path in list_round_files(cluster, NODE):
+        path.unlink()
+    errors.clear_errors()
+    cluster.wait_until_healthy()
+    assert len(list_round_files(cluster, NODE)) == 2
+
+
+def test_disk_outage_makes_no_cold_directory_unreadable(start_cluster, workload):
+    cluster = start_cluster_with_round(start_cluster, workload, is_cold=True, aggregators=2)
+    directory, errors = cluster.get_data_directory(NODE), DiskErrors(cluster, NODE)
+    errors.fail_path(directory, errno.EIO)
+    wait_until(lambda: get_node_state(cluster, NODE) == "disk_failing", "failing disk")
+    list_round_files(cluster, NODE)[0].unlink()
+    errors.clear_errors()
+    wait_until(lambda: len(list(directory.glob("cold/0/1/*"))) == 350, "repair in cold/", timeout_seconds=60)
+
+
+def test_aggregator_starts_with_an_unreadable_disk_record(start_cluster, workload):
+    cluster = start_cluster_with_round(start_cluster, workload, is_cold=False, aggregators=2)
+    DiskErrors(cluster, NODE).fail_path(cluster.get_data_directory(NODE) / "disk", errno.EBADMSG)
+    cluster.kill_nodes(NODE)
+    cluster.start_nodes(NODE)
+    cluster.wait_until_healthy()
+    cluster.wipe_disk("aggregator-1")
+    workload.check_output(cluster.fetch_round(1))

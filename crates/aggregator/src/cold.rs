@@ -11,6 +11,7 @@ use shardfold_core::chain::SumKey;
 use shardfold_core::ids::{RoundId, RoundSet};
 
 use crate::node::Node;
+use crate::scrub::try_list_cold_sums;
 use crate::store::StoredSum;
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -85,11 +86,11 @@ async fn try_index_listed_rounds(node: &Arc<Node>) -> bool {
         let state = node.state.lock();
         (state.retention.get_listed_rounds() - &state.index.cold.indexed_rounds, state.index.cold.lost_sum_count)
     };
-    let (cold, stored_rounds) = (node.directory.cold.clone(), node.directory.cold.get_rounds() & &missing);
     let mut listings = Vec::new();
-    if !stored_rounds.is_empty() {
-        let list = move |_: &mut _| Ok(stored_rounds.iter().map(|round| cold.list_sums(RoundId(round))).collect());
-        listings = node.run_disk_operation(list).await.unwrap_or_else(|error| vec![Err(error)]);
+    for round in node.directory.cold.get_rounds() & &missing {
+        listings.push(try_list_cold_sums(node, RoundId(round)).await);
+    }
+    if !listings.is_empty() {
         #[cfg(feature = "failpoints")]
         let _ = tokio::task::spawn_blocking(|| fail::fail_point!("aggregator-after-cold-listing")).await;
     }
@@ -98,9 +99,8 @@ async fn try_index_listed_rounds(node: &Arc<Node>) -> bool {
         return false;
     }
     for listing in listings {
-        state.has_unreadable_sum |= listing.is_err();
-        let sums = listing.inspect_err(|error| tracing::warn!(%error, "cannot list an old round")).unwrap_or_default();
-        for stored in sums {
+        state.has_unreadable_sum |= listing.is_err() && !state.has_disk_failed();
+        for stored in listing.unwrap_or_default() {
             if state.index.get_sum(&stored.sum.key).is_none() {
                 state.register_sum(stored);
             }

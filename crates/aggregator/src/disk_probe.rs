@@ -22,6 +22,11 @@ pub async fn run_probes(node: Arc<Node>) {
     let mut interval_start = Instant::now();
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
+        if node.directory.cold.has_too_many_unreadable_paths() {
+            return node.record_disk_failure(&io::Error::other(
+                "too many files are unreadable; restart after a repair of the disk",
+            ));
+        }
         let failure = node.state.lock().disk_failure;
         if failure.is_some() || node.state.lock().round.is_none() {
             interval_start = Instant::now();
@@ -37,6 +42,10 @@ pub async fn run_probes(node: Arc<Node>) {
             if state.disk_failure.take_if(|current| *current == failure).is_some() && !failure.is_full {
                 tracing::info!("the disk works again, so its sums are verified");
                 state.request_verification();
+                // A verification misses the cold files that are gone. This makes the leader check all cold rounds.
+                state.index.cold.lost_sum_count += 1;
+                state.index.cold.indexed_rounds.clear();
+                node.assignment_signal.send_replace(());
             }
         }
     }

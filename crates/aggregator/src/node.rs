@@ -211,16 +211,16 @@ impl Node {
         }
         tracing::error!(%error, "cannot store a sum");
         let mut state = self.state.lock();
+        let lacks_space = matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
         let has_spool = state.round.as_ref().is_some_and(|round| !round.log_files.is_empty());
-        if let Some(round) = state.round.as_mut().filter(|_| error.kind() == io::ErrorKind::StorageFull) {
+        if let Some(round) = state.round.as_mut().filter(|_| lacks_space) {
             let is_recent = round.disk_filled_at.get_or_insert_with(Instant::now).elapsed() < DISK_FAILURE_DURATION;
             if is_recent && is_at_limit {
                 return;
             }
         }
-        if error.kind() != io::ErrorKind::StorageFull || !has_spool {
-            let is_full =
-                error.kind() == io::ErrorKind::StorageFull && state.disk_failure.is_none_or(|failure| failure.is_full);
+        if !lacks_space || !has_spool {
+            let is_full = lacks_space && state.disk_failure.is_none_or(|failure| failure.is_full);
             state.disk_failure = Some(DiskFailure { failed_at: Instant::now(), is_full });
         }
     }
@@ -248,6 +248,10 @@ async fn start_blocking<T: Send + 'static>(
 impl State {
     pub fn is_disk_failing(&self) -> bool {
         self.disk_failure.is_some()
+    }
+
+    pub fn has_disk_failed(&self) -> bool {
+        self.disk_failure.is_some_and(|failure| !failure.is_full)
     }
 
     /// Reports the sums as unverified until the scrubber has read all of them again.

@@ -146,21 +146,30 @@ async fn verify_stored_rounds(node: &Arc<Node>, UnverifiedSums { rounds, hot_sum
     node.report_signal.notify_one();
 }
 
-/// A round whose directory is unreadable is reported as lost, and has no sums.
+/// A round whose directory is unreadable is reported as lost, and has no sums. Fails after an error that says nothing
+/// about the directory.
+pub async fn try_list_cold_sums(node: &Arc<Node>, round: RoundId) -> io::Result<Vec<StoredSum>> {
+    let cold = node.directory.cold.clone();
+    let error = match node.run_disk_operation(move |_| cold.list_sums(round)).await {
+        Err(error) => error,
+        sums => return sums,
+    };
+    tracing::warn!(%round, %error, "cannot list an old round");
+    if !is_read_failure(&error) || detect_disk_failure(node).await {
+        return Err(error);
+    }
+    let mut state = node.state.lock();
+    state.has_unreadable_sum = true;
+    state.index.cold.lost_sum_count += u64::from(node.directory.cold.record_unreadable_round(round));
+    Ok(Vec::new())
+}
+
 async fn list_cold_sums(node: &Arc<Node>, round: RoundId) -> Vec<StoredSum> {
     loop {
-        let cold = node.directory.cold.clone();
-        let error = match node.run_disk_operation(move |_| cold.list_sums(round)).await {
-            Ok(sums) => return sums,
-            Err(error) => error,
-        };
-        tracing::warn!(%round, %error, "cannot list an old round");
-        if is_read_failure(&error) {
-            let _ = probe_disk(node).await;
-            let mut state = node.state.lock();
-            state.has_unreadable_sum = true;
-            state.index.cold.lost_sum_count += u64::from(node.directory.cold.record_unreadable_round(round));
-            return Vec::new();
+        if !has_disk_failed(node)
+            && let Ok(sums) = try_list_cold_sums(node, round).await
+        {
+            return sums;
         }
         tokio::time::sleep(READ_RETRY_DELAY).await;
     }
@@ -179,7 +188,12 @@ async fn scrub_until_decided(node: &Arc<Node>, stored: &StoredSum) {
 }
 
 fn has_disk_failed(node: &Node) -> bool {
-    node.state.lock().disk_failure.is_some_and(|failure| !failure.is_full)
+    node.state.lock().has_disk_failed()
+}
+
+/// Returns whether the whole disk, rather than one path, explains a bad read.
+async fn detect_disk_failure(node: &Arc<Node>) -> bool {
+    has_disk_failed(node) || (probe_disk(node).await.is_err() && has_disk_failed(node))
 }
 
 /// Returns the durable sums, newest round first.
@@ -255,9 +269,7 @@ async fn find_sum_error(node: &Arc<Node>, stored: &StoredSum) -> io::Result<Opti
     // No sum of a failed disk counts, and it may return wrong bytes of an intact file. Each sum stays indexed for the
     // verification that follows a recovery.
     let is_suspect = |error: &io::Error| is_read_failure(error) || error.kind() == io::ErrorKind::InvalidData;
-    if result.as_ref().is_err_and(is_suspect)
-        && (has_disk_failed(node) || (probe_disk(node).await.is_err() && has_disk_failed(node)))
-    {
+    if result.as_ref().is_err_and(is_suspect) && detect_disk_failure(node).await {
         return result.map(|()| None);
     }
     if result.as_ref().is_err_and(is_read_failure) {

@@ -139,6 +139,10 @@ impl ColdStore {
         !self.get_round_path(round).ancestors().any(|path| unreadable.contains(path))
     }
 
+    pub fn has_too_many_unreadable_paths(&self) -> bool {
+        self.unreadable_paths.lock().len() >= MAX_UNREADABLE_COUNT
+    }
+
     pub fn has_unreadable_path(&self) -> bool {
         !self.unreadable_paths.lock().is_empty()
     }

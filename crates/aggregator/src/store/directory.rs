@@ -13,6 +13,7 @@ use shardfold_core::digest::Digest;
 use shardfold_core::ids::DiskId;
 
 use super::cold::ColdStore;
+use super::is_read_failure;
 use super::record::{decode_record, encode_record};
 use super::work_file::{delete_file, list_own_files, open_direct};
 use crate::buffer::PAGE_BYTES;
@@ -51,11 +52,21 @@ impl DataDirectory {
     }
 
     fn prepare_directory(path: &Path, cluster: Digest) -> anyhow::Result<Self> {
-        let (sums_path, work_path, record_path) = (path.join("sums"), path.join("work"), path.join("disk"));
+        let (sums_path, work_path, mut record_path) = (path.join("sums"), path.join("work"), path.join("disk"));
         fs::create_dir_all(&sums_path)?;
         let root = File::open(path)?;
         root.try_lock().context("another aggregator is using it")?;
-        let stored_page = match fs::read(&record_path) {
+        let mut stored_page = fs::read(&record_path);
+        if let Err(error) = &stored_page
+            && is_read_failure(error)
+            && error.kind() != io::ErrorKind::PermissionDenied
+        {
+            // A file with a corrupt inode cannot be replaced.
+            tracing::warn!(?record_path, %error, "using spare-disk instead of an unreadable record");
+            record_path.set_file_name("spare-disk");
+            stored_page = fs::read(&record_path);
+        }
+        let stored_page = match stored_page {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
             page => page?,
         };

@@ -1,6 +1,7 @@
 //! The data directory.
 //!
-//! `disk` names the directory, `sums/` has the sealed and synced sums, `cold/` those of old rounds, and `work/` all
+//! `disk` names the directory (`spare-disk` if that is unreadable),
+//! `sums/` has the sealed and synced sums, `cold/` those of old rounds, and `work/` all
 //! that a restart discards: unsealed sums, sums of passes that are not checkpoints, and the spool.
 
 mod charge;

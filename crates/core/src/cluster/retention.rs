@@ -194,6 +194,7 @@ impl ClusterState {
         self.get_kept_round_limit().is_some_and(|keep_count| self.count_kept_rounds() >= keep_count.into())
             && Some(id) != self.get_latest_kept_round()
             && !self.precedes_skipped_log(id)
+            && !self.is_unarchived(id)
             && !self.is_pinned(id)
             && !self.has_needed_frozen_tensors(id)
     }

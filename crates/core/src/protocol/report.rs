@@ -48,6 +48,7 @@ pub struct ColdInventory {
     /// The listed rounds of which every stored sum is reported.
     pub indexed_rounds: RoundSet,
     /// How many durable sums this process has found damaged, missing or unreadable, whether reported or not.
+    /// Each recovery of a failed disk counts as one.
     pub lost_sum_count: u64,
     /// How many rounds have sums, reported or not, that the running verification has yet to read.
     pub unverified_round_count: u64,

@@ -29,8 +29,10 @@ fn check_the_rounds_that_became_cold_while_an_aggregator_was_silent() {
     set_running(&mut harness, [0, 2]);
     run_rounds(&mut harness, [0, 2]);
     assert_eq!(harness.get_status().under_replicated_slice_count, Some(0));
+    set_running(&mut harness, [0, 0]);
     set_running(&mut harness, [0, 4]);
     run_rounds(&mut harness, [0, 4]);
+    set_running(&mut harness, [0, 0]);
     set_running(&mut harness, [0, 2]);
     assert_eq!(harness.get_status().under_replicated_slice_count, Some(8 * 512));
 }
