@@ -10,7 +10,7 @@ use shardfold_core::error::{ErrorCode, Result};
 use shardfold_core::geometry::{Geometry, VectorSpec};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{Incarnation, RoundId, SiteId, SliceIndex, Version};
-use shardfold_core::protocol::control::Request;
+use shardfold_core::protocol::control::{Request, RequestTag};
 use shardfold_core::protocol::view::{Download, RoundState, SiteOutcome};
 
 use crate::Simulation;
@@ -154,14 +154,19 @@ impl Simulation {
     }
 
     /// Applies a committed entry and checks the transition.
-    pub(crate) fn apply_checked_entry(&mut self, now_ms: u64, command: Command) -> Result<Outcome> {
+    pub(crate) fn apply_checked_entry(
+        &mut self,
+        now_ms: u64,
+        command: Command,
+        tag: Option<RequestTag>,
+    ) -> Result<Outcome> {
         if self.config.is_traced && matches!(command, Command::DropSites { .. }) {
             self.trace_aggregators();
         }
         let state = &mut self.control.state;
         let (previous, version) = (state.get_live_round().cloned(), Version(state.get_version().0 + 1));
         let (clock_offset_ms, head_position) = (state.get_clock_offset_ms(), state.get_head_position());
-        let result = state.apply(version, now_ms, command.clone());
+        let result = state.apply_request(version, now_ms, command.clone(), tag);
         self.print_trace(|| format!("{version}: {command:?} -> {result:?}"));
         match (&command, &result) {
             (Command::Accept(acceptance), Ok(_)) => acceptance.iterate_sums().for_each(|sum| self.check_copies(sum)),

@@ -3,15 +3,16 @@
 //! Entries commit in order. When the leader is lost, a random prefix of its uncommitted entries survives. A deposed
 //! leader can keep answering from its old state, but commits nothing and passes no read barrier.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 
 use rand::Rng;
-use shardfold_core::cluster::{ClusterState, Command, Resumption};
+use shardfold_core::cluster::{ClusterState, Command, Outcome, Resumption};
+use shardfold_core::error::Result;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::Version;
-use shardfold_core::leader::{Leader, ProposalId, Step, TICK_INTERVAL_MS, Topic, is_linearizable};
-use shardfold_core::protocol::control::{LONG_POLL_MS, Request, Response};
+use shardfold_core::leader::{Attempt, Leader, ProposalId, Step, TICK_INTERVAL_MS, Topic, is_linearizable};
+use shardfold_core::protocol::control::{LONG_POLL_MS, Request, RequestTag, Response};
 use shardfold_core::settings::Genesis;
 
 use crate::Simulation;
@@ -20,12 +21,21 @@ use crate::events::{MILLISECOND, Process, SECOND};
 const CALL_TIMEOUT: u64 = (LONG_POLL_MS + 500) * MILLISECOND;
 const RETRY_DELAY: u64 = 100 * MILLISECOND;
 const DUPLICATE_PROBABILITY: f64 = 0.02;
+const MAX_DUPLICATE_DELAY: u64 = 3 * SECOND;
+/// A duplicate of an operator's change is this many times later, so that several other changes overtake it.
+const CHANGE_DELAY_FACTOR: u64 = 5;
 
 /// Receives `None` after a timeout or a retryable error.
 type Callback = Box<dyn FnOnce(&mut Simulation, Option<Response>)>;
 
+/// The ID of a request's first attempt, and the time in milliseconds at which that was sent.
+type FirstAttempt = (u64, u64);
+
+#[derive(Clone)]
 struct Call {
     id: u64,
+    /// In virtual time.
+    attempt: Attempt,
     caller: Process,
     identity: Identity,
     request: Request,
@@ -57,6 +67,8 @@ pub(crate) struct ControlPlane {
     coordinators: BTreeMap<u64, Coordinator>,
     uncommitted: VecDeque<(u64, Command, Proposer)>,
     callbacks: BTreeMap<u64, (Process, Callback)>,
+    /// The tags of the operator's changes that have taken effect since the last restore.
+    applied_tags: BTreeSet<u64>,
 }
 
 impl ControlPlane {
@@ -72,6 +84,7 @@ impl ControlPlane {
             coordinators: BTreeMap::new(),
             uncommitted: VecDeque::new(),
             callbacks: BTreeMap::new(),
+            applied_tags: BTreeSet::new(),
         }
     }
 
@@ -91,6 +104,7 @@ impl ControlPlane {
 
     pub fn discard_uncommitted_entries(&mut self) {
         self.uncommitted.clear();
+        self.applied_tags.clear();
     }
 
     pub fn has_leader(&self) -> bool {
@@ -137,8 +151,8 @@ impl Simulation {
         self.control.term += 1;
         let uncommitted = std::mem::take(&mut self.control.uncommitted);
         let surviving_count = self.random.random_range(0..=uncommitted.len());
-        for (now_ms, command, _) in uncommitted.into_iter().take(surviving_count) {
-            let _unanswered = self.apply_checked_entry(now_ms, command);
+        for (now_ms, command, proposer) in uncommitted.into_iter().take(surviving_count) {
+            let _unanswered = self.apply_proposal(now_ms, command, &proposer);
         }
         self.events.schedule(Process::Operator, stale_duration, move |simulation| {
             simulation.events.crash_process(Process::Leader(term));
@@ -192,12 +206,25 @@ impl Simulation {
         }
     }
 
+    fn apply_proposal(&mut self, now_ms: u64, command: Command, proposer: &Proposer) -> Result<Outcome> {
+        let tag = if let Proposer::Call(call) = proposer { call.attempt.tag } else { None };
+        let state = &mut self.control.state;
+        if tag.is_some_and(|tag| state.find_request_result(tag, now_ms).is_some()) {
+            return state.apply_request(Version(state.get_version().0 + 1), now_ms, command, tag);
+        }
+        let result = self.apply_checked_entry(now_ms, command, tag);
+        if let Some(tag) = tag.filter(|_| result.is_ok()) {
+            assert!(self.control.applied_tags.insert(tag.id), "an operator's request was applied twice");
+        }
+        result
+    }
+
     fn commit_entry(&mut self, term: u64) {
         if term != self.control.term {
             return;
         }
         let (now_ms, command, proposer) = self.control.uncommitted.pop_front().expect("each entry has one event");
-        let result = self.apply_checked_entry(now_ms, command);
+        let result = self.apply_proposal(now_ms, command, &proposer);
         match proposer {
             Proposer::Leader(proposal) => self.control.with_leader(term, |leader, _| leader.finish_proposal(proposal)),
             Proposer::Call(call) => {
@@ -218,15 +245,34 @@ impl Simulation {
         request: Request,
         callback: impl FnOnce(&mut Simulation, Option<Response>) + 'static,
     ) {
-        let id = self.events.create_id();
-        self.control.callbacks.insert(id, (caller, Box::new(callback)));
+        let first_attempt = (self.events.create_id(), self.events.get_now_ms());
+        self.send_attempt(caller, identity, request, first_attempt, Box::new(callback));
+    }
+
+    fn send_attempt(
+        &mut self,
+        caller: Process,
+        identity: Identity,
+        request: Request,
+        first_attempt: FirstAttempt,
+        callback: Callback,
+    ) {
+        let (id, now_ms) = (self.events.create_id(), self.events.get_now_ms());
+        self.control.callbacks.insert(id, (caller, callback));
+        let tag = RequestTag { id: first_attempt.0, age_ms: now_ms - first_attempt.1 };
+        let attempt = Attempt {
+            tag: request.is_operator_change().then_some(tag),
+            sent_after_ms: now_ms,
+            is_repetition: tag.age_ms > 0,
+        };
+        let call = Call { id, attempt, caller, identity, request };
         if self.draw_fault(DUPLICATE_PROBABILITY) {
-            let call =
-                Call { id: self.events.create_id(), caller, identity: identity.clone(), request: request.clone() };
-            let delay = self.random.random_range(0..3 * SECOND);
+            let call = Call { id: self.events.create_id(), ..call.clone() };
+            let factor = if attempt.tag.is_some() { CHANGE_DELAY_FACTOR } else { 1 };
+            let delay = factor * self.random.random_range(0..MAX_DUPLICATE_DELAY);
             self.events.schedule(Process::Operator, delay, move |simulation| _ = simulation.send_call(call));
         }
-        let timeout = if self.send_call(Call { id, caller, identity, request }) { CALL_TIMEOUT } else { RETRY_DELAY };
+        let timeout = if self.send_call(call) { CALL_TIMEOUT } else { RETRY_DELAY };
         self.events.schedule(caller, timeout, move |simulation| simulation.finish_call(id, None));
     }
 
@@ -238,17 +284,27 @@ impl Simulation {
         request: Request,
         callback: impl FnOnce(&mut Simulation, Response) + 'static,
     ) {
-        let sent_at_ms = self.events.get_now_ms();
-        self.call_leader(caller, identity.clone(), request.clone(), move |simulation, response| match response {
+        let first_attempt = (self.events.create_id(), self.events.get_now_ms());
+        self.repeat_attempt(caller, identity, request, first_attempt, callback);
+    }
+
+    fn repeat_attempt(
+        &mut self,
+        caller: Process,
+        identity: Identity,
+        mut request: Request,
+        first_attempt: FirstAttempt,
+        callback: impl FnOnce(&mut Simulation, Response) + 'static,
+    ) {
+        if let Request::Offer { waited_ms, .. } = &mut request {
+            *waited_ms = self.events.get_now_ms() - first_attempt.1;
+        }
+        let (sent_identity, sent_request) = (identity.clone(), request.clone());
+        let handle_response = move |simulation: &mut Simulation, response| match response {
             Some(response) => callback(simulation, response),
-            None => {
-                let mut request = request;
-                if let Request::Offer { waited_ms, .. } = &mut request {
-                    *waited_ms += simulation.events.get_now_ms() - sent_at_ms;
-                }
-                simulation.call_until_answered(caller, identity, request, callback)
-            }
-        });
+            None => simulation.repeat_attempt(caller, identity, request, first_attempt, callback),
+        };
+        self.send_attempt(caller, sent_identity, sent_request, first_attempt, Box::new(handle_response));
     }
 
     /// Returns whether any coordinator claims to lead.
@@ -275,8 +331,10 @@ impl Simulation {
             return self.follow_step(term, call, Step::Respond(Response::NotLeader(None)));
         }
         let now_ms = self.get_leader_time(term);
+        let age_ms = self.events.get_now_ms() - call.attempt.sent_after_ms;
+        let attempt = Attempt { sent_after_ms: now_ms.saturating_sub(age_ms), ..call.attempt };
         let step = self.control.with_leader(term, |leader, state| {
-            leader.handle_request(state, now_ms, Some(&call.identity), &call.request, may_wait)
+            leader.handle_attempt(state, now_ms, Some(&call.identity), &call.request, attempt, may_wait)
         });
         assert!(may_wait || !matches!(step, Step::Wait(_)), "{:?} waits beyond its long poll", call.request);
         if matches!(&step, Step::Respond(Response::Status(status)) if status.healthy) {

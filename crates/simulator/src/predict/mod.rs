@@ -143,7 +143,8 @@ impl Simulation {
         let recipients = (0..last_index).rev().cycle().map(get_aggregator_name);
         let moves = owned.skip(slice_count).zip(recipients);
         let moves = moves.map(|((slice, shard), owner)| SliceMove { slice, epoch: shard.epoch, owner }).collect();
-        self.apply_checked_entry(self.events.get_now_ms(), Command::MoveSlices(moves)).expect("a move always applies");
+        self.apply_checked_entry(self.events.get_now_ms(), Command::MoveSlices(moves), None)
+            .expect("a move always applies");
     }
 
     fn inject_node_fault(&mut self, fault: NodeFault) {
