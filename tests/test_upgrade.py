@@ -40,3 +40,19 @@ def test_rolling_upgrade_drops_no_site_and_gates_new_entries(start_cluster, work
     cluster.kill_nodes("aggregator-0")
     assert cluster.spawn_nodes(["aggregator-0"])[0].wait_for_exit().exit_code != 0
     assert "upgrade it" in (cluster.directory / "nodes/aggregator-0/log").read_text()
+
+
+def test_only_coordinator_cannot_return_to_the_earlier_release(start_cluster, workload):
+    cluster = start_cluster(
+        workload.model_path, workload.sites, binary=FAILPOINTS_BINARY, coordinators=1, aggregators=2
+    )
+    cluster.kill_nodes(*cluster.list_nodes())
+    cluster.start_nodes(*cluster.list_nodes(), failpoints="next-release=return")
+    wait_until(
+        lambda: cluster.run_command("site", "set", 1, max_weight=5000).exit_code == 0, "raised version"
+    )
+    cluster.kill_nodes("coordinator-0")
+    assert cluster.spawn_nodes(["coordinator-0"])[0].wait_for_exit().exit_code != 0
+    assert "upgrade it" in (cluster.directory / "nodes/coordinator-0/log").read_text()
+    cluster.start_nodes("coordinator-0", failpoints="next-release=return")
+    workload.run_round(cluster)

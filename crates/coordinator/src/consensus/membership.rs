@@ -205,9 +205,6 @@ impl RaftNode {
 
     /// Refuses to remove a voter unless a majority of the others answers a heartbeat that is newer than this call.
     pub async fn check_removal(&self, raft: &Raft, name: &str) -> Result<()> {
-        if self.storage.machine.read_state().get_revocations().removed_nodes.contains(name) {
-            return Ok(());
-        }
         let started_at = tokio::time::Instant::now();
         let is_removable = || {
             let metrics = get_metrics(raft);

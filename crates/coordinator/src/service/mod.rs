@@ -240,6 +240,12 @@ impl Service {
         match (identity, request, raft_node.get_raft()) {
             // A malformed certificate request must not use up the invitation.
             (_, Request::Enroll { request_pem, .. }, _) => shardfold_transport::pki::check_request(request_pem),
+            // The retry of a logged removal must not be refused.
+            (_, Request::RemoveNode { node, .. }, _)
+                if raft_node.storage.machine.read_state().get_revocations().removed_nodes.contains(node) =>
+            {
+                Ok(())
+            }
             (Some(Identity::Operator { .. }), Request::RemoveNode { node, force }, Some(raft)) => {
                 if !force {
                     self.mirrors.record_holders.check_copies(&raft_node.storage.machine.read_state(), Some(node))?;

@@ -9,7 +9,7 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder};
 use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard};
 use serde::{Deserialize, Serialize};
-use shardfold_core::cluster::{ClusterState, FeatureVersion, History};
+use shardfold_core::cluster::{ClusterState, FeatureVersion, History, Outcome};
 use shardfold_core::ids::Version;
 use shardfold_core::protocol::metadata::Position;
 use tokio::sync::{Notify, watch};
@@ -18,7 +18,7 @@ use tokio::task::spawn_blocking;
 use super::events::apply_proposal;
 use super::record::{StorageError, decode_record, encode_record};
 use super::{HistoryFile, exit_on_write_error};
-use crate::types::{LogId, Snapshot, SnapshotMeta, StoredMembership, Types};
+use crate::types::{Entry, LogId, Snapshot, SnapshotMeta, StoredMembership, Types};
 
 /// About the encoded size of an offer, the most frequent entry.
 const TYPICAL_ENTRY_BYTES: u64 = 256;
@@ -109,6 +109,22 @@ impl StateMachine {
         self.0.head_position.subscribe()
     }
 
+    fn apply_entry(&self, entry: Entry) -> Option<shardfold_core::error::Result<Outcome>> {
+        let mut applied = self.0.applied.write();
+        applied.meta.last_log_id = Some(entry.log_id);
+        match entry.payload {
+            EntryPayload::Blank => None,
+            EntryPayload::Normal(proposal) => {
+                let is_replay = Some(&entry.log_id.index) <= self.0.replayed_index.get();
+                Some(apply_proposal(&mut applied.state, Version(entry.log_id.index), proposal, is_replay))
+            }
+            EntryPayload::Membership(membership) => {
+                applied.meta.last_membership = StoredMembership::new(Some(entry.log_id), membership);
+                None
+            }
+        }
+    }
+
     fn notify_watchers(&self) {
         self.0.changed.notify_one();
         let position = self.read_state().get_head_position();
@@ -168,20 +184,12 @@ impl RaftStateMachine<Types> for StateMachine {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         while let Some((entry, responder)) = entries.try_next().await? {
-            let mut applied = self.0.applied.write();
-            applied.meta.last_log_id = Some(entry.log_id);
-            let result = match entry.payload {
-                EntryPayload::Blank => None,
-                EntryPayload::Normal(proposal) => {
-                    let is_replay = Some(&entry.log_id.index) <= self.0.replayed_index.get();
-                    Some(apply_proposal(&mut applied.state, Version(entry.log_id.index), proposal, is_replay))
-                }
-                EntryPayload::Membership(membership) => {
-                    applied.meta.last_membership = StoredMembership::new(Some(entry.log_id), membership);
-                    None
-                }
-            };
-            drop(applied);
+            let feature_version = self.read_state().get_feature_version();
+            let result = self.apply_entry(entry);
+            // An earlier release checks the feature version only in the snapshot, and would misread the later entries.
+            if self.read_state().get_feature_version() != feature_version {
+                self.build_snapshot().await?;
+            }
             if let Some(responder) = responder {
                 responder.send(result);
             }

@@ -56,6 +56,10 @@ impl ClusterState {
         self.feature_version >= FeatureVersion::BASELINE
     }
 
+    pub fn get_feature_version(&self) -> FeatureVersion {
+        self.feature_version
+    }
+
     /// Gates each change of a log entry's effect: an entry that precedes `required` keeps the effect that it had.
     pub fn has_feature_version(&self, required: FeatureVersion) -> bool {
         self.feature_version >= required

@@ -1,0 +1,13 @@
+# K6: no general guard against a panic of the leader
+
+**Found by** a review of the documented limits, by a model.
+
+**Concern.** A panic aborts the process, so a replicated state that makes a leader panic would end every coordinator in turn.
+
+**What was tried.** A model listed the 23 `expect` and `unreachable!` calls of `core::cluster` and `core::leader`, and found no trigger among
+them. That is no proof, and indexing and arithmetic were not reviewed. The simulator's first 2,000 seeds, with delayed and duplicated
+operator requests, cause no panic.
+
+**Not built.** Catching the panic helps only if the leader can then leave the state that causes it. Aborting the live round would cover the one known
+case, [K4](bug-K4-model-changed-by-recovery.md), whose cause is fixed. For any other state, a leader that restarts at each tick serves no more than one
+that exits. The bug stays open, and has no test, because no trigger is known.
