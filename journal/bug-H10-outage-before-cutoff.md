@@ -7,7 +7,10 @@
 **Cause.** The leader proposed the cutoff without a quorum, and the entry committed after the outage.
 
 **Fix.** From the closing time on, the leader decides nothing about an open round until a quorum has answered a later heartbeat. A
-confirmation of over 250 ms across that time is logged as an outage.
+confirmation across the cutoff that takes 250 ms more than twice the previous one is logged as an outage.
+
+**Failed attempt.** At first any confirmation of over 250 ms across the closing time counted, and moved that time. An independent test of the fix, by a
+model, saw a cutoff of 10 s take 57 to 65 s at a round trip of 310 to 500 ms (`steady_latency_between_coordinators_is_no_outage`).
 
 **Test.** `test_outage_that_begins_just_before_the_cutoff_makes_no_waiting_site_late`, which fails on 0.3.0.
 

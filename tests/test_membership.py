@@ -157,14 +157,17 @@ def test_removal_does_not_count_a_coordinator_that_has_just_stopped(cluster, wor
 
 
 def test_removed_coordinator_that_wins_the_election_after_a_restart_steps_down(start_cluster, workload):
-    """The first voter by name campaigns first."""
+    """No aggregator has the address of the added coordinator."""
     cluster = start_cluster(workload.model_path, workload.sites, binary=FAILPOINTS_BINARY)
-    removed, *_ = coordinators = cluster.list_nodes("coordinator")
+    originals, removed = cluster.list_nodes("coordinator"), add_coordinator(cluster)
+    coordinators = [*originals, removed]
+    cluster.wait_until_healthy()
     cluster.kill_nodes(*coordinators)
     cluster.start_nodes(*coordinators, failpoints="coordinator-before-membership-change=return")
     cluster.run_command("node", "remove", removed, leader_timeout="5s").expect_error(
         EXIT_UNAVAILABLE, "voter"
     )
     cluster.kill_nodes(*coordinators)
-    cluster.spawn_nodes(coordinators)
+    cluster.spawn_nodes(originals, failpoints="coordinator-before-campaign=sleep(4000)")
+    cluster.spawn_nodes([removed])
     workload.run_round(cluster)

@@ -20,6 +20,7 @@ impl RaftNode {
         while !self.has_reached_floor() {
             receiver.changed().await?;
         }
+        fail::fail_point!("coordinator-before-campaign");
         tokio::try_join!(self.throttle_elections(raft), self.start_first_election(raft)).map(drop)
     }
 

@@ -134,6 +134,7 @@ pub struct Leader {
     pending_resumption: Option<outages::PendingResumption>,
     /// A quorum followed this leader at this time or later. Without `record_confirmation`, it always does.
     confirmed_at_ms: UnixMillis,
+    confirmation_duration_ms: u64,
     /// When an operator's change was last decided. An earlier leader may have decided one until this one began.
     last_change_at_ms: UnixMillis,
     /// The state that `aggregators` and `live` reflect.
@@ -170,6 +171,7 @@ impl Leader {
             clock: Clock::new(now_ms),
             pending_resumption: None,
             confirmed_at_ms: UnixMillis::MAX,
+            confirmation_duration_ms: 0,
             last_change_at_ms: now_ms,
             synced_version: None,
             synced_round: (state.last_round, false),

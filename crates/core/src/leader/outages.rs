@@ -10,8 +10,8 @@ use crate::cluster::{ClusterState, Command, Resumption, Round};
 use crate::ids::UnixMillis;
 use crate::protocol::view::RoundState;
 
-/// A slower confirmation across the closing time is an outage, because punctual offers may have waited for it.
-const MAX_CONFIRMATION_MS: u64 = 250;
+/// A confirmation across the cutoff that takes this much longer than twice the previous one is an outage.
+const MAX_CONFIRMATION_DELAY_MS: u64 = 250;
 
 fn find_closing_time(state: &ClusterState) -> Option<UnixMillis> {
     state.get_live_round().filter(|round| round.state == RoundState::Open).map(Round::get_closing_time)
@@ -47,8 +47,14 @@ impl Leader {
         self.advance_to(state, now_ms);
         let Range { start, end } = interval_ms;
         self.confirmed_at_ms = start;
-        if end.saturating_sub(start) > MAX_CONFIRMATION_MS
-            && find_closing_time(state).is_some_and(|time_ms| start < time_ms && time_ms <= end + MAX_CONFIRMATION_MS)
+        let previous_ms = std::mem::replace(&mut self.confirmation_duration_ms, end.saturating_sub(start));
+        // The cutoff does not move, so slow confirmations cannot postpone the closing repeatedly.
+        let is_affected = |round: &Round| {
+            round.state == RoundState::Open
+                && (start + 1..=end + MAX_CONFIRMATION_DELAY_MS).contains(&round.cutoff_at_ms)
+        };
+        if self.confirmation_duration_ms > 2 * previous_ms + MAX_CONFIRMATION_DELAY_MS
+            && state.get_live_round().is_some_and(is_affected)
         {
             self.record_stall(state, now_ms.saturating_sub(start));
         }

@@ -264,3 +264,18 @@ fn extend_the_allowance_in_proportion_to_resends() {
         assert_eq!(uploads.drops, expected);
     }
 }
+
+#[test]
+fn steady_latency_between_coordinators_is_no_outage() {
+    let mut harness = Harness::new(2, 2, 2);
+    harness.fixture.open_round(crate::protocol::control::RoundOptions { cutoff_ms: 2100, ..build_options(None) });
+    harness.fixture.offer_updates([1]);
+    for _ in 0..8 {
+        let started_at_ms = harness.fixture.now_ms;
+        harness.run_for(400);
+        let Fixture { state, now_ms } = &harness.fixture;
+        harness.leader.record_confirmation(state, started_at_ms..*now_ms, *now_ms);
+    }
+    let round = harness.fixture.get_round();
+    assert_eq!((round.state, round.outage_ms), (crate::protocol::view::RoundState::Closed, 0));
+}
