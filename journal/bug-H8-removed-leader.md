@@ -9,6 +9,8 @@ only after that.
 
 **Fix.** It completes its own removal while it waits, which starts an election.
 
-**Test.** `test_removed_coordinator_that_wins_the_election_after_a_restart_steps_down`.
+**Test.** `test_removed_coordinator_that_wins_the_election_after_a_restart_steps_down` restarts the coordinators during a removal, but
+it also passes without the fix, for a reason that was not found. The evidence is the original reproduction, which failed on 0.3.0 and passed its 10 restarts
+with the fix. A test that fails without the fix is still missing.
 
 **Cost.** None.

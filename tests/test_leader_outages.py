@@ -7,7 +7,7 @@ import pytest
 
 from tests.support.command import wait_until
 from tests.support.polling import list_failures
-from tests.support.resources import list_sockets
+from tests.support.resources import list_descriptors
 from tests.support.workload import Workload
 
 # The default `--leader-timeout` of 30 s, and time for the round.
@@ -80,7 +80,7 @@ def test_outage_that_begins_just_before_the_cutoff_makes_no_waiting_site_late(cl
     for node in followers:
         cluster.signal_node(node, signal.SIGSTOP)
     submits |= workload.start_submits(cluster, round_number, [2])
-    wait_until(lambda: list_sockets(submits[2].child.pid), "first call of the submit")
+    wait_until(lambda: "socket:" in str(list_descriptors(submits[2].child.pid)), "first call of the submit")
     if time.time() > cutoff_time - 0.3:
         pytest.skip("the submit started less than 0.3 s before the cutoff")
     time.sleep(4)

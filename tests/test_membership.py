@@ -157,7 +157,6 @@ def test_removal_does_not_count_a_coordinator_that_has_just_stopped(cluster, wor
 
 
 def test_removed_coordinator_that_wins_the_election_after_a_restart_steps_down(start_cluster, workload):
-    """No aggregator has the address of the added coordinator."""
     cluster = start_cluster(workload.model_path, workload.sites, binary=FAILPOINTS_BINARY)
     originals, removed = cluster.list_nodes("coordinator"), add_coordinator(cluster)
     coordinators = [*originals, removed]
