@@ -23,5 +23,6 @@ could block every download.
 
 ## Cost
 
+In a healthy cluster a reply waits for the second domain's write instead of the first; that was not measured.
 While one domain is up, each change takes 500 ms. While none is, changes and reads of outcomes exit 5; `status` and `backup create`
 still answer. A change that one domain stored is lost, with a reported gap, if its disks are lost together with the coordinators'.

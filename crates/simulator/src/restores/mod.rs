@@ -132,6 +132,10 @@ impl Cluster {
 
     fn wipe_aggregator(&mut self) {
         let index = self.random.random_range(0..self.running.len());
+        // One that the backup does not list could not register without its disk.
+        if self.state.iterate_nodes().all(|spec| spec.name != self.running[index].node) {
+            return;
+        }
         let head = self.running[index].stored.take().expect("it has registered").get_head_position();
         let mut states = self.running.iter().chain(&self.stopped).flat_map(|mirror| &mirror.stored);
         self.has_destroyed_log |= !states.any(|state| state.has_reached(head));
