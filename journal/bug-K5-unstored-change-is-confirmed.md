@@ -24,5 +24,17 @@ could block every download.
 ## Cost
 
 In a healthy cluster a reply waits for the second domain's write instead of the first; that was not measured.
-While one domain is up, each change takes 500 ms. While none is, changes and reads of outcomes exit 5; `status` and `backup create`
+While one domain is up, each change takes 500 ms. While none is, changes and reads of unstored outcomes exit 5; `status` and `backup create`
 still answer. A change that one domain stored is lost, with a reported gap, if its disks are lost together with the coordinators'.
+
+After the loss of every aggregator, one must start on an empty disk before `node add`. Exempting that command would let the cluster commit on
+aggregators that no earlier one knows, which is L3.
+
+## What failed
+
+An independent test by a model found two faults in the first version.
+
+- With every aggregator's disk full, one unstored change blocked all downloads. A read of a round whose end is stored now waits
+  500 ms at most (`test_stored_rounds_stay_readable_while_a_change_is_unconfirmed`).
+- An added aggregator confirmed its own addition. It now gets its first head only after an earlier aggregator has stored one
+  that lists it (`test_added_aggregator_does_not_confirm_its_own_addition`), or after all earlier ones are removed.

@@ -29,8 +29,13 @@ induction that finds every confirmed change: some known aggregator has stored it
 
 ## Cost
 
-After a restore, a move of most coordinators' files, a `chown` of them, or an upgrade that stops all coordinators at once, one dead
-aggregator requires `recover --skip-silent`.
+After a restore, a move of most coordinators' files or a `chown` of them, one dead aggregator requires `recover --skip-silent`.
+
+## What failed
+
+The first version took every directory without a fingerprint for a copy. An independent test by a model showed that a rolling upgrade from
+0.3.0 with one dead aggregator then stopped all service. A directory on which an earlier release has voted now counts as the original,
+and so does its copy. `test_upgrade_of_the_leader_needs_no_report_of_a_dead_aggregator` covers that.
 
 ## What remains
 

@@ -18,4 +18,5 @@ Every aggregator that the restored state or any lost log lists must report, regi
 
 ## Cost
 
-An aggregator that was added and has never run counts as silent, also after a restart.
+After a restore, an aggregator that was added and has never run counts as silent. The first version also counted it after a restart, so two
+such aggregators stopped the cluster. An independent test by a model found that; `test_restart_needs_no_head_of_aggregators_that_have_never_run` covers it.

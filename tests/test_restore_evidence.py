@@ -62,24 +62,105 @@ def test_recover_waits_for_an_added_aggregator_whose_registration_is_lost(start_
     wait_for_silent_aggregators(cluster, ["aggregator-2"])
 
 
-def test_coordinator_on_an_unused_directory_waits_for_every_aggregator(tmp_path, workload):
-    roles, subnet = {"c": "coordinator", "a0": "aggregator", "a1": "aggregator"}, "127.0.9"
+class Deployment:
+    """A cluster that `init` wrote, with the coordinator `c`. Each node has its own loopback address."""
+
+    def __init__(self, cluster, workload, port):
+        self.cluster, self.port, self.names = cluster, port, ["c", "a0", "a1"]
+        run_init(cluster.directory, self.build_inventory(), workload, "--sites", "1-4").expect_success()
+
+    def get_role(self, name):
+        return "coordinator" if name == "c" else "aggregator"
+
+    def build_inventory(self):
+        return "".join(
+            f'[[{self.get_role(name)}]]\nname = "{name}"\naddress = "127.0.9.{index}:{self.port}"\n'
+            f'listen = "127.0.9.{index}:{self.port}"\nmonitor_listen = "127.0.10.{index}:{self.port}"\n'
+            for index, name in enumerate(self.names, 1)
+        )
+
+    def start_nodes(self, *names):
+        directory = self.cluster.directory / "nodes"
+        return [
+            self.cluster.spawn(self.get_role(name), "--config", directory / name / "config.toml")
+            for name in names
+        ]
+
+    def add_aggregators(self, *names):
+        self.names += names
+        path = self.cluster.directory.with_suffix(".toml")
+        path.write_text(self.build_inventory())
+        self.cluster.run_command("node", "add", self.cluster.directory, inventory=path).expect_success()
+
+
+@pytest.fixture
+def deployment(tmp_path, workload):
     with (
         socket.create_server(("127.0.0.1", 0)) as reservation,
         contextlib.closing(Cluster(tmp_path / "cluster")) as cluster,
     ):
-        port = reservation.getsockname()[1]
-        inventory = "".join(
-            f'[[{role}]]\nname = "{name}"\naddress = "{subnet}.{index}:{port}"\n'
-            f'listen = "{subnet}.{index}:{port}"\nmonitor_listen = "{subnet}.{index + 100}:{port}"\n'
-            for index, (name, role) in enumerate(roles.items(), 1)
-        )
-        run_init(cluster.directory, inventory, workload, "--sites", "1-4").expect_success()
-        for name, role in roles.items():
-            if role == "aggregator":
-                expect_no_answer(cluster)
-            cluster.spawn(role, "--config", cluster.directory / "nodes" / name / "config.toml")
-        assert workload.run_round(cluster) == 1
+        yield Deployment(cluster, workload, reservation.getsockname()[1])
+
+
+def test_coordinator_on_an_unused_directory_waits_for_every_aggregator(deployment, workload):
+    deployment.start_nodes("c")
+    for name in ("a0", "a1"):
+        expect_no_answer(deployment.cluster)
+        deployment.start_nodes(name)
+    assert workload.run_round(deployment.cluster) == 1
+
+
+def test_restart_needs_no_head_of_aggregators_that_have_never_run(deployment, workload):
+    coordinator, *_ = deployment.start_nodes(*deployment.names)
+    deployment.cluster.wait_until_healthy()
+    deployment.add_aggregators("a2", "a3")
+    coordinator.kill()
+    deployment.start_nodes("c", "a2", "a3")
+    assert workload.run_round(deployment.cluster) == 1
+
+
+def test_upgrade_of_the_leader_needs_no_report_of_a_dead_aggregator(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, coordinators=1)
+    cluster.kill_nodes("aggregator-0", "coordinator-0")
+    # Release 0.3.0 writes neither file.
+    for name in ("anchor", "fingerprint"):
+        (cluster.get_data_directory("coordinator-0") / "raft" / name).unlink()
+    cluster.start_nodes("coordinator-0")
+    assert workload.run_round(cluster) == 1
+
+
+def test_added_aggregator_does_not_confirm_its_own_addition(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, aggregators=2)
+    for node in cluster.list_nodes("aggregator"):
+        cluster.wipe_disk(node)
+    cluster.run_command("node", "add", cluster.directory, leader_timeout="1s").expect_error(EXIT_UNAVAILABLE)
+    cluster.start_command("node", "add", cluster.directory)
+    wait_until(lambda: cluster.get_pid("aggregator-2"), "start of the added aggregator")
+    cluster.run_command("site", "revoke", 4, leader_timeout="6s").expect_error(EXIT_UNAVAILABLE)
+    cluster.start_nodes("aggregator-0")
+    cluster.run_command("model", "publish", workload.model_path).expect_success()
+
+
+def test_aggregator_that_the_restored_log_does_not_list_suspends_it(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, aggregators=2)
+    snapshots = save_coordinators(cluster)
+    cluster.kill_nodes("aggregator-0")
+    cluster.run_command("node", "add", cluster.directory).expect_success()
+    workload.run_round(cluster)
+    cluster.kill_nodes(*cluster.list_nodes())
+    restore_coordinators(cluster, snapshots)
+    cluster.spawn_nodes(["aggregator-0"])
+    cluster.run_command("recover", "--skip-silent").expect_success()
+    cluster.start_nodes("aggregator-2")
+    recover_after_all_reports(cluster, "--skip-silent")
+    workload.check_output(cluster.fetch_round(1))
+
+
+def test_stored_rounds_stay_readable_while_a_change_is_unconfirmed(cluster, workload):
+    round_number = workload.run_round(cluster)
+    with fail_metadata_writes(cluster, cluster.list_nodes("aggregator")):
+        cluster.run_command("round", "pin", round_number, leader_timeout="1s").expect_error(EXIT_UNAVAILABLE)
+        workload.check_output(cluster.fetch_round(round_number, site=1))
 
 
 def test_empty_disks_in_two_domains_confirm_no_restart(cluster, workload):

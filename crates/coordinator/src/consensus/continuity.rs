@@ -58,7 +58,7 @@ impl RaftNode {
 
     /// Records that the log which this coordinator leads or follows is not an old copy.
     pub async fn confirm_log(&self) {
-        if !self.is_log_confirmed.swap(true, Ordering::Relaxed) && !self.storage.is_original {
+        if !self.is_log_confirmed.swap(true, Ordering::Relaxed) {
             let result = self.storage.mark_as_original().await;
             result.unwrap_or_else(|error| tracing::warn!("the next start treats this disk as a copy: {error:#}"));
         }
@@ -80,7 +80,8 @@ impl RaftNode {
             && let Ok(Some((raft_id, reply))) = tokio::time::timeout_at(deadline, calls.next()).await
         {
             if let Ok((_, PeerResponse::Report { continuity, .. })) = reply {
-                reports.insert(raft_id, continuity.unwrap_or(own));
+                // Release 0.3.0 takes every start for a restart.
+                reports.insert(raft_id, continuity.unwrap_or(own.max(Continuity::Restarted)));
             }
         }
         combine_reports(membership.get_joint_config(), &reports)

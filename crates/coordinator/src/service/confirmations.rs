@@ -8,9 +8,9 @@ use std::time::Duration;
 use shardfold_core::cluster::ClusterState;
 use shardfold_core::error::{Error, ErrorCode};
 use shardfold_core::failure_domain::get_failure_domain;
-use shardfold_core::ids::{TimelineId, Version};
+use shardfold_core::ids::{RoundId, TimelineId, Version};
 use shardfold_core::protocol::control::{Request, Response};
-use shardfold_core::protocol::metadata::Position;
+use shardfold_core::protocol::metadata::{MetadataHead, Position};
 use shardfold_core::protocol::view::{RoundState, SiteOutcome};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
@@ -22,7 +22,8 @@ const STORE_TIMEOUT: Duration = Duration::from_millis(500);
 /// Once no aggregator has stored a head for this long, a reply is refused after `STORE_TIMEOUT`. Until then it waits,
 /// because each repetition of a change may be another entry, which slow disks would never catch up with.
 const OUTAGE_DURATION: Duration = Duration::from_secs(5);
-const UNCONFIRMED_MESSAGE: &str = "the last changes are in effect but unconfirmed, because no aggregator has stored them; start one, or repair its disk";
+const UNCONFIRMED_MESSAGE: &str = "the last changes are in effect but unconfirmed, because no aggregator has stored them; \
+     start one, on an empty disk if all are lost";
 
 #[derive(Default)]
 struct StoredHeads {
@@ -32,6 +33,8 @@ struct StoredHeads {
     confirmed_version: Version,
     /// Since when replies have waited for a version above `latest`.
     stalled_at: Option<Instant>,
+    /// In any stored head, also of an earlier timeline.
+    last_ended_round: RoundId,
 }
 
 #[derive(Default)]
@@ -67,16 +70,49 @@ fn reveals_outcome(request: &Request, response: &Response) -> bool {
     }
 }
 
+/// Returns whether `response` stays true if a restore loses every change since the end of `last_ended_round`.
+/// Aggregators that cannot write then still serve their results.
+fn needs_no_later_change(request: &Request, response: &Response, last_ended_round: RoundId) -> bool {
+    match (request, response) {
+        (_, Response::Download(download)) => download.name.round <= last_ended_round,
+        (_, Response::Model { name, .. }) => name.origin <= last_ended_round,
+        (_, Response::Rounds(rounds)) => rounds.iter().all(|summary| summary.round <= last_ended_round),
+        (_, Response::Error(Error { code: ErrorCode::DiskFull, .. })) | (Request::ReportCertificate(_), _) => true,
+        (
+            Request::GetRound { round }
+            | Request::WaitRound { round, .. }
+            | Request::GetReceipt { round, .. }
+            | Request::PollSite { round, .. },
+            _,
+        ) => *round <= last_ended_round,
+        _ => false,
+    }
+}
+
+/// `Unavailable` would send the client to the other coordinators.
+fn build_unconfirmed_error() -> Error {
+    Error::new(ErrorCode::Overloaded, UNCONFIRMED_MESSAGE)
+}
+
 impl Confirmations {
-    /// `stored` is on the current timeline of `state`.
-    pub fn record_head(&self, state: &ClusterState, node: &str, stored: Position) {
+    pub fn record_head(&self, state: &ClusterState, node: &str, head: &MetadataHead) {
+        let stored = head.position;
         let Some(spec) = state.iterate_nodes().find(|spec| spec.name == node && state.has_reached(stored)) else {
             return;
         };
         let domain = get_failure_domain(spec);
         self.0.send_if_modified(|heads| {
+            let last_ended_round = head.last_round.0.saturating_sub(u64::from(!head.has_last_round_ended));
+            heads.last_ended_round = heads.last_ended_round.max(RoundId(last_ended_round));
+            if stored.timeline != state.get_head_position().timeline {
+                return false;
+            }
             if heads.timeline != stored.timeline {
-                *heads = StoredHeads { timeline: stored.timeline, ..Default::default() };
+                *heads = StoredHeads {
+                    timeline: stored.timeline,
+                    last_ended_round: RoundId(last_ended_round),
+                    ..Default::default()
+                };
             }
             let previous_version = heads.confirmed_version;
             if domain != heads.latest.1 {
@@ -106,12 +142,18 @@ impl Confirmations {
         while reveals_outcome(request, &response)
             && let Err(stalled_at) = self.wait_until_stored(head).await
         {
-            // `Unavailable` would send the client to the other coordinators.
+            if needs_no_later_change(request, &response, self.0.borrow().last_ended_round) {
+                break;
+            }
             if stalled_at.elapsed() > OUTAGE_DURATION || !is_leading() {
-                return Response::Error(Error::new(ErrorCode::Overloaded, UNCONFIRMED_MESSAGE));
+                return Response::Error(build_unconfirmed_error());
             }
         }
         response
+    }
+
+    pub async fn confirm_head(&self, head: Position) -> Result<(), Error> {
+        self.wait_until_stored(head).await.map_err(|_| build_unconfirmed_error())
     }
 
     /// Waits for `STORE_TIMEOUT` at most. The error is `StoredHeads::stalled_at`.

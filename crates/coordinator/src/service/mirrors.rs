@@ -16,7 +16,7 @@ use tokio::time::timeout;
 use super::confirmations::Confirmations;
 use super::history_reader::HistoryReader;
 use super::record_holders::RecordHolders;
-use super::restore_check::propose_command;
+use super::restore_check::{build_start_response, propose_command};
 use crate::consensus::RaftNode;
 use crate::storage::encode_record;
 
@@ -75,6 +75,13 @@ impl Mirrors {
             &Request::ReadMetadata { part, position, offset } => {
                 self.read_chunk(raft_node, node, part, position, offset).await
             }
+            // It may have been added by entries that a restore has lost. Otherwise its first poll is refused.
+            Request::GetModel { .. } => {
+                let state = raft_node.storage.machine.read_state();
+                let is_known = state.iterate_nodes().any(|spec| spec.name == node)
+                    || state.get_revocations().is_revoked(&Identity::Aggregator(node.into()));
+                (!is_known).then(|| build_start_response(&state))?
+            }
             _ => return None,
         };
         Some(result.unwrap_or_else(Response::Error))
@@ -86,11 +93,16 @@ impl Mirrors {
         let machine = &raft_node.storage.machine;
         let mut changes = machine.watch_head();
         let current = machine.read_state().get_head_position();
-        if let Some(stored) = report.stored.as_ref().filter(|head| head.position.timeline == current.timeline) {
-            self.confirmations.record_head(&machine.read_state(), node, stored.position);
-            if stored.position == current && report.assigned.timeline == current.timeline {
-                let _ = timeout(Duration::from_millis(LONG_POLL_MS), changes.changed()).await;
-            }
+        if let Some(head) = &report.stored {
+            self.confirmations.record_head(&machine.read_state(), node, head);
+        } else if machine.read_state().is_joining(node) {
+            // It must not confirm its own addition, because restored coordinators would not wait for it.
+            self.confirmations.confirm_head(current).await?;
+        }
+        if report.stored.as_ref().is_some_and(|head| head.position == current)
+            && report.assigned.timeline == current.timeline
+        {
+            let _ = timeout(Duration::from_millis(LONG_POLL_MS), changes.changed()).await;
         }
         let state = machine.read_state();
         Ok(Response::MetadataHead(Box::new(state.build_metadata_head(authorize_reader(&state, node)?))))

@@ -53,6 +53,12 @@ pub async fn propose_command_as(raft_node: &RaftNode, caller: Option<Identity>, 
         .map(drop)
 }
 
+/// An aggregator needs the model to start, and so to report what it has stored.
+pub fn build_start_response(state: &ClusterState) -> Result<Response> {
+    let (name, vector) = (state.find_model_name(RoundId(u64::MAX)), state.get_model().vector.clone());
+    Ok(Response::Model { name, vector, layout: None, frozen: None })
+}
+
 pub fn format_silent_names(specs: &[&NodeSpec], reports: &PositionReports) -> String {
     let describe_node = |spec: &&NodeSpec| {
         format!("{}{}", spec.name, if reports.has_empty_disk(&spec.name) { " on its earlier disk" } else { "" })
@@ -173,11 +179,8 @@ impl RestoreCheck {
                 let _ = timeout(Duration::from_millis(LONG_POLL_MS), changes.changed()).await;
                 Ok(Response::Pending)
             }
-            // An aggregator needs this to start.
             (Some(Identity::Aggregator(_)), Request::GetModel { .. }) => {
-                let state = self.raft_node.storage.machine.read_state();
-                let (name, vector) = (state.find_model_name(RoundId(u64::MAX)), state.get_model().vector.clone());
-                Ok(Response::Model { name, vector, layout: None, frozen: None })
+                build_start_response(&self.raft_node.storage.machine.read_state())
             }
             // `Unavailable` would send all of the aggregator's calls to another coordinator, its poll included.
             (Some(Identity::Aggregator(_)), _) => Err(Error { code: ErrorCode::Overloaded, ..self.build_refusal() }),

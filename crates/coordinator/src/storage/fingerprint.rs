@@ -24,7 +24,19 @@ pub(super) fn has_own_fingerprint(directory: &Path) -> bool {
         .is_ok_and(|stored| compute_fingerprint(directory) == Ok(stored))
 }
 
+/// Returns false for a directory of release 0.3.0 or earlier, whose copy cannot be told from it.
+pub(super) fn has_anchor(directory: &Path) -> bool {
+    directory.join(ANCHOR_FILE).exists()
+}
+
+pub(super) fn write_anchor(directory: &Path) -> anyhow::Result<()> {
+    Ok(write_private_file(&directory.join(ANCHOR_FILE), &[])?)
+}
+
 pub(super) fn write_fingerprint(directory: &Path) -> anyhow::Result<()> {
-    write_private_file(&directory.join(ANCHOR_FILE), &[])?;
+    if has_own_fingerprint(directory) {
+        return Ok(());
+    }
+    write_anchor(directory)?;
     Ok(write_private_file(&directory.join(FINGERPRINT_FILE), compute_fingerprint(directory)?.as_bytes())?)
 }

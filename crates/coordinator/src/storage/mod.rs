@@ -48,7 +48,7 @@ pub struct Storage {
     pub machine: StateMachine,
     /// Whether this process drew the Raft ID, because the directory held no Raft state.
     pub is_fresh: bool,
-    /// Whether `mark_as_original` was called on these very files before they were opened.
+    /// Whether `mark_as_original` was called on these very files before they were opened, or an earlier release ran on them.
     pub is_original: bool,
     directory: PathBuf,
 }
@@ -86,7 +86,8 @@ impl Storage {
         }
         machine.set_replayed_index(entries.keys().next_back().copied().unwrap_or(0));
         let directory = data_directory.join(RAFT_DIRECTORY);
-        let is_original = !is_fresh && fingerprint::has_own_fingerprint(&directory);
+        let is_upgrade = header.vote.is_some() && !fingerprint::has_anchor(&directory);
+        let is_original = !is_fresh && (is_upgrade || fingerprint::has_own_fingerprint(&directory));
         let log = LogStore::start_writer(database, header, entries, commit_seconds)?;
         Ok(Self { log, machine, is_fresh, is_original, directory })
     }
@@ -145,6 +146,7 @@ fn write_first_state(
     let directory = data_directory.join(RAFT_DIRECTORY);
     ensure!(!directory.try_exists()?, "{} already exists", directory.display());
     let database = open_database(data_directory)?;
+    fingerprint::write_anchor(&directory)?;
     write_private_file(&directory.join(SNAPSHOT_FILE), &encode_record(&applied))?;
     let header = Header { name: name.into(), raft_id, vote, last_purged: Some(log_id) };
     Ok(database.commit_changes([Change::SetHeader(header)])?)

@@ -22,6 +22,14 @@ fn rank_head(head: &MetadataHead) -> (u64, Version) {
     (head.timeline_count, head.position.version)
 }
 
+impl ClusterState {
+    /// Returns whether the aggregator `name` has never registered, and another one has.
+    pub fn is_joining(&self, name: &str) -> bool {
+        self.nodes.get(name).is_some_and(|node| node.registration.is_none())
+            && self.nodes.values().any(|node| node.registration.is_some())
+    }
+}
+
 impl PositionReports {
     /// A second process with the same name may have an older disk, so the later head stays.
     pub fn record_report(&mut self, node: &str, report: &PositionReport) {
@@ -65,8 +73,11 @@ impl PositionReports {
     /// Returns whether the silent aggregators are in one failure domain, so that they cannot have committed a round.
     /// A majority is not enough, because two failure domains can commit without it.
     pub fn has_quorum(&self, state: &ClusterState) -> bool {
-        let silent = self.list_silent_aggregators(state, &[]);
-        self.0.keys().any(|name| silent.iter().all(|spec| spec.name != *name)) && !has_independent_pair(silent)
+        let mut silent = self.list_silent_aggregators(state, &[]);
+        let has_report = self.0.keys().any(|name| silent.iter().all(|spec| spec.name != *name));
+        // A log that was not restored has every registration.
+        silent.retain(|spec| state.nodes[&spec.name].registration.is_some());
+        has_report && !has_independent_pair(silent)
     }
 
     /// Returns the heads that `state` has not reached. Each precedes those that its log has reached.
