@@ -151,8 +151,10 @@ def test_aggregator_that_the_restored_log_does_not_list_suspends_it(start_cluste
     restore_coordinators(cluster, snapshots)
     cluster.spawn_nodes(["aggregator-0"])
     cluster.run_command("recover", "--skip-silent").expect_success()
-    cluster.start_nodes("aggregator-2")
-    recover_after_all_reports(cluster, "--skip-silent")
+    cluster.spawn("aggregator", "--config", cluster.directory / "nodes/aggregator-2/config.toml")
+    wait_for_warning(cluster, "suspended")
+    cluster.spawn_nodes(["aggregator-1"])
+    recover_after_all_reports(cluster)
     workload.check_output(cluster.fetch_round(1))
 
 

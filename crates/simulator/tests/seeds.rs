@@ -9,7 +9,7 @@ const SEED_COUNT: u64 = 2000;
 /// These first seeds have no extended faults.
 const BASIC_SEED_COUNT: u64 = 500;
 const TRAINING_SEEDS: Range<u64> = 2400..2800;
-const RESTORE_SEED_COUNT: u64 = 500;
+const RESTORE_SEED_COUNT: u64 = 1000;
 
 #[test]
 fn keep_promises_and_recover_under_random_faults() {

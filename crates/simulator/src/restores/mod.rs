@@ -148,7 +148,8 @@ impl Cluster {
         if !self.stopped.is_empty() && self.random.random_bool(0.8) {
             std::mem::swap(&mut self.running, &mut self.stopped);
         }
-        if self.random.random_bool(0.15) {
+        // The other seeds check revocations, settings and actions after every merge.
+        if self.config.seed % 4 >= 2 && self.random.random_bool(0.15) {
             self.wipe_aggregator();
         }
         self.restart_coordinators();
