@@ -12,3 +12,6 @@ was rejected: it helps neither rank files nor descriptors.
 `test_verify_opens_more_files_than_the_descriptor_limit_in_groups` in `tests/test_verify_limits.py`.
 
 **Cost.** With several groups, `TMPDIR` needs 4 bytes for each lane.
+
+**Failed attempt.** Opening each update on any blocking thread took 233 MB for 40 sites with 3 threads, but 688 MB with 32, since
+each thread's arena kept a parsed header's memory. One thread now opens all updates, which took 172 MB with 32 threads.

@@ -20,11 +20,10 @@ use shardfold_core::protocol::control::RoundSelector;
 use shardfold_core::protocol::view::Download;
 
 use self::base::{BaseRound, iterate_sums};
-use self::groups::{SiteGroup, compute_group_limit};
+use self::groups::{SiteGroup, compute_group_limit, open_updates};
 use self::step::StepReplay;
 use crate::client::Client;
 use crate::files::format_list;
-use crate::model::{bind_published_tensors, open_tensors};
 use crate::parallel::{Worker, map_parallel};
 use crate::source::Update;
 
@@ -93,13 +92,10 @@ impl Client {
             }
         }
         let has_frozen = model.origin == round && model.frozen.is_some();
-        let open_update = async |update| {
-            if !download.kind.is_publish() {
-                return client.open_update(update).await;
-            }
-            let (tensors, model) = (open_tensors(update).await?, model.clone().apply_result_dtypes(download.kind));
-            bind_published_tensors(tensors, &model, has_frozen).await
-        };
+        let accepted_updates = sites.iter().filter_map(|site| updates.remove(site)).collect();
+        let input_model =
+            if download.kind.is_publish() { model.clone().apply_result_dtypes(download.kind) } else { model.clone() };
+        let mut sources = open_updates(accepted_updates, input_model, has_frozen);
         let geometry = if has_frozen {
             model.build_full_geometry(download.kind)
         } else {
@@ -110,7 +106,7 @@ impl Client {
         let (shared, limit) = (Arc::new((geometry, step)), compute_group_limit(&model));
         let (mut group, mut offer_roots, mut output_digests) = (SiteGroup::default(), Vec::new(), Vec::new());
         for (site, offer) in &download.accepted {
-            group.add_input(open_update(updates.remove(site).expect("no update is missing")).await?, offer.weight);
+            group.add_input(sources.recv().await.expect("each site has an update")?, offer.weight);
             group.is_last = Some(site) == sites.last();
             if !group.is_last && !group.has_reached(limit) {
                 continue;

@@ -12,9 +12,14 @@ use rustix::process::{Resource, getrlimit};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::layout::LaneType;
 use shardfold_core::model::Model;
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
 
 use super::{decode_values, encode_values};
-use crate::source::{RangeSource, SourceUsage};
+use crate::archive::URL_PREFIX;
+use crate::files::TensorSet;
+use crate::model::{build_update_layout, open_tensors};
+use crate::source::{RangeSource, SourceUsage, Update};
 
 /// The memory for the open updates, the model's layout and the header of the update that is being opened.
 const MAX_MEMORY_BYTES: usize = 128 << 20;
@@ -30,6 +35,31 @@ pub(super) fn compute_group_limit(model: &Model) -> SourceUsage {
         memory_bytes: MAX_MEMORY_BYTES.saturating_sub(tensor_count * TENSOR_MEMORY_BYTES).max(MIN_GROUP_MEMORY_BYTES),
         file_count: getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize / 2),
     }
+}
+
+/// Opens `updates` in order, on one thread: the allocator keeps the memory of a parsed header for each thread.
+/// With `has_frozen`, every frozen tensor of `model` is required.
+pub(super) fn open_updates(
+    updates: Vec<Update>,
+    model: Model,
+    has_frozen: bool,
+) -> mpsc::Receiver<Result<Arc<dyn RangeSource>>> {
+    let (runtime, layout_id) = (Handle::current(), model.layout.compute_id());
+    let open_update = move |update| {
+        let tensors = match update {
+            Update::Source(source) => return Ok(source),
+            Update::Path(path) if !path.to_string_lossy().starts_with(URL_PREFIX) => TensorSet::open(&path)?,
+            update => runtime.block_on(open_tensors(update))?,
+        };
+        match tensors.describe_tensors() {
+            _ if has_frozen => tensors.bind(&model.build_full_layout()),
+            given if given.compute_id() == layout_id => Ok(tensors.into_source()),
+            given => tensors.bind(&build_update_layout(&given, &model)),
+        }
+    };
+    let (sender, receiver) = mpsc::channel(1);
+    std::thread::spawn(move || updates.into_iter().map(open_update).all(|source| sender.blocking_send(source).is_ok()));
+    receiver
 }
 
 #[derive(Default)]
