@@ -15,4 +15,4 @@ would then have to be connected again, and would need a timeout for that.
 
 **Test.** tests/test_site_memory.py, and `hold_the_documented_sizes` in crates/core/src/slice_memory.rs.
 
-**Cost.** Rounds with many sites admit fewer slices: 657 instead of 4,166 for each aggregator at 256 MB and 2,000 sites.
+**Cost.** Rounds with many sites admit fewer slices: 750 instead of 4,166 for each aggregator at 256 MB and 2,000 sites.

@@ -11,4 +11,7 @@ exclusion.
 
 **Test.** tests/test_lost_packets.py, `test_site_that_reaches_no_aggregator_excludes_at_most_one`.
 
-**Cost.** If a round's only owner and its successor are both unreachable for the sites alone, the second is not excluded.
+**Failed attempts.** The first fix ignored such reports even if every site made them. An independent test blocked two owners in turn, and the slice never moved again. The
+reports now count if most sites of the round make them (`test_only_slice_moves_past_several_unreachable_aggregators`).
+
+**Cost.** None.

@@ -62,3 +62,12 @@ def test_site_that_reaches_no_aggregator_excludes_at_most_one(start_cluster, wor
     assert submits.pop(3).wait_for_exit().expect_error(EXIT_REFUSED)["error"].startswith("dropped_")
     workload.check_commit(cluster, round_number, submits)
     assert sum("is excluded" in line for line in read_coordinator_logs(cluster)) <= 1
+
+
+def test_only_slice_moves_past_several_unreachable_aggregators(start_cluster, workload):
+    options = {"aggregators": 6, "slices": 1, "site_timeout": "10s"}
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, **options)
+    for node in ("aggregator-0", "aggregator-1"):
+        for site in workload.sites:
+            cluster.network.cut_link(f"site-{site}", cluster.get_listen_ports(node))
+    workload.run_round(cluster)

@@ -5,7 +5,7 @@ import pytest
 from tests.support.command import EXIT_REFUSED
 
 
-@pytest.mark.parametrize(("site_count", "slice_count"), [(600, 160), (3200, 2)])
+@pytest.mark.parametrize(("site_count", "slice_count"), [(1800, 160), (6500, 2)])
 def test_round_whose_sites_do_not_fit_is_refused(start_cluster, workload, site_count, slice_count):
     options = {"aggregators": 2, "coordinators": 1, "memory_limit": "64MB", "slices": slice_count}
     cluster = start_cluster(workload.model_path, f"1-{site_count}", **options)

@@ -16,7 +16,7 @@ const SITE_MEMORY_BYTES: u64 = 2000;
 /// What each site adds to a slice: its proven digest, and its part of the summaries' checksums and of the sums' index.
 const SITE_SLICE_MEMORY_BYTES: u64 = 32;
 /// The part of `FIXED_MEMORY_BYTES` that is for sites.
-const FIXED_SITE_MEMORY_BYTES: u64 = 4_000_000;
+const FIXED_SITE_MEMORY_BYTES: u64 = 11_000_000;
 
 /// Returns the memory of a round's sites and of an aggregator's slices, beyond `FIXED_MEMORY_BYTES`.
 pub fn compute_round_memory_bytes(slice_count: usize, site_count: usize) -> u64 {
@@ -58,8 +58,8 @@ mod tests {
 
     #[test]
     fn hold_the_documented_sizes() {
-        let sizes = [(64, 2), (64, 1800), (64, 3000), (256, 2), (256, 2000), (256, 10_000), (8000, 1800)];
+        let sizes = [(64, 2), (64, 1800), (64, 6500), (256, 2), (256, 2000), (256, 10_000), (8000, 1800)];
         let limits = sizes.map(|(megabytes, site_count)| compute_slice_limit(megabytes * 1_000_000, site_count));
-        assert_eq!(limits, [166, 34, 0, 4166, 657, 102, 28_540]);
+        assert_eq!(limits, [166, 135, 0, 4166, 750, 123, 28640]);
     }
 }

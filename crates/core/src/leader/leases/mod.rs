@@ -192,8 +192,13 @@ impl SiteMonitor {
         if self.records.len() + (round.accepted_count + round.dropped_count) as usize != round.members.len() {
             self.records.retain(|&site, _| round.get_site_outcome(site) == SiteOutcome::Uploading);
         }
-        let suspected_aggregators =
-            reachability::exclude_unreachable_aggregators(&self.records, aggregators, limits, clock.get_now());
+        let suspected_aggregators = reachability::exclude_unreachable_aggregators(
+            &self.records,
+            round.members.len(),
+            aggregators,
+            limits,
+            clock.get_now(),
+        );
         let observations = collect_observations(aggregators, clock.get_now());
         let review = Review { round, aggregators, limits, clock, observations, suspected_aggregators };
         self.advance_timeouts(&review);

@@ -23,13 +23,20 @@ fn find_common_age_ms(ages_ms: &mut [u64], count: usize) -> Option<u64> {
 
 fn collect_path_failures(
     records: &BTreeMap<SiteId, SiteRecord>,
+    member_count: usize,
     aggregators: &Aggregators,
     limits: &Limits,
     now: u64,
 ) -> BTreeMap<AggregatorIndex, PathFailures> {
     let mut path_failures: BTreeMap<AggregatorIndex, PathFailures> = BTreeMap::new();
-    // A site that reaches none of several aggregators, at once or in turn, says nothing about any one of them.
-    let is_informative = |record: &SiteRecord| record.failed_aggregators.len() <= 1;
+    // A site that reaches none of several aggregators says nothing about any one of them. Nor does one that has failed
+    // at several in turn, unless most sites of the round have.
+    let has_failed_in_turn = |record: &SiteRecord| record.failed_aggregators.len() > 1;
+    let have_most_failed = 2 * records.values().filter(|record| has_failed_in_turn(record)).count() > member_count;
+    let is_informative = |record: &SiteRecord| {
+        record.reachable_count > 0
+            || record.unreachable_since.len() == 1 && (have_most_failed || !has_failed_in_turn(record))
+    };
     for (&site, record) in records.iter().filter(|(_, record)| record.is_present(limits, now) && is_informative(record))
     {
         // Between two heartbeats of a long poll, the site may have connected.
@@ -54,12 +61,13 @@ fn collect_path_failures(
 /// Returns the aggregators that will be excluded if their failures continue.
 pub(super) fn exclude_unreachable_aggregators(
     records: &BTreeMap<SiteId, SiteRecord>,
+    member_count: usize,
     aggregators: &mut Aggregators,
     limits: &Limits,
     now: u64,
 ) -> BTreeSet<AggregatorIndex> {
     aggregators.end_exclusions(limits.get_timeout_ms(), now);
-    let mut path_failures = collect_path_failures(records, aggregators, limits, now);
+    let mut path_failures = collect_path_failures(records, member_count, aggregators, limits, now);
     for (index, aggregator) in aggregators.iterate_entries_mut() {
         let site_count = path_failures.get(&index).map_or(0, |failures| failures.site_ages_ms.len());
         let expected_count = aggregator.progress.as_ref().map_or(records.len(), |p| p.leases.expected_count as usize);
