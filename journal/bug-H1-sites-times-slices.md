@@ -7,8 +7,8 @@
 **Cause.** Each pending site keeps a proven digest for each owned slice, in a B-tree. No budget had it.
 
 **Fix.** A digest is 24 bytes in a vector of exact size. Each site adds 32 bytes to the charge of each owned or replicated slice, in the check at the
-opening, in placement and in the aggregator's credit. With two aggregators, updates of 400 kB and 1% of the sites absent, nearly the most admitted
-slices peaked at 38 of 64 MB (1,000 sites, 90 slices) and 53 of 96 MB (1,800 sites, 149 slices), in one run each.
+opening, in placement and in the aggregator's credit. With two aggregators, updates of 400 kB and 1% of the sites absent, the most admitted slices for
+1,800 sites, 135, peaked at 43 and 45 of 64 MB in two runs.
 
 **Failed or rejected.** Requesting each proof only at its seal would need no memory. It was not built, because a site whose bytes are all spooled
 would then have to be connected again, and would need a timeout for that.

@@ -6,11 +6,12 @@
 
 **Cause.** A pending site's state, about 2 kB, was in no budget. The connection counter of every site that had ever connected also stayed.
 
-**Fix.** Each invited site is charged 2 kB, like the slices of [H1](bug-H1-sites-times-slices.md), and idle counters are freed. 2,800 sites peaked at
-44 of 64 MB, and 6,000 at 67 of 96 MB (updates of 400 kB, one run each).
+**Fix.** Each invited site is charged 2 kB, like the slices of [H1](bug-H1-sites-times-slices.md), and idle counters are freed. At 64 MB, 5,000 sites
+with 16 slices peaked at 53 MB, and 6,200 with 2 slices at 56 MB (updates of 400 kB, one run each).
 
-**Failed attempts.** The first budget gave sites 4 MB of the fixed memory. It refused rounds that had run far below the cap, such as 5,000 invited sites of which 160
-upload, so it is now 11 MB. That share rests on the slack of the other budgets (K15): many pending sites beside full block pools and many readers are unmeasured.
+**Failed attempts.** The first budget gave sites 4 MB of the fixed memory. It refused rounds that had run far below the cap, such as 5,000 invited
+sites of which 160 upload, so it is now 11 MB. That share rests on the slack of the other budgets (K15): many pending sites beside full block pools
+and many readers are unmeasured.
 
 **Test.** tests/test_site_memory.py, and `hold_the_documented_sizes` in crates/core/src/slice_memory.rs.
 

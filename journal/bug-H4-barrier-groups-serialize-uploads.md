@@ -11,8 +11,4 @@ none](bug-H3-barrier-groups-fill-disks.md).
 
 **Test.** `test_sites_that_were_dropped_twice_delay_no_other_upload`.
 
-**Cost.** As for H3.
-
-**Replaced test.** `test_site_that_keeps_failing_stops_costing_resends` required that a third drop costs no resend without a spool. That holds only if all later
-sites wait for the failing one, which is this bug. Its replacement has the same faults, timing and exact results. It bounds the resends of all three rounds,
-and no longer requires zero in the third.
+**Cost.** As for H3: see [N40](bug-N40-repeated-drops-cost-resends.md).

@@ -5,6 +5,7 @@ import signal
 import pytest
 
 from tests.support.command import wait_until
+from tests.support.known_bugs import check_promise, known_bug
 from tests.support.workload import Workload
 
 
@@ -50,8 +51,9 @@ def test_explain_names_the_lost_aggregator(cluster, workload):
     assert "8 slices moved away from aggregator-2." in explain_round(cluster, round_number)["findings"]
 
 
+@known_bug("N40", "without a spool, each drop of the same site costs the others a resend")
 @pytest.mark.parametrize("fault", ["freezes", "trickles"])
-def test_site_that_keeps_failing_costs_each_other_site_under_one_resend(start_cluster, workload, fault):
+def test_site_that_keeps_failing_stops_costing_resends(start_cluster, workload, fault):
     cluster = start_cluster(workload.model_path, workload.sites, spool_limit="0B", site_timeout="5s")
     resent_bytes = []
     for _ in range(3):
@@ -71,3 +73,5 @@ def test_site_that_keeps_failing_costs_each_other_site_under_one_resend(start_cl
         resent_bytes.append(explain_round(cluster, round_number)["resent_bytes"])
     assert resent_bytes[0] > 0
     assert max(resent_bytes) < len(submits) * workload.update_bytes
+    with check_promise():
+        assert resent_bytes[2] == 0
