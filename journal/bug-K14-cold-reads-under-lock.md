@@ -12,6 +12,9 @@
 opening whose previous round with sites, or whose stale bases, are cold. Either stops only the coordinator whose read hangs, until it is
 stopped or its disk probe fails.
 
+**Regression.** Since K5, a change is confirmed only once an aggregator has stored its page of actions, which was read from that file
+(`test_round_commits_while_reads_of_the_history_hang`). A coordinator now keeps the last two pages in memory, compressed.
+
 **Test.** `test_hung_read_of_a_cold_base_blocks_no_other_request`.
 
 **Cost.** One more manifest in each snapshot.

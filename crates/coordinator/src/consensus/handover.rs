@@ -65,11 +65,17 @@ pub struct ClientTraffic {
     contacts: Mutex<Contacts>,
     /// Changes with each redirect to a known leader.
     redirects: watch::Sender<ClientKind>,
+    /// Changes with each request that is relayed to the leader.
+    relays: watch::Sender<ClientKind>,
 }
 
 impl Default for ClientTraffic {
     fn default() -> Self {
-        Self { contacts: Mutex::new(Contacts::new(Instant::now())), redirects: watch::Sender::new(ClientKind::Site) }
+        Self {
+            contacts: Mutex::new(Contacts::new(Instant::now())),
+            redirects: watch::Sender::new(ClientKind::Site),
+            relays: watch::Sender::new(ClientKind::Site),
+        }
     }
 }
 
@@ -85,6 +91,10 @@ impl ClientTraffic {
         }
     }
 
+    pub fn record_relay(&self, kind: ClientKind) {
+        self.relays.send_replace(kind);
+    }
+
     pub fn record_redirect(&self, kind: ClientKind) {
         self.redirects.send_replace(kind);
     }
@@ -93,6 +103,10 @@ impl ClientTraffic {
 impl RaftNode {
     /// Runs until the future is dropped.
     pub async fn request_handovers(&self) {
+        tokio::join!(self.follow_redirects(), self.follow_relays());
+    }
+
+    async fn follow_redirects(&self) {
         let mut redirects = self.client_traffic.redirects.subscribe();
         while redirects.changed().await.is_ok() {
             let started_at = Instant::now();
@@ -103,12 +117,25 @@ impl RaftNode {
             }
             let kind = *redirects.borrow();
             sleep(ARRIVAL_TIMEOUT).await;
-            let Some(leader) = self.find_remote_leader().filter(|_| self.has_reached_floor()) else { continue };
-            let raft_id = self.storage.log.get_raft_id();
-            let request = PeerRequest::Handover { raft_id, kind, redirected_for: started_at.elapsed() };
-            if let Err(error) = PeerClient::new(self.peers.clone(), leader.address).call_peer(&request).await {
-                tracing::debug!("handover request failed: {error:#}");
-            }
+            self.request_handover(kind, started_at.elapsed()).await;
+        }
+    }
+
+    /// A client asks for a relay only after a timeout at the leader, and may then finish without another redirect.
+    async fn follow_relays(&self) {
+        let mut relays = self.client_traffic.relays.subscribe();
+        while relays.changed().await.is_ok() {
+            let kind = *relays.borrow();
+            sleep(ARRIVAL_TIMEOUT).await;
+            self.request_handover(kind, MIN_REDIRECT_GAP + ARRIVAL_TIMEOUT).await;
+        }
+    }
+
+    async fn request_handover(&self, kind: ClientKind, redirected_for: Duration) {
+        let Some(leader) = self.find_remote_leader().filter(|_| self.has_reached_floor()) else { return };
+        let request = PeerRequest::Handover { raft_id: self.storage.log.get_raft_id(), kind, redirected_for };
+        if let Err(error) = PeerClient::new(self.peers.clone(), leader.address).call_peer(&request).await {
+            tracing::debug!("handover request failed: {error:#}");
         }
     }
 

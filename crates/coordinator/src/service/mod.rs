@@ -280,7 +280,10 @@ impl Service {
             && (matches!(response, Response::NotLeader(Some(_))) || matches!(request, Request::Relay { .. }))
             && identity.is_some_and(|identity| !self.is_revoked(identity))
         {
-            self.raft_node.read().client_traffic.record_redirect(kind);
+            match request {
+                Request::Relay { .. } => self.raft_node.read().client_traffic.record_relay(kind),
+                _ => self.raft_node.read().client_traffic.record_redirect(kind),
+            }
         }
         response
     }

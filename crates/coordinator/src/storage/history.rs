@@ -3,7 +3,7 @@
 //! Applying an entry only buffers its records, because the log can produce them again. They are written before each
 //! snapshot. Invariant: the file has every record up to its `complete_version`, which no stored snapshot exceeds.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Bound;
 use std::path::Path;
 use std::sync::{Arc, Weak};
@@ -18,6 +18,7 @@ use serde_bytes::ByteBuf;
 use shardfold_core::cluster::{Acceptance, HistoryStore, MemoryHistory, Round};
 use shardfold_core::ids::{RoundId, Version};
 use shardfold_core::leader::build_round_summary;
+use shardfold_core::protocol::metadata::PAGE_VERSION_COUNT;
 use shardfold_core::protocol::records::ActionRecord;
 use shardfold_core::protocol::view::RoundSummary;
 
@@ -39,6 +40,8 @@ const MANIFEST_PART: usize = 2;
 const CACHE_BYTES: usize = 1 << 20;
 /// A small row takes several times its size in memory, so a batch is limited by count too.
 const MAX_BATCH_ROW_COUNT: usize = 256;
+/// Covers the last two pages.
+const RECENT_ACTION_COUNT: usize = 2 * PAGE_VERSION_COUNT as usize + 1;
 const COMPRESSION_LEVEL: u8 = 1;
 
 /// One record, encoded, as it travels to a coordinator that receives a snapshot.
@@ -53,6 +56,8 @@ pub struct HistoryFile {
     buffer: MemoryHistory,
     /// The rows that callers of `prefetch_round` hold.
     prefetched_rows: Mutex<HashMap<RoundId, Weak<HistoryRow>>>,
+    /// The last written actions. No change is confirmed before an aggregator has read its page.
+    recent_actions: Mutex<BTreeMap<Version, Arc<HistoryRow>>>,
 }
 
 fn encode_part(value: &impl Serialize) -> ByteBuf {
@@ -112,11 +117,33 @@ impl HistoryFile {
             database: open_checked_file(path, CACHE_BYTES)?,
             buffer: MemoryHistory::default(),
             prefetched_rows: Mutex::default(),
+            recent_actions: Mutex::default(),
         };
         // This creates the tables.
         file.write_rows([], Version::default())?;
         file.check_keys()?;
+        file.load_recent_actions()?;
         Ok(file)
+    }
+
+    fn load_recent_actions(&self) -> Result<(), redb::Error> {
+        let transaction = self.database.begin_read()?;
+        let (table, index) = (transaction.open_table(ROW_TABLE)?, transaction.open_table(INDEX_TABLE)?);
+        for entry in index.range((ACTION_ROUND.0, 0)..=(ACTION_ROUND.0, u64::MAX))?.rev().take(RECENT_ACTION_COUNT) {
+            let key = (entry?.0.value().1, ACTION_ROUND.0);
+            self.cache_action(&build_row(key, table.get(key)?.ok_or_else(|| build_key_error(key))?.value()));
+        }
+        Ok(())
+    }
+
+    fn cache_action(&self, row: &HistoryRow) {
+        if row.key.1 == ACTION_ROUND {
+            let mut rows = self.recent_actions.lock();
+            rows.insert(row.key.0, Arc::new(row.clone()));
+            if rows.len() > RECENT_ACTION_COUNT {
+                rows.pop_first();
+            }
+        }
     }
 
     /// redb verifies no page that it reads, so an insertion gives a damaged page a valid checksum. Each key is stored twice.
@@ -183,7 +210,7 @@ impl HistoryFile {
         transaction.set_two_phase_commit(true);
         {
             let (mut table, mut index) = (transaction.open_table(ROW_TABLE)?, transaction.open_table(INDEX_TABLE)?);
-            for HistoryRow { key: (version, round), parts } in rows {
+            for HistoryRow { key: (version, round), parts } in rows.into_iter().inspect(|row| self.cache_action(row)) {
                 table.insert((version.0, round.0), parts.iter().map(|part| part.as_slice()).collect::<Vec<_>>())?;
                 index.insert((round.0, version.0), ())?;
             }
@@ -257,6 +284,21 @@ impl HistoryStore for HistoryFile {
             let row = self.find_round_row(id)?;
             Some(Arc::new(Round { acceptance: row.decode_part(MANIFEST_PART), ..row.decode_part(BODY_PART) }))
         })
+    }
+
+    fn find_recent_actions(&self, after: Version) -> Option<Vec<ActionRecord>> {
+        let is_later = |action: &ActionRecord| action.version > after;
+        let mut actions: Vec<_> =
+            self.buffer.lock_records().actions.values().filter(|action| is_later(action)).cloned().collect();
+        let rows: Vec<_> = self.recent_actions.lock().values().rev().cloned().collect();
+        let written: Vec<_> = rows.iter().map(|row| row.decode_part(BODY_PART)).take_while(is_later).collect();
+        if written.len() == RECENT_ACTION_COUNT {
+            return None;
+        }
+        actions.extend(written);
+        actions.sort_by_key(|action| action.version);
+        actions.dedup_by_key(|action| action.version);
+        Some(actions)
     }
 
     fn fail_on_missing_round(&self, id: RoundId) -> ! {

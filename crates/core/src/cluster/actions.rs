@@ -121,7 +121,10 @@ impl ClusterState {
 
     pub fn load_action_page(&self, index: u64) -> Vec<ActionRecord> {
         let after = Version(index.saturating_mul(PAGE_VERSION_COUNT).saturating_sub(1));
-        let mut actions = self.list_actions(after, PAGE_VERSION_COUNT as usize);
+        let mut actions = self
+            .history
+            .find_recent_actions(after)
+            .unwrap_or_else(|| self.list_actions(after, PAGE_VERSION_COUNT as usize));
         actions.retain(|action| action.version.0 / PAGE_VERSION_COUNT == index);
         actions
     }

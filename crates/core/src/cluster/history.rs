@@ -26,6 +26,11 @@ pub trait HistoryStore: Send + Sync {
     /// Returns the first `limit` actions that the log entries after `after` have appended.
     fn list_actions(&self, after: Version, limit: usize) -> Vec<ActionRecord>;
 
+    /// Returns the actions whose own version is above `after`, if that takes no disk I/O.
+    fn find_recent_actions(&self, _after: Version) -> Option<Vec<ActionRecord>> {
+        None
+    }
+
     /// Stops this replica, because its store lacks a round that was appended.
     fn fail_on_missing_round(&self, id: RoundId) -> ! {
         panic!("the history has no record of round {id}")
