@@ -4,11 +4,9 @@ import signal
 
 import pytest
 
-from tests.support.command import EXIT_REFUSED, EXIT_USAGE, run_shardfold, wait_until
+from tests.support.command import EXIT_REFUSED, EXIT_USAGE, run_shardfold
 from tests.support.recovery import (
     recover_after_all_reports,
-    restore_coordinators,
-    save_coordinators,
     wait_for_stored_actions,
     wait_for_warning,
 )
@@ -159,25 +157,6 @@ def test_replaced_disks_are_healthy_only_with_the_records_of_the_kept_rounds(sta
     restore_backup(cluster, backup_path, "coordinator-0", "--replace").expect_success()
     cluster.start_nodes("coordinator-0")
     assert recover_after_all_reports(cluster, "--skip-silent")["missing_rounds"] == []
-
-
-def test_restore_keeps_the_record_of_every_round_since_the_backup(start_cluster, workload):
-    """With this `disk_limit`, an aggregator must store the records of only 2 deleted rounds."""
-    cluster = start_cluster(workload.model_path, workload.sites, disk_limit="128MiB", aggregators=2)
-    snapshots = save_coordinators(cluster)
-    for _ in range(6):
-        cluster.run_command("round", "delete", workload.run_round(cluster)).expect_success()
-    restore_coordinators(cluster, snapshots)
-    assert recover_after_all_reports(cluster)["missing_rounds"] == []
-
-
-def test_old_records_take_at_most_a_hundredth_of_the_disk_limit(start_cluster, workload):
-    cluster = start_cluster(workload.model_path, workload.sites, disk_limit="6MB", aggregators=2, slices=2)
-    for _ in range(20):
-        cluster.run_command("round", "abort", cluster.open_round()).expect_success()
-    directory = cluster.get_data_directory("aggregator-0") / "metadata"
-    wait_until(lambda: len(list(directory.iterdir())) * 4096 <= 60_000, "deletion of the oldest records")
-    assert (directory / "round-18").exists() and not (directory / "round-1").exists()
 
 
 @pytest.mark.parametrize("survivor_state", ["stopped", "paused"])

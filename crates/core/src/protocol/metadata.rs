@@ -8,7 +8,7 @@ use serde_bytes::ByteBuf;
 use crate::cluster::RoundOpening;
 use crate::ids::{RoundId, RoundSet, TimelineId, Version};
 
-/// Aggregators fetch this many pages of actions, and the records of this many recent rounds besides the kept ones.
+/// Aggregators store this many pages of actions, and the records of this many recent rounds besides the kept ones.
 pub const MIRRORED_RECORD_COUNT: u64 = 1024;
 /// A page has the actions of this many consecutive versions.
 pub const PAGE_VERSION_COUNT: u64 = 256;
@@ -49,9 +49,6 @@ pub struct MetadataHead {
     /// When the schedule last opened a round, on the cluster clock.
     #[serde(default)]
     pub scheduled_at_ms: Option<u64>,
-    /// Only in a report: the rounds and the pages that the aggregator still has, beyond those that it must store.
-    #[serde(default)]
-    pub surplus_records: [RoundSet; 2],
 }
 
 /// `opened` is `None` if every number up to `last_round` was used.
