@@ -97,3 +97,12 @@ def test_repeated_stop_leaves_the_archive_in_another_store(publish_model, store,
     cluster.run_command("archive", url, "--stop").expect_success()
     cluster.run_command("archive", url, "--stop").expect_error(EXIT_USAGE, store.http_endpoint)
     assert list_endpoints(cluster) == [store.http_endpoint]
+
+
+def test_follower_with_wrong_credentials_releases_no_round(publish_model):
+    cluster, url = publish_model({"weight": VECTOR}), f"s3://{BUCKET}/wrong-credentials"
+    cluster.environment["AWS_SECRET_ACCESS_KEY"] = "mistyped"
+    cluster.run_command("archive", url, "--follow", round=2).expect_error(EXIT_REFUSED, "403", "--stop")
+    cluster.run_command("archive", url, "--follow", round=9).expect_error(EXIT_REFUSED, "403")
+    cluster.run_command("model", "rollback", 1).expect_success()
+    assert [archive["next_round"] for archive in cluster.get_status()["archives"]] == [2]

@@ -19,7 +19,7 @@ use crate::output::{CommandResult, format_millis, sanitize_text};
 
 const MIN_BACKOFF: Duration = Duration::from_secs(1);
 const MAX_BACKOFF: Duration = Duration::from_secs(60);
-/// A store that is silent for longer counts as down. A later refusal stops no archive, which another follower may use by then.
+/// A store that is silent for longer counts as down.
 const BUCKET_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Args)]
@@ -102,16 +102,21 @@ impl Archiver<'_> {
     async fn start_archive(&self, first_round: Option<RoundId>, started: &[ArchiveStatus]) -> Result<()> {
         let (destination, start) = (self.destination.get_destination(), ArchiveChange::Start { first_round });
         let existing = started.iter().find(|archive| archive.destination == destination);
-        let is_skipping = existing.and_then(|archive| archive.next_round).is_some_and(|next| Some(next) < first_round);
+        let is_skipping = existing.is_some_and(|archive| archive.next_round < first_round);
         if !is_skipping {
             self.client.change_archive(&destination, start).await?;
         }
         match tokio::time::timeout(BUCKET_CHECK_TIMEOUT, self.destination.check_bucket()).await {
             Ok(Err(error)) if !error.code.is_retryable() => {
-                if existing.is_none() {
-                    self.client.change_archive(&destination, ArchiveChange::Stop).await?;
+                if existing.is_some() {
+                    return Err(error);
                 }
-                Err(error)
+                // A follower with other credentials may have started meanwhile, unless the bucket does not exist.
+                if error.code != ErrorCode::NotFound {
+                    let message = format!("{error}; retention waits for {destination} until `archive URL --stop`");
+                    return Err(Error::new(error.code, message));
+                }
+                self.client.change_archive(&destination, ArchiveChange::Stop).await.and(Err(error))
             }
             _ if is_skipping => self.client.change_archive(&destination, start).await,
             _ => Ok(()),
