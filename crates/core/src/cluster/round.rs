@@ -79,7 +79,7 @@ pub struct Round {
     #[serde(default)]
     pub is_hidden_from_sites: bool,
     /// The published weights have optimizer state that this round lacks.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_state_missing: bool,
 }
 

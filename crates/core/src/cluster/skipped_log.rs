@@ -24,6 +24,10 @@ pub(super) struct SkippedLog {
 }
 
 impl SkippedLog {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
     pub fn merge_rounds(&mut self, other: &Self) {
         self.last_round = self.last_round.max(other.last_round);
         self.first_rounds |= &other.first_rounds;

@@ -62,12 +62,12 @@ pub(crate) struct Timelines {
     /// When the current timeline began.
     #[serde(default)]
     pub(super) began_at_ms: UnixMillis,
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(super) setting_changes: SettingChanges,
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "SkippedLog::is_empty")]
     pub(super) skipped_log: SkippedLog,
     /// See `MetadataHead::opened_rounds`.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) opened_rounds: Option<RoundSet>,
     /// By the version that began a timeline. See `Lineage`.
     #[serde(default)]

@@ -20,7 +20,7 @@ pub struct UpdateRules {
     /// A round that release 0.2.0 stored has its kind only in its optimizer.
     pub(super) kind: UpdateKind,
     /// An offer must declare its kind.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_kind_required: bool,
     pub max_staleness: u32,
     /// The nearest `max_staleness` ancestors of the round's base, newest first.

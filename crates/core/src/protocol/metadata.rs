@@ -44,10 +44,10 @@ pub struct MetadataHead {
     #[serde(default)]
     pub live_round: Option<Box<RoundOpening>>,
     /// `None` unless `recover --skip-silent` has left a gap in the numbers up to `last_round`.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub opened_rounds: Option<RoundSet>,
     /// When the schedule last opened a round, on the cluster clock.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub scheduled_at_ms: Option<u64>,
 }
 
