@@ -64,6 +64,7 @@ pub struct Round {
     pub accepted_count: u32,
     /// The last accepted sum. Aborting or deleting the round removes it.
     pub acceptance: Option<Acceptance>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub abort_reason: Option<String>,
     pub is_pinned: bool,
     pub is_deleted: bool,
@@ -71,12 +72,12 @@ pub struct Round {
     #[serde(default)]
     pub model: Option<ModelName>,
     /// The model that this publish round introduces.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub new_model: Option<Model>,
     /// `Acceptance::compute_digest` of the result, once that is deleted.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub deleted_digest: Option<Digest>,
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_hidden_from_sites: bool,
     /// The published weights have optimizer state that this round lacks.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
