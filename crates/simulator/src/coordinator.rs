@@ -119,8 +119,8 @@ impl Simulation {
 
     pub(crate) fn elect_leader(&mut self) {
         self.history.outage_end = self.events.now;
-        let snapshot = postcard::to_stdvec(&self.control.state).expect("the state serializes");
-        let restored: ClusterState = postcard::from_bytes(&snapshot).expect("the snapshot deserializes");
+        let snapshot = rmp_serde::to_vec_named(&self.control.state).expect("the state serializes");
+        let restored: ClusterState = rmp_serde::from_slice(&snapshot).expect("the snapshot deserializes");
         assert!(restored == self.control.state, "a snapshot does not restore the state");
         let (cluster_ms, state) = (self.events.get_now_ms(), &self.control.state);
         let clock_offset_ms = state.choose_clock_offset_ms(cluster_ms, cluster_ms + self.control.wall_offset_ms);
