@@ -31,18 +31,20 @@ impl fmt::Display for FeatureVersion {
 impl FeatureVersion {
     /// What every node that speaks this protocol supports.
     pub const BASELINE: Self = Self(3);
-    /// Release 0.4.0. A new cluster starts with it.
+    /// Release 0.4.0.
     pub const V4: Self = Self(4);
+    /// Release 0.5.0. A new cluster starts with it.
+    pub const V5: Self = Self(5);
 
     pub fn get_supported() -> Self {
-        fail::fail_point!("next-release", |_| Self(5));
-        Self::V4
+        fail::fail_point!("next-release", |_| Self(6));
+        Self::V5
     }
 }
 
 impl Command {
     fn get_feature_version(&self) -> FeatureVersion {
-        fail::fail_point!("next-release", matches!(self, Self::SetMaxWeight { .. }), |_| FeatureVersion(5));
+        fail::fail_point!("next-release", matches!(self, Self::SetMaxWeight { .. }), |_| FeatureVersion(6));
         match self {
             Self::ChangeRound { change: RoundChange::MarkStateMissing, .. } => FeatureVersion::V4,
             _ => FeatureVersion::default(),
