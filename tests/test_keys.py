@@ -272,3 +272,38 @@ def test_nodes_on_old_configurations_never_trust_a_retired_ca(start_cluster, wor
     path.write_text(unrotated[path])
     result = cluster.spawn("coordinator", "--config", path).wait_for_exit()
     assert result.exit_code != 0 and "only a retired CA" in result.stdout + result.stderr
+
+
+def test_aggregator_that_missed_a_retirement_applies_it_before_its_first_handshake(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, [1], coordinators=1, aggregators=4)
+    rotate_ca(cluster).expect_success()
+    wait_for_outdated(cluster, ["site 1"])
+    cluster.kill_nodes("aggregator-0")
+    cluster.run_command("ca", "retire", "--force").expect_success()
+    cluster.kill_nodes(*cluster.list_nodes())
+    # Without the other aggregators, the restarted coordinator sends neither metadata nor an assignment.
+    cluster.start_nodes("coordinator-0", "aggregator-0")
+    wait_until(lambda: cluster.get_listen_ports("aggregator-0"), "listening socket")
+    address = get_node_address(cluster, "aggregator-0")
+    with (
+        pytest.raises((ssl.SSLError, ConnectionError)),
+        open_connection(address, create_tls_context(cluster.get_profile(1))) as connection,
+    ):
+        connection.recv(1)
+
+
+def test_node_add_needs_the_current_authority_and_passes_on_the_retirement(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, [1], coordinators=1, aggregators=2)
+    path = cluster.directory / "authority.toml"
+    old_text = path.read_text()
+    rotate_ca(cluster).expect_success()
+    wait_for_outdated(cluster, ["site 1"])
+    retire_cas(cluster, "--force")
+    new_text = path.read_text()
+    path.write_text(old_text)
+    cluster.run_command("node", "add", cluster.directory).expect_error(EXIT_USAGE, "predates CA 1")
+    assert len(cluster.get_status()["nodes"]) == 3
+
+    path.write_text(new_text)
+    (added,) = cluster.run_command("node", "add", cluster.directory).expect_success()["nodes"]
+    assert read_credentials(cluster.directory / "nodes" / added / "config.toml")["retired_ca_count"] == 1

@@ -1,11 +1,13 @@
 """Nodes that are added, removed, duplicated or cut off for a moment."""
 
+import re
 import signal
 import time
 
 import pytest
 
 from tests.support.command import EXIT_REFUSED, EXIT_UNAVAILABLE, FAILPOINTS_BINARY, wait_until
+from tests.support.connections import get_node_address
 from tests.support.delay_proxy import DelayProxy
 from tests.support.disks import save_disk
 from tests.support.duplicates import start_duplicate
@@ -170,3 +172,26 @@ def test_removed_coordinator_that_wins_the_election_after_a_restart_steps_down(s
     cluster.spawn_nodes(originals, failpoints="coordinator-before-campaign=sleep(4000)")
     cluster.spawn_nodes([removed])
     workload.run_round(cluster)
+
+
+def test_deposed_leader_does_not_refuse_an_aggregator_that_its_successor_added(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, aggregators=2)
+    deposed = cluster.get_leader()
+    ports = {node: cluster.get_listen_ports(node) for node in cluster.list_nodes("coordinator")}
+    cluster.signal_node(deposed, signal.SIGSTOP)
+    for peer in ports.keys() - {deposed}:
+        cluster.network.cut_link(peer, ports[deposed])
+        cluster.network.cut_link(deposed, ports[peer])
+    (added,) = cluster.run_command("node", "add", cluster.directory).expect_success()["nodes"]
+    cluster.wipe_disk(added)
+    host, port = get_node_address(cluster, deposed)
+    path = cluster.directory / "nodes" / added / "config.toml"
+    path.write_text(re.sub(r"coordinators = \[[^]]*]", f'coordinators = ["{host}:{port}"]', path.read_text()))
+    aggregator = cluster.spawn("aggregator", "--config", path, name=added)
+    wait_until(lambda: any(cluster.get_data_directory(added).iterdir()), "start of the aggregator")
+    cluster.signal_node(deposed, signal.SIGCONT)
+    log_path = cluster.directory / "nodes" / deposed / "log"
+    wait_until(lambda: "no longer leading" in log_path.read_text(), "end of the leadership")
+    cluster.network.heal_partitions()
+    assert aggregator.is_running(), aggregator.wait_for_exit().stdout
+    cluster.wait_until_healthy()

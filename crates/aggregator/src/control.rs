@@ -10,7 +10,7 @@ use shardfold_core::ids::{Holder, TimelineId};
 use shardfold_core::protocol::assignment::Assignment;
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::report::{AggregatorReport, REPORT_INTERVAL_MS};
-use shardfold_transport::ControlClient;
+use shardfold_transport::{ControlClient, TlsContext};
 use tokio::sync::watch;
 
 use crate::node::{Node, State};
@@ -36,9 +36,10 @@ pub fn build_response_error(response: &Response) -> Error {
     Error::new(ErrorCode::Unavailable, format!("the leader sent an unexpected response: {response:?}"))
 }
 
-pub async fn fetch_vector(control: &ControlClient) -> Result<Arc<VectorSpec>> {
+/// Also retires the CAs in `tls` that the leader has retired.
+pub async fn fetch_vector(control: &ControlClient, tls: &TlsContext) -> Result<Arc<VectorSpec>> {
     match call_leader(control, &Request::GetModel { with_layout: false, round: None }).await? {
-        Response::Model { vector, .. } => Ok(vector),
+        Response::Model { vector, retired_ca_count, .. } => tls.retire_cas(retired_ca_count).map(|()| vector),
         response => Err(build_response_error(&response)),
     }
 }

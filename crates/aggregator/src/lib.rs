@@ -54,11 +54,13 @@ async fn run_node(config: AggregatorConfig, config_path: PathBuf) -> anyhow::Res
     let first_ca = CaChain::parse(&config.credentials.ca_certificate)?.encode_first_ca();
     let mut directory = DataDirectory::open(&config.data_directory, &first_ca)?;
     directory.limit_bytes = config.disk_limit.unwrap_or(u64::MAX);
+    // `config` may be older than a retirement.
+    tls.retire_cas(metadata::read_retired_ca_count(&directory))?;
     let listener = bind_listener(config.listen).with_context(|| format!("cannot listen on {}", config.listen))?;
     let control = ControlClient::new(tls.clone(), config.coordinators.clone());
     let renewer = Renewer::new(config_path, tls.clone(), control.clone());
     tokio::spawn(async move { renewer.run_checks().await });
-    let vector = control::fetch_vector(&control).await?;
+    let vector = control::fetch_vector(&control, &tls).await?;
     let (scrub_sender, scrub_requests) = tokio::sync::mpsc::unbounded_channel();
     let node = Arc::new(Node::new(config, tls, control, vector, directory, scrub_sender)?);
     let (timeline_sender, timelines) = tokio::sync::watch::channel(Default::default());

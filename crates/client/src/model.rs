@@ -79,7 +79,7 @@ impl Client {
             return Ok((name, model));
         }
         let response = self.call(Request::GetModel { with_layout: true, round: self.model.round }).await?;
-        let model = expect_response!(response, Response::Model { name, vector, layout: Some(layout), frozen } => {
+        let model = expect_response!(response, Response::Model { name, vector, layout: Some(layout), frozen, .. } => {
             (name, Model { origin: name.origin, layout, vector, frozen })
         })?;
         Ok(self.model.last_model.lock().insert(model).clone())

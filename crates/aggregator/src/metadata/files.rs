@@ -27,7 +27,7 @@ pub struct MetadataFiles {
 
 impl MetadataFiles {
     pub fn new(directory: &Arc<DataDirectory>) -> Self {
-        Self { path: directory.sums_path.with_file_name("metadata"), directory: directory.clone() }
+        Self { path: get_metadata_path(directory), directory: directory.clone() }
     }
 
     /// Returns the head, unless it is missing or damaged, and the rounds and the pages of actions that have a file.
@@ -84,6 +84,16 @@ impl MetadataFiles {
         append_and_sync(&mut file, &[&Digest::hash_parts(&[&body]).0, body.as_slice()].concat())?;
         self.persist_file(file.into_temp_path(), &self.path.join(HEAD_FILE))
     }
+}
+
+fn get_metadata_path(directory: &DataDirectory) -> PathBuf {
+    directory.sums_path.with_file_name("metadata")
+}
+
+/// Returns 0 without a readable head.
+pub fn read_retired_ca_count(directory: &DataDirectory) -> u32 {
+    let bytes = fs::read(get_metadata_path(directory).join(HEAD_FILE)).unwrap_or_default();
+    decode_head(&bytes).map_or(0, |head| head.retired_ca_count)
 }
 
 fn measure_file_bytes(path: &Path) -> u64 {

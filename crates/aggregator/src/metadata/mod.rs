@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+pub use files::read_retired_ca_count;
 use files::{MetadataFiles, append_and_sync};
 use shardfold_core::error::{Error, ErrorCode};
 use shardfold_core::identity::Identity;
@@ -55,7 +56,6 @@ pub async fn mirror_metadata(node: Arc<Node>, timelines: watch::Sender<TimelineI
     let mut mirror = Mirror { node, files, head: None, records: Default::default(), configuration: None };
     (mirror.head, mirror.records) =
         mirror.run_blocking(MetadataFiles::open_directory).await.context("cannot read metadata/")?;
-    mirror.node.tls.retire_cas(mirror.head.as_ref().map_or(0, |head| head.retired_ca_count))?;
     loop {
         let (node, request) = (mirror.node.clone(), Request::PollMetadata(Box::new(mirror.build_position_report())));
         let response = tokio::select! {

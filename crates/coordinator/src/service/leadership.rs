@@ -148,6 +148,14 @@ impl Leadership {
         self.update_decisions(|decisions, _, now_ms| decisions.leader.record_decided_change(now_ms)).await;
     }
 
+    /// Returns once a quorum has confirmed the leadership after this call, or `None` if the leadership ends first.
+    pub async fn wait_for_confirmation(&self) -> Option<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.reads.lock().push(sender);
+        self.read_added.notify_one();
+        self.ended.run_until_cancelled(receiver).await?.ok()
+    }
+
     async fn run_steps(
         &self,
         identity: Option<&Identity>,
@@ -157,10 +165,7 @@ impl Leadership {
     ) -> Option<Step> {
         let poll_deadline = tokio::time::Instant::now() + Duration::from_millis(poll_ms);
         if leader::is_linearizable(request) {
-            let (sender, receiver) = oneshot::channel();
-            self.reads.lock().push(sender);
-            self.read_added.notify_one();
-            receiver.await.ok()?;
+            self.wait_for_confirmation().await?;
         }
         let machine = &self.raft_node.storage.machine;
         let rounds =

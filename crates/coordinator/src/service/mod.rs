@@ -27,7 +27,7 @@ pub use server::serve_connections;
 use shardfold_core::cluster::{Command, FeatureVersion};
 use shardfold_core::error::Result;
 use shardfold_core::identity::Identity;
-use shardfold_core::leader::{Attempt, Step, build_leaderless_status, compute_site_poll_ms};
+use shardfold_core::leader::{Attempt, Step, build_leaderless_status, compute_site_poll_ms, is_linearizable};
 use shardfold_core::protocol::control::{LONG_POLL_MS, Request, Response};
 use shardfold_core::protocol::view::{ClusterStatus, Health, NodeState};
 use shardfold_core::settings::NodeRole;
@@ -160,6 +160,26 @@ impl Service {
         }
         let leadership = self.leadership.read().clone();
         let Some(leadership) = leadership else { return self.handle_without_leadership(identity, request).await };
+        let response = self.handle_as_leader(&leadership, identity, request, attempt, poll_ms).await;
+        // A deposed leader lacks the nodes, sites and operators that its successor has added, and no caller retries a refusal.
+        let is_unconfirmed = !is_linearizable(request) || matches!(identity, Some(Identity::Aggregator(_)));
+        if is_unconfirmed
+            && matches!(&response, Response::Error(error) if !error.code.is_retryable())
+            && leadership.wait_for_confirmation().await.is_none()
+        {
+            return self.redirect_request(identity, request);
+        }
+        response
+    }
+
+    async fn handle_as_leader(
+        &self,
+        leadership: &Leadership,
+        identity: Option<&Identity>,
+        request: &Request,
+        attempt: Attempt,
+        poll_ms: u64,
+    ) -> Response {
         // Boxed, so that the tasks of site connections do not reserve the memory of this future.
         if let Some(Identity::Aggregator(node)) = identity
             && let Some(response) = Box::pin(self.mirrors.handle_request(&self.get_raft_node(), node, request)).await

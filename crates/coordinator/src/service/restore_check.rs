@@ -56,7 +56,13 @@ pub async fn propose_command_as(raft_node: &RaftNode, caller: Option<Identity>, 
 /// An aggregator needs the model to start, and so to report what it has stored.
 pub fn build_start_response(state: &ClusterState) -> Result<Response> {
     let (name, vector) = (state.find_model_name(RoundId(u64::MAX)), state.get_model().vector.clone());
-    Ok(Response::Model { name, vector, layout: None, frozen: None })
+    Ok(Response::Model {
+        name,
+        vector,
+        layout: None,
+        frozen: None,
+        retired_ca_count: state.get_trusted_cas().first_index,
+    })
 }
 
 pub fn format_silent_names(specs: &[&NodeSpec], reports: &PositionReports) -> String {

@@ -199,7 +199,8 @@ impl Leader {
                 let id = round.unwrap_or(RoundId(u64::MAX));
                 let Model { layout, vector, frozen, .. } = state.find_model(id);
                 let (layout, frozen) = if with_layout { (Some(layout), frozen) } else { (None, None) };
-                respond(Response::Model { name: state.find_model_name(id), vector, layout, frozen })
+                let retired_ca_count = state.get_trusted_cas().first_index;
+                respond(Response::Model { name: state.find_model_name(id), vector, layout, frozen, retired_ca_count })
             }
             Request::GetDirectory => respond(build_directory(state, identity)),
             Request::RenewCertificate { .. } if identity.is_operator() => {

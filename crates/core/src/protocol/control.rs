@@ -240,6 +240,9 @@ pub enum Response {
         layout: Option<Arc<Layout>>,
         name: crate::model::ModelName,
         frozen: Option<FrozenTensors>,
+        /// An aggregator applies it before it accepts a connection.
+        #[serde(default)]
+        retired_ca_count: u32,
     },
     Directory {
         nodes: Vec<NodeSpec>,
