@@ -3,7 +3,7 @@
 import shutil
 
 from tests.support.command import EXIT_USAGE
-from tests.test_firewalls import HOST, pytestmark, remote_cluster  # noqa: F401
+from tests.test_firewalls import HOST, NODE_PORTS, pytestmark, remote_cluster  # noqa: F401
 
 
 def test_node_add_without_the_files_of_members_keeps_a_drain(remote_cluster, tmp_path):  # noqa: F811
@@ -39,3 +39,16 @@ def test_concurrent_additions_give_one_host_one_failure_domain(remote_cluster, t
         )
         additions.append(cluster.start_command("node", "add", cluster.directory, inventory=inventory_path))
     assert sorted(addition.wait_for_exit().exit_code for addition in additions) == [0, *[EXIT_USAGE] * 3]
+
+
+def test_node_add_refuses_an_address_of_a_running_member(remote_cluster, tmp_path):  # noqa: F811
+    cluster, inventory_path = remote_cluster, tmp_path / "new.toml"
+    used_address = f"{HOST}:{NODE_PORTS['a1']}"
+    for addresses in [
+        f'address = "{used_address}"',
+        f'address = "{HOST}:7406"\npublic_address = "{used_address}"',
+    ]:
+        inventory_path.write_text(f'[[aggregator]]\nname = "a3"\n{addresses}\n')
+        result = cluster.run_command("node", "add", cluster.directory, inventory=inventory_path)
+        result.expect_error(EXIT_USAGE, f"{used_address} of a1")
+    assert {node["name"] for node in cluster.get_status()["nodes"]} == set(NODE_PORTS)

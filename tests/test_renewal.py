@@ -8,7 +8,7 @@ import tomllib
 
 import pytest
 
-from tests.support.command import Process, wait_until
+from tests.support.command import EXIT_REFUSED, Process, wait_until
 from tests.support.polling import list_failures, poll_until
 from tests.support.resources import list_sockets
 from tests.support.workload import Workload
@@ -256,3 +256,17 @@ def test_node_add_does_not_recreate_a_drained_node(start_cluster, workload):
     cluster.kill_nodes("aggregator-0")
     shutil.rmtree(cluster.directory / "nodes/aggregator-0")
     assert cluster.run_command("node", "add", cluster.directory).expect_success()["nodes"] == ["aggregator-3"]
+
+
+@pytest.mark.parametrize("site", [None, 1])
+def test_renewal_by_a_coordinator_whose_clock_is_years_behind_keeps_the_profile(
+    start_cluster, workload, site
+):
+    cluster = start_cluster(workload.model_path, [1], coordinators=1, aggregators=2)
+    cluster.control_clocks("coordinator-0")
+    profile_text = cluster.get_profile(site).read_text()
+    cluster.clocks.set_offset("coordinator-0", -3 * 365 * 86_400)
+    cluster.run_command("renew", site=site).expect_error(EXIT_REFUSED, "outdated CA or clock")
+    assert cluster.get_profile(site).read_text() == profile_text
+    cluster.clocks.set_offset("coordinator-0", 0)
+    cluster.run_command("round", "list", site=site).expect_success()

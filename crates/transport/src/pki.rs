@@ -92,6 +92,11 @@ impl CertificateAuthority {
         })
     }
 
+    /// Returns credentials of `Identity::AUTHORITY` that trust no CA that `known` has as retired.
+    pub fn issue_own_credentials(&self, known: &Credentials) -> Result<Credentials> {
+        Ok(Credentials { retired_ca_count: known.retired_ca_count, ..self.issue_credentials(&Identity::AUTHORITY)? })
+    }
+
     pub(crate) fn sign_message(&self, message: &[u8]) -> Result<Vec<u8>> {
         self.issuer.key().sign(message).map_err(|error| build_credential_error("ca_private_key", error))
     }

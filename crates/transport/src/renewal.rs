@@ -73,7 +73,12 @@ pub async fn renew_credentials(file: &mut IdentityFile, control: &ControlClient,
     }
     let mut issued =
         control.request_credentials(|request_pem| Request::RenewCertificate { request_pem }, retry_for).await?;
-    if !CaChain::parse(&issued.ca_certificate)?.is_extension_of(CaChain::parse(&file.credentials.ca_certificate)?) {
+    // A signer whose clock is far behind issues a certificate that has expired, or soon will.
+    let read_expiry = |credentials| describe_credentials(credentials).map(|record| get_expiry(&record));
+    let min_expiry = read_expiry(&file.credentials)?.min(SystemTime::now() + RENEWAL_MARGIN);
+    if read_expiry(&issued)? < min_expiry
+        || !CaChain::parse(&issued.ca_certificate)?.is_extension_of(CaChain::parse(&file.credentials.ca_certificate)?)
+    {
         return Err(build_outdated_signer_error());
     }
     issued.retired_ca_count = issued.retired_ca_count.max(file.credentials.retired_ca_count);
@@ -81,6 +86,10 @@ pub async fn renew_credentials(file: &mut IdentityFile, control: &ControlClient,
     TlsContext::new(&issued)?;
     file.credentials = issued;
     Ok(())
+}
+
+fn get_expiry(record: &CertificateRecord) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_millis(record.expires_at_ms)
 }
 
 fn build_outdated_signer_error() -> Error {
@@ -157,8 +166,7 @@ impl Renewer {
         loaded?;
         let (_lock, stored) = self.load_file().await?;
         let (record, mut file) = (describe_credentials(&stored.credentials)?, stored.clone());
-        let expires_at = SystemTime::UNIX_EPOCH + Duration::from_millis(record.expires_at_ms);
-        if record.ca_index < trusted.last_index || expires_at < SystemTime::now() + RENEWAL_MARGIN {
+        if record.ca_index < trusted.last_index || get_expiry(&record) < SystemTime::now() + RENEWAL_MARGIN {
             renew_credentials(&mut file, &self.control, CALL_TIMEOUT).await?;
             let renewed = describe_credentials(&file.credentials)?;
             if !renewed.is_newer_than(&record) || renewed.ca_index < trusted.last_index {

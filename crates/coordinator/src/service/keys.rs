@@ -5,9 +5,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use shardfold_config::{CoordinatorConfig, Credentials, write_private_file};
+use shardfold_config::{CoordinatorConfig, write_private_file};
 use shardfold_core::error::{Error, ErrorCode, Result};
-use shardfold_core::identity::Identity;
 use shardfold_transport::pki::CertificateAuthority;
 use shardfold_transport::renewal::{Renewer, read_authority};
 use shardfold_transport::{ControlClient, TlsContext};
@@ -28,14 +27,10 @@ pub struct Keys {
     renewer: Option<Renewer>,
 }
 
-fn issue_client_credentials(authority: &CertificateAuthority, own: &Credentials) -> Result<Credentials> {
-    Ok(Credentials { retired_ca_count: own.retired_ca_count, ..authority.issue_credentials(&Identity::AUTHORITY)? })
-}
-
 impl Keys {
     pub fn new(config: &CoordinatorConfig, config_path: Option<PathBuf>, tls: TlsContext) -> Result<Self> {
         let authority = CertificateAuthority::from_pem(&config.credentials.ca_certificate, &config.ca_private_key)?;
-        let client_tls = TlsContext::new(&issue_client_credentials(&authority, &config.credentials)?)?;
+        let client_tls = TlsContext::new(&authority.issue_own_credentials(&config.credentials)?)?;
         let client = ControlClient::new(client_tls.clone().with_private_addresses(), config.coordinators.clone());
         let renewer = config_path.map(|path| Renewer::new(path, tls.clone(), client.clone()));
         let (authority, retirement_path) =
@@ -101,7 +96,7 @@ impl Keys {
         if let Some(file) = &*renewer.replacements.borrow()
             && let Some(authority) = read_authority(file)?
         {
-            self.client_tls.replace_credentials(&issue_client_credentials(&authority, &file.credentials)?)?;
+            self.client_tls.replace_credentials(&authority.issue_own_credentials(&file.credentials)?)?;
             *current = Arc::new(authority);
         }
         Ok(())

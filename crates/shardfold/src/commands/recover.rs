@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use clap::Args;
 use serde_json::json;
 use shardfold_config::Profile;
-use shardfold_core::identity::Identity;
 use shardfold_core::protocol::metadata::RecoveryOptions;
 
 use super::records::finish_with_gaps;
@@ -30,7 +29,7 @@ pub async fn recover_cluster(arguments: RecoverArguments, context: &Context) -> 
     let RecoverArguments { skip_silent, discard_unrecoverable, authority } = arguments;
     let mut caller = Profile::load(context.get_profile_path()?)?;
     if let Some(path) = authority {
-        caller.credentials = load_authority(&path)?.issue_credentials(&Identity::AUTHORITY)?;
+        caller.credentials = load_authority(&path)?.issue_own_credentials(&caller.credentials)?;
     }
     let client = context.create_client_for(&caller)?;
     client.recover_state(RecoveryOptions { skip_silent, discard_unrecoverable }).await?;

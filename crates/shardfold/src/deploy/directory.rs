@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use shardfold_aggregator::choose_thread_count;
 use shardfold_config::{
-    AggregatorConfig, CoordinatorConfig, FORMAT_VERSION, FileLock, Profile, load_versioned, save_versioned,
+    AggregatorConfig, CoordinatorConfig, Credentials, FORMAT_VERSION, FileLock, Profile, load_versioned, save_versioned,
 };
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
@@ -147,7 +147,7 @@ impl ClusterDirectory {
             write_profile(Identity::Site { site, generation: 0 }, self.get_site_profile_path(site))?;
         }
         for plan in plans {
-            self.write_node(&authority, plan, &genesis.nodes)?;
+            self.write_node(&authority, 0, plan, &genesis.nodes)?;
             if plan.spec.role == NodeRole::Coordinator {
                 let config = CoordinatorConfig::load(&self.get_node_path(&plan.spec.name).join(CONFIG_FILE_NAME))?;
                 shardfold_coordinator::format_coordinator(&config, genesis).map_err(|error| {
@@ -159,12 +159,18 @@ impl ClusterDirectory {
     }
 
     /// Writes one node's configuration file and empty data directory. `nodes` contains every coordinator.
-    pub fn write_node(&self, authority: &CertificateAuthority, plan: &NodePlan, nodes: &[NodeSpec]) -> Result<()> {
+    pub fn write_node(
+        &self,
+        authority: &CertificateAuthority,
+        retired_ca_count: u32,
+        plan: &NodePlan,
+        nodes: &[NodeSpec],
+    ) -> Result<()> {
         let NodePlan { spec, listen, monitor_listen, resources, core_share } = plan.clone();
         let node_path = self.get_node_path(&spec.name);
         let data_directory = PathBuf::from("data");
         create_private_directory(&node_path.join(&data_directory))?;
-        let credentials = authority.issue_credentials(&spec.build_identity())?;
+        let credentials = Credentials { retired_ca_count, ..authority.issue_credentials(&spec.build_identity())? };
         let coordinators = list_coordinator_addresses(nodes, |node| &node.private_address);
         let config_path = node_path.join(CONFIG_FILE_NAME);
         match spec.role {

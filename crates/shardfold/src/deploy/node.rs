@@ -12,7 +12,7 @@ use shardfold_core::gateway::split_address;
 use shardfold_core::ids::NodeName;
 use shardfold_core::protocol::view::{NodeState, NodeStatus};
 use shardfold_core::settings::{NodeRole, NodeSpec};
-use shardfold_transport::ca_chain::is_same_cluster;
+use shardfold_transport::ca_chain::{CaChain, is_same_cluster};
 
 use super::directory::{ClusterDirectory, NodePlan};
 use super::inventory::{Inventory, check_failure_domains};
@@ -115,6 +115,14 @@ async fn add_nodes(arguments: AddArguments, context: &Context) -> Result<()> {
         None => context.load_client(&directory.get_operator_profile_path())?,
     };
     let (members, _) = client.get_directory().await?;
+    let trusted = client.get_access().await?.trusted_cas;
+    if CaChain::parse(authority.get_certificate_pem())?.count_cas() <= trusted.last_index {
+        return Err(build_argument_error(format!(
+            "the authority.toml in {} predates CA {}; replace it with the file that `ca rotate` wrote",
+            directory.path.display(),
+            trusted.last_index
+        )));
+    }
     // The files come second, so that a refused node leaves none.
     let add_node = async |plan: &NodePlan| {
         plan.resources.validate_values()?;
@@ -122,13 +130,14 @@ async fn add_nodes(arguments: AddArguments, context: &Context) -> Result<()> {
         if members.iter().all(|member| member.name != plan.spec.name) {
             client.add_node(plan.spec.clone()).await?;
         }
-        directory.write_node(&authority, plan, &client.get_directory().await?.0)
+        directory.write_node(&authority, trusted.first_index, plan, &client.get_directory().await?.0)
     };
 
     // A member that runs or was drained has had its files, also if they were moved or deleted since.
     let is_installed = |node: &NodeStatus| !matches!(node.state, NodeState::Down | NodeState::Unknown);
+    let statuses = client.list_nodes().await?;
     let installed_names: Vec<_> =
-        client.list_nodes().await?.into_iter().filter(is_installed).map(|node| node.name).collect();
+        statuses.iter().filter(|node| is_installed(node)).map(|node| node.name.clone()).collect();
 
     let (names, text) = match (&arguments.inventory, LocalCluster::is_cluster_directory(&directory.path)) {
         (None, true) => {
@@ -141,6 +150,7 @@ async fn add_nodes(arguments: AddArguments, context: &Context) -> Result<()> {
         }
         (Some(inventory_path), false) => {
             let inventory = Inventory::load(inventory_path, &arguments.aggregator)?;
+            check_addresses(&inventory, &members, &statuses)?;
             let mut names = Vec::new();
             let written_names = [installed_names, directory.list_node_names()?].concat();
             for plan in select_new_plans(&inventory, &members, &written_names)? {
@@ -182,6 +192,29 @@ fn describe_idle_aggregators(nodes: &[NodeStatus], added_names: &[NodeName]) -> 
              each one work with `model publish FILE --slices M`"
         )
     })
+}
+
+/// Refuses a new node at an address of a running member. The replacement of a stopped one may reuse its addresses.
+fn check_addresses(inventory: &Inventory, members: &[NodeSpec], statuses: &[NodeStatus]) -> Result<()> {
+    let may_be_stopped = |state| matches!(state, NodeState::Down | NodeState::Draining | NodeState::Drained);
+    let is_running =
+        |member: &&NodeSpec| statuses.iter().any(|node| node.name == member.name && !may_be_stopped(node.state));
+    let specs = inventory.plans.iter().map(|plan| &plan.spec);
+    for spec in specs.filter(|spec| members.iter().all(|member| member.name != spec.name)) {
+        for member in members.iter().filter(is_running) {
+            for (key, address, used_address) in [
+                ("address", &spec.private_address, &member.private_address),
+                ("public_address", &spec.public_address, &member.public_address),
+            ] {
+                if address == used_address {
+                    let message =
+                        format!("{} has the {key} {address} of {}, which is not down", spec.name, member.name);
+                    return Err(build_argument_error(message));
+                }
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Returns the plans of the nodes without files. An entry that contradicts a member is an error.

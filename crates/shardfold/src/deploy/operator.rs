@@ -6,7 +6,6 @@ use clap::Subcommand;
 use serde_json::json;
 use shardfold_config::Profile;
 use shardfold_core::error::Result;
-use shardfold_core::identity::Identity;
 use shardfold_core::protocol::access::AccessChange;
 
 use super::directory::{list_coordinator_addresses, load_authority};
@@ -41,7 +40,7 @@ pub async fn run_operator_command(command: OperatorCommand, context: &Context) -
             refuse_existing_output(&path)?;
             let client = if let Some(authority_path) = authority {
                 let mut caller = Profile::load(context.get_profile_path()?)?;
-                caller.credentials = load_authority(&authority_path)?.issue_credentials(&Identity::AUTHORITY)?;
+                caller.credentials = load_authority(&authority_path)?.issue_own_credentials(&caller.credentials)?;
                 context.create_client_for(&caller)?
             } else {
                 context.create_client()?

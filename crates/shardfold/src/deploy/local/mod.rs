@@ -201,7 +201,7 @@ impl LocalCluster {
         let mut operator = Profile::load(&self.get_operator_profile_path())?;
         // The first operator may be revoked, and authority.toml may be in offline storage.
         if let Ok(authority) = self.directory.load_authority() {
-            operator.credentials = authority.issue_credentials(&shardfold_core::identity::Identity::AUTHORITY)?;
+            operator.credentials = authority.issue_own_credentials(&operator.credentials)?;
         }
         let mut started: Vec<LocalNode> = Vec::new();
         let start_once = |node: &LocalNode| {
