@@ -88,3 +88,17 @@ def test_no_mask_is_computed_from_a_sum_that_one_site_dominates(start_cluster, t
     workload.check_commit(cluster, round_number, submits)
     frozen.kill()
     assert (explain_round(cluster, round_number)["masked_bytes"] == 0) == (heavy_site_count == 1)
+
+
+@pytest.mark.parametrize("scaled_lanes", [slice(None), slice(100)], ids=["all", "few"])
+def test_no_mask_is_computed_from_a_sum_that_one_site_dominates_by_its_values(
+    start_cluster, tmp_path, scaled_lanes
+):
+    workload = build_workload(tmp_path / "updates", heavy_site_count=PASS_SIZE)
+    workload.vectors[1][scaled_lanes] *= 50
+    np.save(workload.paths[1], workload.vectors[1])
+    cluster = start_cluster(workload.model_path, workload.sites, site_timeout="5m")
+    round_number, _, submits = upload_later_passes(cluster, workload)
+    cluster.run_command("site", "revoke", LOST_SITE).expect_success()
+    workload.check_commit(cluster, round_number, submits)
+    assert explain_round(cluster, round_number)["masked_bytes"] == 0

@@ -5,12 +5,16 @@ use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use super::Limits;
-use crate::chain::{Group, Members, Offer, Pass, RoundShape, SumName, build_chain};
+use crate::chain::{Group, Member, Members, Offer, Pass, RoundShape, SumName, build_chain};
 use crate::ids::SiteId;
 use crate::protocol::assignment::RoundAssignment;
+use crate::statistics::Statistic;
 
 /// About this many sites form a segment. A dropout makes the others resend, and a summary takes 1.25 inputs' space.
 pub(super) const SEGMENT_SITE_COUNT: usize = 16;
+
+/// A site whose norm and largest magnitude are within this many medians counts with its own weight.
+const TYPICAL_STATISTIC_RATIO: f64 = 2.0;
 
 /// In a smaller round, a dropout would make too many of the sites resend.
 const MIN_MERGED_SITE_COUNT: usize = 128;
@@ -101,12 +105,11 @@ impl Chain {
     /// A segment keeps its ID for as long as it has the same sites.
     fn cut_segments(&mut self, members: &Members, assignment: &RoundAssignment, min_masked_site_count: u64) {
         let shape = &assignment.shape;
-        let weights = || {
-            members.iter().filter(|(_, member)| !member.is_dropped).map(|(site, member)| (*site, member.offer.weight))
-        };
-        let anonymous_weight = min_masked_site_count * weights().map(|(_, weight)| weight).max().unwrap_or(0);
+        let weights = compute_effective_weights(members);
+        let anonymous_weight =
+            min_masked_site_count.saturating_mul(weights.iter().map(|&(_, weight)| weight).max().unwrap_or(0));
         let mean_weight = self.passes.last().map_or(0, |pass| pass.total_weight / members.len() as u64);
-        let (mut weights, mut max_weight, mut first_site_index) = (weights().peekable(), 0, 0);
+        let (mut weights, mut max_weight, mut first_site_index) = (weights.into_iter().peekable(), 0, 0);
         let (mut undecided_groups, mut absent_weight) = (assignment.undecided_groups.iter().peekable(), 0);
         let previous = std::mem::take(&mut self.segments);
         for pass in &self.passes {
@@ -127,7 +130,7 @@ impl Chain {
                     let index = previous.partition_point(|segment| segment.id.first_site < first_site);
                     // The round's lowest site supplies the copied lanes, which a summary leaves unchanged.
                     let is_maskable = site_count as u64 >= min_masked_site_count
-                        && preceding_weight >= (min_masked_site_count * max_weight).max(1);
+                        && preceding_weight >= min_masked_site_count.saturating_mul(max_weight).max(1);
                     let unchanged =
                         previous.get(index).filter(|old| old.sites == sites && (is_maskable || !old.is_maskable));
                     self.next_serial += 1;
@@ -223,6 +226,27 @@ impl Chain {
         let index = self.segments.partition_point(|segment| segment.id.first_site <= site).checked_sub(1)?;
         Some(&self.segments[index]).filter(|segment| segment.find_position(site).is_some())
     }
+}
+
+/// Returns the weights of the contributing sites. A norm or largest magnitude of k times `TYPICAL_STATISTIC_RATIO` medians
+/// multiplies a weight by k, because such a site dominates a sum as a heavier one would.
+fn compute_effective_weights(members: &Members) -> Vec<(SiteId, u64)> {
+    let contributing = || members.iter().filter(|(_, member)| !member.is_dropped);
+    let mut weights: Vec<_> = contributing().map(|(&site, member)| (site, member.offer.weight)).collect();
+    for statistic in Statistic::ALL {
+        let get_value =
+            |offer: Offer| offer.statistics.map_or(0.0, |statistics| f64::from(statistics.get_value(statistic)));
+        let mut values: Vec<_> = contributing().map(|(_, member)| get_value(member.offer)).collect();
+        let Some(last_index) = values.len().checked_sub(1) else { break };
+        let max_typical_value =
+            TYPICAL_STATISTIC_RATIO * *values.select_nth_unstable_by(last_index / 2, f64::total_cmp).1;
+        for ((_, weight), (_, &Member { offer, .. })) in weights.iter_mut().zip(contributing()) {
+            if get_value(offer) > max_typical_value {
+                *weight = ((offer.weight as f64 * get_value(offer) / max_typical_value) as u64).max(*weight);
+            }
+        }
+    }
+    weights
 }
 
 fn add_weights(sites: &[(SiteId, Offer)]) -> u64 {
