@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from tests.support.command import EXIT_REFUSED
+from tests.support.command import EXIT_ABORTED, EXIT_REFUSED, wait_until
 
 # The first and third 32-bit words of XXH3's default secret, which key one accumulator in two stripes.
 SECRET_WORDS = (0x396CFEB8, 0x2C81017C)
@@ -26,3 +26,26 @@ def test_updates_with_equal_checksums_are_distinguished(start_cluster, tmp_path)
     updates = ["--update", f"1={second_path}", "--update", f"2={first_path}"]
     message = cluster.run_command("verify", round_number, *updates).expect_error(1)["message"]
     assert "not the one offered" in message and "site 1" in message
+
+
+def test_two_sums_under_one_name_abort_the_round(start_cluster, tmp_path):
+    update, update_path = np.ones(1024, np.float32), tmp_path / "update.npy"
+    update.view(np.uint32)[[0, 16]] = SECRET_WORDS
+    np.save(update_path, update)
+    cluster = start_cluster(update_path, [1], slices=1, aggregators=2, coordinators=1)
+    round_number = cluster.open_round(min_sites=1)
+
+    def wait_for_sum(node):
+        wait_until(lambda: list(cluster.get_data_directory(node).glob("sums/*")), f"sum on {node}")
+
+    cluster.kill_nodes("aggregator-1")
+    submit = cluster.start_submit(1, update_path, round_number)
+    wait_for_sum("aggregator-0")
+    cluster.kill_nodes("aggregator-0")
+    np.load(update_path, mmap_mode="r+")[[1, 17]] *= -1
+    cluster.start_nodes("aggregator-1")
+    wait_for_sum("aggregator-1")
+    cluster.start_nodes("aggregator-0")
+    submit.wait_for_exit(60).expect_error(EXIT_ABORTED, "different sums of the same updates")
+    committed = cluster.fetch_round(cluster.run_round({1: update_path}, min_sites=1))
+    assert np.array_equal(np.load(committed), np.load(update_path))

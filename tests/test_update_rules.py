@@ -178,3 +178,46 @@ def test_max_norm_bounds_each_value_of_a_site_that_understates_its_norm(cluster,
     with open_connection(address, context) as connection:
         reply = exchange_messages(connection, [{"Offer": {**request, "base": None, "waited_ms": 0}}])[-1]
     assert reply != "Done" and reply["Error"]["code"] == "value_limit"
+
+
+def offer_understated_norm(cluster, update_path, max_norm):
+    """Opens a round in which site 1 offers `update_path` with a norm of 1. A `submit` resumes that offer."""
+    cluster.run_round({1: update_path}, min_sites=1)
+    statement = cluster.run_command("receipt", "get", 1, cluster.get_output_path(), site=1).expect_success()
+    cluster.run_command("settings", "set", max_norm=max_norm).expect_success()
+    round_number = cluster.open_round(min_sites=1)
+    statistics = {"norm": 1.0, "max_magnitude": 1.0}
+    offer = {"weight": 1, "digest": bytes.fromhex(statement["update_digest"]), "statistics": statistics}
+    layout_id = bytes.fromhex(statement["vector"]["layout_id"])
+    request = {"round": round_number, "offer": offer, "layout_id": layout_id, "base": None, "waited_ms": 0}
+    address, context = get_node_address(cluster, "coordinator-0"), create_tls_context(cluster.get_profile(1))
+    with open_connection(address, context) as connection:
+        assert exchange_messages(connection, [{"Offer": request}])[-1] == "Done"
+    return round_number
+
+
+def test_site_that_understates_its_norm_is_dropped(start_cluster, tmp_path):
+    """Site 1's norm is 64, and no aggregator's share of it exceeds the limit. Site 2's is the limit."""
+    paths = {site: tmp_path / f"{site}.npy" for site in (1, 2)}
+    np.save(paths[1], np.ones(4096, np.float32))
+    np.save(paths[2], np.full(4096, 63 / 64, np.float32))
+    cluster = start_cluster(paths[1], paths, aggregators=3, coordinators=1)
+    round_number = offer_understated_norm(cluster, paths[1], max_norm=63)
+    dropped, honest = [cluster.start_submit(site, path, round_number) for site, path in paths.items()]
+    assert (
+        dropped.wait_for_exit().expect_error(EXIT_REFUSED, "norm of at least")["error"] == "dropped_bad_data"
+    )
+    honest.wait_for_exit().expect_success()
+    assert_same_bits(np.load(cluster.fetch_round(round_number)), np.load(paths[2]))
+
+
+def test_true_norm_at_the_limit_survives_moved_slices(start_cluster, tmp_path):
+    update_path = tmp_path / "update.npy"
+    np.save(update_path, np.ones(1 << 20, np.float32))
+    cluster = start_cluster(update_path, [1], aggregators=3, coordinators=1)
+    cluster.run_command("settings", "set", max_norm=1024).expect_success()
+    round_number = cluster.open_round(min_sites=1)
+    submit = cluster.start_submit(1, update_path, round_number, max_rate="500kB/s", no_compression=True)
+    submit.wait_for_bytes_sent(2 << 20)
+    cluster.run_command("node", "drain", "aggregator-0").expect_success()
+    submit.wait_for_exit().expect_success()

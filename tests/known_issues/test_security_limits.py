@@ -1,14 +1,15 @@
-"""The limits of checksums, masks, admission and norms that docs/security.md states."""
+"""The limits of checksums, admission and norms that docs/security.md states."""
 
 import contextlib
 import ssl
 
 import numpy as np
 
-from tests.support.connections import create_tls_context, exchange_messages, get_node_address, open_connection
+from tests.support.command import wait_until
+from tests.support.connections import create_tls_context, get_node_address, open_connection
 from tests.support.known_bugs import check_promise, known_bug
-from tests.test_rebasing import LOST_SITE, PASS_SIZE, build_workload, explain_round, upload_later_passes
 from tests.test_update_identity import SECRET_WORDS
+from tests.test_update_rules import offer_understated_norm
 
 
 @known_bug("K16", "other bytes than the offered ones enter the result if their XXH3 checksum is equal")
@@ -28,21 +29,6 @@ def test_file_that_changes_without_changing_its_checksum_stays_out_of_the_result
         committed = np.load(cluster.fetch_round(round_number))
         with check_promise():
             assert np.flatnonzero(committed != offered).tolist() == []
-
-
-@known_bug("K17", "masks are computed from a sum that one site dominates by its values")
-def test_no_mask_is_computed_from_a_sum_that_one_site_dominates_by_its_values(start_cluster, tmp_path):
-    workload = build_workload(tmp_path / "updates", heavy_site_count=PASS_SIZE)
-    workload.vectors[1] *= 1000
-    np.save(workload.paths[1], workload.vectors[1])
-    cluster = start_cluster(workload.model_path, workload.sites, spool_limit="0B", site_timeout="5m")
-    cluster.environment |= {"TOKIO_WORKER_THREADS": "2", "RAYON_NUM_THREADS": "2"}
-    round_number, _, submits = upload_later_passes(cluster, workload)
-    cluster.run_command("site", "revoke", LOST_SITE).expect_success()
-    workload.check_commit(cluster, round_number, submits)
-    masked_bytes = explain_round(cluster, round_number)["masked_bytes"]
-    with check_promise():
-        assert masked_bytes == 0
 
 
 @known_bug("K18", "connections without a certificate can use the capacity of the cluster class", is_race=True)
@@ -69,24 +55,20 @@ def test_unauthenticated_connections_leave_handshakes_for_an_operator(start_clus
         assert error is None
 
 
-@known_bug("K21", "`--max-norm` trusts the norm in the site's offer")
-def test_update_with_an_understated_norm_is_in_no_result(start_cluster, tmp_path):
-    """The true norm is 64. `submit` resumes the offer that the test has sent."""
+@known_bug("K21", "an aggregator that restarts forgets the sums of squares of its sealed sums")
+def test_update_with_an_understated_norm_is_in_no_result_after_a_restart(start_cluster, tmp_path):
     update_path = tmp_path / "update.npy"
     np.save(update_path, np.ones(4096, np.float32))
-    cluster = start_cluster(update_path, [1], aggregators=2, coordinators=1)
-    cluster.run_round({1: update_path}, min_sites=1)
-    statement = cluster.run_command("receipt", "get", 1, tmp_path / "receipt.json", site=1).expect_success()
-    cluster.run_command("settings", "set", max_norm=2).expect_success()
-    round_number = cluster.open_round(min_sites=1)
-    statistics = {"norm": 1.0, "max_magnitude": 1.0}
-    offer = {"weight": 1, "digest": bytes.fromhex(statement["update_digest"]), "statistics": statistics}
-    layout_id = bytes.fromhex(statement["vector"]["layout_id"])
-    request = {"round": round_number, "offer": offer, "layout_id": layout_id, "base": None, "waited_ms": 0}
-    address, context = get_node_address(cluster, "coordinator-0"), create_tls_context(cluster.get_profile(1))
-    with open_connection(address, context) as connection:
-        assert exchange_messages(connection, [{"Offer": request}])[-1] == "Done"
-    cluster.submit_update(1, update_path, round_number)
+    cluster = start_cluster(update_path, [1], slices=1, aggregators=2, coordinators=1)
+    round_number = offer_understated_norm(cluster, update_path, max_norm=2)
+    cluster.kill_nodes("aggregator-1")
+    submit = cluster.start_submit(1, update_path, round_number)
+    directory = cluster.get_data_directory("aggregator-0")
+    wait_until(lambda: list(directory.glob(f"sums/round-{round_number}-*")), "sealed sum")
+    cluster.kill_nodes("aggregator-0")
+    cluster.start_nodes("aggregator-0")
+    cluster.start_nodes("aggregator-1")
+    submit.wait_for_exit()
     state = cluster.show_round(round_number)["state"]
     with check_promise():
         assert state != "committed"

@@ -18,6 +18,7 @@ mod intake;
 mod job;
 mod log;
 mod memory;
+mod norms;
 mod passes;
 mod progress;
 mod round;

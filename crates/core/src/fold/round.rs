@@ -9,6 +9,7 @@ use super::intake::Intake;
 use super::job::{BlockBuffer, Summary};
 use super::log::{Log, LogKey};
 use super::memory::{Memory, Quota, SUMMARY_BLOCK_COUNT};
+use super::norms::NormMeter;
 use super::passes::SEGMENT_SITE_COUNT;
 use super::progress::ProgressMeter;
 use super::scheduler::{History, Scheduler};
@@ -52,6 +53,7 @@ pub struct RoundFold<B> {
     admission: Admission,
     scheduler: Scheduler,
     progress: ProgressMeter,
+    norms: NormMeter,
     /// From the last time that the scheduler ran.
     snapshot: Snapshot,
     /// The last assignment, without its `changed_members`.
@@ -98,6 +100,7 @@ impl<B: Clone> RoundFold<B> {
             admission: Admission::new(&context),
             context,
             sums: Sums::new(),
+            norms: NormMeter::default(),
             intake: Intake::new(),
             scheduler: Scheduler::new(limits, carryover.history, now),
             progress: ProgressMeter::new(now),
@@ -168,7 +171,15 @@ impl<B: Clone> RoundFold<B> {
             &self.snapshot,
             member_count,
         );
-        RoundProgress { round: self.shape.round, first_needed_site: self.find_first_needed_site(), ..progress }
+        let sealed_group = self.sums.slices.values().filter_map(|fold| fold.sealed_groups.last()).max();
+        let last_site = sealed_group.map(|&index| self.shape.groups[index as usize].last_site);
+        let square_sums = last_site.map(|site| self.norms.list_square_sums(site)).unwrap_or_default();
+        RoundProgress {
+            round: self.shape.round,
+            first_needed_site: self.find_first_needed_site(),
+            square_sums,
+            ..progress
+        }
     }
 
     /// Starts what work it can and returns all pending actions.
@@ -243,6 +254,11 @@ impl<B: Clone> RoundFold<B> {
             let offers = context.chain.passes.iter().flat_map(|pass| pass.sites.iter().copied());
             for site in context.sites.replace_sites(offers, &context.memory, context.now) {
                 context.log.discard_entries(LogKey::Inputs(site));
+                self.norms.remove_site(site);
+            }
+            // The new owner of a slice counts it too.
+            if self.sums.slices.keys().any(|slice| assignment.slices.binary_search(slice).is_err()) {
+                self.norms = NormMeter::default();
             }
             context.memory.fit_chain(&context.chain, &context.geometry);
             self.sums.assign_slices(context, &assignment.slices);
@@ -382,6 +398,13 @@ impl<B: Clone> RoundFold<B> {
             }
         }
         true
+    }
+
+    /// Follows `handle_payload` of the same block, while `Assignment::is_norm_checked`.
+    pub fn handle_square_sum(&mut self, site: SiteId, address: RowAddress, square_sum: f64) {
+        if let Some(fold) = self.sums.slices.get(&address.slice) {
+            self.norms.record_block(site, fold.rows.start + address.block, square_sum);
+        }
     }
 
     pub fn handle_folded(&mut self, FoldOutcome { row, address, summary, step, mut memory }: FoldOutcome<B>) {

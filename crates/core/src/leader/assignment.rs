@@ -51,6 +51,7 @@ impl Leader {
             replicas: self.aggregators.list_replicas(aggregator),
             surplus_replica_bytes: self.aggregators.count_surplus_replica_bytes(aggregator),
             verification_id: aggregator.verification_id,
+            is_norm_checked: state.settings.max_norm.is_some(),
             surplus_sums: aggregator.surplus_sums.clone(),
         }
     }

@@ -42,10 +42,20 @@ pub(super) struct Replication {
     pub repair_keys: BTreeSet<SumKey>,
     /// The sealed sums of the live round that lack a copy, or may. While one slice lags, many others have theirs.
     pending_keys: BTreeSet<SumKey>,
+    /// The latest sum of a live round that had two different digests, and the reason to abort that round.
+    divergence: Option<(RoundId, String)>,
     last_checked_round: RoundId,
     next_scan_at: u64,
     /// The aggregators to or from which a copy that the live round needs has timed out.
     pub stalled_aggregators: BTreeMap<AggregatorIndex, &'static str>,
+}
+
+impl Replication {
+    /// Returns the reason to abort `round`, once one of its sums has had two digests. At least one of them is not the sum
+    /// of the offered updates, and nothing shows which.
+    pub fn find_divergence(&self, round: RoundId) -> Option<String> {
+        self.divergence.as_ref().filter(|(id, _)| *id == round).map(|(_, reason)| reason.clone())
+    }
 }
 
 /// Returns every slice of the sum, and then those of its optimizer state.
@@ -68,6 +78,17 @@ impl Aggregators {
     pub(super) fn iterate_valid_copies(&self, key: SumKey, digest: Digest) -> impl Iterator<Item = SumCopy> + Clone {
         self.iterate_copies(key).filter(move |copy| copy.digest == digest)
     }
+
+    fn describe_divergence(&self, key: SumKey) -> Option<String> {
+        let mut copies = self.iterate_copies(key);
+        let first = copies.next()?;
+        let second = copies.find(|copy| copy.digest != first.digest)?;
+        Some(format!(
+            "{} and {} have different sums of the same updates for slice {}; a site sent two versions of its update, or \
+             a machine computed a wrong sum",
+            self[first.holder].spec.name, self[second.holder].spec.name, key.slice
+        ))
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -84,6 +105,7 @@ struct Planner<'a> {
     /// The aggregators that can store, in index order.
     ring: Vec<AggregatorIndex>,
     now: u64,
+    live_round: Option<RoundId>,
     previous: &'a BTreeMap<SumKey, Transfer>,
     pending_keys: &'a mut BTreeSet<SumKey>,
     transfers: BTreeMap<SumKey, Transfer>,
@@ -108,8 +130,13 @@ impl Planner<'_> {
 
     fn can_receive(&self, destination: AggregatorIndex, key: SumKey, digest: Digest) -> bool {
         let aggregator = &self.aggregators[destination];
+        // Only a commit decides between two digests, so only a repair may replace a copy.
+        let is_replaceable = || {
+            Some(key.name.round) != self.live_round
+                && self.aggregators.iterate_valid_copies(key, digest).all(|copy| copy.holder != destination)
+        };
         aggregator.can_store()
-            && !aggregator.sums.contains(&key)
+            && (!aggregator.sums.contains(&key) || is_replaceable())
             && self.aggregators.is_in_new_domain(destination, key, digest)
     }
 
@@ -305,6 +332,9 @@ impl Leader {
                 Some(_) => replication.pending_keys.insert(key),
                 None => replication.pending_keys.remove(&key),
             };
+            if let Some(reason) = aggregators.describe_divergence(key) {
+                replication.divergence = Some((key.name.round, reason));
+            }
         }
         replication.repair_keys.append(&mut aggregators.changed_keys);
         replication
@@ -331,6 +361,7 @@ impl Leader {
             aggregators,
             ring: aggregators.build_ring(),
             now: self.clock.get_now(),
+            live_round: state.get_live_round().map(|round| round.shape.round),
             previous: &replication.transfers,
             pending_keys: &mut replication.pending_keys,
             transfers: BTreeMap::new(),

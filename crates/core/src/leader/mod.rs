@@ -17,6 +17,7 @@ mod download_order;
 mod explain;
 mod leases;
 mod live;
+mod norms;
 mod outages;
 mod outliers;
 mod placement;
@@ -366,9 +367,13 @@ impl Leader {
         }
         if (is_changed || self.aggregators.is_inventory_changed)
             && !self.proposals_in_flight.contains(&ProposalId::Accept)
+            && self.replication.find_divergence(id).is_none()
             && let Some(acceptance) = self.live.as_ref().and_then(|live| live.find_acceptance(round, &self.aggregators))
         {
-            self.propose(ProposalId::Accept, Command::Accept(acceptance));
+            match norms::list_understated_norms(state, round, &self.aggregators) {
+                drops if drops.is_empty() => self.propose(ProposalId::Accept, Command::Accept(acceptance)),
+                drops => self.propose(ProposalId::Drop, Command::DropSites { round: id, drops }),
+            }
         }
     }
 
@@ -377,7 +382,8 @@ impl Leader {
         let live = self.live.as_mut().expect("a live round has a live state");
         let poll_ms = compute_site_poll_ms(state);
         let extension = live.review_deadline(round, &self.aggregators, poll_ms, now);
-        let abort_reason = live.find_lost_input(round, &self.aggregators, now);
+        let abort_reason =
+            live.find_lost_input(round, &self.aggregators, now).or_else(|| self.replication.find_divergence(id));
         let limits = leases::Limits {
             site_timeout_ms: leases::compute_site_timeout_ms(state, &self.aggregators),
             deadline_at_ms: live.deadline_at_ms,

@@ -49,6 +49,9 @@ pub struct Assignment {
     /// The slices of kept rounds to delete, because two other failure domains have verified theirs.
     #[serde(default)]
     pub surplus_sums: Vec<SumKey>,
+    /// The aggregator measures `RoundProgress::square_sums`.
+    #[serde(default)]
+    pub is_norm_checked: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -113,3 +113,13 @@ fn abort_for_a_lost_base_only_after_every_aggregator_has_indexed_it() {
         assert_eq!(harness.fixture.get_round().is_live(), is_live);
     }
 }
+
+#[test]
+fn repair_a_committed_sum_over_a_copy_with_another_digest() {
+    let mut harness = Harness::new(2, 2, 1);
+    harness.run_round();
+    harness.scripts[1].digest = Digest([1; 32]);
+    harness.run_for(1000);
+    let digests: Vec<_> = harness.get_assignment(1).copies.iter().map(|order| order.sum.digest).collect();
+    assert_eq!(digests, [Digest::default()]);
+}

@@ -35,6 +35,8 @@ struct Script {
     /// `None` follows the state.
     applied_version: Option<Version>,
     sums: BTreeSet<SumKey>,
+    /// That of all its sums.
+    digest: Digest,
     cold: ColdInventory,
     resources: Resources,
     progress: RoundProgress,
@@ -95,7 +97,7 @@ impl Harness {
 
     fn build_report(&mut self, index: usize) -> AggregatorReport {
         let (script, state) = (&self.scripts[index], &self.fixture.state);
-        let added = script.sums.iter().map(|&key| HeldSum { key, digest: Digest::default(), byte_count: 1 }).collect();
+        let added = script.sums.iter().map(|&key| HeldSum { key, digest: script.digest, byte_count: 1 }).collect();
         self.sequence += 1;
         AggregatorReport {
             object_secret: Default::default(),
