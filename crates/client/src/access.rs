@@ -8,7 +8,7 @@ use shardfold_config::{Credentials, IdentityFile, Profile};
 use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
-use shardfold_core::protocol::access::{AccessChange, AccessView};
+use shardfold_core::protocol::access::{AccessChange, AccessView, TrustedCas};
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::settings::NodeSpec;
 use shardfold_transport::RequestTagger;
@@ -61,11 +61,11 @@ impl Client {
         self.control.run_call(|| self.control.request_credentials(build_request, self.timeout)).await
     }
 
-    pub async fn report_certificate(&self) -> Result<()> {
+    pub async fn report_certificate(&self) -> Result<TrustedCas> {
         let send_report = || async {
             self.control.report_certificate(describe_credentials(&self.get_credentials())?, self.timeout).await
         };
-        self.control.run_call(send_report).await.map(drop)
+        self.control.run_call(send_report).await
     }
 
     pub async fn change_access(&self, change: AccessChange) -> Result<()> {

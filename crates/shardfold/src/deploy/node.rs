@@ -115,7 +115,8 @@ async fn add_nodes(arguments: AddArguments, context: &Context) -> Result<()> {
         None => context.load_client(&directory.get_operator_profile_path())?,
     };
     let (members, _) = client.get_directory().await?;
-    let trusted = client.get_access().await?.trusted_cas;
+    // Unlike `get_access`, this is answered while no aggregator stores changes, as when all must be replaced.
+    let trusted = client.report_certificate().await?;
     if CaChain::parse(authority.get_certificate_pem())?.count_cas() <= trusted.last_index {
         return Err(build_argument_error(format!(
             "the authority.toml in {} predates CA {}; replace it with the file that `ca rotate` wrote",
