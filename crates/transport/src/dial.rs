@@ -1,16 +1,63 @@
-//! Connects to whichever address of a name answers first (Happy Eyeballs, RFC 8305).
+//! Connects to whichever address of a name answers first (Happy Eyeballs, RFC 8305), within a timeout that follows the path.
 
+use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use shardfold_core::protocol::data::OPENING_ROUND_TRIP_COUNT;
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::socket::{MAX_SCALED_TIMEOUT, read_round_trip};
+use crate::tls::run_with_variable_timeout;
 
 /// How long an attempt runs before the next address is tried beside it.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
+
+/// Times the TCP handshakes of one dialer. They share the queue of its uplink, which may outlast their timeout.
+#[derive(Default)]
+pub(crate) struct HandshakeTimer {
+    /// That of the handshake that completed last.
+    round_trip: Arc<Mutex<Duration>>,
+    /// One attempt for each address continues after its timeout, only to measure the round trip.
+    late_attempts: Mutex<HashMap<String, AbortOnDropHandle<()>>>,
+}
+
+impl HandshakeTimer {
+    pub fn get_round_trip(&self) -> Duration {
+        *self.round_trip.lock()
+    }
+
+    /// Runs `connecting`, a dial of `address`, for `min_timeout` or a few round trips, whichever is longer.
+    pub async fn run_handshake(
+        &self,
+        address: &str,
+        min_timeout: Duration,
+        connecting: impl Future<Output = io::Result<TcpStream>> + Send + 'static,
+    ) -> io::Result<TcpStream> {
+        let round_trip = self.round_trip.clone();
+        let mut attempt = Box::pin(async move {
+            let socket = connecting.await?;
+            *round_trip.lock() = read_round_trip(&socket)?;
+            Ok(socket)
+        });
+        let get_timeout =
+            || min_timeout.max(MAX_SCALED_TIMEOUT.min(self.get_round_trip() * OPENING_ROUND_TRIP_COUNT.into()));
+        let running = async { Ok(attempt.as_mut().await) };
+        run_with_variable_timeout(get_timeout, "the handshake", running).await.inspect_err(|_| {
+            let mut late_attempts = self.late_attempts.lock();
+            late_attempts.retain(|_, task| !task.is_finished());
+            let finishing = async { drop(timeout(MAX_SCALED_TIMEOUT, attempt).await) };
+            late_attempts.entry(address.into()).or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(finishing)));
+        })?
+    }
+}
 
 /// `address` is `host:port`.
 pub(crate) async fn connect_socket(address: &str) -> io::Result<TcpStream> {

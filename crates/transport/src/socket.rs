@@ -11,7 +11,7 @@ use tokio::io::Interest;
 use tokio::net::TcpStream;
 
 /// A peer can inflate the round trip by delaying its acknowledgments.
-const MAX_SCALED_TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) const MAX_SCALED_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// # Safety
 /// Every bit pattern must be a valid `T`.

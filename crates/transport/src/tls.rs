@@ -21,7 +21,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::admission::{TrafficClass, decode_busy_reply};
 use crate::ca_chain::CaChain;
-use crate::dial::connect_socket;
+use crate::dial::{HandshakeTimer, connect_socket};
 use crate::frame::{FrameReader, FrameWriter};
 use crate::pki::{self, CertificateInfo};
 use crate::proxy::{Proxy, ProxySettings};
@@ -134,6 +134,11 @@ impl TlsContext {
         self.dialer.lowest_round_trips.lock().get(get_host(split_address(address).1)).copied()
     }
 
+    /// Returns the round trip of the last TCP handshake that any clone has completed, or zero.
+    pub fn get_dial_round_trip(&self) -> Duration {
+        self.dialer.handshake_timer.get_round_trip()
+    }
+
     pub fn get_identity(&self) -> &Identity {
         &self.identity
     }
@@ -166,6 +171,7 @@ pub(crate) struct Dialer {
     proxy_settings: Option<Arc<ProxySettings>>,
     pub uses_private_addresses: bool,
     class: TrafficClass,
+    handshake_timer: Arc<HandshakeTimer>,
     /// By host.
     lowest_round_trips: Arc<Mutex<HashMap<String, Duration>>>,
 }
@@ -178,6 +184,7 @@ impl Dialer {
             proxy_settings,
             uses_private_addresses,
             class,
+            handshake_timer: Arc::default(),
             lowest_round_trips: Arc::default(),
         }
     }
@@ -216,13 +223,14 @@ impl Dialer {
         // rustls sends no server name for an IP address.
         let server_name =
             server_name.map_or(Ok(Ipv4Addr::UNSPECIFIED.into()), ServerName::try_from).map_err(io::Error::other)?;
-        let mut socket = run_with_timeout(reply_timeout, "the handshake", async {
-            match &proxy {
-                Some(proxy) => Box::pin(proxy.open_tunnel(address)).await,
-                None => connect_socket(address).await,
+        let target = address.to_owned();
+        let connecting = async move {
+            match proxy {
+                Some(proxy) => Box::pin(proxy.open_tunnel(&target)).await,
+                None => connect_socket(&target).await,
             }
-        })
-        .await?;
+        };
+        let mut socket = self.handshake_timer.run_handshake(address, reply_timeout, connecting).await?;
         let protocols = vec![PROTOCOL_NAME.into(), self.class.get_alpn_name().into()];
         let session = ClientConnection::new_with_alpn(config, server_name, protocols).map_err(convert_tls_error)?;
         let (mut session, mut hello) = (Box::new(rustls::Connection::from(session)), Vec::new());
@@ -332,13 +340,26 @@ pub(crate) async fn run_with_timeout<T>(
     operation: &str,
     future: impl Future<Output = io::Result<T>>,
 ) -> io::Result<T> {
-    let mut future = std::pin::pin!(future);
-    for _ in 0..TIMEOUT_STEP_COUNT {
-        if let Ok(result) = tokio::time::timeout(timeout / TIMEOUT_STEP_COUNT, &mut future).await {
+    run_with_variable_timeout(|| timeout, operation, future).await
+}
+
+/// Like `run_with_timeout`, for a timeout that is read again before each step.
+pub(crate) async fn run_with_variable_timeout<T>(
+    get_timeout: impl Fn() -> Duration,
+    operation: &str,
+    future: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
+    let (mut future, mut elapsed) = (std::pin::pin!(future), Duration::ZERO);
+    loop {
+        let step = (get_timeout() / TIMEOUT_STEP_COUNT).min(get_timeout().saturating_sub(elapsed));
+        if let Ok(result) = tokio::time::timeout(step, &mut future).await {
             return result;
         }
+        elapsed += step;
+        if elapsed >= get_timeout() {
+            return Err(io::Error::new(io::ErrorKind::TimedOut, format!("{operation} timed out after {elapsed:?}")));
+        }
     }
-    Err(io::Error::new(io::ErrorKind::TimedOut, format!("{operation} timed out after {timeout:?}")))
 }
 
 async fn accept_with_config(config: Arc<ServerConfig>, socket: TcpStream) -> io::Result<Connection> {

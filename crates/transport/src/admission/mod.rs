@@ -169,13 +169,16 @@ impl Acceptor {
         eviction: oneshot::Receiver<()>,
     ) -> io::Result<()> {
         let socket = tokio::net::TcpStream::from_std(socket)?;
-        tokio::select! {
-            _ = socket.readable() => {}
-            _ = timeout(scale_timeout(&socket, FIRST_BYTE_TIMEOUT)?, eviction) => {}
-        }
+        let is_evicted = tokio::select! {
+            _ = socket.readable() => false,
+            result = timeout(scale_timeout(&socket, FIRST_BYTE_TIMEOUT)?, eviction) => result.is_ok(),
+        };
         let socket = socket.into_std()?;
         match peek_class(&socket) {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.refuse_socket(socket, SHORT_QUEUE_TIMEOUT),
+            // After the timeout, the first bytes may be lost on the path. A busy reply would hide that from the dialer.
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock && is_evicted => {
+                self.refuse_socket(socket, SHORT_QUEUE_TIMEOUT)
+            }
             class => self.enqueue_socket(socket, address, class?),
         }
         Ok(())

@@ -201,10 +201,9 @@ impl ControlClient {
             let attempted_at = Instant::now();
             let relayed_leader = self.state.lock().relayed_leader.clone();
             let relayed_leader = relayed_leader.filter(|_| self.can_relay(index));
-            let build_attempt = || match relayed_leader.clone() {
-                Some(leader) => Cow::Owned(Request::Relay { leader, request: Box::new(build_request().into_owned()) }),
-                None => build_request(),
-            };
+            let build_attempt = || wrap_in_relay(build_request(), &relayed_leader);
+            let next_request = next_request.map(|request| wrap_in_relay(Cow::Borrowed(request), &relayed_leader));
+            let next_request = next_request.as_deref();
             let channel = failure.channel.take().or(channel);
             let result = self.attempt_call(&address, channel, &build_attempt, next_request, timeout).await;
             let is_busy = result.as_ref().is_err_and(|error| get_retry_delay(error).is_some());
@@ -431,6 +430,13 @@ impl ControlClient {
     }
 }
 
+fn wrap_in_relay<'a>(request: Cow<'a, Request>, leader: &Option<NodeName>) -> Cow<'a, Request> {
+    match leader.clone() {
+        Some(leader) => Cow::Owned(Request::Relay { leader, request: Box::new(request.into_owned()) }),
+        None => request,
+    }
+}
+
 fn is_release_0_3_0(reader: &FrameReader) -> bool {
     reader.get_peer_hello().is_some_and(|hello| hello.feature_version < FeatureVersion::V4)
 }
@@ -451,16 +457,20 @@ impl RequestTagger {
     }
 }
 
-/// Ends the relay once `leader`, the endpoint `index`, accepts a connection.
+/// Ends the relay once `leader`, the endpoint `index`, accepts a connection. The next call uses that connection.
 async fn probe_leader(state: Weak<Mutex<State>>, dialer: Dialer, leader: NodeSpec, index: usize) {
     // Thousands of sites must not add a handshake each second to a leader that is only overloaded.
     let interval = if dialer.uses_private_addresses { RELAY_PROBE_INTERVAL } else { CLIENT_RELAY_PROBE_INTERVAL };
     while state.upgrade().is_some_and(|state| state.lock().relayed_leader.is_some()) {
-        if dialer.connect(leader.get_address(dialer.uses_private_addresses), ExpectedPeer::AnyCoordinator).await.is_ok()
+        let address = leader.get_address(dialer.uses_private_addresses);
+        if let Ok(connection) = dialer.connect(address, ExpectedPeer::AnyCoordinator).await
             && let Some(state) = state.upgrade()
         {
             let mut state = state.lock();
-            (state.relayed_leader, state.endpoints[index].is_unreachable) = (None, false);
+            state.endpoints[index].is_unreachable = false;
+            if state.relayed_leader.take().is_some() {
+                (state.current_index, state.idle_channels) = (index, vec![connection.split()]);
+            }
         }
         tokio::time::sleep(interval).await;
     }
