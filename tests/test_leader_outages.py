@@ -60,6 +60,17 @@ def test_leader_that_takes_no_new_connection_hands_over(cluster, workload, fault
     assert failures == []
 
 
+@pytest.mark.parametrize("direction", ["send", "receive"])
+def test_leader_whose_path_passes_only_handshakes_and_small_messages_hands_over(cluster, workload, direction):
+    round_number, leader = cluster.open_round(), cluster.get_leader()
+    cluster.network.set_mtu(9000)
+    cluster.network.drop_large_packets(leader, cluster.get_listen_ports(leader), direction, 4000)
+    fetch = cluster.start_command("fetch", cluster.get_output_path(), site=1)
+    submits = workload.start_submits(cluster, round_number)
+    assert list_failures([fetch, *submits.values()], COMMAND_TIMEOUT_SECONDS) == []
+    wait_until(lambda: cluster.get_leader() != leader, "other leader")
+
+
 def test_sites_are_served_when_most_cannot_reach_the_leader(cluster, workload):
     round_number = cluster.open_round()
     workload.start_submit(cluster, 1, round_number)

@@ -10,7 +10,7 @@ use shardfold_core::ids::NodeName;
 use shardfold_core::leader::Attempt;
 
 use super::RaftNode;
-use super::peer::{Envelope, PeerRequest, PeerResponse, RaftRequest};
+use super::peer::{Envelope, PROBE_PADDING_BYTES, PeerRequest, PeerResponse, RaftRequest};
 use crate::clock::get_boot_time;
 use crate::service::Service;
 use crate::storage::{decode_record, encode_record, verify_record};
@@ -36,7 +36,9 @@ impl PeerSession {
         let result = self.handle_request(service, &raft_node, frame).await;
         let message = result.unwrap_or_else(|error| PeerResponse::Refused(error.to_string()));
         self.responded_at_ms = get_boot_time();
-        encode_record(&Envelope { boot_id: raft_node.peers.boot_id, message })
+        let is_probe = matches!(message, PeerResponse::Pong) && frame.len() > PROBE_PADDING_BYTES;
+        let padding = vec![0; if is_probe { PROBE_PADDING_BYTES } else { 0 }];
+        encode_record(&Envelope { boot_id: raft_node.peers.boot_id, message, padding })
     }
 
     async fn handle_request(
@@ -45,7 +47,7 @@ impl PeerSession {
         raft_node: &RaftNode,
         frame: &[u8],
     ) -> anyhow::Result<PeerResponse> {
-        let Envelope { boot_id, message: request } = decode_record(frame)?;
+        let Envelope { boot_id, message: request, .. } = decode_record(frame)?;
         if raft_node.peers.boot_ids.lock().is_replaced(boot_id) {
             return Ok(PeerResponse::Replaced);
         }

@@ -34,6 +34,8 @@ use crate::types::{Member, RaftId, SnapshotMeta, Types, Vote};
 /// A call's timeout is this, plus the time that its request takes at `MIN_BYTES_PER_SECOND`.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_BYTES_PER_SECOND: f64 = 250e3;
+/// More than a jumbo frame, and less than TCP's initial window.
+pub(super) const PROBE_PADDING_BYTES: usize = 10_000;
 /// A peer is down once its last reply is this old.
 const REPLY_LIFETIME: Duration = Duration::from_millis(2500);
 
@@ -42,6 +44,9 @@ const REPLY_LIFETIME: Duration = Duration::from_millis(2500);
 pub struct Envelope<Message> {
     pub boot_id: BootId,
     pub message: Message,
+    /// Makes a probe and its response fill a packet.
+    #[serde(default, skip_serializing_if = "Vec::is_empty", with = "serde_bytes")]
+    pub padding: Vec<u8>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -234,11 +239,17 @@ pub struct PeerClient {
     pub peers: Arc<Peers>,
     pub address: String,
     connection: Option<PeerConnection>,
+    padding_bytes: usize,
 }
 
 impl PeerClient {
     pub fn new(peers: Arc<Peers>, address: String) -> Self {
-        Self { peers, address, connection: None }
+        Self { peers, address, connection: None, padding_bytes: 0 }
+    }
+
+    /// Pads the next call, so that a `Ping` fails on a path that loses large packets in either direction.
+    pub fn with_padding(self) -> Self {
+        Self { padding_bytes: PROBE_PADDING_BYTES, ..self }
     }
 
     /// Returns the name in the peer's certificate, and its response.
@@ -256,7 +267,9 @@ impl PeerClient {
         request: &PeerRequest,
         hedge_delay: Duration,
     ) -> anyhow::Result<(NodeName, PeerResponse)> {
-        let request = ByteBuf::from(encode_record(&Envelope { boot_id: self.peers.boot_id, message: request }));
+        let padding = vec![0; std::mem::take(&mut self.padding_bytes)];
+        let request =
+            ByteBuf::from(encode_record(&Envelope { boot_id: self.peers.boot_id, message: request, padding }));
         let transfer_time = Duration::from_secs_f64(request.len() as f64 / MIN_BYTES_PER_SECOND);
         let call_timeout = CALL_TIMEOUT + transfer_time;
         // The connection is put back only after a whole exchange, so a cancelled call cannot leave a response behind.
@@ -294,7 +307,7 @@ impl PeerClient {
         let PeerConnection { name, connected_at, channel: (reader, writer), response_time } = &mut connection;
         let sent_at = Instant::now();
         writer.send_message(request).await?;
-        let Envelope { boot_id, message } =
+        let Envelope { boot_id, message, .. } =
             decode_record(&reader.read_message::<ByteBuf>(MAX_CONTROL_MESSAGE_BYTES).await?)?;
         *response_time = sent_at.elapsed();
         let is_current = self.peers.boot_ids.lock().record_response(name, &self.address, boot_id, *connected_at);

@@ -78,12 +78,14 @@ impl RaftNode {
         }
     }
 
-    /// Counts the consecutive failures of new connections. A stateful firewall or a small MTU spares established ones.
+    /// Counts the consecutive failures of new connections. A stateful firewall spares established ones, and a small
+    /// MTU spares small messages.
     async fn probe_connections(&self, address: &str, failure_count: &AtomicU32) -> Infallible {
         loop {
             let has_failed = failure_count.load(Ordering::Relaxed) > 0;
             tokio::time::sleep(if has_failed { PING_INTERVAL } else { CONNECTION_PROBE_INTERVAL }).await;
-            match PeerClient::new(self.peers.clone(), address.into()).call_peer(&PeerRequest::Ping).await {
+            match PeerClient::new(self.peers.clone(), address.into()).with_padding().call_peer(&PeerRequest::Ping).await
+            {
                 Ok(_) => failure_count.store(0, Ordering::Relaxed),
                 Err(_) => _ = failure_count.fetch_add(1, Ordering::Relaxed),
             }
@@ -94,7 +96,7 @@ impl RaftNode {
         let mut client = PeerClient::new(self.peers.clone(), address.into());
         loop {
             if failure_count.load(Ordering::Relaxed) >= MAX_CONNECTION_FAILURE_COUNT {
-                client = PeerClient::new(self.peers.clone(), address.into());
+                client = PeerClient::new(self.peers.clone(), address.into()).with_padding();
             }
             let has_answered = client.call_with_hedging(&PeerRequest::Ping, PING_INTERVAL).await.is_ok();
             match self.reachability.lock().0.get_mut(&name) {
