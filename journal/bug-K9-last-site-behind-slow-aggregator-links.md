@@ -2,13 +2,20 @@
 
 **Found by** a review of the documented limits, by a model.
 
-**Symptom.** If the aggregators' links slow down when one or two sites remain, those get `dropped_slow` before the overtime ends. A simulator seed with ten times
+**Symptom.** If the aggregators' links slowed down when one or two sites remained, those got `dropped_slow` before the overtime ended. A simulator seed with ten times
 slower links showed the same on one build.
 
 **Cause.** They are compared with sites that sent earlier, over faster links.
 
-**Open.** One fix was designed and not built: count a delay as the site's own only if other sites were faster at the same time. But a site behind a slow uplink often
-offers after the others have sent everything. The aggregators then observe what they observe here, and that site must not get the overtime. Telling the two apart
-needs a probe of the aggregator's public link.
+**Fix, for links with one queue.** The pongs of sites that are not sending cross the aggregator's link, and not the slow site's uplink. A report on one or two sites counts
+against them only while another site's pongs are prompt. Without such a site they have the overtime. The simulator delays the pongs on a slowed link.
 
-**Test.** `test_last_site_has_the_overtime_when_the_aggregator_links_slow_down`, an expected failure.
+**Open.** A policer or a fair queue delays no pong. The aggregators then observe exactly what they do when a site with a slow uplink offers after the others have sent, and that
+site must not get the overtime. No passive rule is right in both cases. The probe that could tell them apart [stopped the fold](deadlines.md), and was removed.
+
+**Rejected.** Counting a delay as the site's own only if others were faster at the same time. Slow sites download last and so offer last, and would cost most rounds their overtime.
+
+**Test.** tests/test_link_queues.py, `test_last_site_has_the_overtime_when_the_aggregator_links_slow_down`, and `give_the_last_sites_the_overtime_while_the_other_sites_pongs_are_queued`.
+The expected failure for a policer is in tests/known_issues/test_slow_links.py.
+
+**Cost.** A field in the reports. A slow site gets the overtime if it begins to send only after all others are accepted.

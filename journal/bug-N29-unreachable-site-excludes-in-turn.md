@@ -14,4 +14,6 @@ exclusion.
 **Failed attempts.** The first fix ignored such reports even if every site made them. An independent test blocked two owners in turn, and the slice never moved again. The
 reports now count if most sites of the round make them (`test_only_slice_moves_past_several_unreachable_aggregators`).
 
+[N44](bug-N44-most-sites-reach-no-aggregator.md) has since replaced this rule.
+
 **Cost.** None.

@@ -64,6 +64,19 @@ def test_documented_site_script_joins_the_round_after_an_outage(create_cluster, 
     cluster.wait_for_commit(round_number)
 
 
+def test_download_outlasts_its_timeout_while_dials_to_working_holders_time_out(create_cluster, workload):
+    cluster = create_cluster(workload.model_path, workload.sites, isolated=True)
+    round_number, output_path = workload.run_round(cluster), cluster.get_output_path()
+    for node in cluster.list_nodes("aggregator"):
+        cluster.network.cut_link("site-1", cluster.get_listen_ports(node))
+    fetch = cluster.start_command("fetch", output_path, round=round_number, site=1, leader_timeout="3s")
+    # Two dials to each holder time out, 10 s apart.
+    assert poll_until(fetch.is_running, lambda is_running: not is_running, 25), fetch.wait_for_exit()
+    cluster.network.heal_partitions()
+    fetch.wait_for_exit().expect_success()
+    workload.check_output(output_path)
+
+
 def test_download_leaves_a_slow_cache_once_the_aggregators_are_reachable(create_cluster, tmp_path):
     """The cache needs over 7 minutes for the round."""
     model_path = Workload(tmp_path, [1], element_count=10_000_000).model_path

@@ -71,6 +71,19 @@ def test_leader_whose_path_passes_only_handshakes_and_small_messages_hands_over(
     wait_until(lambda: cluster.get_leader() != leader, "other leader")
 
 
+def test_leader_that_cannot_replicate_large_entries_hands_over(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, slices=64)
+    cluster.wait_until_healthy()
+    round_number, leader = cluster.open_round(), cluster.get_leader()
+    cluster.network.set_mtu(9000)
+    for follower in set(cluster.list_nodes("coordinator")) - {leader}:
+        for source, destination in [(leader, follower), (follower, leader)]:
+            cluster.network.drop_large_link_packets(source, cluster.get_listen_ports(destination), 4000)
+    assert (
+        list_failures(workload.start_submits(cluster, round_number).values(), COMMAND_TIMEOUT_SECONDS) == []
+    )
+
+
 def test_sites_are_served_when_most_cannot_reach_the_leader(cluster, workload):
     round_number = cluster.open_round()
     workload.start_submit(cluster, 1, round_number)

@@ -6,8 +6,10 @@ import pytest
 
 from tests.support.command import EXIT_REFUSED, wait_until
 from tests.support.distant_sites import run_in_network, start_distant_submit
+from tests.support.polling import list_failures
 from tests.support.storm import read_coordinator_logs
 from tests.support.workload import Workload
+from tests.test_firewalls import start_gateway, start_server  # noqa: F401
 
 
 def find_active_stripe_port(cluster, node, old_ports):
@@ -23,6 +25,12 @@ def find_active_stripe_port(cluster, node, old_ports):
         return None
     old_ports.update(flow[2] for flow in flows)
     return port
+
+
+def count_received_bytes(cluster):
+    return sum(
+        node["resources"]["received_bytes"] for node in cluster.get_status()["nodes"] if node["resources"]
+    )
 
 
 @pytest.mark.parametrize("loss_count", [1, 4])
@@ -52,6 +60,59 @@ def test_slices_leave_an_aggregator_that_receives_only_small_packets(start_clust
     workload.check_commit(cluster, round_number, workload.start_submits(cluster, round_number))
 
 
+def test_slices_leave_an_aggregator_that_receives_no_client_hello(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, site_timeout="10s")
+    cluster.network.set_mtu(1500)
+    public_port = int(cluster.get_status()["nodes"][0]["public_address"].rpartition(":")[2])
+    cluster.network.drop_large_packets("unused", [public_port], "receive", 1400)
+    round_number = cluster.open_round()
+    submits = workload.start_submits(cluster, round_number)
+    assert list_failures(submits.values(), 90) == []
+    assert any("aggregator-0 is excluded" in line for line in read_coordinator_logs(cluster))
+
+
+@pytest.mark.parametrize("has_gateway", [False, True])
+def test_slices_leave_an_aggregator_that_loses_the_large_packets_of_the_last_site(
+    start_cluster,
+    start_server,  # noqa: F811
+    tmp_path,
+    has_gateway,
+):
+    workload = Workload(tmp_path / "updates", range(1, 5), element_count=1_000_000)
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, site_timeout="10s")
+    cluster.network.set_mtu(9000)
+    if has_gateway:
+        start_gateway(cluster, start_server, "haproxy")
+        cluster.run_command("gateway", "set", "127.0.0.1").expect_success()
+    round_number = cluster.open_round()
+    submits = workload.start_submits(cluster, round_number, [1, 2, 3])
+    wait_until(lambda: count_received_bytes(cluster) >= 3 * workload.update_bytes, "three uploads")
+    node = "aggregator-3"
+    cluster.network.drop_large_packets(node, cluster.get_listen_ports(node), "receive", 8500)
+    submits[4] = workload.start_submit(cluster, 4, round_number)
+    workload.check_commit(cluster, round_number, submits)
+
+
+@pytest.mark.parametrize(("site_count", "slice_count"), [(3, 32), (3, 1), (40, 32)])
+def test_slices_leave_an_aggregator_that_gets_no_large_packet_from_the_gateway(
+    start_cluster,
+    start_server,  # noqa: F811
+    tmp_path,
+    site_count,
+    slice_count,
+):
+    workload = Workload(tmp_path / "updates", range(1, site_count + 1), element_count=1_000_000)
+    options = {"site_timeout": "10s", "slices": slice_count}
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, **options)
+    cluster.network.set_mtu(9000)
+    start_gateway(cluster, start_server, "haproxy")
+    cluster.run_command("gateway", "set", "127.0.0.1").expect_success()
+    node = "aggregator-3" if slice_count > 1 else "aggregator-0"
+    cluster.network.drop_large_packets(node, cluster.get_listen_ports(node), "receive", 8500)
+    round_number = cluster.open_round(cutoff="20s", deadline="50s", max_overtime="30s")
+    workload.check_commit(cluster, round_number, workload.start_submits(cluster, round_number))
+
+
 def test_site_that_reaches_no_aggregator_excludes_at_most_one(start_cluster, workload):
     options = {"aggregators": 8, "slices": 1, "site_timeout": "10s"}
     cluster = start_cluster(workload.model_path, [1, 2, 3], isolated=True, **options)
@@ -62,6 +123,34 @@ def test_site_that_reaches_no_aggregator_excludes_at_most_one(start_cluster, wor
     assert submits.pop(3).wait_for_exit().expect_error(EXIT_REFUSED)["error"].startswith("dropped_")
     workload.check_commit(cluster, round_number, submits)
     assert sum("is excluded" in line for line in read_coordinator_logs(cluster)) <= 1
+
+
+def test_most_sites_that_reach_no_aggregator_exclude_none(start_cluster, workload):
+    options = {"aggregators": 8, "slices": 1, "site_timeout": "10s"}
+    cluster = start_cluster(workload.model_path, [1, 2, 3], isolated=True, **options)
+    for node in cluster.list_nodes("aggregator"):
+        for site in (2, 3):
+            cluster.network.cut_link(f"site-{site}", cluster.get_listen_ports(node))
+    round_number = cluster.open_round(cutoff="10s", deadline="12s", max_overtime="5s", min_sites=1)
+    submits = workload.start_submits(cluster, round_number, [1, 2, 3])
+    for site in (2, 3):
+        assert submits.pop(site).wait_for_exit().expect_error(EXIT_REFUSED)["error"].startswith("dropped_")
+    workload.check_commit(cluster, round_number, submits)
+    assert [line for line in read_coordinator_logs(cluster) if "is excluded" in line] == []
+
+
+def test_only_slice_moves_past_unreachable_aggregators_after_half_of_the_sites_died(start_cluster, workload):
+    options = {"aggregators": 6, "slices": 1, "site_timeout": "10s"}
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, **options)
+    for node in ("aggregator-0", "aggregator-1"):
+        for site in workload.sites:
+            cluster.network.cut_link(f"site-{site}", cluster.get_listen_ports(node))
+    round_number = cluster.open_round(cutoff="15s", deadline="20s", max_overtime="5m")
+    submits = workload.start_submits(cluster, round_number)
+    cluster.wait_for_offers(round_number, submits)
+    for site in (3, 4):
+        submits.pop(site).kill()
+    workload.check_commit(cluster, round_number, submits)
 
 
 def test_only_slice_moves_past_several_unreachable_aggregators(start_cluster, workload):

@@ -1,95 +1,20 @@
 """Links that are slow."""
 
-import re
-import sys
-import time
-
-import pytest
-
-from tests.support.command import Process
 from tests.support.known_bugs import check_promise, known_bug
-from tests.support.polling import poll_until
-from tests.support.storm import read_coordinator_logs
 from tests.support.workload import Workload
-
-# Sends `queue_seconds` of UDP packets at once, and then continues at exactly the link's rate.
-CROSS_TRAFFIC_PROGRAM = """
-import socket, sys, time
-PACKET_BYTES, HEADER_BYTES = 1250, 42
-bytes_per_second, queue_seconds = map(float, sys.argv[1:])
-receiver, *senders = (socket.socket(type=socket.SOCK_DGRAM) for _ in range(65))
-receiver.bind(("127.0.0.1", 0))
-started_at, packet_count = time.monotonic(), 0
-while True:
-    while packet_count * PACKET_BYTES < (time.monotonic() - started_at + queue_seconds) * bytes_per_second:
-        senders[packet_count % 64].sendto(bytes(PACKET_BYTES - HEADER_BYTES), receiver.getsockname())
-        packet_count += 1
-    print(packet_count, flush=True)
-    time.sleep(0.02)
-"""
+from tests.test_link_queues import submit_last_site_after_slowdown
 
 
-def list_aggregator_ports(cluster):
-    return [port for node in cluster.list_nodes("aggregator") for port in cluster.get_listen_ports(node)]
-
-
-@known_bug("K9", "the last site is dropped as slow when the aggregators' links slow down")
-def test_last_site_has_the_overtime_when_the_aggregator_links_slow_down(start_cluster, tmp_path):
-    """Site 3 needs about 30 s of its 5 minutes."""
-    workload = Workload(tmp_path / "updates", [1, 2, 3], element_count=6_000_037)
+@known_bug("K9", "the last site is dropped as slow when a policer slows the aggregators' links", is_race=True)
+def test_last_site_has_the_overtime_when_the_aggregator_links_slow_down_without_a_queue(
+    start_cluster, tmp_path
+):
+    workload = Workload(tmp_path / "updates", [1, 2, 3, 4], element_count=6_000_037)
     cluster = start_cluster(workload.model_path, workload.sites, isolated=True, site_timeout="10s")
-    for port in list_aggregator_ports(cluster):
-        cluster.network.limit_ingress([port], None)
-    opened_at = time.monotonic()
-    round_number = cluster.open_round(cutoff="10s", deadline="10s", max_overtime="5m", pass_size=1)
-    for submit in workload.start_submits(cluster, round_number, [1, 2]).values():
-        submit.wait_for_bytes_sent(workload.update_bytes)
-    time.sleep(0.5)
-    for port in list_aggregator_ports(cluster):
-        cluster.network.limit_ingress([port], 1.5)
-    if time.monotonic() > opened_at + 6:
-        pytest.skip("sites 1 and 2 took over 6 s, so site 3 would be late or not 4 times slower")
-    result = workload.start_submit(cluster, 3, round_number).wait_for_exit()
+    cluster.network.set_mtu(1500)
+    result = submit_last_site_after_slowdown(
+        cluster, workload, lambda port: cluster.network.police_ingress(port, 1.5)
+    )
     with check_promise():
         assert not result.last_line.get("error", "").startswith("dropped"), result.last_line
     result.expect_success()
-
-
-@known_bug("K11", "the TCP handshake times out in a long queue, so a punctual site cannot offer")
-def test_site_offers_through_an_uplink_with_a_queue_of_11_seconds(start_cluster, tmp_path, request):
-    workload = Workload(tmp_path / "updates", [1, 2], element_count=1000)
-    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, aggregators=2)
-    cluster.network.limit_uplink("site-1", 2)
-    cluster.network.set_uplink_queue("site-1", 10_000_000)
-    prefix = cluster.network.get_command_prefix("site-1")
-    cross_traffic = Process([*prefix, sys.executable, "-c", CROSS_TRAFFIC_PROGRAM, 250_000, 11])
-    request.addfinalizer(cross_traffic.kill)
-    assert poll_until(cross_traffic.get_lines, bool, 60)
-    round_number = cluster.open_round(cutoff="120s")
-    submit = workload.start_submit(cluster, 1, round_number)
-    shown = poll_until(
-        lambda: cluster.show_round(round_number),
-        lambda shown: shown["offered"] or not submit.is_running(),
-        125,
-    )
-    with check_promise():
-        assert shown["offered"] == [1], submit.get_lines()[-1:]
-
-
-@known_bug("K28", "a full link that all aggregators share moves slices", is_race=True)
-def test_full_link_that_all_aggregators_share_moves_no_slice(start_cluster, tmp_path):
-    workload = Workload(tmp_path / "updates", range(1, 31), element_count=400_000)
-    cluster = start_cluster(workload.model_path, workload.sites, isolated=True)
-    cluster.environment |= {"TOKIO_WORKER_THREADS": "2", "RAYON_NUM_THREADS": "2"}
-    cluster.wait_until_healthy()
-    cluster.network.limit_ingress(list_aggregator_ports(cluster), 0.6)
-    earlier_lines = read_coordinator_logs(cluster)
-
-    def list_moves():
-        lines = read_coordinator_logs(cluster) - earlier_lines
-        return [line for line in lines if re.search("moving slices|is excluded", line)]
-
-    workload.start_submits(cluster, cluster.open_round(), progress_interval="10s")
-    moves = poll_until(list_moves, bool, 100)
-    with check_promise():
-        assert moves == []

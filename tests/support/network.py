@@ -114,9 +114,20 @@ class Network:
         for match in [dialled, *(f"tcp {end} {port}" for port in listen_ports)]:
             self._run_nft(f"add rule inet faults input {match} meta length > {max_bytes} drop")
 
+    def drop_large_link_packets(self, name: str, ports: Iterable[int], max_bytes: int) -> None:
+        """Like `cut_link`, for only the packets above `max_bytes`."""
+        dialled = f"ct mark {self._get_group_id(name)}"
+        for match in (f"{dialled} tcp {end} {port}" for port in ports for end in ("sport", "dport")):
+            self._run_nft(f"add rule inet faults input {match} meta length > {max_bytes} drop")
+
     def limit_ingress(self, ports: Iterable[int], megabits_per_second: float | None) -> None:
         """Sets the rate of one link that carries all packets to `ports`. None removes the limit."""
         self._limit_rate(f"tcp dport {{ {', '.join(map(str, sorted(ports)))} }}", megabits_per_second)
+
+    def police_ingress(self, port: int, megabits_per_second: float) -> None:
+        """Drops the packets to `port` that exceed the rate, and delays none."""
+        limit = f"limit rate over {int(megabits_per_second * 125_000)} bytes/second"
+        self._run_nft(f"add rule inet faults input tcp dport {port} {limit} drop")
 
     def limit_egress(self, port: int, megabits_per_second: float | None) -> None:
         """Sets the rate of one link that carries all packets from `port`."""

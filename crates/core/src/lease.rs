@@ -18,6 +18,10 @@ const REPORTED_SILENT_COUNT: usize = 128;
 const REPORTED_SITE_COUNT: usize = 8;
 /// One site's slow path raises the timeout of all, so it may not raise it beyond the default `site_timeout`.
 const MAX_RECONNECTION_TIME: Duration = Duration::from_secs(30);
+/// The fewest current sites whose median shows the present rate of the aggregator's link.
+const MIN_COMPARED_SITE_COUNT: usize = 3;
+/// A pong that exceeds its site's lowest round trip by more than this may have waited in a queue.
+const MAX_PROMPT_DELAY: Duration = Duration::from_millis(20);
 /// The time constant of `RecentRate`.
 const RECENT_SECONDS: f64 = 5.0;
 
@@ -81,6 +85,9 @@ struct Lease {
     /// When it last completed a payload or a pong.
     responded_at: Option<Duration>,
     fragment_at: Option<Duration>,
+    was_last_pong_prompt: bool,
+    /// When its last pong arrived, if that and the one before were prompt. One alone may follow a sender's backoff.
+    prompt_at: Option<Duration>,
     /// It has been behind the median site, so its rate says nothing about the cluster's links.
     has_lagged: bool,
     silent_time: Duration,
@@ -114,8 +121,11 @@ pub struct LeaseTable {
 }
 
 impl LeaseTable {
-    pub fn record_pong(&mut self, site: SiteId) {
-        self.leases.entry(site).or_default().responded_at = Some(self.now);
+    /// `delay` is the part of its round trip above the site's lowest.
+    pub fn record_pong(&mut self, site: SiteId, delay: Duration) {
+        let (lease, is_prompt) = (self.leases.entry(site).or_default(), delay <= MAX_PROMPT_DELAY);
+        let was_prompt = std::mem::replace(&mut lease.was_last_pong_prompt, is_prompt);
+        (lease.responded_at, lease.prompt_at) = (Some(self.now), (is_prompt && was_prompt).then_some(self.now));
     }
 
     /// Records bytes of a payload that is still incomplete. On a slow link, one block can take longer than any timeout.
@@ -197,7 +207,7 @@ impl LeaseTable {
             Some(*costs.select_nth_unstable_by(index, f64::total_cmp).1)
         };
         let current = self.demands.iter().map(|demand| &self.leases[&demand.site]);
-        let current_cost = find_median(&mut current.filter(|lease| !lease.has_lagged), 3);
+        let current_cost = find_median(&mut current.filter(|lease| !lease.has_lagged), MIN_COMPARED_SITE_COUNT);
         Some(find_median(&mut self.leases.values(), 1)?.max(current_cost.unwrap_or(0.0)))
     }
 
@@ -254,14 +264,17 @@ impl LeaseTable {
         let responsive_count = live.iter().filter(|(_, lease)| self.is_recent(lease.responded_at)).count();
         let are_others_served = self.is_recent(self.delivered_at)
             && are_others_responsive(responsive_count, count_demands(&|demand| demand.is_connected));
+        let awaited_count = count_demands(&|demand| demand.is_awaited);
+        let is_queue_empty = live.iter().any(|(demand, lease)| !demand.is_awaited && self.is_recent(lease.prompt_at));
         LeaseReport {
             expected_count: self.demands.len() as u32,
             responsive_count: responsive_count as u32,
             responsive_ranges: runs.map(|run| (run[0].0.site, run[run.len() - 1].0.site)).collect(),
-            awaited_count: count_demands(&|demand| demand.is_awaited) as u32,
+            awaited_count: awaited_count as u32,
             total_rate: if self.now.is_zero() { 0 } else { self.total_rate.compute_rate(0) as u64 },
             is_receiving: self.is_recent(self.received_at),
             is_congested: self.is_recent(self.received_at) && !are_others_served,
+            is_link_suspect: awaited_count < MIN_COMPARED_SITE_COUNT && !is_queue_empty,
             reconnection_ms: self.reconnection_time.min(MAX_RECONNECTION_TIME).as_millis() as u64,
             waits: self.list_waits(),
         }
@@ -291,7 +304,7 @@ mod tests {
         for _ in 0..duration_ms / 50 {
             for (site, bytes) in sites() {
                 match bytes {
-                    None => table.record_pong(site),
+                    None => table.record_pong(site, Duration::ZERO),
                     Some(0) => {}
                     Some(byte_count) => table.record_payload(site, *byte_count),
                 }

@@ -252,10 +252,14 @@ impl Simulation {
         }
     }
 
+    pub(crate) fn is_link_slow(&self, process: Process) -> bool {
+        self.history.usual_rates.contains_key(&process)
+    }
+
     pub(crate) fn slow_link(&mut self, process: Process, factor: u64, duration: u64) {
         self.permit_process_failure_for(process, duration);
         // A transfer keeps the rate at which it started, so slowdowns that multiply would outlast the faults.
-        if self.history.usual_rates.contains_key(&process) {
+        if self.is_link_slow(process) {
             return;
         }
         let usual_rate = *self.get_link_rate(process);

@@ -40,6 +40,7 @@ struct Target {
     connection: Option<Connection>,
     dialed_at: u64,
     responded_at: u64,
+    has_responded: bool,
 }
 
 #[derive(Default)]
@@ -98,10 +99,18 @@ impl Simulation {
 
     fn poll_site(&mut self, index: usize, submission: Rc<Submission>, known_serial: u64) {
         let Site { targets, bytes_sent, .. } = &self.sites[index];
-        let silent = targets.iter().filter(|(_, target)| self.events.now - target.responded_at >= TARGET_TIMEOUT);
+        let is_silent = |target: &Target| self.events.now - target.responded_at >= TARGET_TIMEOUT;
+        let silent = targets.iter().filter(|(_, target)| is_silent(target));
         let unreachable: Vec<_> = silent.map(|(&aggregator, _)| get_aggregator_name(aggregator)).collect();
-        let reachable_count = (targets.len() - unreachable.len()) as u32;
-        let report = SiteReport { bytes_sent: *bytes_sent, unreachable, reachable_count, min_upload_ms: 0 };
+        let is_reachable = |target: &&Target| target.has_responded && !is_silent(target);
+        let reachable_count = targets.values().filter(is_reachable).count() as u32;
+        let report = SiteReport {
+            bytes_sent: *bytes_sent,
+            unreachable,
+            reachable_count,
+            is_ready_to_send: true,
+            ..SiteReport::default()
+        };
         let request = Request::PollSite { round: submission.round, known_serial, report };
         self.call_leader(
             Process::Site(index),
@@ -123,7 +132,12 @@ impl Simulation {
         let (targets, now) = (&mut self.sites[index].targets, self.events.now);
         let removed: Vec<_> = targets.extract_if(.., |aggregator, _| !listed.contains(aggregator)).collect();
         for aggregator in listed {
-            targets.entry(aggregator).or_insert(Target { connection: None, dialed_at: now, responded_at: now });
+            targets.entry(aggregator).or_insert(Target {
+                connection: None,
+                dialed_at: now,
+                responded_at: now,
+                has_responded: false,
+            });
         }
         for connection in removed.into_iter().filter_map(|(_, target)| target.connection) {
             self.send_to_aggregator(connection, Message::Disconnect);
@@ -174,7 +188,7 @@ impl Simulation {
         let target = self.sites[connection.site].targets.get_mut(&connection.aggregator);
         let is_running = !self.events.is_paused(Process::Site(connection.site));
         let target = target.filter(|target| is_running && target.connection == Some(connection));
-        target.map(|target| target.responded_at = self.events.now).is_some()
+        target.map(|target| (target.responded_at, target.has_responded) = (self.events.now, true)).is_some()
     }
 
     /// `None` is a reset or a refusal.
@@ -188,7 +202,7 @@ impl Simulation {
             return;
         };
         if self.aggregators[connection.aggregator].is_running {
-            target.responded_at = self.events.now;
+            (target.responded_at, target.has_responded) = (self.events.now, true);
         }
         match command {
             None | Some(UploadCommand::Close(_)) => target.connection = None,

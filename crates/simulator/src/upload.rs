@@ -163,6 +163,13 @@ impl Simulation {
         if matches!(message, Message::Connect) {
             return self.admit_connection(connection);
         }
+        // Only the lowest round trip counts, which `admit_connection` has given, and whether a pong is far above it.
+        let round_trip = match self.is_link_slow(Process::Aggregator(index)) {
+            true => Duration::MAX,
+            false => {
+                Duration::from_micros(2 * self.config.max_latency + self.get_round_trip(Process::Site(connection.site)))
+            }
+        };
         let pool = self.aggregators[index].memory.buffer_pool.clone();
         let Some(fold) = self.get_fold(index, round) else { return self.send_to_site(connection, None) };
         match message {
@@ -179,8 +186,7 @@ impl Simulation {
                     "site={site} {row:?}"
                 );
             }
-            // Only the lowest round trip counts, which `admit_connection` has given.
-            Message::Pong => return fold.engine.handle_round_trip(site, Duration::MAX),
+            Message::Pong => return fold.engine.handle_round_trip(site, round_trip),
             Message::Connect => unreachable!("admit_connection handles it"),
             Message::Disconnect => {
                 fold.connections.remove(&site);

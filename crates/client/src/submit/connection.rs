@@ -51,6 +51,8 @@ pub(super) struct Liveness {
     is_queued: AtomicBool,
     /// The site's bytes do not arrive, so the aggregator's messages and handshakes do not show that it is reachable.
     is_send_stalled: AtomicBool,
+    /// A connection has been opened during that stall, so small packets pass in both directions.
+    has_reconnected: AtomicBool,
 }
 
 fn count_ticks(duration: Duration) -> i32 {
@@ -74,6 +76,15 @@ impl Liveness {
             return Some(false);
         }
         self.has_answered.load(Ordering::Relaxed).then_some(true)
+    }
+
+    pub fn are_only_payloads_lost(&self) -> bool {
+        self.is_send_stalled.load(Ordering::Relaxed) && self.has_reconnected.load(Ordering::Relaxed)
+    }
+
+    fn record_connection(&self) {
+        self.has_reconnected.store(self.is_send_stalled.load(Ordering::Relaxed), Ordering::Relaxed);
+        self.record_message();
     }
 
     /// No further message is expected for `expected_silence`.
@@ -103,6 +114,7 @@ impl Liveness {
         let is_stalled =
             info.tcpi_retransmits > 0 && info.tcpi_bytes_acked < previous_bytes + u64::from(info.tcpi_snd_mss);
         self.is_send_stalled.store(is_stalled, Ordering::Relaxed);
+        self.has_reconnected.fetch_and(is_stalled, Ordering::Relaxed);
         if is_stalled {
             self.record_path_timeout(socket)?;
         }
@@ -165,7 +177,7 @@ async fn serve_connection(
         Ok(result) => result?,
         Err(_) => opening.await?,
     };
-    liveness.record_message();
+    liveness.record_connection();
     // Commands are read while blocks are sent, so that pings prove liveness even behind a long queue of credit.
     let (sender, receiver) = mpsc::unbounded_channel();
     let block_bytes = session.update.geometry.get_max_block_bytes() as u64;

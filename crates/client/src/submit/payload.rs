@@ -82,6 +82,7 @@ impl<'a> PayloadSender<'a> {
         let unpaid_bytes = byte_count.saturating_sub(self.prepaid_bytes);
         self.prepaid_bytes = self.prepaid_bytes.saturating_sub(byte_count);
         if unpaid_bytes > 0 {
+            let _wait = self.session.begin_local_wait();
             self.limiter.acquire(unpaid_bytes).await;
         }
     }
@@ -139,8 +140,9 @@ impl<'a> PayloadSender<'a> {
             let longest_run = geometry.iterate_runs(lanes).max_by_key(|run| run.lane_count);
             let format = longest_run.map_or(Format::F32, |run| run.lane_type.get_codec_format());
             encoded.clear();
-            let started_at = Instant::now();
+            let (started_at, wait) = (Instant::now(), self.session.begin_local_wait());
             let coding = encoder.encode_block(bytes, range.start, format, &mut encoded).await;
+            drop(wait);
             self.link.record_codec_time(started_at.elapsed());
             let (reply, wire_bytes) = match coding {
                 (Codec::Raw, _) => (UploadReply::Blocks { slice, first_block: block, block_count: 1 }, bytes),
@@ -188,6 +190,7 @@ impl<'a> PayloadSender<'a> {
     }
 
     async fn read_range(&mut self, range: Range<u64>) -> ConnectionResult<PooledBuffer> {
+        let _wait = self.session.begin_local_wait();
         let (source, mut buffer) = (&self.session.update.source, PooledBuffer::new(get_length(&range)));
         if source.try_read_range(range.start, &mut buffer).map_err(Disconnect::Fatal)? {
             return Ok(buffer);

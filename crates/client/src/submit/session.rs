@@ -47,6 +47,8 @@ pub(super) struct Session {
     /// The most aggregators that the site has been told to connect to at once.
     pub target_count: AtomicUsize,
     bytes_sent: AtomicU64,
+    /// Has one more reference for each reply that waits for the site's own storage or rate limit.
+    local_waits: Arc<()>,
 }
 
 struct Target {
@@ -75,6 +77,7 @@ pub(super) async fn run_session(
         handshake_permits: Semaphore::new(MAX_HANDSHAKE_COUNT),
         target_count: AtomicUsize::new(0),
         bytes_sent: AtomicU64::new(0),
+        local_waits: Arc::default(),
     });
     let first_view = session.send_offer(leader_wait).await?;
     options.progress.set_phase(Phase::Transferring);
@@ -156,8 +159,14 @@ async fn count_silence(targets: &Targets) -> Infallible {
 }
 
 impl Session {
+    /// Until the guard is dropped, the heartbeats say that the site itself may cause an aggregator's wait.
+    pub fn begin_local_wait(&self) -> Arc<()> {
+        self.local_waits.clone()
+    }
+
     /// The first call opens it.
     pub async fn get_reference(&self) -> Option<&Reference> {
+        let _wait = self.begin_local_wait();
         let open_reference =
             || Box::pin(self.client.open_upload_reference(self.round, self.update.layout_id, &self.options));
         self.reference.get_or_init(open_reference).await.as_ref()
@@ -259,14 +268,18 @@ impl Session {
         let wire_bytes = (update_bytes as f64 * wire_fraction) as u64;
         let min_upload_ms = self.limiter.get_rate().map_or(0, |rate| wire_bytes * 1000 / rate);
         let mut report = SiteReport { bytes_sent: self.get_bytes_sent(), min_upload_ms, ..SiteReport::default() };
-        // All connections share the queue of the site's uplink.
-        let path_tick_count = targets.lock().values().map(|target| target.liveness.get_path_tick_count()).max();
+        report.is_ready_to_send = Arc::strong_count(&self.local_waits) == 1;
+        // All connections share the queue of the site's uplink. A target that has not answered yet has no measurement.
+        let dial_tick_count = (2 * self.client.tls.get_dial_round_trip().as_millis() as u64 / PING_INTERVAL_MS) as i32;
+        let path_tick_count =
+            targets.lock().values().map(|target| target.liveness.get_path_tick_count()).fold(dial_tick_count, i32::max);
         for (endpoint, target) in targets.lock().iter() {
-            match target.liveness.is_reachable(path_tick_count.unwrap_or(0)) {
+            match target.liveness.is_reachable(path_tick_count) {
                 Some(true) => report.reachable_count += 1,
                 Some(false) => report.unreachable.push(endpoint.node.clone()),
                 None => {}
             }
+            report.stalled.extend(target.liveness.are_only_payloads_lost().then(|| endpoint.node.clone()));
         }
         if let Some(group) = &self.client.ranks {
             group.merge_reports(&mut report);

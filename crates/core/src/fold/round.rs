@@ -354,8 +354,9 @@ impl<B: Clone> RoundFold<B> {
 
     pub fn handle_round_trip(&mut self, site: SiteId, round_trip: Duration) {
         if let Some(state) = self.context.sites.find_state(site) {
-            state.round_trip = Some(state.round_trip.map_or(round_trip, |lowest| lowest.min(round_trip)));
-            self.progress.leases.record_pong(site);
+            let lowest = state.round_trip.map_or(round_trip, |lowest| lowest.min(round_trip));
+            state.round_trip = Some(lowest);
+            self.progress.leases.record_pong(site, round_trip - lowest);
         }
     }
 

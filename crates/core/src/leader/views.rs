@@ -122,8 +122,9 @@ impl Leader {
         let outcome = round.get_site_outcome(site);
         let mut targets = Vec::new();
         if outcome == SiteOutcome::Uploading {
-            let aggregators =
-                self.aggregators.iterate_entries().filter(|(_, aggregator)| aggregator.is_target_of(site));
+            let needs_probe = self.live.as_ref().is_some_and(|live| live.sites.needs_probe(site, &self.aggregators));
+            let aggregators = (self.aggregators.iterate_entries())
+                .filter(|(_, aggregator)| aggregator.is_target_of(site) || needs_probe && aggregator.is_up());
             targets.extend(aggregators.map(|(_, aggregator)| aggregator.get_endpoint()));
         }
         let serial = BuildHasherDefault::<DefaultHasher>::new().hash_one((&outcome, &targets)) | 1;

@@ -161,6 +161,9 @@ pub struct LeaseReport {
     pub is_receiving: bool,
     /// They complete no payload, or most connected sites do not respond, so a silent site's bytes may be in a queue.
     pub is_congested: bool,
+    /// Too few sites are awaited to be compared with each other, and no other site's pong shows that the link has no queue.
+    #[serde(default)]
+    pub is_link_suspect: bool,
     /// How long a new connection may take on the slowest path that this round has had.
     #[serde(default)]
     pub reconnection_ms: u64,
@@ -216,8 +219,14 @@ pub struct SiteReport {
     pub bytes_sent: u64,
     /// The targets that have sent nothing for a few ping intervals, or to which connecting keeps failing.
     pub unreachable: Vec<NodeName>,
+    /// The targets that accept new connections, but acknowledge no full segment.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stalled: Vec<NodeName>,
     /// How many targets answer.
     pub reachable_count: u32,
     /// The time that the update takes at the site's own rate limit, or 0.
     pub min_upload_ms: u64,
+    /// No reply waits for the site's own storage or rate limit. Releases before 0.5.0 do not say.
+    #[serde(default)]
+    pub is_ready_to_send: bool,
 }

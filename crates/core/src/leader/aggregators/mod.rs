@@ -73,6 +73,8 @@ pub(super) struct Aggregator {
 
     // These concern the live round.
     pub progress: Option<RoundProgress>,
+    /// When it last reported further payloads of sites.
+    pub delivered_at: u64,
     /// The sites that should be connected to it.
     pub site_range: Option<RangeInclusive<SiteId>>,
     pub first_needed_site: SiteId,

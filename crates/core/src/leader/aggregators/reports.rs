@@ -43,6 +43,9 @@ impl Aggregators {
         if let Some(progress) = report.progress.as_ref().filter(|progress| Some(progress.round) == live_round) {
             entry.first_needed_site = progress.first_needed_site.unwrap_or(entry.first_needed_site);
             let previous = entry.progress.replace(progress.clone()).unwrap_or_default();
+            if previous.received_bytes != progress.received_bytes {
+                entry.delivered_at = now;
+            }
             entry.rate_meter.record_progress(&previous, progress);
         }
         self.is_inventory_changed |= entry.applied_version != report.applied_version;

@@ -74,6 +74,11 @@ fn find_majority<'a>(observations: &[Observation<'a>], predicate: impl Fn(&SiteW
     matching.next().filter(|_| 2 * (1 + matching.count()) >= observations.len())
 }
 
+/// Leaves out the aggregators whose own links may explain a delay.
+pub(super) fn select_conclusive<'a>(observations: &[Observation<'a>]) -> Vec<Observation<'a>> {
+    observations.iter().filter(|observation| !observation.report.is_link_suspect).copied().collect()
+}
+
 impl Review<'_> {
     pub(super) fn collect_late_sites(
         &self,
@@ -158,7 +163,9 @@ impl Review<'_> {
                 (ErrorCode::DroppedOvertime, cause)
             })));
         }
-        if is_delay_common || observations.iter().any(|o| self.is_aggregator_partitioned(record, o)) {
+        let may_be_cluster_delay = is_delay_common
+            || !record.is_confirmed_slow && 2 * select_conclusive(observations).len() <= observations.len();
+        if may_be_cluster_delay || observations.iter().any(|o| self.is_aggregator_partitioned(record, o)) {
             return None;
         }
         // Any site may pause for the site timeout, and may have been unable to connect during the outages. Without a spool,
@@ -174,11 +181,11 @@ impl Review<'_> {
         let has_overrun = |wait: &SiteWait| {
             wait.exceeds_median(CONTENDED_SLOW_FACTOR, get_pause_ms(wait)) && get_overrun_ms(wait).is_some()
         };
-        if let Some(wait) = find_majority(observations, has_overrun).filter(|_| record.is_slow) {
+        if let Some(wait) = find_majority(observations, has_overrun).filter(|_| record.is_confirmed_slow) {
             return Some(Violation::Definite(describe_slow_site(wait)));
         }
         // A delay that may be the cluster's has the overtime, unless the site would be dropped at its end anyway.
-        let granted_overtime_ms = if record.is_slow { 0 } else { overtime_ms };
+        let granted_overtime_ms = if record.is_confirmed_slow { 0 } else { overtime_ms };
         let will_overrun = |wait: &SiteWait| {
             let limit_ms = wait.extend_allowance_ms(allowance_ms).saturating_add(granted_overtime_ms);
             wait.exceeds_median(SLOW_FACTOR, get_pause_ms(wait))

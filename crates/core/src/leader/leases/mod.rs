@@ -7,6 +7,7 @@ mod silence;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use self::deadline::select_conclusive;
 use super::aggregators::{AggregatorIndex, Aggregators};
 use super::clock::Clock;
 use crate::cluster::{ClusterState, Round};
@@ -53,15 +54,20 @@ struct SiteRecord {
     /// When it last sent a payload to any aggregator.
     progressed_at: u64,
     bytes_sent: u64,
-    reachable_count: u32,
     /// The lowest `SiteReport::min_upload_ms`: a restart with a lower limit does not undo what was sent before it.
     min_upload_ms: Option<u64>,
-    /// Since when it has reported each aggregator as unreachable.
+    /// Since when it has reported each aggregator as unreachable, or its bytes for that one have been lost.
     unreachable_since: BTreeMap<AggregatorIndex, u64>,
-    /// Every aggregator that it has reported since it last reached one, also those whose slices have moved.
-    failed_aggregators: BTreeSet<AggregatorIndex>,
+    /// Those of them with which it does exchange small messages.
+    lossy_aggregators: BTreeSet<AggregatorIndex>,
+    /// It has reached an aggregator since the last of those failures began, so they are not due to its own network.
+    has_reached_other: bool,
+    /// The aggregators that have long waited for it on an open connection, while it has sent nothing further.
+    stalled_aggregators: Vec<AggregatorIndex>,
     /// `is_own_delay` has held in this round. Its evidence ends when other sites or aggregators finish.
     is_slow: bool,
+    /// It has also held without the aggregators whose own links were suspect.
+    is_confirmed_slow: bool,
     /// Its heartbeat is overdue, but an aggregator receives its payloads or pongs.
     is_responsive: bool,
     /// The time since the leader or any aggregator last received from it, as far as it counts toward the timeout.
@@ -77,6 +83,7 @@ impl SiteRecord {
 }
 
 /// One aggregator's wait for a site.
+#[derive(Clone, Copy)]
 struct Observation<'a> {
     aggregator: AggregatorIndex,
     report: &'a LeaseReport,
@@ -126,6 +133,8 @@ fn collect_observations(aggregators: &Aggregators, now: u64) -> BTreeMap<SiteId,
 #[derive(Default)]
 pub(super) struct SiteMonitor {
     reviewed_at: u64,
+    /// When an aggregator that many sites or peers could not reach was last receiving at a normal rate.
+    congested_at: u64,
     records: BTreeMap<SiteId, SiteRecord>,
     /// For how long each site has delayed the round.
     lag_ms: BTreeMap<SiteId, u64>,
@@ -160,16 +169,9 @@ impl SiteMonitor {
         if record.bytes_sent != report.bytes_sent {
             record.progressed_at = now;
         }
-        (record.bytes_sent, record.reachable_count) = (report.bytes_sent, report.reachable_count);
+        record.bytes_sent = report.bytes_sent;
         record.min_upload_ms = Some(record.min_upload_ms.unwrap_or(u64::MAX).min(report.min_upload_ms));
-        let indexes = report.unreachable.iter().filter_map(|name| aggregators.find_index(name));
-        record.unreachable_since =
-            indexes.map(|index| (index, *record.unreachable_since.get(&index).unwrap_or(&now))).collect();
-        if report.reachable_count > 0 {
-            record.failed_aggregators.clear();
-        } else {
-            record.failed_aggregators.extend(record.unreachable_since.keys());
-        }
+        record.record_paths(report, aggregators, now);
         (record.heartbeat_at, record.absent_ms, record.is_responsive) = (Some(now), 0, false);
     }
 
@@ -194,7 +196,7 @@ impl SiteMonitor {
         }
         let suspected_aggregators = reachability::exclude_unreachable_aggregators(
             &self.records,
-            round.members.len(),
+            &mut self.congested_at,
             aggregators,
             limits,
             clock.get_now(),
@@ -241,6 +243,7 @@ impl SiteMonitor {
                 self.lag_ms.entry(site).and_modify(|longest| *longest = lag_ms.max(*longest)).or_insert(lag_ms);
             }
             record.is_slow |= review.is_own_delay(observations);
+            record.is_confirmed_slow |= review.is_own_delay(&select_conclusive(observations));
         }
     }
 

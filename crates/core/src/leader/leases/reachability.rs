@@ -2,16 +2,49 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{FEW_SITES_DIVISOR, Limits, SiteRecord};
-use crate::ids::SiteId;
+use super::{FEW_SITES_DIVISOR, Limits, SiteMonitor, SiteRecord};
+use crate::ids::{NodeName, SiteId};
 use crate::leader::aggregators::{Aggregator, AggregatorIndex, Aggregators, PARTITION_TIMEOUT_MS};
 use crate::lease::are_others_responsive;
 use crate::protocol::control::LONG_POLL_MS;
+use crate::protocol::report::SiteReport;
+
+impl SiteRecord {
+    /// A site cannot see a loss beyond a proxy, a gateway or another rank. If it has sent all that it could, and an
+    /// aggregator still waits, that path has failed too.
+    pub(super) fn record_paths(&mut self, report: &SiteReport, aggregators: &Aggregators, now: u64) {
+        let find_indexes = |names: &[NodeName]| names.iter().filter_map(|name| aggregators.find_index(name)).collect();
+        let mut failed: BTreeSet<_> = find_indexes(&report.unreachable);
+        let stalled = self.stalled_aggregators.iter().copied().filter(|_| report.is_ready_to_send);
+        let stalled: Vec<_> = stalled.filter(|&index| failed.insert(index)).collect();
+        self.lossy_aggregators = find_indexes(&report.stalled);
+        self.lossy_aggregators.extend(&stalled);
+        let has_new_failure = failed.iter().any(|index| !self.unreachable_since.contains_key(index));
+        self.has_reached_other =
+            report.reachable_count as usize > stalled.len() || self.has_reached_other && !has_new_failure;
+        self.unreachable_since =
+            failed.into_iter().map(|index| (index, *self.unreachable_since.get(&index).unwrap_or(&now))).collect();
+    }
+}
+
+impl SiteMonitor {
+    /// Returns whether `site` reaches none of its targets. It must then dial the other aggregators, whose answer shows
+    /// that its own network works.
+    pub fn needs_probe(&self, site: SiteId, aggregators: &Aggregators) -> bool {
+        self.records.get(&site).is_some_and(|record| {
+            !record.has_reached_other
+                && record.unreachable_since.keys().any(|&index| aggregators[index].is_target_of(site))
+        })
+    }
+}
 
 /// For how long each site and each peer has failed to reach one aggregator.
 #[derive(Default)]
 struct PathFailures {
     site_ages_ms: Vec<u64>,
+    /// The longest loss of one site's payloads, if no other site's have arrived since it began. Pongs do not show that
+    /// large packets pass, so then no site is known to reach the aggregator.
+    loss_age_ms: Option<u64>,
     peer_ages_ms: Vec<u64>,
 }
 
@@ -23,28 +56,25 @@ fn find_common_age_ms(ages_ms: &mut [u64], count: usize) -> Option<u64> {
 
 fn collect_path_failures(
     records: &BTreeMap<SiteId, SiteRecord>,
-    member_count: usize,
     aggregators: &Aggregators,
     limits: &Limits,
     now: u64,
 ) -> BTreeMap<AggregatorIndex, PathFailures> {
     let mut path_failures: BTreeMap<AggregatorIndex, PathFailures> = BTreeMap::new();
-    // A site that reaches none of several aggregators says nothing about any one of them. Nor does one that has failed
-    // at several in turn, unless most sites of the round have.
-    let has_failed_in_turn = |record: &SiteRecord| record.failed_aggregators.len() > 1;
-    let have_most_failed = 2 * records.values().filter(|record| has_failed_in_turn(record)).count() > member_count;
-    let is_informative = |record: &SiteRecord| {
-        record.reachable_count > 0
-            || record.unreachable_since.len() == 1 && (have_most_failed || !has_failed_in_turn(record))
-    };
-    for (&site, record) in records.iter().filter(|(_, record)| record.is_present(limits, now) && is_informative(record))
+    // A site that reaches no aggregator says nothing about any one of them.
+    for (&site, record) in
+        records.iter().filter(|(_, record)| record.is_present(limits, now) && record.has_reached_other)
     {
         // Between two heartbeats of a long poll, the site may have connected.
         let confirmed_at = record.heartbeat_at.map_or(now, |at| now.min(at + LONG_POLL_MS));
         for (&index, since) in
             record.unreachable_since.iter().filter(|(index, _)| aggregators[**index].is_target_of(site))
         {
-            path_failures.entry(index).or_default().site_ages_ms.push(confirmed_at - since);
+            let (failures, age_ms) = (path_failures.entry(index).or_default(), confirmed_at - since);
+            failures.site_ages_ms.push(age_ms);
+            if record.lossy_aggregators.contains(&index) && aggregators[index].delivered_at < *since {
+                failures.loss_age_ms = failures.loss_age_ms.max(Some(age_ms));
+            }
         }
     }
     let working = aggregators.iterate_entries().filter(|(_, aggregator)| aggregator.is_up());
@@ -61,13 +91,13 @@ fn collect_path_failures(
 /// Returns the aggregators that will be excluded if their failures continue.
 pub(super) fn exclude_unreachable_aggregators(
     records: &BTreeMap<SiteId, SiteRecord>,
-    member_count: usize,
+    congested_at: &mut u64,
     aggregators: &mut Aggregators,
     limits: &Limits,
     now: u64,
 ) -> BTreeSet<AggregatorIndex> {
     aggregators.end_exclusions(limits.get_timeout_ms(), now);
-    let mut path_failures = collect_path_failures(records, member_count, aggregators, limits, now);
+    let mut path_failures = collect_path_failures(records, aggregators, limits, now);
     for (index, aggregator) in aggregators.iterate_entries_mut() {
         let site_count = path_failures.get(&index).map_or(0, |failures| failures.site_ages_ms.len());
         let expected_count = aggregator.progress.as_ref().map_or(records.len(), |p| p.leases.expected_count as usize);
@@ -79,8 +109,8 @@ pub(super) fn exclude_unreachable_aggregators(
     let min_peer_count = if aggregators.count_matching(Aggregator::can_store) > 2 { 2 } else { 1 };
     let is_any_receiving = aggregators.is_any_receiving();
     let median_rate = aggregators.compute_median(|_, progress| Some(progress.leases.total_rate as f64)).unwrap_or(0.0);
-    let mut suspected_aggregators = BTreeSet::new();
-    for (index, PathFailures { mut site_ages_ms, mut peer_ages_ms }) in path_failures {
+    let (mut suspected_aggregators, mut timeouts) = (BTreeSet::new(), Vec::new());
+    for (index, PathFailures { mut site_ages_ms, loss_age_ms, mut peer_ages_ms }) in path_failures {
         let aggregator = &aggregators[index];
         let leases = aggregator.progress.as_ref().map(|progress| &progress.leases);
         let is_reached = leases.is_none_or(|leases| leases.responsive_count > 0 || leases.expected_count == 0);
@@ -88,22 +118,27 @@ pub(super) fn exclude_unreachable_aggregators(
         let min_site_count = expected_count.div_ceil(FEW_SITES_DIVISOR).max(1 + usize::from(is_reached));
         let failures = [
             (find_common_age_ms(&mut site_ages_ms, min_site_count), is_reached),
+            (loss_age_ms, true),
             (find_common_age_ms(&mut peer_ages_ms, min_peer_count), is_any_receiving),
         ];
-        // An aggregator that may only be busy has as long as a site.
-        let expired_age_ms = failures.into_iter().find_map(|(age_ms, may_be_busy)| {
+        for (age_ms, may_be_busy) in failures {
+            let Some(age_ms) = age_ms else { continue };
+            suspected_aggregators.insert(index);
+            // Dials fail in the queue of a full link. Others may share that link, on which their rates are very uneven.
+            if aggregator.get_site_ingress_rate() > median_rate / 2.0 {
+                *congested_at = now;
+            }
+            // An aggregator that may only be busy has as long as a site.
             let timeout_ms =
                 if may_be_busy || !are_others_reached { limits.get_timeout_ms() } else { PARTITION_TIMEOUT_MS };
-            Some(age_ms?.min(now - aggregator.responsive_since)).filter(|&age_ms| age_ms >= timeout_ms)
-        });
-        // Dials wait in the queue of a full link. While it receives about as much as the others, a move also gains nothing.
-        let is_busy = aggregator.get_site_ingress_rate() > median_rate / 2.0;
-        if let Some(age_ms) = expired_age_ms.filter(|_| !is_busy) {
-            let (site_count, peer_count) = (site_ages_ms.len(), peer_ages_ms.len());
+            timeouts.push((index, age_ms, timeout_ms, site_ages_ms.len(), peer_ages_ms.len()));
+        }
+    }
+    for (index, age_ms, timeout_ms, site_count, peer_count) in timeouts {
+        if age_ms.min(now - aggregators[index].responsive_since.max(*congested_at)) >= timeout_ms {
             let cause = format!("{site_count} sites and {peer_count} aggregators have not reached it for {age_ms} ms");
             aggregators.exclude_aggregator(index, &cause, now);
-        } else if failures.iter().any(|(age_ms, _)| age_ms.is_some()) {
-            suspected_aggregators.insert(index);
+            suspected_aggregators.remove(&index);
         }
     }
     suspected_aggregators

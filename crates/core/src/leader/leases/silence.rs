@@ -94,6 +94,13 @@ impl Review<'_> {
         if (is_explained || report.is_congested) && record.is_present(self.limits, now) { 0 } else { silent_ms }
     }
 
+    /// The other half of the timeout is for the heartbeats that tell a failed aggregator from a failed site.
+    fn is_path_stalled(&self, record: &SiteRecord, &Observation { aggregator, report, wait }: &Observation) -> bool {
+        let started_at = record.progressed_at.max(self.aggregators[aggregator].responsive_since);
+        let silent_ms = wait.silent_ms.min(self.clock.get_now() - started_at);
+        wait.is_connected && !report.is_congested && silent_ms >= self.limits.get_timeout_ms() / 2
+    }
+
     fn is_site_responsive(&self, site: SiteId) -> bool {
         iterate_current_reports(self.aggregators, self.clock.get_now()).any(|(_, progress)| {
             let ranges = &progress.leases.responsive_ranges;
@@ -132,6 +139,8 @@ impl Review<'_> {
             self.compute_own_silence_ms(record, observation).min(counted_ms)
         };
         record.silent_ms = observations.iter().map(compute_silence_ms).max().unwrap_or(0);
+        let stalled = observations.iter().filter(|observation| self.is_path_stalled(record, observation));
+        record.stalled_aggregators = stalled.map(|observation| observation.aggregator).collect();
     }
 
     pub(super) fn find_timeout(&self, site: SiteId, record: &SiteRecord) -> Option<DropCause> {

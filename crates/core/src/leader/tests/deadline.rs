@@ -29,6 +29,8 @@ struct Uploads {
     second: u64,
     /// This many aggregators have received all bytes, and wait for no site.
     finished_count: usize,
+    /// The time that each pong waits in the queue of the aggregators' links.
+    pong_delay: Duration,
     /// The second, the site and the reason.
     drops: Vec<(u64, u64, ErrorCode)>,
 }
@@ -48,6 +50,7 @@ impl Uploads {
             remaining_bytes: [SHARE_BYTES; 8],
             second: 0,
             finished_count: 0,
+            pong_delay: Duration::ZERO,
             drops: Vec::new(),
         }
     }
@@ -74,7 +77,7 @@ impl Uploads {
                     self.table.record_payload(site, byte_count);
                 }
                 if is_connected {
-                    self.table.record_pong(site);
+                    self.table.record_pong(site, self.pong_delay);
                 }
                 if !matches!(activity, Activity::Disconnected) {
                     self.harness.send_heartbeats([site.0]);
@@ -217,6 +220,22 @@ fn blame_a_site_that_is_slow_at_one_aggregator_only_if_others_are_faster_there()
         (leases.total_rate, leases.waits) = (total_rate, vec![wait]);
         harness.run_scripted(2, |harness, _| harness.send_heartbeats(1..=8));
         assert_eq!(harness.list_drops(), expected);
+    }
+}
+
+#[test]
+fn give_the_last_sites_the_overtime_while_the_other_sites_pongs_are_queued() {
+    for (pong_delay_ms, upload_seconds, expected) in
+        [(0, 280, Some(SLOW_DROP)), (100, 280, None), (100, 2000, Some(OVERTIME_DROP))]
+    {
+        let mut uploads = Uploads::start_all();
+        uploads.run_for(20, |site, _| if site < 7 { Activity::Sending(10) } else { Activity::WithoutCredit });
+        uploads.pong_delay = Duration::from_millis(pong_delay_ms);
+        uploads.run_for(380, |_, _| Activity::Sending(upload_seconds));
+        assert_eq!(
+            uploads.harness.list_drops(),
+            Vec::from_iter(expected.into_iter().flat_map(|code| [(7, code), (8, code)]))
+        );
     }
 }
 

@@ -266,6 +266,20 @@ fn keep_slices_of_aggregator_that_sites_cannot_dial_while_its_link_is_full() {
 }
 
 #[test]
+fn keep_slices_of_idle_aggregator_while_sites_cannot_dial_one_that_receives() {
+    let mut harness = start_harness();
+    for (indexes, has_moved) in [(&[1, 2][..], false), (&[1], true)] {
+        harness.run_scripted(60, |harness, elapsed_ms| {
+            (1..=3).for_each(|site| _ = harness.poll_site(site, build_unreachable_report(indexes)));
+            harness.set_silence(1, &[1, 2, 3], elapsed_ms);
+            let leases = &mut harness.scripts[2].progress.leases;
+            (leases.is_receiving, leases.total_rate) = (true, 1000);
+        });
+        assert_eq!((harness.list_drops(), harness.has_moved_slices()), (vec![], has_moved));
+    }
+}
+
+#[test]
 fn drop_two_of_many_sites_instead_of_moving_slices_for_them() {
     let mut harness = Harness::new(40, 4, 4);
     harness.start_round(None);
@@ -295,6 +309,51 @@ fn end_an_exclusion_so_that_the_only_other_aggregator_can_be_excluded() {
 fn drop_nobody_when_most_sites_reach_no_aggregator() {
     let harness = run_with_path_failures(&[1, 2], &[0, 1, 2, 3]);
     assert_eq!((harness.list_drops(), harness.count_slices()), (vec![], vec![1, 1, 1, 1]));
+}
+
+#[test]
+fn move_the_only_slice_only_for_sites_that_reach_another_aggregator() {
+    for (reachable_count, has_moved) in [(0, false), (1, true)] {
+        let mut harness = Harness::new(3, 4, 1);
+        harness.start_round(None);
+        let owner = harness.count_slices().iter().position(|&count| count == 1).unwrap();
+        let report = SiteReport { unreachable: vec![get_name(owner)], ..SiteReport::default() };
+        for site in 1..=3 {
+            assert_eq!(harness.poll_site(site, report.clone()).targets.len(), 4);
+            let targets = harness.poll_site(site, SiteReport { reachable_count, ..report.clone() }).targets;
+            assert_eq!(targets.len(), if has_moved { 1 } else { 4 });
+        }
+        harness.run_scripted(35, |harness, _| (1..=3).for_each(|site| _ = harness.poll_site(site, report.clone())));
+        assert_eq!(harness.has_moved_slices(), has_moved);
+    }
+}
+
+#[test]
+fn move_slices_of_aggregator_that_waits_for_sites_unless_they_wait_for_their_storage() {
+    for is_ready_to_send in [true, false] {
+        let mut harness = start_harness();
+        harness.run_scripted(125, |harness, elapsed_ms| {
+            (1..=3).for_each(|site| {
+                _ = harness.poll_site(site, SiteReport { is_ready_to_send, ..build_unreachable_report(&[]) })
+            });
+            harness.set_silence(1, &[1, 2, 3], elapsed_ms);
+        });
+        assert_eq!((harness.has_moved_slices(), harness.list_drops().is_empty()), (is_ready_to_send, is_ready_to_send));
+    }
+}
+
+#[test]
+fn drop_a_site_whose_payloads_are_lost_only_while_those_of_others_arrive() {
+    for (are_others_sending, expected) in [(false, vec![]), (true, vec![(2, ErrorCode::DroppedUnreachable)])] {
+        let mut harness = start_harness();
+        harness.run_scripted(35, |harness, elapsed_ms| {
+            harness.send_heartbeats([1, 3]);
+            harness.poll_site(2, SiteReport { stalled: vec![get_name(1)], ..build_unreachable_report(&[1]) });
+            harness.set_silence(1, &[2], elapsed_ms);
+            harness.scripts[1].progress.received_bytes += u64::from(are_others_sending);
+        });
+        assert_eq!((harness.list_drops(), harness.has_moved_slices()), (expected, !are_others_sending));
+    }
 }
 
 #[test]
