@@ -15,10 +15,15 @@ pub(super) fn open_direct(options: &mut OpenOptions, path: &Path) -> io::Result<
 }
 
 /// Fills all of `pages`. A direct read is short only at the end of its file.
-pub fn read_pages(file: &File, pages: &mut [IoSliceMut], offset: u64) -> io::Result<()> {
-    let byte_count = rustix::io::retry_on_intr(|| rustix::io::preadv(file, pages, offset))?;
-    let is_filled = byte_count == pages.iter().map(|pages| pages.len()).sum::<usize>();
-    if is_filled { Ok(()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
+pub fn read_pages(file: &File, pages: &mut [IoSliceMut], mut offset: u64) -> io::Result<()> {
+    for pages in pages.chunks_mut(libc::UIO_MAXIOV as usize) {
+        let byte_count = rustix::io::retry_on_intr(|| rustix::io::preadv(file, pages, offset))?;
+        if byte_count != pages.iter().map(|pages| pages.len()).sum::<usize>() {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        offset += byte_count as u64;
+    }
+    Ok(())
 }
 
 /// Deletes a file without blocking the caller. File names are never reused, so this cannot hit a newer file.

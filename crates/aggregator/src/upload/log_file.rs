@@ -62,6 +62,23 @@ mod tests {
     use crate::buffer::BufferPool;
 
     #[test]
+    fn read_more_adjacent_entries_than_one_system_call_takes() {
+        let root = tempfile::tempdir().unwrap();
+        let file = LogFile::new(&Arc::new(DataDirectory::open(root.path(), "certificate").unwrap()), 0);
+        let (pool, entry_count) = (BufferPool::new(PAGE_BYTES, 0), libc::UIO_MAXIOV as usize + 1);
+        let mut staging = pool.take_buffer(PAGE_BYTES);
+        for index in 0..entry_count {
+            let mut entry = pool.take_buffer(size_of::<usize>());
+            entry.get_bytes_mut().copy_from_slice(&index.to_le_bytes());
+            file.write_extent((index * PAGE_BYTES) as u64, vec![(0, entry.into())], &mut staging).unwrap();
+        }
+        let mut entries = Vec::from_iter((0..entry_count).map(|_| pool.take_buffer(size_of::<usize>())));
+        let mut pages = Vec::from_iter(entries.iter_mut().map(|entry| IoSliceMut::new(entry.get_pages_mut())));
+        file.read_pages(&mut pages, 0).unwrap();
+        assert!(entries.iter().enumerate().all(|(index, entry)| entry.get_bytes() == index.to_le_bytes()));
+    }
+
+    #[test]
     fn write_no_plaintext_and_repeat_no_keystream() {
         let root = tempfile::tempdir().unwrap();
         let directory = Arc::new(DataDirectory::open(root.path(), "certificate").unwrap());

@@ -134,6 +134,11 @@ impl<B> Log<B> {
         self.byte_counts.iter().sum()
     }
 
+    /// Returns the size of all files, and the space that inputs leave for further summaries.
+    fn count_claimed_bytes(&self) -> u64 {
+        self.get_total_bytes() + self.byte_counts[0] / 16
+    }
+
     /// Returns the queued blocks over the length at which inputs are refused. Summaries may queue twice as many.
     pub fn get_queue_fraction(&self) -> f64 {
         self.queued_block_count as f64 / self.get_queue_limit() as f64
@@ -145,7 +150,9 @@ impl<B> Log<B> {
 
     /// Returns whether the disk and the index have space for `block_count` more inputs.
     pub fn has_input_space(&self, block_count: usize, memory: &Memory) -> bool {
-        self.get_input_bytes() + (4 * block_count * self.page_bytes) as u64 <= self.input_byte_limit
+        let added_bytes = (4 * block_count * self.page_bytes) as u64;
+        self.get_input_bytes() + added_bytes <= self.input_byte_limit
+            && self.count_claimed_bytes() + added_bytes <= self.byte_limit
             && self.index_memory.get_block_count() <= memory.get_heap_share() * 3 / 4
             && self.has_space(memory)
     }
@@ -332,7 +339,7 @@ impl<B> Log<B> {
     /// summaries need their space. Returns whether it discarded any.
     pub fn shrink_to_limit(&mut self) -> bool {
         let is_too_large = |log: &Self| {
-            let is_nearly_full = log.get_total_bytes() + log.byte_counts[0] / 16 > log.byte_limit;
+            let is_nearly_full = log.count_claimed_bytes() > log.byte_limit;
             log.get_total_bytes() > log.byte_limit || (is_nearly_full && !log.byte_counts.contains(&0))
         };
         let was_too_large = is_too_large(self);
@@ -399,6 +406,22 @@ mod tests {
             .for_each(|row| [9, 10].into_iter().for_each(|site| append_inputs(&mut log, &memory, site, row..row + 1)));
         log.discard_entries(LogKey::Inputs(SiteId(9)));
         assert_eq!((log.get_input_bytes(), log.count_entries(LogKey::Inputs(SiteId(10)))), (8 * 16, 8));
+    }
+
+    #[test]
+    fn admit_no_input_that_the_next_shrink_discards() {
+        let (mut log, memory) = create_log(100);
+        for row in 0..100 {
+            let (key, reservation) = (LogKey::Summaries(SegmentId::default()), memory.buffers.reserve_blocks(2));
+            log.append_entry((key, row), [((), 16), ((), 4)], reservation, (&memory, Duration::ZERO));
+        }
+        log.byte_limit = 2400;
+        let mut input_count = 0;
+        while log.has_input_space(1, &memory) {
+            append_inputs(&mut log, &memory, 1, input_count..input_count + 1);
+            input_count += 1;
+        }
+        assert!(input_count > 0 && !log.shrink_to_limit(), "input_count={input_count}");
     }
 
     #[test]
