@@ -14,5 +14,5 @@ committed round resets a site's drop count.
 **Other attempts.** A bound on the barrier groups was rejected. One barrier already splits a group in three, so disks that hold the plain round could
 still refuse every later one, and it still doubles the upload time ([H4](bug-H4-barrier-groups-serialize-uploads.md)).
 
-**Cost.** A site's third drop causes resends like its first. In the only [measurement](figures-0.1.0.md#sites-that-fail-in-every-round), barriers
+**Cost.** A site's third drop caused resends like its first, until the fix of [N40](bug-N40-repeated-drops-cost-resends.md). In the only [measurement](figures-0.1.0.md#sites-that-fail-in-every-round), barriers
 saved 100 MB of resends and made the round take 21.8 s instead of 14.3 s.

@@ -48,3 +48,30 @@ def test_admitted_round_fits_without_the_sites_of_its_checkpoint_groups(start_cl
     cluster.wait_for_offers(round_number, submits)
     cluster.run_command("round", "cutoff", round_number).expect_success()
     workload.check_commit(cluster, round_number, submits)
+
+
+def test_sites_that_failed_twice_send_their_probes_at_once(start_cluster, tmp_path):
+    """Each probe is a whole update here, and only the round after the drops has any."""
+    workload, failing_sites = Workload(tmp_path / "updates", range(1, 7), element_count=500_000), [2, 3, 5]
+    options = {"aggregators": 2, "coordinators": 1, "site_timeout": "5s", "spool_policy": "none"}
+    cluster = start_cluster(workload.model_path, workload.sites, **options)
+
+    def start_round():
+        round_number = cluster.open_round()
+        submits = workload.start_submits(cluster, round_number, failing_sites, max_rate=workload.get_rate(6))
+        cluster.wait_for_offers(round_number, failing_sites)
+        return round_number, submits, workload.start_submits(cluster, round_number, [1, 4, 6])
+
+    for _ in range(2):
+        round_number, failing, healthy = start_round()
+        for submit in failing.values():
+            submit.wait_for_bytes_sent(0.3 * workload.update_bytes)
+        for submit in failing.values():
+            submit.kill()
+        workload.check_commit(cluster, round_number, healthy)
+    round_number, recovered, healthy = start_round()
+    recovered[5].wait_for_bytes_sent(0.1 * workload.update_bytes)
+    assert recovered[2].get_bytes_sent() < 0.85 * workload.update_bytes
+    workload.check_commit(cluster, round_number, recovered | healthy)
+    explanation = cluster.run_command("round", "explain", round_number).expect_success()
+    assert 0 < explanation["resent_bytes"] <= len(failing_sites) * workload.update_bytes

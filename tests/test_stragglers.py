@@ -5,7 +5,6 @@ import signal
 import pytest
 
 from tests.support.command import wait_until
-from tests.support.known_bugs import check_promise, known_bug
 from tests.support.workload import Workload
 
 
@@ -51,7 +50,6 @@ def test_explain_names_the_lost_aggregator(cluster, workload):
     assert "8 slices moved away from aggregator-2." in explain_round(cluster, round_number)["findings"]
 
 
-@known_bug("N40", "without a spool, each drop of the same site costs the others a resend")
 @pytest.mark.parametrize("fault", ["freezes", "trickles"])
 def test_site_that_keeps_failing_stops_costing_resends(start_cluster, workload, fault):
     cluster = start_cluster(workload.model_path, workload.sites, spool_limit="0B", site_timeout="5s")
@@ -59,12 +57,10 @@ def test_site_that_keeps_failing_stops_costing_resends(start_cluster, workload, 
     for _ in range(3):
         round_number = cluster.open_round(cutoff="30s", deadline="30s")
         rate = workload.get_rate(4 if fault == "freezes" else 200)
-        # An offer that follows a higher ID's after a pause invalidates speculative work, which also resends.
-        submits = workload.start_submits(cluster, round_number, [1])
-        cluster.wait_for_offers(round_number, [1])
+        # An offer that follows the others of its group after a pause invalidates their sum, which also resends.
         failing = workload.start_submit(cluster, 2, round_number, max_rate=rate)
         cluster.wait_for_offers(round_number, [2])
-        submits |= workload.start_submits(cluster, round_number, [3, 4, 5])
+        submits = workload.start_submits(cluster, round_number, [1, 3, 4, 5])
         if fault == "freezes":
             failing.wait_for_bytes_sent(0.3 * workload.update_bytes)
             failing.send_signal(signal.SIGSTOP)
@@ -73,5 +69,4 @@ def test_site_that_keeps_failing_stops_costing_resends(start_cluster, workload, 
         resent_bytes.append(explain_round(cluster, round_number)["resent_bytes"])
     assert resent_bytes[0] > 0
     assert max(resent_bytes) < len(submits) * workload.update_bytes
-    with check_promise():
-        assert resent_bytes[2] == 0
+    assert resent_bytes[2] == 0

@@ -128,6 +128,29 @@ fn resend_nothing_for_a_late_offer_in_a_short_round() {
     assert_eq!(predict_round(&scenario).sent_bytes_per_accepted_byte, 1.0);
 }
 
+/// Site 3 stalls before its first block, so the blocks of the others are in memory or requested when site 1 offers.
+#[test]
+fn keep_unfolded_blocks_when_an_offer_changes_their_segment() {
+    let mut scenario = build_scenario(SpoolPolicy::None, FAST_DISK_RATE, |index, site| match index {
+        0 => site.uplink = Some(500_000),
+        1 => site.ready_after = Duration::from_millis(1000),
+        2 => site.uplink = Some(20_000_000),
+        _ => site.fault = Some(SiteFault::Stall { after_bytes: 0, duration: Duration::from_secs(6) }),
+    });
+    scenario.sites.truncate(4);
+    scenario.site_timeout = Duration::from_secs(30);
+    assert_eq!(predict_round(&scenario).sent_bytes_per_accepted_byte, 1.0);
+}
+
+#[test]
+fn keep_unfolded_blocks_when_a_drop_changes_their_segment() {
+    let mut scenario = build_scenario(SpoolPolicy::None, FAST_DISK_RATE, |index, site| {
+        site.fault = (index == 1).then_some(build_dropout(0.0));
+    });
+    scenario.sites.truncate(4);
+    assert_eq!(predict_round(&scenario).sent_bytes_per_accepted_byte, 1.0);
+}
+
 #[test]
 fn tolerate_brief_stalls() {
     assert_ratios(1.25, 1.15, |index, site| {

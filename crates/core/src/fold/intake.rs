@@ -46,11 +46,10 @@ impl<B: Clone> Intake<B> {
         }
         self.refill_queue.clear();
         let mut previous = std::mem::take(&mut self.streams).into_iter().peekable();
+        let mut ended_streams = Vec::new();
         for index in 0..context.chain.segments.len() {
             let segment = context.chain.segments[index].clone();
-            while let Some(ended) = previous.next_if(|stream| stream.id < segment.id) {
-                context.log.discard_entries(LogKey::Summaries(ended.id));
-            }
+            ended_streams.extend(std::iter::from_fn(|| previous.next_if(|stream| stream.id < segment.id)));
             let kept = previous.next_if(|stream| stream.id == segment.id);
             let mut stream = kept.unwrap_or_else(|| Stream::new(context, &segment));
             let unsummed = &self.unsummed_rows[context.chain.count_passes_before(segment.group_index)];
@@ -63,7 +62,22 @@ impl<B: Clone> Intake<B> {
             stream.is_refill_due = false;
             self.streams.push(stream);
         }
-        previous.for_each(|ended| context.log.discard_entries(LogKey::Summaries(ended.id)));
+        for ended in ended_streams.into_iter().chain(previous) {
+            context.log.discard_entries(LogKey::Summaries(ended.id));
+            self.transfer_blocks(context, ended);
+        }
+    }
+
+    /// Moves the blocks in memory to the new segments of their sites, as far as those need them next.
+    fn transfer_blocks(&mut self, Context { chain, sites, .. }: &Context<B>, ended: Stream<B>) {
+        let (blocks, mut memory) = ended.into_buffered_blocks();
+        for (row, input) in blocks {
+            let Some(site_index) = sites.find_index(input.site) else { continue };
+            let (index, position) = chain.locate_site(site_index);
+            if let Some(row_index) = self.streams[index].claim_next_row(position, row) {
+                self.streams[index].insert_block(row_index, position, input, &mut memory);
+            }
+        }
     }
 
     pub fn queue_refill(&mut self, index: usize) {
@@ -100,7 +114,11 @@ impl<B: Clone> Intake<B> {
             let stream = &mut self.streams[index];
             for indexes @ (_, site_index) in context.chain.segments[index].get_site_indexes().enumerate() {
                 let windows = grants.windows[site_index];
-                if !stream.fill_window(context, indexes, windows) {
+                let has_memory = match stream.is_probing(&context.sites.states[site_index]) {
+                    true => stream.request_probe(context, site_index, windows),
+                    false => stream.fill_window(context, indexes, windows),
+                };
+                if !has_memory {
                     return;
                 }
                 if windows.prefetch_count > 0 {
@@ -149,12 +167,20 @@ impl<B: Clone> Intake<B> {
         (buffer, length, checksum): (B, usize, SliceChecksum),
     ) {
         let Context { chain, sites, log, memory, limits, now, .. } = context;
-        let index = chain.segments.partition_point(|segment| segment.first_site_index <= site_index) - 1;
+        let (index, position) = chain.locate_site(site_index);
         let (segment, stream, state) =
             (&chain.segments[index], &mut self.streams[index], &mut sites.states[site_index]);
-        let (position, key) = (site_index - segment.first_site_index, LogKey::Inputs(state.id));
+        let key = LogKey::Inputs(state.id);
+        let is_probe = state.received_count <= state.probe_block_count;
+        if is_probe && !stream.is_probing(state) {
+            (state.probe_block_count, state.unrequested_start) = (0, 0);
+        }
         let can_append = || state.can_spool && log.has_input_space(1, memory) && log.find_entry(key, row).is_none();
-        if let Some(row_index) = stream.find_claim(position, row) {
+        // Credit outlives the claims of a segment that an offer or a drop has replaced.
+        let claim = stream.find_claim(position, row);
+        if let Some(row_index) =
+            claim.or_else(|| if is_probe || can_append() { None } else { stream.claim_next_row(position, row) })
+        {
             if grants.segments[index].keeps_inputs
                 && grants.logging_sites[site_index]
                 && (log.get_queue_fraction() < 1.0 || limits.spool_policy == SpoolPolicy::All)
@@ -178,7 +204,7 @@ impl<B: Clone> Intake<B> {
                 log.append_entry((key, row), [(buffer, length)], reservation, (memory, *now));
             }
         }
-        if grants.windows[site_index].prefetch_count > 0 {
+        if is_probe || grants.windows[site_index].prefetch_count > 0 {
             self.queue_refill(index);
         }
     }

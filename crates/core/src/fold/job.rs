@@ -37,7 +37,7 @@ pub enum Source<B> {
 #[derive(Clone, Debug)]
 pub struct Input<B> {
     pub arrived_at: Duration,
-    site: SiteId,
+    pub(super) site: SiteId,
     weighting: Weighting,
     source: Source<B>,
     /// That of a block that has not been on the disk.

@@ -13,6 +13,7 @@
 mod action;
 mod admission;
 mod content;
+mod drop_history;
 mod estimate;
 mod intake;
 mod job;

@@ -23,6 +23,7 @@ const MERGED_PASSES_PER_LIMIT: usize = 8;
 
 /// Names one list of sites for as long as it stays a segment. IDs sort in fold order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[cfg_attr(test, derive(Default))]
 pub(super) struct SegmentId {
     pub first_site: SiteId,
     serial: u64,
@@ -220,6 +221,12 @@ impl Chain {
 
     pub fn get_segments(&self, group_index: u32) -> &[Segment] {
         &self.segments[self.get_segment_range(group_index)]
+    }
+
+    /// Returns the index in `segments` of a pending site's segment, and the site's position in it.
+    pub fn locate_site(&self, site_index: usize) -> (usize, usize) {
+        let index = self.segments.partition_point(|segment| segment.first_site_index <= site_index) - 1;
+        (index, site_index - self.segments[index].first_site_index)
     }
 
     pub fn find_segment(&self, site: SiteId) -> Option<&Segment> {

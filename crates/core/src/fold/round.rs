@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::admission::Admission;
+use super::drop_history::DropHistory;
 use super::intake::Intake;
 use super::job::{BlockBuffer, Summary};
 use super::log::{Log, LogKey};
@@ -40,6 +41,7 @@ pub enum Payload<B> {
 #[derive(Clone, Debug, Default)]
 pub struct Carryover {
     history: History,
+    drop_history: DropHistory,
     /// The reserved blocks. A hung disk keeps those of its writes beyond the end of their round.
     memory: Quota,
 }
@@ -54,6 +56,7 @@ pub struct RoundFold<B> {
     scheduler: Scheduler,
     progress: ProgressMeter,
     norms: NormMeter,
+    drop_history: DropHistory,
     /// From the last time that the scheduler ran.
     snapshot: Snapshot,
     /// The last assignment, without its `changed_members`.
@@ -104,6 +107,7 @@ impl<B: Clone> RoundFold<B> {
             intake: Intake::new(),
             scheduler: Scheduler::new(limits, carryover.history, now),
             progress: ProgressMeter::new(now),
+            drop_history: carryover.drop_history,
             snapshot: Snapshot::default(),
             assignment: None,
             shape,
@@ -144,12 +148,21 @@ impl<B: Clone> RoundFold<B> {
     }
 
     pub fn get_carryover(&self) -> Carryover {
-        Carryover { history: self.scheduler.build_history(), memory: self.context.memory.buffers.clone() }
+        Carryover {
+            history: self.scheduler.build_history(),
+            drop_history: self.drop_history.clone().remove_recovered_sites(&self.members),
+            memory: self.context.memory.buffers.clone(),
+        }
     }
 
     /// Returns the disk space that spooled inputs take.
     pub fn get_spool_bytes(&self) -> u64 {
         self.context.log.get_input_bytes()
+    }
+
+    /// Returns the disk space for the sums and replicas up to the next checkpoint, without which the round cannot advance.
+    pub fn count_required_disk_bytes(&self) -> u64 {
+        self.context.chain.fit_sums(4 * self.lane_count, 0).1
     }
 
     /// Returns whether the spool can take every input, so that a recomputation needs no resend.
@@ -252,7 +265,11 @@ impl<B: Clone> RoundFold<B> {
             context.chain.rebuild(&self.members, assignment, &context.limits);
             context.sealed.retain(|key, _| context.chain.is_live(&key.name));
             let offers = context.chain.passes.iter().flat_map(|pass| pass.sites.iter().copied());
-            for site in context.sites.replace_sites(offers, &context.memory, context.now) {
+            let is_dropped = |site| self.members[&site].is_dropped && !self.shape.kind.is_publish();
+            for state in context.sites.states.iter().filter(|state| is_dropped(state.id)) {
+                self.drop_history.record_drop(state.id, state.received_count);
+            }
+            for site in context.sites.replace_sites(offers, &self.drop_history, &context.memory, context.now) {
                 context.log.discard_entries(LogKey::Inputs(site));
                 self.norms.remove_site(site);
             }

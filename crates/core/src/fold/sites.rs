@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::action::{LogAddress, RowAddress, TaskId};
+use super::drop_history::DropHistory;
 use super::log::{Log, LogKey};
 use super::memory::{Memory, Reservation};
 use super::rows::{Row, RowMap};
@@ -64,6 +65,10 @@ pub(super) struct SiteState {
     /// The ends of the highest rows so far.
     requested_end: Row,
     pub received_end: Row,
+    /// The blocks that it has delivered, without resends.
+    pub received_count: u32,
+    /// It claims no row before `received_count` has reached this.
+    pub probe_block_count: u32,
     /// For each requested slice in ascending order, the digest that the site has proven to be part of its offer.
     /// `slice_memory` charges each entry.
     digests: Vec<(SliceIndex, Option<DigestPrefix>)>,
@@ -139,6 +144,7 @@ impl SiteState {
         self.transit.release_blocks(1);
         let is_resent = row < self.received_end;
         self.received_end = self.received_end.max(row + 1);
+        self.received_count += u32::from(!is_resent);
         Some((row, is_resent))
     }
 
@@ -186,6 +192,7 @@ impl Sites {
     pub fn replace_sites(
         &mut self,
         offers: impl Iterator<Item = (SiteId, Offer)> + Clone,
+        drop_history: &DropHistory,
         memory: &Memory,
         now: Duration,
     ) -> Vec<SiteId> {
@@ -212,6 +219,8 @@ impl Sites {
                 replied_at: now,
                 requested_end: 0,
                 received_end: 0,
+                received_count: 0,
+                probe_block_count: drop_history.count_probe_blocks(id),
                 digests: Vec::new(),
             }));
         }

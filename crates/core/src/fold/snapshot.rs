@@ -65,6 +65,8 @@ pub(super) struct SiteStatus {
     pub unsent_count: usize,
     /// Its segment's next row needs a block that is neither in the log nor on its way there.
     pub is_sender: bool,
+    /// Its segment takes no row before it has sent its probe.
+    pub is_probing: bool,
     pub can_prefetch: bool,
     pub can_spool: bool,
     pub logged_count: usize,
@@ -121,10 +123,13 @@ pub(super) fn take_snapshot<B: Clone>(context: &mut Context<B>, sums: &Sums<B>, 
             let is_starting = state.received_end == 0 && state.fault.is_none();
             let max_silence = if is_starting { context.now - context.sites.admitted_at } else { Duration::MAX };
             let can_spool = state.is_connected() && state.can_spool;
+            let is_probing = stream.is_probing(state);
             snapshot.sites.push(SiteStatus {
                 unsent_count,
-                is_sender: unsent_count > 0
-                    && unrequested_row == stream.needed_rows.find_row(stream.get_claimed_end(position)),
+                is_sender: is_probing
+                    || unsent_count > 0
+                        && unrequested_row == stream.needed_rows.find_row(stream.get_claimed_end(position)),
+                is_probing,
                 can_prefetch: unrequested_row.is_some() && can_spool,
                 can_spool,
                 logged_count: context.log.count_entries(LogKey::Inputs(state.id)),

@@ -11,7 +11,7 @@ use super::memory::Reservation;
 use super::passes::{Segment, SegmentId};
 use super::rows::{Row, RowSet};
 use super::scheduler::Windows;
-use super::sites::Request;
+use super::sites::{Request, SiteState};
 use crate::geometry::get_length;
 
 struct InputRow<B> {
@@ -138,6 +138,31 @@ impl<B: Clone> Stream<B> {
         self.claimed_counts[position].checked_sub(1).map_or(0, |index| self.rows[index].row + 1)
     }
 
+    /// Returns whether the site has yet to finish its probe, which has only rows that the segment needs.
+    pub fn is_probing(&self, state: &SiteState) -> bool {
+        state.received_count < state.probe_block_count && self.needed_rows.find_row(state.received_end).is_some()
+    }
+
+    /// Raises the site's credit to its window, with the next rows of its probe. Returns false if the memory leaves it no credit.
+    pub fn request_probe(&self, context: &mut Context<B>, site_index: usize, windows: Windows) -> bool {
+        let (state, memory) = (&context.sites.states[site_index], &mut context.memory);
+        let credit_count = state.credit.get_block_count();
+        let missing_count = windows.row_count.saturating_sub(credit_count);
+        let free_count = memory.count_free_credit(if credit_count == 0 { 0 } else { context.chain.max_pass_size });
+        if missing_count < windows.get_min_grant(windows.row_count) {
+            return true;
+        }
+        let find_next_row = |row: &Row| self.needed_rows.find_row(row + 1);
+        let rows = std::iter::successors(self.needed_rows.find_row(state.received_end), find_next_row)
+            .take((state.probe_block_count - state.received_count) as usize)
+            .filter(|&row| !state.is_requested(row));
+        let rows = Vec::from_iter(rows.take(missing_count.min(free_count)));
+        let is_starved = credit_count + free_count == 0;
+        memory.buffers.is_exhausted |= is_starved;
+        request_rows(context, site_index, &rows);
+        !is_starved
+    }
+
     /// Lets the site claim its window of rows. With a window of 0, it only completes the rows that others have begun.
     /// Returns false if the memory has no capacity for its first row.
     pub fn fill_window(
@@ -176,15 +201,36 @@ impl<B: Clone> Stream<B> {
         request_rows(context, site_index, &requested);
         self.claimed_counts[position] += claims.len();
         for (index, (row, address)) in (claimed_count..).zip(claims) {
-            if index == self.rows.len() {
-                let inputs = self.claimed_counts.iter().map(|_| None).collect();
-                self.rows.push_back(InputRow { row, inputs, missing_count: self.claimed_counts.len() });
-            }
+            self.create_missing_row(index, row);
             if let Some(address) = address {
                 self.set_input(index, position, build_logged_input(context, site_index, row, address));
             }
         }
         !is_starved
+    }
+
+    fn create_missing_row(&mut self, index: usize, row: Row) {
+        if index == self.rows.len() {
+            let inputs = self.claimed_counts.iter().map(|_| None).collect();
+            self.rows.push_back(InputRow { row, inputs, missing_count: self.claimed_counts.len() });
+        }
+    }
+
+    /// Claims `row` outside any window, for a block that has already arrived. Returns its index, or `None` unless it is the
+    /// next row that the site at `position` would claim.
+    pub fn claim_next_row(&mut self, position: usize, row: Row) -> Option<usize> {
+        self.needed_rows.find_row(self.get_claimed_end(position)).filter(|&next_row| next_row == row)?;
+        let index = self.claimed_counts[position];
+        self.claimed_counts[position] += 1;
+        self.create_missing_row(index, row);
+        Some(index)
+    }
+
+    /// Returns the blocks in memory in the order of their rows, and their reservation.
+    pub fn into_buffered_blocks(self) -> (impl Iterator<Item = (Row, Input<B>)>, Reservation) {
+        let list_blocks = |InputRow { row, inputs, .. }| inputs.into_iter().flatten().map(move |input| (row, input));
+        let blocks = self.rows.into_iter().flat_map(list_blocks);
+        (blocks.filter(|(_, input): &(_, Input<B>)| input.get_buffer().is_some()), self.memory)
     }
 
     /// Returns the first needed row that is neither in memory, in the log nor requested from the site.

@@ -319,8 +319,11 @@ impl Scheduler {
             let is_blocked = unstarted_count > 0
                 && (!pass.is_runnable || is_stalled || unstarted_count <= withheld_count || (has_lead && !may_rebase));
             follows_rebase |= has_lead;
-            withheld_count = usize::from(is_blocked) * unstarted_count;
             let sites = segments.iter().flat_map(|segment| &snapshot.sites[segment.sites.clone()]);
+            // Later passes work around a probe as they do around a stall.
+            let has_probe = sites.clone().any(|site| site.is_probing);
+            withheld_count = usize::from(is_blocked || has_probe) * unstarted_count;
+            expected_drop_count += f64::from(has_probe);
             let unsent_counts = sites.map(|site| site.unsent_count);
             expected_drop_count +=
                 self.drop_rate * unsent_counts.clone().sum::<usize>() as f64 / snapshot.row_count.max(1) as f64;
