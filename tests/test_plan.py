@@ -135,3 +135,15 @@ def test_refuses_a_missing_uplink():
     exit_code, error = run_plan(HARDWARE)
     assert (exit_code, error["error"]) == (2, "invalid_argument")
     assert "--uplink" in error["message"]
+
+
+def test_remedy_equals_the_prediction_for_the_upgraded_deployment():
+    """The causes of a round with so many sites come from a sample of them."""
+    options = (
+        "--update-size 1MB --aggregators 2 --max-ingress 100MB/s --sites 1200 --dropout-fraction 0.01 "
+        "--site-timeout 2s --spool-limit 0B --no-compression"
+    )
+    remedies = run_plan(f"{options} --uplink 50KB/s --period 1s")[1]["remedies"]
+    (remedy,) = [remedy for remedy in remedies if remedy["change"].startswith("twice the site uplinks")]
+    upgraded = run_plan(f"{options} --uplink 100KB/s")[1]
+    assert remedy["period_seconds"] == pytest.approx(upgraded["period_seconds"], rel=0.005)

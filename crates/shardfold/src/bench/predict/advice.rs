@@ -1,6 +1,6 @@
 //! Finds a scenario's bottleneck and remedies, by predicting it again with one thing changed.
 //!
-//! With many sites, each change is simulated on a sample of them, and compared with the unchanged sample.
+//! With many sites, each cause is simulated on a sample of them, and compared with the unchanged sample.
 
 use std::time::Duration;
 
@@ -170,27 +170,17 @@ pub fn predict_bottleneck(deployment: &Deployment, expected_seconds: f64) -> (Pr
 /// Returns the upgrades that shorten a period whose upload commits after `commit_seconds`, fastest first.
 pub fn find_remedies(deployment: &Deployment, commit_seconds: Option<f64>) -> Vec<Remedy> {
     let max_seconds = commit_seconds.map_or(deployment.scenario.max_seconds, |seconds| seconds * MAX_REMEDY_FRACTION);
-    let predict_commit = |deployment: &Deployment| deployment.simulate_round(&deployment.build_period()).round_seconds;
-    let sample = deployment.build_sample();
-    let predict_upgrade = |apply_upgrade: &Upgrade| {
-        let mut upgraded = sample.as_ref().unwrap_or(deployment).clone();
-        if sample.is_none() {
-            upgraded.scenario.max_seconds = max_seconds;
-        }
-        Some((apply_upgrade(&mut upgraded)?, predict_commit(&upgraded)?, upgraded))
-    };
-    let (sample_seconds, upgrades): (_, Vec<_>) = rayon::join(
-        || sample.as_ref().and_then(predict_commit),
-        || UPGRADES.par_iter().filter_map(predict_upgrade).collect(),
-    );
-    let scale = compute_sample_scale(commit_seconds, sample_seconds);
     let current_period_seconds = deployment.add_training(commit_seconds.unwrap_or(f64::INFINITY));
-    let build_remedy = |(change, seconds, upgraded): (String, f64, Deployment)| {
-        let period_seconds = upgraded.add_training(scale * seconds);
-        let is_listed = scale * seconds <= max_seconds && period_seconds < current_period_seconds;
-        is_listed.then_some(Remedy { change, period_seconds })
+    // A sample has other dropouts than all sites, so an upgrade gains another fraction in it.
+    let predict_remedy = |apply_upgrade: &Upgrade| {
+        let mut upgraded = deployment.clone();
+        upgraded.scenario.max_seconds = max_seconds;
+        let change = apply_upgrade(&mut upgraded)?;
+        let seconds = upgraded.simulate_round(&upgraded.build_period()).round_seconds?;
+        let period_seconds = upgraded.add_training(seconds);
+        (seconds <= max_seconds && period_seconds < current_period_seconds).then_some(Remedy { change, period_seconds })
     };
-    let mut remedies: Vec<_> = upgrades.into_iter().filter_map(build_remedy).collect();
+    let mut remedies: Vec<_> = UPGRADES.par_iter().filter_map(predict_remedy).collect();
     remedies.sort_by(|left, right| left.period_seconds.total_cmp(&right.period_seconds));
     remedies
 }
