@@ -17,5 +17,8 @@ reports no ID, and is not waited for.
 **Other attempts.** A disk that is wiped or lost without notice, seconds after a flip on the other holder, still loses the slice. That is two disk
 failures, and no fix exists with two copies: only a read shows a flip, and a bit can flip between any read and the wipe.
 
+**The documented procedures.** Draining, removal and the deletion of surplus copies verify first. Two did not: replacing a disk whose writes fail, and
+reinstalling a machine. A repair reads the surviving copy, but with two failure domains there is none. Both now say to verify the others first, by a drain or by restarts.
+
 **Cost.** A drain or such a removal takes as long as the fullest other disk takes to read, and twice that during a round. A new leader repeats it for
 a node that is still draining or drained.

@@ -12,5 +12,9 @@ each other's survivors. That answers the earlier objection to a delete message.
 
 **Test.** `test_surplus_copies_give_their_space_to_the_next_round`, for a hot and a cold round.
 
-**Cost.** Openings are refused until the verification ends. Two limits remain, because both are a real lack of space: a failover that fits nowhere
+**An empty disk.** An aggregator that returned empty had no third copies, and the repairs kept the others full. In the same state, it now receives the slices
+whose manifests name it. It precedes the repair's holder in the order, whose copy is then surplus. This only adds copies, so the deletion's rule is unchanged.
+The test is `test_round_opens_after_an_aggregator_returns_with_an_empty_disk`. A node under a new name receives none: no order that all leaders share puts it first.
+
+**Cost.** Openings are refused until the verification and enough copies have ended. Two limits remain, because both are a real lack of space: a failover that fits nowhere
 aborts at the deadline, and a disk with less than twice the round's space takes repairs only between rounds.

@@ -9,8 +9,11 @@
 **Fix.** In a round that stores only its result, a disk may take n slices if the n largest fit. That holds for any choice of slices, and is exact for
 a disk that holds the whole result.
 
-**Test.** `test_small_slices_are_not_charged_like_frozen_ones`.
+That still refused disks that are smaller than the model. If no counts fit, a publish with frozen tensors is now placed slice by slice, largest first,
+on the disks with the most free space. The check of the opening, the moves and the replicas all use that placement.
+
+**Test.** `test_small_slices_are_not_charged_like_frozen_ones`, and `test_frozen_slices_are_placed_by_their_sizes`, also with a lost aggregator.
 
 **Other attempts.** Charging the mean size was rejected: moves and replicas do not keep the mix even, so an admitted round could overflow.
 
-**Cost.** Smaller disks can still be refused a publish that an even mix of large and small slices would fit.
+**Cost.** Such a publish ignores the aggregators' speeds. The placement is greedy, so it can leave less than one frozen slice unused on each disk.

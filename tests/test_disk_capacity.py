@@ -5,7 +5,7 @@ import signal
 
 import numpy as np
 import pytest
-from safetensors.numpy import save_file
+from safetensors.numpy import load_file, save_file
 
 from tests.support.command import EXIT_ABORTED, EXIT_REFUSED, run_shardfold, wait_until
 from tests.support.monitor import fetch_metrics
@@ -147,3 +147,40 @@ def test_small_slices_are_not_charged_like_frozen_ones(start_cluster, tmp_path):
     save_file({"adapter": np.ones(100_000, np.float32), "base": np.ones(5_000_000, np.float32)}, path)
     cluster = start_cluster(path, [1, 2], aggregators=2, coordinators=1, disk_limit="25MB")
     cluster.run_command("model", "publish", path, freeze="base", slices=64).expect_success()
+
+
+@pytest.mark.parametrize(("disk_limit", "is_aggregator_lost"), [("12MB", False), ("15MB", True)])
+def test_frozen_slices_are_placed_by_their_sizes(start_cluster, tmp_path, disk_limit, is_aggregator_lost):
+    """Two copies take 41.8 MB, and no disk holds the frozen tensor."""
+    path, generator = tmp_path / "model.safetensors", np.random.default_rng(0)
+    tensors = {"adapter": np.ones(100_000, np.float32), "base": generator.random(5_000_000, np.float32)}
+    save_file(tensors, path)
+    cluster = start_cluster(path, [1, 2], aggregators=4, coordinators=1, disk_limit=disk_limit)
+    publish = cluster.start_command("model", "publish", path, freeze="base", max_rate="5MB/s")
+    if is_aggregator_lost:
+        publish.wait_for_bytes_sent(5_000_000)
+        cluster.kill_nodes("aggregator-1")
+    publish.wait_for_exit().expect_success()
+    assert np.array_equal(load_file(cluster.fetch_round(1, suffix=".safetensors"))["base"], tensors["base"])
+
+
+def test_frozen_publish_that_exceeds_the_disks_is_refused(start_cluster, tmp_path):
+    path = tmp_path / "model.safetensors"
+    save_file({"adapter": np.ones(100_000, np.float32), "base": np.ones(5_000_000, np.float32)}, path)
+    cluster = start_cluster(path, [1, 2], aggregators=4, coordinators=1, disk_limit="10MB")
+    assert cluster.run_command("model", "publish", path, freeze="base").last_line["error"] == "disk_full"
+
+
+def test_downloads_leave_the_disk_space_of_the_next_round(start_cluster, tmp_path):
+    workload = Workload(tmp_path / "updates", [1, 2], element_count=10_000_000)
+    options = {"aggregators": 2, "coordinators": 1, "slices": 8, "disk_limit": 80_440_000}
+    cluster = start_cluster(workload.model_path, workload.sites, **options)
+    # The round outlasts an aggregator's interval of measurements.
+    submits = workload.start_submits(cluster, cluster.open_round(), max_rate=workload.get_rate(2))
+    workload.check_commit(cluster, 1, submits)
+    for site in workload.sites:
+        fetch = cluster.start_command("fetch", cluster.get_output_path(), site=site, max_rate="100kB/s")
+        wait_until(lambda fetch=fetch: len(fetch.get_lines()) > 4, "progress of the download")
+    workload.run_round(cluster)
+    for node in cluster.list_nodes("aggregator"):
+        assert "cannot store a sum" not in cluster.get_data_directory(node).with_name("log").read_text()

@@ -125,3 +125,30 @@ def test_surplus_copies_give_their_space_to_the_next_round(start_cluster, worklo
     workload.run_round(cluster)
     cluster.wipe_disk("aggregator-1")
     workload.check_output(cluster.fetch_round(1))
+
+
+@pytest.mark.parametrize("is_cold", [False, True], ids=["hot rounds", "cold rounds"])
+def test_round_opens_after_an_aggregator_returns_with_an_empty_disk(start_cluster, workload, is_cold):
+    """The repairs leave each survivor a fifth of a result, and the next round needs a whole one on the two."""
+    slice_count, round_count = (513, 6) if is_cold else (SLICE_COUNT, 2)
+    disk_limit = int((round_count + 0.2) * (4 * ELEMENT_COUNT + slice_count * 8192))
+    options = {"coordinators": 1, "aggregators": 3, "slices": slice_count, "disk_limit": disk_limit}
+    cluster = start_cluster(workload.model_path, workload.sites, **options)
+    for _ in range(round_count):
+        cluster.run_round(workload.paths, workload.weights)
+    cluster.wipe_disk("aggregator-0")
+    wait_until(lambda: cluster.get_status()["nodes"][0]["state"] == "down", "timeout of aggregator-0")
+    wait_for_single_copies(cluster, 0)
+
+    cluster.start_nodes("aggregator-0")
+    wait_until(
+        lambda: cluster.run_command("round", "open"),
+        "space for a round",
+        lambda result: result.exit_code == 0,
+        timeout_seconds=60,
+    )
+    workload.check_commit(cluster, round_count + 1, workload.start_submits(cluster, round_count + 1))
+    wait_for_single_copies(cluster, 0)
+    cluster.wipe_disk("aggregator-1")
+    for round_number in range(1, round_count + 1):
+        workload.check_output(cluster.fetch_round(round_number))

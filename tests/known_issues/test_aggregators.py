@@ -2,10 +2,8 @@
 
 from tests.support.disks import flip_bit
 from tests.support.known_bugs import check_promise, known_bug
+from tests.support.memory import read_code_budget
 from tests.support.resources import get_resident_bytes
-
-# `PROGRAM_BYTES` of crates/aggregator/src/budget.rs.
-PROGRAM_BUDGET_BYTES = 16 << 20
 
 
 @known_bug("K1", "`status` counts a copy with a flipped bit until the copy is read", is_race=True)
@@ -23,10 +21,11 @@ def test_healthy_cluster_survives_the_loss_of_one_disk(start_cluster, workload):
         assert result.exit_code == 0, result.last_line
 
 
-@known_bug("K15", "the mapped code alone exceeds the program's part of the memory budget", is_race=True)
-def test_mapped_code_fits_the_program_budget(cluster, workload):
+@known_bug("K15", "the smallest memory limits cannot spare all the mapped code", is_race=True)
+def test_mapped_code_fits_the_smallest_budget(start_cluster, workload):
     """Under memory pressure, the kernel can reclaim those pages first."""
+    cluster = start_cluster(workload.model_path, workload.sites, memory_limit="64MB")
     workload.run_round(cluster)
     mapped_bytes = get_resident_bytes(cluster.get_pid("aggregator-0"), "RssFile")
     with check_promise():
-        assert mapped_bytes <= PROGRAM_BUDGET_BYTES
+        assert mapped_bytes <= read_code_budget(cluster, "aggregator-0")

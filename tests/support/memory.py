@@ -1,11 +1,19 @@
 """Samples the memory of a cluster's aggregators."""
 
+import re
 import threading
 
 from tests.support.cluster import Cluster
 from tests.support.resources import get_memory_bytes
 
 SAMPLE_INTERVAL_SECONDS = 0.2
+
+
+def read_code_budget(cluster: Cluster, node: str) -> int:
+    """Returns the bytes that the aggregator charged for mapped code when it last started."""
+    return int(
+        re.findall(r"code_bytes: (\d+)", cluster.get_data_directory(node).with_name("log").read_text())[-1]
+    )
 
 
 class MemoryMonitor:

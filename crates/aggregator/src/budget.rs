@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use anyhow::ensure;
 use shardfold_config::{AggregatorConfig, SpoolPolicy};
 use shardfold_core::fold::Limits;
-use shardfold_core::slice_memory::{compute_round_memory_bytes, compute_slice_limit};
+use shardfold_core::slice_memory::{RoundSize, compute_round_memory_bytes, compute_slice_limit};
 use shardfold_core::step::StepBuffers;
 use shardfold_transport::ADMISSION_BYTES_PER_HANDSHAKE;
 
@@ -39,9 +39,12 @@ pub const STEP_LANE_COUNT: usize = 64 << 10;
 /// The memory of one slice's step.
 const STEP_BYTES: u64 = (STEP_LANE_COUNT * StepBuffers::MAX_BYTES_PER_LANE) as u64;
 
-/// The heap outside the other terms, allocator slack and the code in use. More code is mapped, but the kernel reclaims
-/// its clean pages under a limit. See journal/allocator-arenas.md.
-const PROGRAM_BYTES: u64 = 16 * MIB;
+/// The heap outside the other terms, and allocator slack. See journal/allocator-arenas.md.
+const HEAP_BYTES: u64 = 3 * MIB;
+/// The mapped pages of the program and its libraries.
+const CODE_BYTES: u64 = 25 * MIB;
+/// The part of them that `MIN_MEMORY_LIMIT` can spare. They are clean, so the kernel reclaims the rest under a limit.
+const MIN_CODE_BYTES: u64 = 13 * MIB;
 /// The stacks, TLS buffers and allocator arenas of one worker and one upload thread.
 const THREAD_BYTES: u64 = MIB;
 /// An upload connection's ciphers, task and socket. A partly received record counts toward its block.
@@ -84,6 +87,8 @@ pub struct Budget {
     pub upload_connection_count: usize,
     /// Connections in their handshake. The waiting sockets and the listen backlog are multiples of it.
     pub handshake_count: usize,
+    /// What is charged for mapped code.
+    pub code_bytes: u64,
     /// What the readers' connections and sockets share.
     pub download_bytes: u64,
     /// Copies in progress, in each direction.
@@ -124,9 +129,8 @@ pub fn choose_thread_count(config: &AggregatorConfig) -> usize {
 
 /// Returns how many blocks a round gives up for its sites and for `slice_count` owned and replicated slices. Pooled
 /// buffers are never freed, so a block yields only its socket memory.
-pub fn count_displaced_blocks(memory_limit: u64, block_bytes: usize, slice_count: usize, site_count: usize) -> usize {
-    let slice_bytes =
-        compute_round_memory_bytes(slice_count.min(compute_slice_limit(memory_limit, site_count)), site_count);
+pub fn count_displaced_blocks(memory_limit: u64, block_bytes: usize, slice_count: usize, size: RoundSize) -> usize {
+    let slice_bytes = compute_round_memory_bytes(slice_count.min(compute_slice_limit(memory_limit, size)), size);
     (slice_bytes.saturating_sub(memory_limit / METADATA_DIVISOR) as usize).div_ceil(block_bytes * 5 / 4)
 }
 
@@ -160,11 +164,15 @@ impl Budget {
         let archive_count = (memory_limit / 256_000_000).clamp(1, 8);
         let forward_count = copy_count - 1;
         let copy_window_bytes = (memory_limit / 250).clamp(MIN_COPY_WINDOW_BYTES, MAX_COPY_WINDOW_BYTES);
-        let download_bytes = memory_limit * 14 / 75;
+        // What a limit adds to the readers' share goes to the code first.
+        let [shared_bytes, min_download_bytes] = [memory_limit, MIN_MEMORY_LIMIT].map(|bytes| bytes * 14 / 75);
+        let code_bytes = CODE_BYTES.min(MIN_CODE_BYTES + shared_bytes - min_download_bytes);
+        let download_bytes = shared_bytes + MIN_CODE_BYTES - code_bytes;
         let stripe_count = (memory_limit / 4_000_000).min(2048);
         let slab_bytes = if memory_limit >= MIN_HUGE_PAGE_MEMORY_LIMIT { HUGE_PAGE_BYTES } else { 0 };
 
-        let fixed_bytes = PROGRAM_BYTES
+        let fixed_bytes = code_bytes
+ + HEAP_BYTES
             + HOST_BYTES.load(Ordering::Relaxed)
             + memory_limit / METADATA_DIVISOR
             + thread_count as u64 * (THREAD_BYTES + 3 * block_bytes as u64) // A decoder's scratch, reference and output.
@@ -197,6 +205,7 @@ impl Budget {
             upload_connection_limit: upload_connection_limit as usize,
             upload_connection_count: upload_connection_count as usize,
             handshake_count: handshake_count as usize,
+            code_bytes,
             download_bytes,
             copy_count: copy_count as usize,
             archive_count: archive_count as usize,
@@ -249,8 +258,9 @@ mod tests {
     fn charge_slices_to_the_blocks() {
         let (memory_limit, block_bytes) = (256_000_000, 16 << 10);
         let block_count = Budget::new(memory_limit, 8, block_bytes).unwrap().block_count;
-        let [few_count, most_count] =
-            [128, usize::MAX].map(|count| count_displaced_blocks(memory_limit, block_bytes, count, 2));
+        let [few_count, most_count] = [128, usize::MAX].map(|count| {
+            count_displaced_blocks(memory_limit, block_bytes, count, RoundSize { site_count: 2, segment_count: 1 })
+        });
         assert_eq!(few_count, 0);
         assert!(
             (block_count / 2..block_count - MIN_BLOCK_COUNT as usize).contains(&most_count),

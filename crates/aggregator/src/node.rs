@@ -101,6 +101,8 @@ pub struct DiskFailure {
 pub struct Usage {
     /// The free space and all that is stored in `work/` and `sums/`, within `disk_limit`.
     pub disk_capacity_bytes: u64,
+    /// What the sums of the live round require, or else those of the last one.
+    pub round_disk_bytes: u64,
     pub file_system: Option<FileSystem>,
     pub memory_bytes: u64,
     pub peak_memory_bytes: u64,

@@ -24,7 +24,9 @@ pub fn measure_usage(node: &Node) -> io::Result<()> {
     let socket_bytes = (credit_count * node.get_block_bytes()) as u64 + node.downloads.get_socket_bytes();
     let memory_bytes = status.vmrss.unwrap_or(0) * 1024 + socket_bytes;
     let unused_bytes = free_bytes.min(limit_bytes.saturating_sub(stored_bytes));
+    let required_bytes = state.round.as_ref().map(|round| round.fold.count_required_disk_bytes());
     state.usage = Usage {
+        round_disk_bytes: required_bytes.filter(|&bytes| bytes > 0).unwrap_or(state.usage.round_disk_bytes),
         file_system: Some(FileSystem { id: node.directory.file_system_id, free_bytes, claimed_bytes: unused_bytes }),
         disk_capacity_bytes: limit_bytes.min(free_bytes + stored_bytes),
         memory_bytes,
@@ -32,7 +34,9 @@ pub fn measure_usage(node: &Node) -> io::Result<()> {
         cpu_seconds: cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9,
         disk_written_bytes,
     };
-    node.downloads.evict_encodings(unused_bytes, |key| state.retention.is_kept_result(&key.name));
+    // A slow reader keeps an evicted encoding on the disk, so none may take the space of the next round.
+    let spare_bytes = count_available_disk_bytes(&state).saturating_sub(state.usage.round_disk_bytes);
+    node.downloads.evict_encodings(unused_bytes.min(spare_bytes), |key| state.retention.is_kept_result(&key.name));
     Ok(())
 }
 

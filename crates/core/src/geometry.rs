@@ -142,6 +142,14 @@ impl Geometry {
         self.slice_count += slice_count;
     }
 
+    pub fn count_runs(&self) -> usize {
+        self.runs.len()
+    }
+
+    pub fn has_frozen_slices(&self) -> bool {
+        self.slice_count > self.vector_end.0
+    }
+
     pub fn iterate_slices(&self) -> impl Iterator<Item = SliceIndex> + use<> {
         (0..self.slice_count).map(SliceIndex)
     }

@@ -1,4 +1,4 @@
-//! How many slices and sites of a round an aggregator's memory limit holds.
+//! How many slices, sites and segments of a round an aggregator's memory limit holds.
 
 use std::collections::BTreeMap;
 
@@ -15,22 +15,55 @@ const SLICE_MEMORY_DIVISOR: u64 = 4;
 const SITE_MEMORY_BYTES: u64 = 2000;
 /// What each site adds to a slice: its proven digest, and its part of the summaries' checksums and of the sums' index.
 const SITE_SLICE_MEMORY_BYTES: u64 = 32;
-/// The part of `FIXED_MEMORY_BYTES` that is for sites.
-const FIXED_SITE_MEMORY_BYTES: u64 = 11_000_000;
+/// The memory of a run of tensors with one dtype: in the assignment's frame, in the round's geometries, and in the step's.
+const SEGMENT_MEMORY_BYTES: u64 = 220;
+/// The part of `FIXED_MEMORY_BYTES` that is for sites and segments.
+const FIXED_ROUND_MEMORY_BYTES: u64 = 11_000_000;
 
-/// Returns the memory of a round's sites and of an aggregator's slices, beyond `FIXED_MEMORY_BYTES`.
-pub fn compute_round_memory_bytes(slice_count: usize, site_count: usize) -> u64 {
-    let site_bytes = site_count as u64 * (SITE_MEMORY_BYTES + slice_count as u64 * SITE_SLICE_MEMORY_BYTES);
-    slice_count as u64 * SLICE_MEMORY_BYTES + site_bytes.saturating_sub(FIXED_SITE_MEMORY_BYTES)
+/// What a round keeps in every aggregator's memory, whichever slices that holds.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RoundSize {
+    /// The invited sites.
+    pub site_count: usize,
+    /// The length of `VectorSpec::segments`.
+    pub segment_count: usize,
 }
 
-/// Returns how many slices an aggregator may own and replicate together in a round of `site_count` sites.
-pub fn compute_slice_limit(memory_limit_bytes: u64, site_count: usize) -> usize {
-    let (available_bytes, site_count) =
-        (memory_limit_bytes.saturating_sub(FIXED_MEMORY_BYTES) / SLICE_MEMORY_DIVISOR, site_count as u64);
-    let remaining_bytes = (available_bytes + FIXED_SITE_MEMORY_BYTES).saturating_sub(site_count * SITE_MEMORY_BYTES);
-    (available_bytes / SLICE_MEMORY_BYTES)
-        .min(remaining_bytes / (SLICE_MEMORY_BYTES + site_count * SITE_SLICE_MEMORY_BYTES)) as usize
+impl RoundSize {
+    fn count_common_bytes(self) -> u64 {
+        self.site_count as u64 * SITE_MEMORY_BYTES + self.segment_count as u64 * SEGMENT_MEMORY_BYTES
+    }
+
+    fn count_slice_site_bytes(self) -> u64 {
+        self.site_count as u64 * SITE_SLICE_MEMORY_BYTES
+    }
+}
+
+/// Returns the memory of a round and of an aggregator's slices, beyond `FIXED_MEMORY_BYTES`.
+pub fn compute_round_memory_bytes(slice_count: usize, size: RoundSize) -> u64 {
+    let round_bytes = size.count_common_bytes() + slice_count as u64 * size.count_slice_site_bytes();
+    slice_count as u64 * SLICE_MEMORY_BYTES + round_bytes.saturating_sub(FIXED_ROUND_MEMORY_BYTES)
+}
+
+/// Returns how many slices of a round an aggregator may own and replicate together.
+pub fn compute_slice_limit(memory_limit_bytes: u64, size: RoundSize) -> usize {
+    let available_bytes = memory_limit_bytes.saturating_sub(FIXED_MEMORY_BYTES) / SLICE_MEMORY_DIVISOR;
+    let remaining_bytes = (available_bytes + FIXED_ROUND_MEMORY_BYTES).saturating_sub(size.count_common_bytes());
+    (available_bytes / SLICE_MEMORY_BYTES).min(remaining_bytes / (SLICE_MEMORY_BYTES + size.count_slice_site_bytes()))
+        as usize
+}
+
+/// Fails unless the aggregator holds the model's segments, which it receives even if it has no slice.
+pub fn check_segment_count(spec: &NodeSpec, memory_limit_bytes: u64, segment_count: usize) -> Result<()> {
+    if compute_slice_limit(memory_limit_bytes, RoundSize { site_count: 1, segment_count }) > 0 {
+        return Ok(());
+    }
+    let message = format!(
+        "in the order of their names, the model's tensors form {segment_count} runs of one dtype, which exceed \
+         memory_limit={memory_limit_bytes} of {}; raise memory_limit, or give adjacent tensors the same dtype",
+        spec.name
+    );
+    Err(Error::new(ErrorCode::Conflict, message))
 }
 
 /// Fails unless the aggregators, each with its slice limit, hold `slice_count` slices in two failure domains.
@@ -59,7 +92,9 @@ mod tests {
     #[test]
     fn hold_the_documented_sizes() {
         let sizes = [(64, 2), (64, 1800), (64, 6500), (256, 2), (256, 2000), (256, 10_000), (8000, 1800)];
-        let limits = sizes.map(|(megabytes, site_count)| compute_slice_limit(megabytes * 1_000_000, site_count));
-        assert_eq!(limits, [166, 135, 0, 4166, 750, 123, 28640]);
+        let limits = sizes.map(|(megabytes, site_count)| {
+            compute_slice_limit(megabytes * 1_000_000, RoundSize { site_count, segment_count: 1 })
+        });
+        assert_eq!(limits, [166, 135, 0, 4166, 749, 123, 28640]);
     }
 }

@@ -15,6 +15,7 @@ use shardfold_core::ids::SiteId;
 use shardfold_core::protocol::assignment::Assignment;
 use shardfold_core::protocol::data::UploadCommand;
 use shardfold_core::protocol::data::UploadCompression;
+use shardfold_core::slice_memory::RoundSize;
 use shardfold_transport::{CpuGovernor, RateLimiter};
 use tokio::sync::{Semaphore, mpsc};
 
@@ -157,9 +158,12 @@ impl Uploads {
             let sealed = index.iterate_sums().map(|stored| (stored.sum.key, stored.sum.digest));
             let held_count = (HELD_SLICES_PER_OWNED_SLICE * assigned.slices.len()).min(geometry.slice_count as usize);
             let undecided_count: usize = assigned.undecided_groups.iter().map(|&(_, count)| count as usize).sum();
-            let site_count = assigned.changed_members.len() + undecided_count;
+            let size = RoundSize {
+                site_count: assigned.changed_members.len() + undecided_count,
+                segment_count: vector.segments.len(),
+            };
             let displaced_count =
-                count_displaced_blocks(self.memory_limit, geometry.get_max_block_bytes(), held_count, site_count);
+                count_displaced_blocks(self.memory_limit, geometry.get_max_block_bytes(), held_count, size);
             let transit_count = self.limits.transit_block_count;
             let limits =
                 Limits { transit_block_count: transit_count - displaced_count.min(transit_count / 2), ..self.limits };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::Leader;
 use super::aggregators::{Aggregator, Liveness};
-use super::placement::Shares;
+use super::placement::{Shares, SizedPlanner};
 use super::step::load_step_inputs;
 use crate::chain::{SumKey, SumKind, SumName};
 use crate::cluster::{Acceptance, ClusterState, Round};
@@ -14,7 +14,7 @@ use crate::failure_domain::get_failure_domain;
 use crate::ids::SliceIndex;
 use crate::protocol::control::RoundOptions;
 use crate::protocol::report::{FileSystem, SUM_FILE_OVERHEAD_BYTES};
-use crate::slice_memory::{check_slice_limits, compute_slice_limit};
+use crate::slice_memory::{RoundSize, check_segment_count, check_slice_limits, compute_slice_limit};
 
 /// The disk space that one slice takes in one round.
 #[derive(Clone)]
@@ -29,11 +29,12 @@ pub(super) struct SliceCosts {
     result_bytes: u64,
     /// What an owner needs in addition if it has to copy the slice of `step_inputs`.
     pub input_bytes: u64,
-    /// The invited sites, each of which adds to the memory of a slice.
-    pub site_count: usize,
+    pub round_size: RoundSize,
     step_inputs: Option<Arc<Acceptance>>,
     /// In a round that stores only its result: the space of the largest slice, of the two largest, and so on.
     cumulative_bytes: Arc<[u64]>,
+    /// In a publish with frozen tensors: the space of each slice on either holder.
+    pub uneven_slice_bytes: Option<Arc<[u64]>>,
 }
 
 impl SliceCosts {
@@ -43,6 +44,8 @@ impl SliceCosts {
         let slice_count = u64::from(geometry.slice_count);
         let ranges = geometry.iterate_slices().map(|slice| geometry.get_output_range(geometry.get_slice_lanes(slice)));
         let mut sizes = Vec::from_iter(ranges.map(|range| range.end - range.start + SUM_FILE_OVERHEAD_BYTES));
+        let uneven_slice_bytes =
+            (geometry.has_frozen_slices() && shape.step_output_count == 0).then(|| sizes[..].into());
         sizes.sort_unstable_by_key(|&bytes| std::cmp::Reverse(bytes));
         let largest_bytes = sizes[0];
         let partial_bytes = 4 * geometry.lane_count.div_ceil(slice_count) + SUM_FILE_OVERHEAD_BYTES;
@@ -62,9 +65,10 @@ impl SliceCosts {
         });
         Self {
             input_bytes: step_inputs.iter().flat_map(Acceptance::iterate_names).map(count_input_bytes).sum(),
-            site_count: round.invited.len(),
+            round_size: RoundSize { site_count: round.invited.len(), segment_count: geometry.count_runs() },
             step_inputs: step_inputs.map(Arc::new),
             cumulative_bytes: cumulative_bytes.collect(),
+            uneven_slice_bytes,
             owner_bytes: largest_bytes + state_bytes + owner_count * partial_bytes,
             replica_bytes: largest_bytes + state_bytes + replica_count * partial_bytes,
             lookahead_bytes: (checkpoint_count - 1).saturating_sub(replica_count) * partial_bytes,
@@ -106,9 +110,12 @@ impl SliceCosts {
 
 impl Aggregator {
     /// Returns how many slices it may own and replicate together. It is unlimited until a report has a memory limit.
-    pub(super) fn get_slice_limit(&self, site_count: usize) -> usize {
-        let memory_limit_bytes = self.resources.as_ref().map(|resources| resources.memory_limit_bytes);
-        memory_limit_bytes.filter(|&bytes| bytes > 0).map_or(usize::MAX, |bytes| compute_slice_limit(bytes, site_count))
+    pub(super) fn get_slice_limit(&self, size: RoundSize) -> usize {
+        self.get_memory_limit().map_or(usize::MAX, |bytes| compute_slice_limit(bytes, size))
+    }
+
+    fn get_memory_limit(&self) -> Option<u64> {
+        self.resources.as_ref().map(|resources| resources.memory_limit_bytes).filter(|&bytes| bytes > 0)
     }
 
     /// Returns the disk space for a round, after the repairs that it is ordered to receive. It is unlimited until a
@@ -143,12 +150,21 @@ impl Leader {
         let can_replicate = self.aggregators.can_replicate();
         let is_included = |entry: &Aggregator| if can_replicate { entry.can_store() } else { !entry.is_draining };
         let iterate_included = || self.aggregators.iterate_entries().filter(|(_, entry)| is_included(entry));
+        for (_, entry) in self.aggregators.iterate_entries().filter(|(_, entry)| entry.is_up()) {
+            check_segment_count(
+                &entry.spec,
+                entry.get_memory_limit().unwrap_or(u64::MAX),
+                costs.round_size.segment_count,
+            )?;
+        }
         check_slice_limits(
             slice_count,
-            iterate_included().map(|(_, entry)| (&entry.spec, entry.get_slice_limit(costs.site_count))),
+            iterate_included().map(|(_, entry)| (&entry.spec, entry.get_slice_limit(costs.round_size))),
         )?;
         let shares = Shares::new(&self.aggregators, costs.clone(), is_included);
-        if shares.balance_durations(slice_count).and_then(Shares::fit_replicas).is_some() {
+        if shares.can_hold_slices(slice_count)
+            || SizedPlanner::new(&self.aggregators, &shares).is_some_and(|planner| planner.can_hold_slices())
+        {
             return Ok(());
         }
         let [owner_bytes, replica_bytes] =

@@ -186,7 +186,7 @@ impl Planner<'_> {
             self.stalled_aggregators.insert(suspect, "copies from it keep timing out");
         }
         if is_overdue || transfer.destinations.is_empty() {
-            let site_count = aggregators.replica_plan.costs.as_ref().map_or(0, |costs| costs.site_count);
+            let round_size = aggregators.replica_plan.costs.as_ref().map(|costs| costs.round_size).unwrap_or_default();
             let is_candidate = |index: AggregatorIndex| {
                 let order_count = self.orders.get(&index).map_or(0, Vec::len);
                 if order_count >= order_limit {
@@ -205,7 +205,7 @@ impl Planner<'_> {
                     }
                 };
                 let has_space = free_bytes >= ordered_bytes
-                    && aggregator.slices.len() + aggregator.replica_count < aggregator.get_slice_limit(site_count);
+                    && aggregator.slices.len() + aggregator.replica_count < aggregator.get_slice_limit(round_size);
                 (Some(index) == preferred || has_space)
                     && self.can_receive(index, key, digest)
                     && !transfer.destinations.contains(&index)
@@ -230,6 +230,20 @@ impl Planner<'_> {
         }
         if !transfer.destinations.is_empty() {
             self.transfers.insert(key, transfer);
+        }
+    }
+
+    /// Orders a further copy of a replicated sum, as far as the repairs leave `destination` orders and space.
+    fn restore_copy(&mut self, destination: AggregatorIndex, key: SumKey, digest: Digest) {
+        let (aggregators, orders) = (self.aggregators, self.orders.get(&destination).map_or(&[][..], Vec::as_slice));
+        let copy = aggregators.iterate_valid_copies(key, digest).next();
+        let sizes = orders.iter().map(|order| order.sum.byte_count).chain(copy.map(|copy| copy.byte_count));
+        let ordered_bytes: u64 = sizes.map(|bytes| bytes + SUM_FILE_OVERHEAD_BYTES).sum();
+        if orders.len() < IDLE_REPAIR_LIMIT
+            && ordered_bytes <= aggregators.count_spare_bytes(&aggregators[destination])
+            && !self.transfers.contains_key(&key)
+        {
+            self.add_order(destination, key, digest);
         }
     }
 
@@ -417,6 +431,9 @@ impl Leader {
             let leaves_space = state.get_live_round().is_none() && expiring_rounds.contains(key.name.round.0);
             let reserved_bytes = if leaves_space { *next_round_bytes } else { 0 };
             planner.replicate_sum(key, digest, Purpose::Repair { order_limit, reserved_bytes });
+        }
+        for &(destination, key, digest) in &self.surplus.missing_copies {
+            planner.restore_copy(destination, key, digest);
         }
 
         let Planner { transfers, mut orders, .. } = planner;

@@ -1,4 +1,5 @@
-//! Deletes the third copies that repair leaves when a lost aggregator returns, if no round can open otherwise.
+//! Deletes the third copies that repair leaves when a lost aggregator returns, if no round can open otherwise. One that
+//! returns without its copies first receives them again.
 //!
 //! The holders of a slice have one order for all leaders: those that its manifest names, and then the others by name.
 //! A copy is deleted only if two earlier ones count. Orders from different views therefore never delete the first copies.
@@ -11,7 +12,10 @@ use super::copies::iterate_digests;
 use super::retention::needs_disk_space;
 use crate::chain::SumKey;
 use crate::cluster::{Acceptance, ClusterState};
+use crate::digest::Digest;
 use crate::failure_domain::has_independent_pair;
+use crate::ids::NodeName;
+use crate::protocol::report::SUM_FILE_OVERHEAD_BYTES;
 
 const CHECK_INTERVAL_MS: u64 = 1000;
 
@@ -21,15 +25,45 @@ pub(super) struct SurplusDeletion {
     pub is_opening_refused: bool,
     /// A verification was requested, and surplus copies are deleted once it has ended.
     pub is_running: bool,
+    /// The copies to make while it runs, each of which turns a repair's copy into a surplus one.
+    pub missing_copies: Vec<(AggregatorIndex, SumKey, Digest)>,
     next_check_at: u64,
 }
 
-pub(super) fn list_surplus_copies(manifest: &Acceptance, aggregators: &Aggregators) -> Vec<(AggregatorIndex, SumKey)> {
-    let mut surplus = Vec::new();
+/// Returns each slice with the holders that its manifest names.
+fn iterate_recorded_holders(manifest: &Acceptance) -> impl Iterator<Item = ((SumKey, Digest), [&NodeName; 2])> {
     let recorded = manifest
         .iterate_sums()
         .flat_map(|sum| sum.slices.iter().map(|copies| copies.holders.map(|index| &sum.holders[index as usize].node)));
-    for ((key, digest), recorded_names) in iterate_digests(manifest).zip(recorded) {
+    iterate_digests(manifest).zip(recorded)
+}
+
+/// Returns the replicated slices that a holder of the manifest lacks, and has space for.
+fn list_missing_copies(manifest: &Acceptance, aggregators: &Aggregators) -> Vec<(AggregatorIndex, SumKey, Digest)> {
+    let mut missing = Vec::new();
+    for ((key, digest), recorded_names) in iterate_recorded_holders(manifest) {
+        let Some(copy) = aggregators.iterate_valid_copies(key, digest).next() else { continue };
+        let is_missing = |&index: &AggregatorIndex| {
+            let holder = &aggregators[index];
+            holder.can_own()
+                && !holder.sums.contains(&key)
+                && aggregators.count_spare_bytes(holder) >= copy.byte_count + SUM_FILE_OVERHEAD_BYTES
+                && aggregators.is_replicated(key, digest)
+        };
+        let indexes = recorded_names.into_iter().filter_map(|name| aggregators.find_index(name));
+        missing.extend(indexes.filter(is_missing).map(|index| (index, key, digest)));
+    }
+    missing
+}
+
+/// Returns whether a deletion of surplus copies has anything to do for `manifest`.
+pub(super) fn has_misplaced_copies(manifest: &Acceptance, aggregators: &Aggregators) -> bool {
+    !list_surplus_copies(manifest, aggregators).is_empty() || !list_missing_copies(manifest, aggregators).is_empty()
+}
+
+fn list_surplus_copies(manifest: &Acceptance, aggregators: &Aggregators) -> Vec<(AggregatorIndex, SumKey)> {
+    let mut surplus = Vec::new();
+    for ((key, digest), recorded_names) in iterate_recorded_holders(manifest) {
         let holders = aggregators.iterate_readable_holders(key, digest);
         let mut holders = Vec::from_iter(holders.filter(|&index| aggregators[index].are_copies_counted()));
         let get_spec = |index: &AggregatorIndex| &aggregators[*index].spec;
@@ -46,18 +80,26 @@ pub(super) fn list_surplus_copies(manifest: &Acceptance, aggregators: &Aggregato
 impl Leader {
     pub(super) fn order_surplus_deletion(&mut self, state: &ClusterState) {
         let (now, mut orders) = (self.clock.get_now(), BTreeMap::<_, Vec<_>>::new());
+        self.surplus.missing_copies.clear();
         if self.live.is_some() || self.aggregators.is_any_unknown() {
             self.surplus.is_running = false;
         } else if self.surplus.is_running || now >= self.surplus.next_check_at {
             self.surplus.next_check_at = now + CHECK_INTERVAL_MS;
-            let manifests =
-                state.iterate_hot_results().map(|(_, manifest)| manifest).chain(self.cold.get_repair_batch());
-            let copies =
-                Vec::from_iter(manifests.flat_map(|manifest| list_surplus_copies(manifest, &self.aggregators)));
+            let (mut copies, mut missing_copies) = (Vec::new(), Vec::new());
+            for manifest in
+                state.iterate_hot_results().map(|(_, manifest)| manifest).chain(self.cold.get_repair_batch())
+            {
+                copies.extend(list_surplus_copies(manifest, &self.aggregators));
+                missing_copies.extend(list_missing_copies(manifest, &self.aggregators));
+            }
             let is_opening_refused = std::mem::take(&mut self.surplus.is_opening_refused);
             // The verification makes the cold rounds unchecked.
             let is_checking = self.surplus.is_running && self.cold.count_unchecked_rounds(&self.aggregators) > 0;
-            if copies.is_empty() && self.cold.findings.surplus_rounds.is_empty() && !is_checking {
+            if copies.is_empty()
+                && missing_copies.is_empty()
+                && self.cold.findings.surplus_rounds.is_empty()
+                && !is_checking
+            {
                 self.surplus.is_running = false;
             } else if !self.surplus.is_running {
                 if self.has_current_reports(state) && (is_opening_refused || self.lacks_space_for_next_round(state)) {
@@ -66,6 +108,7 @@ impl Leader {
                 }
             } else if self.aggregators.describe_unverified_copies(None).is_none() {
                 copies.into_iter().for_each(|(index, key)| orders.entry(index).or_default().push(key));
+                self.surplus.missing_copies = missing_copies;
             }
         }
         for (index, aggregator) in self.aggregators.iterate_entries_mut() {

@@ -6,7 +6,7 @@ use crate::cluster::Acceptance;
 use crate::ids::RoundSet;
 use crate::leader::aggregators::{AggregatorIndex, Aggregators};
 use crate::leader::copies::iterate_digests;
-use crate::leader::surplus::list_surplus_copies;
+use crate::leader::surplus::has_misplaced_copies;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(in crate::leader) enum Finding {
@@ -25,7 +25,7 @@ pub(in crate::leader) enum Finding {
 #[derive(Default)]
 pub(in crate::leader) struct Findings {
     rounds: BTreeMap<Finding, RoundSet>,
-    /// The rounds with a surplus copy, which is no fault.
+    /// The rounds with a surplus copy, or without the copy of a holder that their manifest names. Neither is a fault.
     pub surplus_rounds: RoundSet,
 }
 
@@ -64,7 +64,7 @@ impl Findings {
         let rounds = manifests.iter().map(|manifest| manifest.name.round.0).collect();
         self.remove_rounds(&rounds);
         for manifest in manifests {
-            if !list_surplus_copies(&manifest, aggregators).is_empty() {
+            if has_misplaced_copies(&manifest, aggregators) {
                 self.surplus_rounds.insert(manifest.name.round.0);
             }
             for finding in check_round(&manifest, aggregators) {

@@ -16,7 +16,7 @@ use reads::ColdReads;
 use super::Leader;
 use super::aggregators::{AggregatorIndex, Aggregators};
 use super::copies::iterate_digests;
-use super::surplus::list_surplus_copies;
+use super::surplus::has_misplaced_copies;
 use crate::chain::{SumKey, SumName};
 use crate::cluster::{Acceptance, ClusterState};
 use crate::digest::Digest;
@@ -209,7 +209,7 @@ impl ColdMonitor {
         if is_reported && self.repairs.is_empty() {
             self.repairs.extend(batch.manifests.iter().flat_map(iterate_digests).filter(is_repairable));
         }
-        let has_surplus = |manifest| deletes_surplus && !list_surplus_copies(manifest, aggregators).is_empty();
+        let has_surplus = |manifest| deletes_surplus && has_misplaced_copies(manifest, aggregators);
         let is_finished = self.repairs.is_empty() && !batch.manifests.iter().any(has_surplus);
         if is_reported && (is_finished || now >= self.repair_idle_since + BATCH_TIMEOUT_MS) {
             (self.repairs, self.repair_idle_since) = (Vec::new(), now);

@@ -3,6 +3,7 @@
 mod degraded;
 mod replica_plan;
 mod shares;
+mod sized;
 mod storage_wait;
 
 use std::collections::BTreeMap;
@@ -11,6 +12,7 @@ use self::degraded::{LoadShedding, plan_load_shedding};
 pub(super) use self::replica_plan::ReplicaPlan;
 pub(super) use self::shares::Shares;
 use self::shares::find_minimum;
+pub(super) use self::sized::SizedPlanner;
 use self::storage_wait::StorageWait;
 use super::aggregators::{Aggregator, AggregatorIndex, Aggregators, Liveness};
 use super::capacity::SliceCosts;
@@ -20,6 +22,8 @@ use crate::chain::SumKey;
 use crate::cluster::{ClusterState, Command, Round, SliceMove};
 use crate::ids::SliceIndex;
 use crate::protocol::view::RoundState;
+
+const NO_SPACE_CAUSE: &str = "the round does not fit on the disks otherwise";
 
 type Moves = Vec<(SliceIndex, AggregatorIndex)>;
 
@@ -64,6 +68,21 @@ impl Leader {
         };
         let shares = Shares::new(&self.aggregators, costs, Aggregator::can_store);
         let lost_slices = self.aggregators.list_lost_slices(live.is_some(), self.is_any_owner_finished(state), now);
+        if let Some(planner) = SizedPlanner::new(&self.aggregators, &shares).filter(|_| live.is_some()) {
+            let placement = planner.plan_placement();
+            self.placement_timers.is_evacuation_blocked = placement.is_none() && !lost_slices.is_empty();
+            // A silent owner keeps its slices until they count as lost.
+            let is_due = |&(slice, recipient): &(SliceIndex, AggregatorIndex)| {
+                let owner =
+                    self.aggregators.owners[slice.0 as usize].filter(|&owner| self.aggregators[owner].can_own());
+                lost_slices.contains(&slice)
+                    || owner.is_some_and(|owner| owner != recipient && !self.aggregators.is_any_unknown())
+            };
+            let owners = (0..).map(SliceIndex).zip(placement.into_iter().flatten().map(|[owner, _]| owner));
+            let describe =
+                |owner: &Aggregator| if owner.can_own() { NO_SPACE_CAUSE.into() } else { describe_loss(owner, now) };
+            return self.propose_planned_moves(state, owners.filter(is_due).collect(), describe);
+        }
         let moves = plan_evacuation(&self.aggregators, shares.clone(), live, &lost_slices);
         self.placement_timers.is_evacuation_blocked = moves.len() < lost_slices.len();
         let lacks_space = self.aggregators.can_replicate() && !shares.has_disk_space();
@@ -71,7 +90,7 @@ impl Leader {
             self.propose_planned_moves(state, moves, |owner| describe_loss(owner, now));
         } else if lacks_space && !self.aggregators.is_any_unknown() {
             let moves = plan_balance(&self.aggregators, &shares).unwrap_or_default();
-            self.propose_planned_moves(state, moves, |_| "the round does not fit on the disks otherwise".into());
+            self.propose_planned_moves(state, moves, |_| NO_SPACE_CAUSE.into());
         } else if live.is_none_or(|(_, round)| round.members.is_empty()) {
             let moves = plan_balance(&self.aggregators, &shares).unwrap_or_default();
             self.propose_planned_moves(state, moves, |owner| format!("its relative speed is {:.2}", owner.speed));

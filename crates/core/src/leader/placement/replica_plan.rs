@@ -1,6 +1,8 @@
 //! Which aggregator gets the second copy of each slice's sums in the live round.
 
-use super::Shares;
+use std::collections::BTreeMap;
+
+use super::{Shares, SizedPlanner};
 use crate::ids::SliceIndex;
 use crate::leader::aggregators::{Aggregator, AggregatorIndex, Aggregators};
 use crate::leader::capacity::SliceCosts;
@@ -39,6 +41,33 @@ impl Aggregators {
             return;
         }
         let shares = Shares::new(self, costs.clone(), Aggregator::can_store);
+        let (destinations, is_incomplete) = match SizedPlanner::new(self, &shares)
+            .and_then(|planner| planner.plan_placement())
+        {
+            Some(placement) => {
+                let slices = placement.into_iter().zip(&self.owners);
+                (
+                    slices.map(|([planned, replica], &owner)| (owner == Some(planned)).then_some(replica)).collect(),
+                    false,
+                )
+            }
+            None => self.choose_replicas(&ring, &shares),
+        };
+        if destinations != plan.destinations {
+            self.mark_all_assignments_changed();
+        }
+        let mut counts = BTreeMap::new();
+        destinations.iter().flatten().for_each(|&index| *counts.entry(index).or_default() += 1);
+        for (index, aggregator) in self.iterate_entries_mut() {
+            aggregator.replica_count = counts.get(&index).copied().unwrap_or(0);
+        }
+        self.replica_plan =
+            ReplicaPlan { costs: Some(costs), destinations, ring, excluded, is_outdated: false, is_incomplete };
+    }
+
+    /// Returns each slice's replica, and whether a slice with a working owner has none.
+    fn choose_replicas(&self, ring: &[AggregatorIndex], shares: &Shares) -> (Vec<Option<AggregatorIndex>>, bool) {
+        let plan = &self.replica_plan;
         let find_position = |index: Option<AggregatorIndex>| ring.binary_search(&index?).ok();
         let get_domain = |position: usize| shares.entries[position].domain_index;
         let owners: Vec<_> = self.owners.iter().copied().map(find_position).collect();
@@ -67,7 +96,7 @@ impl Aggregators {
             let is_remote = |position| get_domain(position) != get_domain(owner);
             let has_quota = |&position: &usize| counts[position] < quotas[position];
             let is_candidate = |index| find_position(Some(index)).filter(has_quota).is_some_and(is_remote);
-            let chosen = self.choose_destination(&ring, ring[owner], SliceIndex(slice as u32), 0, is_candidate);
+            let chosen = self.choose_destination(ring, ring[owner], SliceIndex(slice as u32), 0, is_candidate);
             if let Some(position) = find_position(chosen) {
                 replicas[slice] = Some(position);
                 counts[position] += 1;
@@ -82,15 +111,7 @@ impl Aggregators {
             }
         }
 
-        let destinations: Vec<_> = replicas.into_iter().map(|position| Some(ring[position?])).collect();
-        if destinations != plan.destinations {
-            self.mark_all_assignments_changed();
-        }
-        for (index, aggregator) in self.iterate_entries_mut() {
-            aggregator.replica_count = find_position(Some(index)).map_or(0, |position| counts[position]);
-        }
-        self.replica_plan =
-            ReplicaPlan { costs: Some(costs), destinations, ring, excluded, is_outdated: false, is_incomplete };
+        (replicas.into_iter().map(|position| Some(ring[position?])).collect(), is_incomplete)
     }
 
     /// An incomplete plan for other aggregators or owners than the current ones proves nothing.

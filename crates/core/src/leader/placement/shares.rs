@@ -55,7 +55,7 @@ impl Shares {
                 can_own: !aggregator.is_excluded(),
                 available_bytes: costs.compute_charge_limit(aggregator.get_available_bytes()),
                 held_input_count: costs.list_held_inputs(aggregator).map_or(usize::MAX, |slices| slices.len()),
-                slice_limit: aggregator.get_slice_limit(costs.site_count),
+                slice_limit: aggregator.get_slice_limit(costs.round_size),
             });
         }
         Self { entries, domain_count: domain_indexes.len(), costs }
@@ -156,6 +156,11 @@ impl Shares {
             self.move_slice(source, recipient);
         }
         Some(self)
+    }
+
+    /// Returns whether any shares of `slice_count` slices fit, with their replicas.
+    pub fn can_hold_slices(&self, slice_count: usize) -> bool {
+        self.clone().balance_durations(slice_count).and_then(Self::fit_replicas).is_some()
     }
 
     /// Returns a measure that each move of `balance_durations` lowers. Moving only to a lower value excludes cycles.
