@@ -166,3 +166,33 @@ def test_aggregator_starts_with_an_unreadable_disk_record(start_cluster, workloa
     cluster.wait_until_healthy()
     cluster.wipe_disk("aggregator-1")
     workload.check_output(cluster.fetch_round(1))
+
+
+@pytest.mark.parametrize("name", ["head", "configuration", "round-1"])
+def test_unreadable_metadata_file_is_stored_again(start_cluster, workload, name):
+    cluster = start_cluster_with_round(start_cluster, workload, is_cold=False, aggregators=2)
+    directory = cluster.get_data_directory(NODE) / "metadata"
+    DiskErrors(cluster, NODE).fail_path(directory / name, errno.EBADMSG)
+    cluster.kill_nodes(NODE)
+    cluster.start_nodes(NODE)
+    workload.run_round(cluster)
+    for path in (directory / f"spare-{name}", directory / "round-2"):
+        wait_until(path.exists, path.name, timeout_seconds=30)
+    cluster.wait_until_healthy()
+
+
+def test_status_is_not_healthy_while_the_metadata_cannot_be_stored(start_cluster, workload):
+    cluster = start_cluster_with_round(start_cluster, workload, is_cold=False, aggregators=2)
+    path = cluster.get_data_directory(NODE) / "metadata/configuration"
+    cluster.wait_until_healthy()
+    path.unlink()
+    path.mkdir()
+    cluster.run_command("settings", "set", keep_rounds=5).expect_success()
+    wait_until(
+        lambda: cluster.get_status(),
+        "warning about the records",
+        lambda status: not status["healthy"] and "records" in str(status["warnings"]),
+        timeout_seconds=30,
+    )
+    path.rmdir()
+    cluster.wait_until_healthy()

@@ -129,7 +129,7 @@ def test_surplus_copies_give_their_space_to_the_next_round(start_cluster, worklo
 
 @pytest.mark.parametrize("is_cold", [False, True], ids=["hot rounds", "cold rounds"])
 def test_round_opens_after_an_aggregator_returns_with_an_empty_disk(start_cluster, workload, is_cold):
-    """The repairs leave each survivor a fifth of a result, and the next round needs a whole one on the two."""
+    """The repairs leave each survivor a fifth of a result, and the next round needs half of one."""
     slice_count, round_count = (513, 6) if is_cold else (SLICE_COUNT, 2)
     disk_limit = int((round_count + 0.2) * (4 * ELEMENT_COUNT + slice_count * 8192))
     options = {"coordinators": 1, "aggregators": 3, "slices": slice_count, "disk_limit": disk_limit}

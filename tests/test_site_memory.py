@@ -53,7 +53,7 @@ def test_dtype_changes_between_tensors_count_toward_the_cap(start_cluster, tmp_p
     path = write_alternating_tensors(tmp_path / "refused.safetensors", 60_000)
     result = cluster.run_command("model", "publish", path, new_layout=True, slices=8)
     result.expect_error(EXIT_REFUSED, "60000 runs of one dtype")
-    with pytest.raises(AssertionError, match="60000 runs of one dtype"):
+    with pytest.raises(AssertionError, match="give adjacent tensors the same dtype"):
         start_cluster(path, [1], **options)
 
 

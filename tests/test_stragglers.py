@@ -57,7 +57,7 @@ def test_site_that_keeps_failing_stops_costing_resends(start_cluster, workload, 
     for _ in range(3):
         round_number = cluster.open_round(cutoff="30s", deadline="30s")
         rate = workload.get_rate(4 if fault == "freezes" else 200)
-        # An offer that follows the others of its group after a pause invalidates their sum, which also resends.
+        # An offer after a pause invalidates the sum of the earlier ones, which also resends.
         failing = workload.start_submit(cluster, 2, round_number, max_rate=rate)
         cluster.wait_for_offers(round_number, [2])
         submits = workload.start_submits(cluster, round_number, [1, 3, 4, 5])

@@ -12,11 +12,13 @@ use shardfold_core::protocol::metadata::{MetadataHead, MetadataPart};
 use tempfile::{NamedTempFile, TempPath};
 
 use crate::buffer::PAGE_BYTES;
-use crate::store::DataDirectory;
+use crate::store::{DataDirectory, is_read_failure};
 
 const HEAD_FILE: &str = "head";
 const ROUND_PREFIX: &str = "round-";
 const ACTIONS_PREFIX: &str = "actions-";
+/// A file with a corrupt inode can be neither replaced nor deleted, so its successor has this prefix.
+const SPARE_PREFIX: &str = "spare-";
 const TEMPORARY_PREFIX: &str = ".tmp";
 
 #[derive(Clone)]
@@ -34,29 +36,37 @@ impl MetadataFiles {
     pub fn open_directory(&self) -> io::Result<(Option<MetadataHead>, [RoundSet; 2])> {
         fs::create_dir_all(&self.path)?;
         File::open(self.path.join(".."))?.sync_all()?;
-        let (mut head, mut records) = (None, <[RoundSet; 2]>::default());
+        let mut records = <[RoundSet; 2]>::default();
         for entry in fs::read_dir(&self.path)? {
             let path = entry?.path();
             self.directory.metadata_bytes.fetch_add(measure_file_bytes(&path), Ordering::Relaxed);
             match path.file_name().and_then(|name| name.to_str()).unwrap_or_default() {
-                HEAD_FILE => head = decode_head(&fs::read(&path)?),
+                _ if File::open(&path).is_err_and(|error| is_unreadable(&error)) => {
+                    tracing::warn!(?path, "ignoring an unreadable file")
+                }
                 name if name.starts_with(TEMPORARY_PREFIX) => self.delete_file(&path)?,
                 name => {
+                    let name = name.strip_prefix(SPARE_PREFIX).unwrap_or(name);
                     for (numbers, prefix) in records.iter_mut().zip([ROUND_PREFIX, ACTIONS_PREFIX]) {
                         numbers.extend(name.strip_prefix(prefix).and_then(|number| number.parse::<u64>().ok()));
                     }
                 }
             }
         }
+        let head = match fs::read(resolve_path(&self.path, HEAD_FILE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound || is_unreadable(&error) => None,
+            bytes => decode_head(&bytes?),
+        };
         Ok((head, records))
     }
 
     pub fn get_path(&self, part: MetadataPart) -> PathBuf {
-        match part {
-            MetadataPart::Configuration => self.path.join("configuration"),
-            MetadataPart::Actions(index) => self.path.join(format!("{ACTIONS_PREFIX}{index}")),
-            MetadataPart::Round(id) => self.path.join(format!("{ROUND_PREFIX}{id}")),
-        }
+        let name = match part {
+            MetadataPart::Configuration => "configuration".into(),
+            MetadataPart::Actions(index) => format!("{ACTIONS_PREFIX}{index}"),
+            MetadataPart::Round(id) => format!("{ROUND_PREFIX}{id}"),
+        };
+        resolve_path(&self.path, &name)
     }
 
     pub fn create_file(&self) -> io::Result<NamedTempFile> {
@@ -82,7 +92,7 @@ impl MetadataFiles {
         let body = rmp_serde::to_vec_named(head).map_err(io::Error::other)?;
         let mut file = self.create_file()?;
         append_and_sync(&mut file, &[&Digest::hash_parts(&[&body]).0, body.as_slice()].concat())?;
-        self.persist_file(file.into_temp_path(), &self.path.join(HEAD_FILE))
+        self.persist_file(file.into_temp_path(), &resolve_path(&self.path, HEAD_FILE))
     }
 }
 
@@ -92,8 +102,21 @@ fn get_metadata_path(directory: &DataDirectory) -> PathBuf {
 
 /// Returns 0 without a readable head.
 pub fn read_retired_ca_count(directory: &DataDirectory) -> u32 {
-    let bytes = fs::read(get_metadata_path(directory).join(HEAD_FILE)).unwrap_or_default();
+    let bytes = fs::read(resolve_path(&get_metadata_path(directory), HEAD_FILE)).unwrap_or_default();
     decode_head(&bytes).map_or(0, |head| head.retired_ca_count)
+}
+
+/// Wrong permissions are the operator's to correct.
+fn is_unreadable(error: &io::Error) -> bool {
+    is_read_failure(error) && error.kind() != io::ErrorKind::PermissionDenied
+}
+
+/// A spare file is the newer one, even if the original is readable again.
+fn resolve_path(directory: &Path, name: &str) -> PathBuf {
+    let (path, spare_path) = (directory.join(name), directory.join(format!("{SPARE_PREFIX}{name}")));
+    let is_replaced =
+        spare_path.try_exists().unwrap_or(true) || File::open(&path).is_err_and(|error| is_unreadable(&error));
+    if is_replaced { spare_path } else { path }
 }
 
 fn measure_file_bytes(path: &Path) -> u64 {

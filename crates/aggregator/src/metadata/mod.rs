@@ -48,12 +48,15 @@ struct Mirror {
     records: [RoundSet; 2],
     /// `None` at the start, so that a damaged file is replaced.
     configuration: Option<Position>,
+    /// The disk refused a part of the latest head, so `head` is outdated.
+    has_store_failed: bool,
 }
 
 /// Sends to `timelines` each timeline whose leader has checked what this aggregator has seen.
 pub async fn mirror_metadata(node: Arc<Node>, timelines: watch::Sender<TimelineId>) -> anyhow::Result<Infallible> {
     let files = MetadataFiles::new(&node.directory);
-    let mut mirror = Mirror { node, files, head: None, records: Default::default(), configuration: None };
+    let mut mirror =
+        Mirror { node, files, head: None, records: Default::default(), configuration: None, has_store_failed: false };
     (mirror.head, mirror.records) =
         mirror.run_blocking(MetadataFiles::open_directory).await.context("cannot read metadata/")?;
     loop {
@@ -71,12 +74,13 @@ pub async fn mirror_metadata(node: Arc<Node>, timelines: watch::Sender<TimelineI
         }
         let result = mirror.store_head(*head).await;
         enter_timeline(&node, &timelines, timeline);
-        if let Err(error) = result {
+        if let Err(error) = &result {
             tracing::warn!("cannot store the metadata: {error:#}");
             if !error.downcast_ref::<Error>().is_some_and(|error| error.code.is_retryable()) {
                 sleep(RETRY_DELAY).await;
             }
         }
+        mirror.has_store_failed = result.is_err_and(|error| mirror.has_store_failed || error.is::<io::Error>());
     }
 }
 
@@ -98,7 +102,8 @@ impl Mirror {
         let stored = self.head.clone();
         let state = self.node.state.lock();
         PositionReport {
-            lacks_records: stored.as_ref().is_none_or(|head| !head.rounds.kept.is_subset(&self.records[ROUND_KIND])),
+            lacks_records: self.has_store_failed
+                || stored.as_ref().is_none_or(|head| !head.rounds.kept.is_subset(&self.records[ROUND_KIND])),
             stored,
             assigned: Position { timeline: state.timeline, version: state.cursor.version },
         }
@@ -217,7 +222,8 @@ pub async fn serve_part(
         let error = Error::new(ErrorCode::Unauthorized, format!("{identity} may not read the metadata"));
         return send_reply(&mut writer, Err(error)).await;
     }
-    let mut file = match tokio::fs::File::open(MetadataFiles::new(&node.directory).get_path(part)).await {
+    let files = MetadataFiles::new(&node.directory);
+    let mut file = match tokio::fs::File::open(spawn_blocking(move || files.get_path(part)).await?).await {
         Ok(file) => file,
         Err(error) => return send_reply(&mut writer, Err(Error::new(ErrorCode::NotFound, error.to_string()))).await,
     };
