@@ -11,6 +11,8 @@ but while the new segment had no window, each block that answered it was discard
 **Fix.** The blocks in memory move to the new segment, and an arriving block claims its row. Both apply only to the row that the segment needs next
 from that site, so neither takes memory that was not reserved already.
 
+**Failed attempt.** Also moving the blocks that the log had made a simulated round with late offers 3% longer.
+
 **Test.** `keep_unfolded_blocks_when_an_offer_changes_their_segment` and `keep_unfolded_blocks_when_a_drop_changes_their_segment`, in
 crates/simulator/tests/scheduler.rs. The test that showed the bug is unchanged.
 

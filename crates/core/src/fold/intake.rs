@@ -68,10 +68,11 @@ impl<B: Clone> Intake<B> {
         }
     }
 
-    /// Moves the blocks in memory to the new segments of their sites, as far as those need them next.
-    fn transfer_blocks(&mut self, Context { chain, sites, .. }: &Context<B>, ended: Stream<B>) {
+    /// Moves the blocks in memory to the new segments of their sites, as far as those need them next and the log
+    /// lacks them.
+    fn transfer_blocks(&mut self, Context { chain, sites, log, .. }: &Context<B>, ended: Stream<B>) {
         let (blocks, mut memory) = ended.into_buffered_blocks();
-        for (row, input) in blocks {
+        for (row, input) in blocks.filter(|(row, input)| log.find_entry(LogKey::Inputs(input.site), *row).is_none()) {
             let Some(site_index) = sites.find_index(input.site) else { continue };
             let (index, position) = chain.locate_site(site_index);
             if let Some(row_index) = self.streams[index].claim_next_row(position, row) {
