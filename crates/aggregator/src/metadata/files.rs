@@ -1,7 +1,7 @@
 //! The directory `metadata/`: `head`, `configuration`, `round-N` and `actions-N`. Every function here blocks.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -69,6 +69,27 @@ impl MetadataFiles {
         resolve_path(&self.path, &name)
     }
 
+    /// Checks the CRC-64/NVME with which a coordinator ends each part.
+    pub fn verify_part(&self, part: MetadataPart) -> io::Result<()> {
+        let (mut file, mut checksum) = (open_uncached(&self.get_path(part))?, [0; size_of::<u64>()]);
+        let content_bytes = file.metadata()?.len().saturating_sub(checksum.len() as u64);
+        let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc64Nvme);
+        io::copy(&mut (&file).take(content_bytes), &mut digest)?;
+        file.read_exact(&mut checksum)?;
+        match digest.finalize() == u64::from_le_bytes(checksum) {
+            true => Ok(()),
+            false => Err(io::Error::new(io::ErrorKind::InvalidData, "the content does not match its checksum")),
+        }
+    }
+
+    /// Writes `head` again unless its file is intact.
+    pub fn repair_head(&self, head: &MetadataHead) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        let result =
+            open_uncached(&resolve_path(&self.path, HEAD_FILE)).and_then(|mut file| file.read_to_end(&mut bytes));
+        if result.is_ok() && decode_head(&bytes).is_some() { Ok(()) } else { self.write_head(head) }
+    }
+
     pub fn create_file(&self) -> io::Result<NamedTempFile> {
         NamedTempFile::with_prefix_in(TEMPORARY_PREFIX, &self.path)
     }
@@ -117,6 +138,13 @@ fn resolve_path(directory: &Path, name: &str) -> PathBuf {
     let is_replaced =
         spare_path.try_exists().unwrap_or(true) || File::open(&path).is_err_and(|error| is_unreadable(&error));
     if is_replaced { spare_path } else { path }
+}
+
+/// The page cache would hide the damage of a synced file.
+fn open_uncached(path: &Path) -> io::Result<File> {
+    let file = File::open(path)?;
+    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+    Ok(file)
 }
 
 fn measure_file_bytes(path: &Path) -> u64 {

@@ -1,6 +1,7 @@
 //! Keeps this aggregator's copy of the coordinators' metadata current, and serves it to a recovering leader.
 
 mod files;
+mod scrub;
 
 use std::convert::Infallible;
 use std::io;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 pub use files::read_retired_ca_count;
 use files::{MetadataFiles, append_and_sync};
+use scrub::Scrubber;
 use shardfold_core::error::{Error, ErrorCode};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{RoundId, RoundSet, TimelineId};
@@ -50,16 +52,26 @@ struct Mirror {
     configuration: Option<Position>,
     /// The disk refused a part of the latest head, so `head` is outdated.
     has_store_failed: bool,
+    scrubber: Scrubber,
 }
 
 /// Sends to `timelines` each timeline whose leader has checked what this aggregator has seen.
 pub async fn mirror_metadata(node: Arc<Node>, timelines: watch::Sender<TimelineId>) -> anyhow::Result<Infallible> {
     let files = MetadataFiles::new(&node.directory);
-    let mut mirror =
-        Mirror { node, files, head: None, records: Default::default(), configuration: None, has_store_failed: false };
+    let scrubber = Scrubber::new(node.state.lock().verification_signal.subscribe());
+    let mut mirror = Mirror {
+        node,
+        files,
+        head: None,
+        records: Default::default(),
+        configuration: None,
+        has_store_failed: false,
+        scrubber,
+    };
     (mirror.head, mirror.records) =
         mirror.run_blocking(MetadataFiles::open_directory).await.context("cannot read metadata/")?;
     loop {
+        mirror.scrub_files().await;
         let (node, request) = (mirror.node.clone(), Request::PollMetadata(Box::new(mirror.build_position_report())));
         let response = tokio::select! {
             response = call_leader(&node.control, &request) => response?,
@@ -103,7 +115,10 @@ impl Mirror {
         let state = self.node.state.lock();
         PositionReport {
             lacks_records: self.has_store_failed
-                || stored.as_ref().is_none_or(|head| !head.rounds.kept.is_subset(&self.records[ROUND_KIND])),
+                || stored.as_ref().is_none_or(|head| {
+                    !head.rounds.kept.is_subset(&self.records[ROUND_KIND])
+                        || self.scrubber.has_unverified_round(&head.rounds.kept)
+                }),
             stored,
             assigned: Position { timeline: state.timeline, version: state.cursor.version },
         }
