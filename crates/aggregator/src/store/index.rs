@@ -59,7 +59,11 @@ impl StoredSum {
 
     pub fn delete(self) {
         match self.location.clone() {
-            Location::Durable(path, _) => delete_in_background(path, || ()),
+            Location::Durable(path, charge) => {
+                // Another handle, such as the scrubber's, can outlive the file by minutes.
+                charge.release_bytes();
+                delete_in_background(path, || ());
+            }
             Location::Cold(_, store) => drop(tokio::task::spawn_blocking(move || store.delete_sum(&self))),
             Location::Work(_) => {}
         }

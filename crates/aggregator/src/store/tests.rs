@@ -221,6 +221,8 @@ fn refuse_a_sum_past_the_disk_limit_until_another_is_deleted() {
     };
     let [first, _second] = [0, 1].map(|slice| store_sum(slice).unwrap());
     assert_eq!(store_sum(2).err().map(|error| error.kind()), Some(std::io::ErrorKind::StorageFull));
+    // The scrubber keeps such a handle for its whole cycle.
+    let _listed = first.clone();
     first.delete();
     assert!(store_sum(2).is_ok());
 }
