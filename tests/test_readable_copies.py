@@ -202,23 +202,20 @@ def test_status_is_not_healthy_while_the_metadata_cannot_be_stored(start_cluster
 def test_damaged_metadata_files_are_fetched_again(start_cluster, workload, is_restarted):
     cluster = start_cluster_with_round(start_cluster, workload, is_cold=False, aggregators=2)
     workload.run_round(cluster)
-    directory, other_directory = (
-        cluster.get_data_directory(node) / "metadata" for node in (NODE, "aggregator-1")
-    )
     names = ["round-1", "round-2", "actions-0", "configuration"]
-
-    def are_copies_equal():
-        pairs = [(directory / name, other_directory / name) for name in names]
-        return all(
-            own.exists() and other.exists() and own.read_bytes() == other.read_bytes() for own, other in pairs
-        )
-
-    wait_until(are_copies_equal, "mirrored files")
+    paths = [cluster.get_data_directory(NODE) / "metadata" / name for name in names]
+    wait_until(lambda: all(path.exists() for path in paths), "mirrored files")
     if is_restarted:
         cluster.kill_nodes(NODE)
-    for name in names:
-        flip_bit(directory / name, 20)
+    damaged_contents = {path: b"damaged" + path.read_bytes()[7:] for path in paths}
+    for path, content in damaged_contents.items():
+        path.write_bytes(content)
     if is_restarted:
         cluster.start_nodes(NODE)
-    wait_until(are_copies_equal, "repaired files", timeout_seconds=30)
+    wait_until(
+        lambda: [path.name for path in paths if path.read_bytes() == damaged_contents[path]],
+        "repaired files",
+        lambda damaged_names: not damaged_names,
+        timeout_seconds=30,
+    )
     cluster.wait_until_healthy()

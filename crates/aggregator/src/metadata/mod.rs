@@ -114,7 +114,8 @@ impl Mirror {
         let stored = self.head.clone();
         let state = self.node.state.lock();
         PositionReport {
-            lacks_records: self.has_store_failed
+            // `status` reports a failed disk as such.
+            lacks_records: self.has_store_failed && !state.has_disk_failed()
                 || stored.as_ref().is_none_or(|head| {
                     !head.rounds.kept.is_subset(&self.records[ROUND_KIND])
                         || self.scrubber.has_unverified_round(&head.rounds.kept)

@@ -7,6 +7,8 @@ use shardfold_core::protocol::metadata::MetadataPart;
 use tokio::sync::watch;
 
 use super::{Mirror, RECORD_KINDS, ROUND_KIND};
+use crate::disk_probe::probe_disk;
+use crate::store::{is_damage, is_read_failure};
 
 /// A verification delays each poll by about this much at most.
 const MAX_VERIFICATION_DURATION: Duration = Duration::from_millis(100);
@@ -40,6 +42,9 @@ impl Scrubber {
 
 impl Mirror {
     pub(super) async fn scrub_files(&mut self) {
+        if self.node.state.lock().has_disk_failed() {
+            return;
+        }
         let is_requested = self.scrubber.requests.borrow_and_update().has_changed();
         if is_requested {
             self.scrubber.unverified = self.records.clone();
@@ -79,7 +84,10 @@ impl Mirror {
     }
 
     async fn is_part_intact(&self, part: MetadataPart) -> bool {
-        let result = self.run_blocking(move |files| files.verify_part(part)).await;
-        result.inspect_err(|error| tracing::warn!(?part, %error, "a file of metadata/ is damaged")).is_ok()
+        let Err(error) = self.run_blocking(move |files| files.verify_part(part)).await else { return true };
+        // An error of the whole disk says nothing about the file, and the disk's recovery starts a verification.
+        let is_lost = is_damage(&error) || is_read_failure(&error) && probe_disk(&self.node).await.is_ok();
+        tracing::warn!(?part, %error, is_lost, "cannot verify a file of metadata/");
+        !is_lost
     }
 }
