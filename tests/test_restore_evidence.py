@@ -141,7 +141,8 @@ def test_added_aggregator_does_not_confirm_its_own_addition(start_cluster, workl
     cluster.run_command("model", "publish", workload.model_path).expect_success()
 
 
-def test_aggregator_that_the_restored_log_does_not_list_suspends_it(start_cluster, workload):
+@pytest.mark.parametrize("is_local_start", [False, True])
+def test_aggregator_that_the_restored_log_does_not_list_suspends_it(start_cluster, workload, is_local_start):
     cluster = start_cluster(workload.model_path, workload.sites, aggregators=2)
     snapshots = save_coordinators(cluster)
     cluster.kill_nodes("aggregator-0")
@@ -151,7 +152,11 @@ def test_aggregator_that_the_restored_log_does_not_list_suspends_it(start_cluste
     restore_coordinators(cluster, snapshots)
     cluster.spawn_nodes(["aggregator-0"])
     cluster.run_command("recover", "--skip-silent").expect_success()
-    cluster.spawn("aggregator", "--config", cluster.directory / "nodes/aggregator-2/config.toml")
+    if is_local_start:
+        cluster.start_nodes("aggregator-2")
+        assert cluster.get_pid("aggregator-2")
+    else:
+        cluster.spawn("aggregator", "--config", cluster.directory / "nodes/aggregator-2/config.toml")
     wait_for_warning(cluster, "suspended")
     cluster.spawn_nodes(["aggregator-1"])
     recover_after_all_reports(cluster)

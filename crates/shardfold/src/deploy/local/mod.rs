@@ -218,7 +218,9 @@ impl LocalCluster {
         let is_member = |node: &LocalNode| {
             status.as_ref().is_none_or(|status| status.nodes.iter().any(|member| member.name == node.name))
         };
-        let (started, removed): (Vec<_>, Vec<_>) = started.into_iter().partition(is_member);
+        let (started, mut removed): (Vec<_>, Vec<_>) = started.into_iter().partition(is_member);
+        // A removed aggregator exits by itself. One that only a lost log has added must keep running for `recover`.
+        removed.retain(|node| node.role == NodeRole::Coordinator);
         stop_nodes(&removed)?;
         let started_nodes = started.into_iter().map(|node| node.name).collect();
         Ok(StartOutcome { started_nodes, leader: status.and_then(|status| status.leader) })
