@@ -221,3 +221,29 @@ def test_true_norm_at_the_limit_survives_moved_slices(start_cluster, tmp_path):
     submit.wait_for_bytes_sent(2 << 20)
     cluster.run_command("node", "drain", "aggregator-0").expect_success()
     submit.wait_for_exit().expect_success()
+
+
+@pytest.mark.parametrize("max_norm", [2, 64])
+def test_norm_of_a_sum_from_before_a_restart_is_measured_again(start_cluster, tmp_path, max_norm):
+    update_path = tmp_path / "update.npy"
+    np.save(update_path, np.ones(4096, np.float32))
+    cluster = start_cluster(update_path, [1], slices=1, aggregators=2, coordinators=1)
+    round_number = offer_understated_norm(cluster, update_path, max_norm=64)
+    cluster.kill_nodes("aggregator-1")
+    submit = cluster.start_submit(1, update_path, round_number)
+    directory = cluster.get_data_directory("aggregator-0")
+    wait_until(lambda: list(directory.glob(f"sums/round-{round_number}-*")), "sealed sum")
+    cluster.kill_nodes("aggregator-0")
+    cluster.start_nodes("aggregator-0")
+    cluster.run_command("settings", "set", max_norm=max_norm).expect_success()
+    cluster.start_nodes("aggregator-1")
+    assert submit.wait_for_exit().last_line.get("error") == ("dropped_bad_data" if max_norm == 2 else None)
+
+
+def test_norm_limit_that_is_set_during_the_uploads_keeps_earlier_offers(cluster, workload):
+    round_number = cluster.open_round(pass_size=1)
+    submits = workload.start_submits(cluster, round_number, max_rate=workload.get_rate(4))
+    cluster.wait_for_offers(round_number, submits)
+    submits[1].wait_for_bytes_sent(workload.update_bytes // 3)
+    cluster.run_command("settings", "set", max_norm=1e-3).expect_success()
+    workload.check_commit(cluster, round_number, submits)

@@ -1,15 +1,13 @@
-"""The limits of checksums, admission and norms that docs/security.md states."""
+"""The limits of checksums and admission that docs/security.md states."""
 
 import contextlib
 import ssl
 
 import numpy as np
 
-from tests.support.command import wait_until
 from tests.support.connections import create_tls_context, get_node_address, open_connection
 from tests.support.known_bugs import check_promise, known_bug
 from tests.test_update_identity import SECRET_WORDS
-from tests.test_update_rules import offer_understated_norm
 
 
 @known_bug("K16", "other bytes than the offered ones enter the result if their XXH3 checksum is equal")
@@ -53,22 +51,3 @@ def test_unauthenticated_connections_leave_handshakes_for_an_operator(start_clus
             error = refusal
     with check_promise():
         assert error is None
-
-
-@known_bug("K21", "an aggregator that restarts forgets the sums of squares of its sealed sums")
-def test_update_with_an_understated_norm_is_in_no_result_after_a_restart(start_cluster, tmp_path):
-    update_path = tmp_path / "update.npy"
-    np.save(update_path, np.ones(4096, np.float32))
-    cluster = start_cluster(update_path, [1], slices=1, aggregators=2, coordinators=1)
-    round_number = offer_understated_norm(cluster, update_path, max_norm=2)
-    cluster.kill_nodes("aggregator-1")
-    submit = cluster.start_submit(1, update_path, round_number)
-    directory = cluster.get_data_directory("aggregator-0")
-    wait_until(lambda: list(directory.glob(f"sums/round-{round_number}-*")), "sealed sum")
-    cluster.kill_nodes("aggregator-0")
-    cluster.start_nodes("aggregator-0")
-    cluster.start_nodes("aggregator-1")
-    submit.wait_for_exit()
-    state = cluster.show_round(round_number)["state"]
-    with check_promise():
-        assert state != "committed"

@@ -86,7 +86,6 @@ mod tests {
         for kept_results in [Some(KeptResults { rounds: [1, 3].into(), hot_results: vec![kept] }), None] {
             let (cursor, last_round) = (Default::default(), RoundId(4));
             let assignment = Assignment {
-                is_norm_checked: false,
                 cursor,
                 last_round,
                 kept_results,

@@ -78,6 +78,7 @@ impl Driver {
             (SiteId(site), Member { offer: updates[site as usize].offer, is_dropped: false, changed_at: Version(1) })
         };
         let assignment = RoundAssignment {
+            is_norm_checked: false,
             shape: shape.clone(),
             changed_members: [0, 1].map(build_member).into(),
             slices: vec![SLICE],

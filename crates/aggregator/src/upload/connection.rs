@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use shardfold_core::error::{Error, ErrorCode, Result};
-use shardfold_core::fold::{RoundFold, RowAddress};
+use shardfold_core::fold::RoundFold;
 use shardfold_core::geometry::{Geometry, RoundKind};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{RoundId, SiteId};
@@ -215,7 +215,7 @@ impl Upload<'_> {
     /// Each wake-up reads, checks and folds all that has arrived.
     async fn receive_replies(&self, reader: &Mutex<FrameReader>, geometry: Arc<Geometry>) -> io::Result<()> {
         let uploads = &self.node.uploads;
-        let mut parser = ReplyParser::new(geometry.clone(), &uploads.block_pool, &self.credit);
+        let mut parser = ReplyParser::new(geometry, &uploads.block_pool, &self.credit);
         // The extra bytes are for the messages between the blocks.
         let max_read_bytes = uploads.get_max_read_bytes().min(BATCH_BYTES + 1024);
         loop {
@@ -244,14 +244,11 @@ impl Upload<'_> {
             if replies.is_empty() {
                 continue;
             }
-            let is_norm_checked = uploads.is_norm_checked.load(Ordering::Relaxed);
-            let measured = replies.iter().filter(|_| is_norm_checked);
-            let square_sums: Vec<_> = measured.filter_map(|reply| reply.compute_square_sum(&geometry)).collect();
             let deliver_replies = |live: &mut LiveRound| {
                 if !live.stall_counts.is_empty() && replies.iter().any(|reply| matches!(reply, Reply::Payload(..))) {
                     live.stall_counts.remove(&self.site);
                 }
-                self.deliver_replies(&mut live.fold, replies, &square_sums)
+                self.deliver_replies(&mut live.fold, replies)
             };
             match update_state(self.node, |state| self.get_current_round(state).map(deliver_replies)) {
                 Some(result) => result?,
@@ -261,21 +258,13 @@ impl Upload<'_> {
         }
     }
 
-    fn deliver_replies(
-        &self,
-        fold: &mut RoundFold<Block>,
-        replies: Vec<Reply>,
-        square_sums: &[(RowAddress, f64)],
-    ) -> io::Result<()> {
-        let (now, mut square_sums) = (self.node.uploads.get_time(), square_sums.iter().peekable());
+    fn deliver_replies(&self, fold: &mut RoundFold<Block>, replies: Vec<Reply>) -> io::Result<()> {
+        let now = self.node.uploads.get_time();
         for reply in replies {
             match reply {
                 Reply::Payload(row, payload) => {
                     if !fold.handle_payload(self.site, row, payload, now) {
                         return Err(build_protocol_error(format!("this payload of {row:?} was not requested next")));
-                    }
-                    if let Some(&(_, square_sum)) = square_sums.next_if(|(address, _)| *address == row) {
-                        fold.handle_square_sum(self.site, row, square_sum);
                     }
                 }
                 Reply::Proof(slice, proof) => fold.handle_proof(self.site, slice, &proof),

@@ -6,9 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use shardfold_codec::Codec;
-use shardfold_core::arithmetic::validate_update;
 use shardfold_core::digest::{SliceChecksum, SliceProof};
-use shardfold_core::fold::{BlockBuffer, Payload, RowAddress};
+use shardfold_core::fold::{Payload, RowAddress};
 use shardfold_core::geometry::{Geometry, get_length};
 use shardfold_core::ids::SliceIndex;
 use shardfold_core::protocol::data::UploadReply;
@@ -54,14 +53,6 @@ impl Reply {
     pub fn from_block(row: RowAddress, buffer: Buffer) -> Self {
         let checksum = SliceChecksum::from_block(row.block, buffer.get_bytes());
         Self::Payload(row, Payload::Block(buffer.into(), checksum))
-    }
-
-    /// Returns `None` unless this is a block of valid values.
-    pub fn compute_square_sum(&self, geometry: &Geometry) -> Option<(RowAddress, f64)> {
-        let Self::Payload(row, Payload::Block(block, _)) = self else { return None };
-        let statistics =
-            validate_update(geometry, geometry.get_block_lanes(row.slice, row.block), block.get_bytes(), 1);
-        Some((*row, statistics.ok()?.sum_of_squares))
     }
 }
 

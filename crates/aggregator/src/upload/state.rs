@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -44,8 +44,6 @@ pub struct Uploads {
     pub wire_bytes: AtomicU64,
     /// All payload received since the last tick.
     pub ingress_bytes: AtomicU64,
-    /// As in the last assignment.
-    pub is_norm_checked: AtomicBool,
     ingress: RateLimiter,
     governor: CpuGovernor,
     limits: Limits,
@@ -95,7 +93,6 @@ impl Uploads {
             wire_bytes: AtomicU64::new(0),
             received_bytes: AtomicU64::new(0),
             ingress_bytes: AtomicU64::new(0),
-            is_norm_checked: AtomicBool::new(false),
             ingress: RateLimiter::new(config.max_ingress),
             governor: CpuGovernor::default(),
             limits: Limits {
@@ -144,7 +141,6 @@ impl Uploads {
 
     /// Ends, starts or updates `round` to match `assignment`.
     pub fn assign_round(&self, round: &mut Option<LiveRound>, assignment: &Assignment, index: &SumIndex) {
-        self.is_norm_checked.store(assignment.is_norm_checked, Ordering::Relaxed);
         let assigned = assignment.round.as_ref();
         let assigned_round = assigned.map(|assigned| assigned.shape.round);
         if let Some(ended) = round.take_if(|live| Some(live.fold.get_round()) != assigned_round) {

@@ -10,7 +10,8 @@ use super::memory::Reservation;
 use super::passes::Segment;
 use super::rows::Row;
 use super::sites::{LaneRequest, SiteState};
-use crate::arithmetic::{InvalidLane, Weighting, add_updates, write_mean};
+use super::slice::Contribution;
+use crate::arithmetic::{InvalidLane, Weighting, add_updates, validate_update, write_mean};
 use crate::digest::SliceChecksum;
 use crate::geometry::{Geometry, get_length};
 use crate::ids::SiteId;
@@ -58,6 +59,7 @@ pub struct FoldJob<B> {
     /// In fold order.
     pub inputs: Vec<Input<B>>,
     pub(super) estimate: Option<RowEstimate>,
+    pub(super) is_norm_checked: bool,
     /// Set if the job summarizes `inputs`.
     pub(super) summarized_segment: Option<Segment>,
     /// Set if it is a step of a task's row.
@@ -111,10 +113,10 @@ pub(super) struct StepOutcome<B> {
 
 #[derive(Debug)]
 pub(super) enum Detail {
-    /// Each input has its checksum, and whether it was spooled. `masked_fraction` estimates what a rebase would mask.
+    /// `masked_fraction` estimates what a rebase would mask.
     Added {
         segment: Segment,
-        inputs: Vec<(SiteId, SliceChecksum, bool)>,
+        inputs: Vec<Contribution>,
         masked_fraction: f64,
     },
     /// Each summary has its checksum as it was read.
@@ -193,8 +195,8 @@ impl<B: BlockBuffer> Totals<B> {
 
 impl<B> FoldJob<B> {
     pub(super) fn new(row: Row, address: RowAddress, reservations: [Reservation; 2]) -> Box<Self> {
-        let (inputs, estimate, summarized_segment, step) = Default::default();
-        Box::new(Self { inputs, estimate, summarized_segment, step, row, address, reservations })
+        let (inputs, estimate, is_norm_checked, summarized_segment, step) = Default::default();
+        Box::new(Self { inputs, estimate, is_norm_checked, summarized_segment, step, row, address, reservations })
     }
 
     pub(super) fn add_memory(&mut self, memory: Reservation) {
@@ -330,13 +332,19 @@ impl<B: BlockBuffer> FoldJob<B> {
             Operation::Add(segment) => {
                 let starts = sample_lanes(totals).into_iter();
                 let inputs = self.list_inputs().map_err(Failure::Input)?;
-                add_updates(geometry, lanes, totals, &inputs, has_lowest_site, None)
+                add_updates(geometry, lanes.clone(), totals, &inputs, has_lowest_site, None)
                     .map_err(|(index, lane)| Failure::Input(self.inputs[index].reject_lane(lane)))?;
                 record_totals(totals, &segment);
                 let masked_fraction = compute_crossing_fraction(starts, sample_lanes(totals).into_iter());
-                let inputs = self.inputs.iter().zip(input_checksums);
-                let inputs =
-                    inputs.map(|(input, &checksum)| (input.site, checksum, input.checksum.is_none())).collect();
+                let sum_squares = |bytes| validate_update(geometry, lanes.clone(), bytes, 1).ok();
+                let describe_input = |((input, &checksum), &(bytes, _)): ((&Input<B>, _), _)| Contribution {
+                    site: input.site,
+                    checksum,
+                    has_spooled_block: input.checksum.is_none(),
+                    square_sum: (self.is_norm_checked.then(|| sum_squares(bytes)).flatten())
+                        .map_or(f64::NAN, |statistics| statistics.sum_of_squares),
+                };
+                let inputs = self.inputs.iter().zip(input_checksums).zip(&inputs).map(describe_input).collect();
                 Detail::Added { segment, inputs, masked_fraction }
             }
             Operation::Rebase(sources) => {

@@ -19,7 +19,6 @@ mod intake;
 mod job;
 mod log;
 mod memory;
-mod norms;
 mod passes;
 mod progress;
 mod round;
@@ -104,11 +103,15 @@ struct Context<B> {
     log: Log<B>,
     /// The content digest of each of this round's sums in the local store.
     sealed: HashMap<SumKey, Digest>,
+    /// Stored sums that `sealed` omits, because the norms of their sites are unknown. One may still be accepted meanwhile.
+    unmeasured: HashMap<SumKey, Digest>,
     /// The groups whose passes may be able to take or summarize a row.
     ready_groups: BTreeSet<u32>,
     /// The rows that the passes and segments need must be listed again.
     is_rewind_due: bool,
     is_schedule_due: bool,
+    /// As in `RoundAssignment`.
+    is_norm_checked: bool,
     next_attempt: u64,
     /// One site's input bytes for the owned slices.
     share_bytes: u64,

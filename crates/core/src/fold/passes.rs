@@ -130,7 +130,8 @@ impl Chain {
                     }
                     let index = previous.partition_point(|segment| segment.id.first_site < first_site);
                     // The round's lowest site supplies the copied lanes, which a summary leaves unchanged.
-                    let is_maskable = site_count as u64 >= min_masked_site_count
+                    let is_maskable = !assignment.is_norm_checked
+                        && site_count as u64 >= min_masked_site_count
                         && preceding_weight >= min_masked_site_count.saturating_mul(max_weight).max(1);
                     let unchanged =
                         previous.get(index).filter(|old| old.sites == sites && (is_maskable || !old.is_maskable));

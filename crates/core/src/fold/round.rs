@@ -10,10 +10,10 @@ use super::intake::Intake;
 use super::job::{BlockBuffer, Summary};
 use super::log::{Log, LogKey};
 use super::memory::{Memory, Quota, SUMMARY_BLOCK_COUNT};
-use super::norms::NormMeter;
 use super::passes::SEGMENT_SITE_COUNT;
 use super::progress::ProgressMeter;
 use super::scheduler::{History, Scheduler};
+use super::sites::SiteState;
 use super::snapshot::{Snapshot, take_snapshot};
 use super::sums::{Sums, reject_input};
 use super::{Action, Context, FoldOutcome, Limits, Load, LogAddress, RowAddress, TaskId};
@@ -55,7 +55,6 @@ pub struct RoundFold<B> {
     admission: Admission,
     scheduler: Scheduler,
     progress: ProgressMeter,
-    norms: NormMeter,
     drop_history: DropHistory,
     /// From the last time that the scheduler ran.
     snapshot: Snapshot,
@@ -92,9 +91,11 @@ impl<B: Clone> RoundFold<B> {
             chain: Default::default(),
             sites: Default::default(),
             sealed: sealed.into_iter().filter(|(key, _)| key.name.round == shape.round).collect(),
+            unmeasured: Default::default(),
             ready_groups: Default::default(),
             is_rewind_due: false,
             is_schedule_due: false,
+            is_norm_checked: false,
             next_attempt: 0,
             share_bytes: 0,
             actions: Vec::new(),
@@ -103,7 +104,6 @@ impl<B: Clone> RoundFold<B> {
             admission: Admission::new(&context),
             context,
             sums: Sums::new(),
-            norms: NormMeter::default(),
             intake: Intake::new(),
             scheduler: Scheduler::new(limits, carryover.history, now),
             progress: ProgressMeter::new(now),
@@ -184,9 +184,13 @@ impl<B: Clone> RoundFold<B> {
             &self.snapshot,
             member_count,
         );
-        let sealed_group = self.sums.slices.values().filter_map(|fold| fold.sealed_groups.last()).max();
-        let last_site = sealed_group.map(|&index| self.shape.groups[index as usize].last_site);
-        let square_sums = last_site.map(|site| self.norms.list_square_sums(site)).unwrap_or_default();
+        let sum_squares = |state: &SiteState| {
+            let squares = self.sums.slices.keys().map(|&slice| Some(f64::from(state.get_norm(slice)?).powi(2)));
+            Some((state.id, squares.sum::<Option<f64>>()?))
+        };
+        let is_reported = self.context.is_norm_checked && !self.sums.slices.is_empty();
+        let square_sums =
+            self.context.sites.states.iter().take_while(|_| is_reported).filter_map(sum_squares).collect();
         RoundProgress {
             round: self.shape.round,
             first_needed_site: self.find_first_needed_site(),
@@ -263,6 +267,7 @@ impl<B: Clone> RoundFold<B> {
             self.scheduler.dropped_count = self.members.values().filter(|member| member.is_dropped).count();
             let context = &mut self.context;
             context.chain.rebuild(&self.members, assignment, &context.limits);
+            context.sealed.extend(context.unmeasured.drain());
             context.sealed.retain(|key, _| context.chain.is_live(&key.name));
             let offers = context.chain.passes.iter().flat_map(|pass| pass.sites.iter().copied());
             let is_dropped = |site| self.members[&site].is_dropped && !self.shape.kind.is_publish();
@@ -271,12 +276,11 @@ impl<B: Clone> RoundFold<B> {
             }
             for site in context.sites.replace_sites(offers, &self.drop_history, &context.memory, context.now) {
                 context.log.discard_entries(LogKey::Inputs(site));
-                self.norms.remove_site(site);
             }
-            // The new owner of a slice counts it too.
-            if self.sums.slices.keys().any(|slice| assignment.slices.binary_search(slice).is_err()) {
-                self.norms = NormMeter::default();
+            if assignment.is_norm_checked && !context.is_norm_checked {
+                self.sums.slices.values_mut().for_each(|fold| _ = fold.discard_tasks(context, |_| true));
             }
+            context.is_norm_checked = assignment.is_norm_checked;
             context.memory.fit_chain(&context.chain, &context.geometry);
             self.sums.assign_slices(context, &assignment.slices);
             let lanes = || assignment.slices.iter().map(|&slice| context.geometry.get_slice_lanes(slice));
@@ -348,6 +352,7 @@ impl<B: Clone> RoundFold<B> {
 
     /// A sum has left the store other than by `Action::DiscardSum` or garbage collection.
     pub fn handle_sum_removed(&mut self, key: SumKey) {
+        self.context.unmeasured.remove(&key);
         if self.context.sealed.remove(&key).is_some() {
             self.sums.reconcile_tasks(&mut self.context);
         }
@@ -416,13 +421,6 @@ impl<B: Clone> RoundFold<B> {
             }
         }
         true
-    }
-
-    /// Follows `handle_payload` of the same block, while `Assignment::is_norm_checked`.
-    pub fn handle_square_sum(&mut self, site: SiteId, address: RowAddress, square_sum: f64) {
-        if let Some(fold) = self.sums.slices.get(&address.slice) {
-            self.norms.record_block(site, fold.rows.start + address.block, square_sum);
-        }
     }
 
     pub fn handle_folded(&mut self, FoldOutcome { row, address, summary, step, mut memory }: FoldOutcome<B>) {

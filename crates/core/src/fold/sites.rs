@@ -25,6 +25,15 @@ fn get_prefix(digest: Digest) -> DigestPrefix {
     *digest.0.first_chunk().expect("a digest has 32 bytes")
 }
 
+/// What is known of one slice of a site's update. `slice_memory` charges its size, so it has no `Option`.
+struct SliceInput {
+    slice: SliceIndex,
+    /// Zero until the site has proven it to be part of its offer.
+    digest: DigestPrefix,
+    /// Of the values that a task last added and verified, or NaN.
+    norm: f32,
+}
+
 /// The offered sites that are neither accepted nor dropped.
 #[derive(Default)]
 pub(super) struct Sites {
@@ -69,9 +78,8 @@ pub(super) struct SiteState {
     pub received_count: u32,
     /// It claims no row before `received_count` has reached this.
     pub probe_block_count: u32,
-    /// For each requested slice in ascending order, the digest that the site has proven to be part of its offer.
-    /// `slice_memory` charges each entry.
-    digests: Vec<(SliceIndex, Option<DigestPrefix>)>,
+    /// For each requested slice, in ascending order.
+    digests: Vec<SliceInput>,
 }
 
 #[derive(Clone)]
@@ -111,11 +119,20 @@ impl SiteState {
     }
 
     fn find_digest_index(&self, slice: SliceIndex) -> Result<usize, usize> {
-        self.digests.binary_search_by_key(&slice, |(slice, _)| *slice)
+        self.digests.binary_search_by_key(&slice, |input| input.slice)
     }
 
     pub fn has_proven_digest(&self, slice: SliceIndex, digest: Digest) -> bool {
-        self.find_digest_index(slice).is_ok_and(|index| self.digests[index].1 == Some(get_prefix(digest)))
+        self.find_digest_index(slice).is_ok_and(|index| self.digests[index].digest == get_prefix(digest))
+    }
+
+    pub fn get_norm(&self, slice: SliceIndex) -> Option<f32> {
+        Some(self.digests[self.find_digest_index(slice).ok()?].norm).filter(|norm| !norm.is_nan())
+    }
+
+    pub fn record_norm(&mut self, slice: SliceIndex, norm: f32) {
+        let index = self.find_digest_index(slice).expect("the slice was requested");
+        self.digests[index].norm = norm;
     }
 
     /// Returns for how long it has held credit without answering any.
@@ -126,7 +143,7 @@ impl SiteState {
     pub fn record_proof(&mut self, slice: SliceIndex, slice_count: u32, proof: &SliceProof) {
         let Ok(index) = self.find_digest_index(slice) else { return };
         if proof.is_valid(slice.0, slice_count, self.offer.digest) {
-            self.digests[index].1 = Some(get_prefix(proof.digest));
+            self.digests[index].digest = get_prefix(proof.digest);
         } else {
             self.fault = Some(format!("the digest of slice {slice} is not part of the offered digest"));
         }
@@ -244,8 +261,8 @@ impl Sites {
         let state = &mut self.states[index];
         (state.disconnected_at, state.replied_at) = (None, now);
         self.admitted_at = if state.round_trip.is_none() { now } else { self.admitted_at };
-        let unproven = state.digests.iter().filter(|(_, digest)| digest.is_none());
-        self.commands.extend(unproven.map(|&(slice, _)| (state.id, UploadCommand::Prove { slice })));
+        let unproven = state.digests.iter().filter(|input| input.digest == DigestPrefix::default());
+        self.commands.extend(unproven.map(|&SliceInput { slice, .. }| (state.id, UploadCommand::Prove { slice })));
         self.commands.extend(state.requests.iter().map(|(request, _)| (state.id, build_command(request, map).1)));
     }
 
@@ -264,7 +281,7 @@ impl Sites {
             if state.digests.len() == state.digests.capacity() {
                 state.digests.reserve_exact(map.count_slices().saturating_sub(state.digests.len()).max(1));
             }
-            state.digests.insert(index, (slice, None));
+            state.digests.insert(index, SliceInput { slice, digest: DigestPrefix::default(), norm: f32::NAN });
             self.commands.extend(is_connected.then_some((site, UploadCommand::Prove { slice })));
         }
         self.commands.extend(is_connected.then_some((site, command)));

@@ -50,12 +50,14 @@ pub(super) struct Task<B> {
     _permit: Option<Reservation>,
 }
 
-/// What a task has taken from one site.
-#[derive(Default)]
-struct Contribution {
-    site: SiteId,
-    checksum: SliceChecksum,
-    has_spooled_block: bool,
+/// What a task or one of its rows has taken from one site.
+#[derive(Debug, Default)]
+pub(super) struct Contribution {
+    pub site: SiteId,
+    pub checksum: SliceChecksum,
+    pub has_spooled_block: bool,
+    /// NaN unless every value was measured.
+    pub square_sum: f64,
 }
 
 impl<B: Clone> Task<B> {
@@ -68,11 +70,12 @@ impl<B: Clone> Task<B> {
         &mut self.rows[(block - self.written_count) as usize]
     }
 
-    pub fn record_input(&mut self, site: SiteId, checksum: SliceChecksum, is_spooled: bool) {
+    pub fn record_input(&mut self, Contribution { site, checksum, has_spooled_block, square_sum }: Contribution) {
         let index = self.contributions.binary_search_by_key(&site, |contribution| contribution.site);
         let contribution = &mut self.contributions[index.expect("the site is in the task's pass")];
         contribution.checksum.add(checksum);
-        contribution.has_spooled_block |= is_spooled;
+        contribution.has_spooled_block |= has_spooled_block;
+        contribution.square_sum += square_sum;
     }
 
     pub fn is_writing(&self) -> bool {
@@ -214,12 +217,16 @@ impl<B: Clone> SliceFold<B> {
         {
             return Err(Failure::Summary);
         }
-        for Contribution { site, checksum, has_spooled_block } in std::mem::take(&mut task.contributions) {
+        for Contribution { site, checksum, has_spooled_block, square_sum } in std::mem::take(&mut task.contributions) {
             let state = context.sites.find_state(site).expect("a task's sites are pending");
             if !state.has_proven_digest(slice, checksum.to_digest()) {
                 let cause = format!("the bytes of slice {slice} do not match the offered digest");
                 return Err(Failure::Input(BadInput { site, cause, is_spooled: has_spooled_block }));
             }
+            if context.is_norm_checked && square_sum.is_nan() {
+                return Err(Failure::Summary);
+            }
+            state.record_norm(slice, square_sum.sqrt() as f32);
         }
         match pass.upstream.map(|name| context.sealed.get(&SumKey { name, slice })) {
             Some(None) => {}

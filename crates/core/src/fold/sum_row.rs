@@ -108,6 +108,7 @@ impl<B: Clone> SumRow<B> {
         };
         let Some(reservations) = context.memory.reserve_job(read_count, output_count) else { return false };
         let mut job = FoldJob::new(self.row, self.address, reservations);
+        job.is_norm_checked = context.is_norm_checked;
         let operation = match self.steps.pop_front().expect("the row has a step") {
             Step::Add { segment, inputs, memory, keeps_summary } => {
                 job.set_inputs((inputs, memory));

@@ -8,10 +8,10 @@ use super::estimate::MaskModel;
 use super::job::{BadInput, Detail, Failure, StepOutcome};
 use super::log::LogKey;
 use super::memory::Reservation;
-use super::slice::{SliceFold, Task};
+use super::slice::{Contribution, SliceFold, Task};
 use super::sum_row::{MaskedLanes, Step};
 use super::{Context, MAX_BATCH_COUNT, Slices};
-use crate::chain::SumKey;
+use crate::chain::{Pass, SumKey};
 use crate::digest::{Digest, SliceChecksum};
 use crate::geometry::get_length;
 use crate::ids::{SiteId, SliceIndex};
@@ -57,6 +57,9 @@ impl<B: Clone> Sums<B> {
     /// Brings the tasks in line with the chain and the local store.
     pub fn reconcile_tasks(&mut self, context: &mut Context<B>) {
         self.slices.values_mut().for_each(|fold| fold.sealed_groups.clear());
+        if context.is_norm_checked {
+            self.slices.keys().for_each(|&slice| set_aside_unmeasured_sums(context, slice));
+        }
         for key in context.sealed.keys() {
             if let (Some(fold), Some(pass)) =
                 (self.slices.get_mut(&key.slice), context.chain.find_pass_by_name(&key.name))
@@ -126,7 +129,7 @@ impl<B: Clone> Sums<B> {
         (lanes, checksum): (Vec<u8>, SliceChecksum),
     ) {
         let Some(task) = self.find_task(id) else { return };
-        task.record_input(site, checksum, false);
+        task.record_input(Contribution { site, checksum, has_spooled_block: false, square_sum: f64::NAN });
         let (segment, is_complete) = task.get_row(block).insert_lanes(site, lanes);
         task.summary_checksums.entry(segment).or_default().add(checksum);
         if is_complete {
@@ -152,9 +155,7 @@ impl<B: Clone> Sums<B> {
         drop(memory);
         match detail {
             Detail::Added { segment, inputs, masked_fraction } => {
-                inputs
-                    .into_iter()
-                    .for_each(|(site, checksum, is_spooled)| task.record_input(site, checksum, is_spooled));
+                inputs.into_iter().for_each(|input| task.record_input(input));
                 self.mask_model.record_sample(&segment, masked_fraction);
             }
             Detail::Rebased(summaries) => {
@@ -196,6 +197,9 @@ impl<B: Clone> Sums<B> {
     }
 
     pub fn handle_sealed(&mut self, context: &mut Context<B>, id: TaskId, digest: Option<Digest>) {
+        if digest.is_some() {
+            context.unmeasured.remove(&id.key);
+        }
         match (self.find_task(id).is_some(), digest) {
             (true, Some(digest)) => {
                 context.sealed.insert(id.key, digest);
@@ -216,6 +220,7 @@ impl<B: Clone> Sums<B> {
         if !context.chain.is_live(&key.name) {
             return;
         }
+        context.unmeasured.remove(&key);
         context.sealed.insert(key, digest);
         if context.chain.accepted_checkpoint == Some(key.name) {
             context.ready_groups.extend(context.chain.passes.first().map(|pass| pass.group_index));
@@ -263,6 +268,15 @@ impl<B: Clone> Sums<B> {
             context.actions.push(Action::DiscardSum(key));
             self.reconcile_tasks(context);
         }
+    }
+}
+
+/// The sums that contain values whose norm this fold lacks are computed again. They stay in the store until then.
+fn set_aside_unmeasured_sums<B>(Context { chain, sites, sealed, unmeasured, .. }: &mut Context<B>, slice: SliceIndex) {
+    let Some(first) = sites.states.iter().find(|state| state.get_norm(slice).is_none()) else { return };
+    let is_measured = |pass: &&Pass| pass.sites.last().is_none_or(|(site, _)| *site < first.id);
+    for pass in chain.passes.iter().skip_while(is_measured) {
+        unmeasured.extend(sealed.remove_entry(&SumKey { name: pass.name, slice }));
     }
 }
 

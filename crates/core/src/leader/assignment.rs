@@ -51,7 +51,6 @@ impl Leader {
             replicas: self.aggregators.list_replicas(aggregator),
             surplus_replica_bytes: self.aggregators.count_surplus_replica_bytes(aggregator),
             verification_id: aggregator.verification_id,
-            is_norm_checked: state.settings.max_norm.is_some(),
             surplus_sums: aggregator.surplus_sums.clone(),
         }
     }
@@ -71,6 +70,7 @@ impl Leader {
             slices: aggregator.slices.clone(),
             accepted_group_count: round.accepted_group_count,
             undecided_groups: live.undecided_groups.clone(),
+            is_norm_checked: live.is_norm_checked,
             checkpoint_digests: checkpoint_digests.collect(),
             runnable_group_count: live.runnable_group_count.max(round.accepted_group_count),
         }

@@ -49,6 +49,10 @@ pub(super) struct LiveState {
     deadline_reviewed_at: u64,
     input_missing_since: Option<u64>,
     pub step_inputs: Option<Acceptance>,
+    /// As in `RoundAssignment`.
+    pub is_norm_checked: bool,
+    /// From the last `NormCheck`. No checkpoint with this site is accepted, or supersedes an earlier one.
+    pub unchecked_site: Option<SiteId>,
 }
 
 impl LiveState {
@@ -79,6 +83,8 @@ impl LiveState {
             deadline_reviewed_at: now,
             input_missing_since: None,
             step_inputs: load_step_inputs(state, round),
+            is_norm_checked: false,
+            unchecked_site: None,
         }
     }
 
@@ -166,6 +172,7 @@ impl LiveState {
         self.checkpoints.iter().rposition(|pass| {
             let mut slices = (start..self.geometry.slice_count).chain(0..start).inspect(|&slice| start = slice);
             pass.group_index < self.decided_group_count
+                && self.unchecked_site.is_none_or(|site| pass.group.last_site < site)
                 && slices.all(|slice| is_complete(pass, SumKey { name: pass.name, slice: SliceIndex(slice) }))
         })
     }

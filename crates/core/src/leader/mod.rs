@@ -49,6 +49,7 @@ use copies::Replication;
 use download_order::DownloadOrder;
 pub use leases::compute_site_poll_ms;
 use live::LiveState;
+use norms::NormCheck;
 use placement::PlacementTimers;
 pub use records::HistoryPage;
 pub use requests::is_linearizable;
@@ -318,6 +319,10 @@ impl Leader {
         }
         if let (Some(live), Some(round)) = (&mut self.live, live_round) {
             live.sync_round(round, &self.clock, &mut self.changed_topics);
+            let is_norm_checked = norms::is_check_needed(state, round);
+            if std::mem::replace(&mut live.is_norm_checked, is_norm_checked) != is_norm_checked {
+                self.aggregators.mark_all_assignments_changed();
+            }
         }
     }
 
@@ -368,11 +373,18 @@ impl Leader {
         if (is_changed || self.aggregators.is_inventory_changed)
             && !self.proposals_in_flight.contains(&ProposalId::Accept)
             && self.replication.find_divergence(id).is_none()
-            && let Some(acceptance) = self.live.as_ref().and_then(|live| live.find_acceptance(round, &self.aggregators))
         {
-            match norms::list_understated_norms(state, round, &self.aggregators) {
-                drops if drops.is_empty() => self.propose(ProposalId::Accept, Command::Accept(acceptance)),
-                drops => self.propose(ProposalId::Drop, Command::DropSites { round: id, drops }),
+            let live = self.live.as_mut().expect("a live round has a live state");
+            let NormCheck { unchecked_site, drops } = match live.is_norm_checked {
+                true => norms::check_norms(state, round, &self.aggregators),
+                false => NormCheck::default(),
+            };
+            live.unchecked_site = unchecked_site;
+            if let Some(acceptance) = live.find_acceptance(round, &self.aggregators) {
+                self.propose(ProposalId::Accept, Command::Accept(acceptance));
+            }
+            if !drops.is_empty() {
+                self.propose(ProposalId::Drop, Command::DropSites { round: id, drops });
             }
         }
     }

@@ -1,43 +1,64 @@
-//! Checks the offered norms against the sums of squares that the aggregators have measured.
+//! Checks the offered norms against the sums of squares that the slices' owners have measured.
 
 use std::collections::BTreeMap;
 
 use super::aggregators::Aggregators;
-use crate::cluster::{ClusterState, Round};
+use crate::cluster::{ClusterState, FeatureVersion, Round};
 use crate::error::{Error, ErrorCode};
+use crate::geometry::RoundKind;
 use crate::ids::SiteId;
-use crate::protocol::view::SiteOutcome;
 
-/// Covers the rounding of the offered norm to float32, and the order of the additions.
+/// Covers the rounding of norms to float32, and the order of the additions.
 const NORM_TOLERANCE: f64 = 1e-6;
 
-/// Returns the unaccepted sites whose received values have a norm above both `max_norm` and their offer's.
-pub(super) fn list_understated_norms(
-    state: &ClusterState,
-    round: &Round,
-    aggregators: &Aggregators,
-) -> Vec<(SiteId, Error)> {
-    let Some(limit) = state.settings.max_norm else { return Vec::new() };
-    let mut square_sums = BTreeMap::<SiteId, f64>::new();
+#[derive(Default)]
+pub(super) struct NormCheck {
+    /// The lowest site that cannot be accepted, because its norm is unknown or too large.
+    pub unchecked_site: Option<SiteId>,
+    /// The sites whose norm is above both `max_norm` and their offer's.
+    pub drops: Vec<(SiteId, Error)>,
+}
+
+/// Aggregators below feature version 5 measure nothing.
+pub(super) fn is_check_needed(state: &ClusterState, round: &Round) -> bool {
+    state.settings.max_norm.is_some()
+        && round.shape.kind == RoundKind::Average
+        && state.has_feature_version(FeatureVersion::V5)
+}
+
+pub(super) fn check_norms(state: &ClusterState, round: &Round, aggregators: &Aggregators) -> NormCheck {
+    // For each site, the sum of squares and the count of slices that it covers.
+    let mut totals = BTreeMap::<SiteId, (f64, usize)>::new();
     for (_, aggregator) in aggregators.iterate_entries() {
         // A slice that has moved since the report would count twice.
         let is_owned = |(slice, _): &_| aggregator.slices.binary_search(slice).is_ok();
-        let progress = aggregator.progress.iter().filter(|progress| progress.slices.iter().all(is_owned));
-        for &(site, square_sum) in progress.flat_map(|progress| &progress.square_sums) {
-            *square_sums.entry(site).or_default() += square_sum;
+        let Some(progress) = aggregator.progress.as_ref().filter(|progress| progress.slices.iter().all(is_owned))
+        else {
+            continue;
+        };
+        for &(site, square_sum) in &progress.square_sums {
+            let total = totals.entry(site).or_default();
+            *total = (total.0 + square_sum, total.1 + progress.slices.len());
         }
     }
-    let build_drop = |(site, square_sum): (SiteId, f64)| {
-        let (offered, norm) = (round.members.get(&site)?.offer.statistics?.norm.0, square_sum.sqrt());
+    let (limit, mut check) = (state.settings.max_norm.map_or(f32::INFINITY, |limit| limit.0), NormCheck::default());
+    for site in round.iterate_uploading_sites() {
+        let (square_sum, slice_count) = totals.get(&site).copied().unwrap_or_default();
+        let offered = round.members[&site].offer.statistics.map_or(f32::INFINITY, |statistics| statistics.norm.0);
         // An offer that preceded the limit may exceed it.
-        let max_norm = f64::from(offered.max(limit.0).max(f32::MIN_POSITIVE)) * (1.0 + NORM_TOLERANCE);
-        (norm > max_norm && round.get_site_outcome(site) == SiteOutcome::Uploading).then(|| {
+        let max_norm = f64::from(offered.max(limit).max(f32::MIN_POSITIVE)) * (1.0 + NORM_TOLERANCE);
+        let is_understated = square_sum.sqrt() > max_norm;
+        if is_understated {
             let message = format!(
                 "site {site} was dropped from round {}: its values have a norm of at least {:?}, but it offered {offered:?}",
-                round.shape.round, norm as f32
+                round.shape.round,
+                square_sum.sqrt() as f32
             );
-            (site, Error::new(ErrorCode::DroppedBadData, message))
-        })
-    };
-    square_sums.into_iter().filter_map(build_drop).collect()
+            check.drops.push((site, Error::new(ErrorCode::DroppedBadData, message)));
+        }
+        if is_understated || slice_count < state.shards.len() {
+            check.unchecked_site.get_or_insert(site);
+        }
+    }
+    check
 }

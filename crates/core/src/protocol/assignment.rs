@@ -49,9 +49,6 @@ pub struct Assignment {
     /// The slices of kept rounds to delete, because two other failure domains have verified theirs.
     #[serde(default)]
     pub surplus_sums: Vec<SumKey>,
-    /// The aggregator measures `RoundProgress::square_sums`.
-    #[serde(default)]
-    pub is_norm_checked: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,6 +83,10 @@ pub struct RoundAssignment {
     pub runnable_group_count: u32,
     /// The groups in which sites can still offer, in ascending order, with the count of those sites.
     pub undecided_groups: Vec<(u32, u32)>,
+    /// No site is accepted without its `RoundProgress::square_sums`. The owner of a slice therefore adds every value itself: it
+    /// neither rebases nor takes over an unaccepted sum.
+    #[serde(default)]
+    pub is_norm_checked: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

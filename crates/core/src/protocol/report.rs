@@ -123,7 +123,7 @@ pub struct RoundProgress {
     pub leases: LeaseReport,
     /// The sites whose bytes are wrong, with the cause. They are repeated until the site is dropped.
     pub faults: Vec<(SiteId, String)>,
-    /// For each measured site of a sealed pass, the sum of the squares of its received values in `slices`.
+    /// For each pending site whose values in all `slices` are added and verified, the sum of their squares.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub square_sums: Vec<(SiteId, f64)>,
     pub times: TimeBreakdown,
