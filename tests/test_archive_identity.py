@@ -51,6 +51,39 @@ def test_object_with_another_header_is_not_the_round(
         assert_same_tensors(load(store.read_object(key)), model)
 
 
+@pytest.mark.parametrize("trigger", ["part", "completion"])
+def test_object_that_appears_during_the_upload_is_not_replaced(
+    publish_model, store, proxy, tmp_path, trigger
+):
+    cluster, key = publish_model({"weight": VECTOR}), f"best-{trigger}.safetensors"
+    save_file({"weight": 2 * VECTOR}, path := tmp_path / "changed.safetensors")
+    cluster.run_command("model", "publish", path).expect_success()
+    cluster.environment["AWS_ENDPOINT_URL_S3"], url, results = proxy.endpoint, f"s3://{BUCKET}/{key}", []
+
+    def archive_other_round(request):
+        results.append(cluster.run_command("archive", url, round=2))
+        request.send_reply(*request.forward_request())
+
+    proxy.faults[trigger] = [archive_other_round]
+    cluster.run_command("archive", url, round=1).expect_error(EXIT_REFUSED, "--overwrite")
+    assert results[0].expect_success()["written"]
+    assert_same_tensors(load(store.read_object(key)), {"weight": 2 * VECTOR})
+
+
+def test_store_without_conditional_writes_gets_the_object(publish_model, store, proxy):
+    def refuse_condition(request):
+        if "If-None-Match" in request.headers:
+            request.send_failure(501, "NotImplemented")
+        else:
+            request.send_reply(*request.forward_request())
+
+    cluster = publish_model({"weight": VECTOR})
+    cluster.environment["AWS_ENDPOINT_URL_S3"] = proxy.endpoint
+    proxy.faults["completion"] = [refuse_condition] * 1000
+    cluster.run_command("archive", f"s3://{BUCKET}/unconditional.safetensors").expect_success()
+    assert_same_tensors(load(store.read_object("unconditional.safetensors")), {"weight": VECTOR})
+
+
 def test_model_of_many_small_slices_is_archived(publish_model, store):
     model = {"weight": generate_vector(0, 1_000_000)}
     cluster = publish_model(model, aggregators=3, slices=3072)

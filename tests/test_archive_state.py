@@ -6,7 +6,7 @@ import pytest
 from tests.support.command import EXIT_REFUSED, EXIT_USAGE, wait_until
 from tests.support.object_store import BUCKET
 from tests.support.reference import assert_same_bits
-from tests.test_archive import create_cluster, load_object, store  # noqa: F401
+from tests.test_archive import create_cluster, load_object, proxy, store  # noqa: F401
 from tests.test_optimizer import ADAM, NESTEROV, Federation
 
 
@@ -73,6 +73,31 @@ def test_state_of_a_model_with_frozen_tensors_is_published(create_cluster, store
         expected = store.read_object(f"frozen/{name}")
         assert expected
         assert store.read_object(f"frozen-copy/{name}") == expected
+
+
+@pytest.mark.parametrize("has_state", [False, True])
+def test_failed_overwrite_leaves_the_weights_with_their_state(
+    create_cluster, store, proxy, tmp_path, has_state
+):
+    def refuse_weights(request):
+        if ".optimizer." in request.path:
+            request.send_reply(*request.forward_request())
+        else:
+            request.send_failure(403, "AccessDenied")
+
+    federation, stem = Federation(create_cluster, tmp_path), f"latest-{has_state}"
+    cluster, url = federation.cluster, f"s3://{BUCKET}/{stem}.safetensors"
+    archived = federation.run_round(federation.run_round(1, ADAM), ADAM)
+    cluster.run_command("archive", url).expect_success()
+    keys, upload_count = [f"{stem}.safetensors", f"{stem}.optimizer.safetensors"], store.count_open_uploads()
+    expected = list(map(store.read_object, keys))
+    cluster.run_command("model", "rollback", archived - 1 if has_state else 1).expect_success()
+    cluster.environment["AWS_ENDPOINT_URL_S3"], proxy.faults["part"] = proxy.endpoint, [refuse_weights] * 1000
+    cluster.run_command("archive", url, "--overwrite").expect_error(EXIT_REFUSED, "AccessDenied")
+    assert [store.read_object(key) == content for key, content in zip(keys, expected, strict=True)] == [
+        True
+    ] * 2
+    assert store.count_open_uploads() == upload_count
 
 
 def test_state_must_belong_to_the_weights(create_cluster, store, tmp_path):

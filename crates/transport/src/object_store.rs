@@ -61,6 +61,11 @@ fn build_status_error(status: hyper::StatusCode, text: &str) -> Error {
     Error::new(code, format!("the object store answered {status} {text:.QUOTED_CHARACTER_COUNT$}").trim_end())
 }
 
+/// Returns whether `error` is from the status with which a store refuses a header that it does not support.
+pub fn is_not_implemented(error: &Error) -> bool {
+    error.message.contains(&format!("answered {}", hyper::StatusCode::NOT_IMPLEMENTED))
+}
+
 /// The message has no URL, because a presigned one is a secret.
 fn build_connection_error(error: &(dyn std::error::Error + 'static)) -> Error {
     Error::new(ErrorCode::Unavailable, format!("the connection to the object store failed: {}", format_causes(error)))

@@ -8,7 +8,7 @@ mod parts;
 mod source;
 mod state_file;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::time::Duration;
@@ -154,22 +154,39 @@ impl Client {
                 changes.push((object, content, expected));
             }
         }
-        for (object, content, identity) in changes.iter().rev() {
-            match identity {
-                Some(identity) => self.write_object(result, object, *content, identity).await?,
-                None => object.delete_object().await?,
+        // No object changes until all parts are stored. Weights never appear before their state, nor lose it first.
+        let mut uploads = VecDeque::new();
+        let writing = async {
+            for (object, content, identity) in changes.iter().rev() {
+                if let Some(identity) = identity {
+                    uploads.push_back((object, identity, self.upload_parts(result, object, *content, identity).await?));
+                }
             }
+            while let Some((object, identity, (id, entity_tags))) = uploads.front() {
+                object.complete_upload(id, entity_tags, identity, should_overwrite).await?;
+                uploads.pop_front();
+            }
+            Ok(())
+        };
+        let outcome: Result<()> = writing.await;
+        for (object, _, (id, _)) in &uploads {
+            object.abort_upload(id).await;
+        }
+        outcome?;
+        for (object, ..) in changes.iter().filter(|(.., identity)| identity.is_none()) {
+            object.delete_object().await?;
         }
         Ok(!changes.is_empty())
     }
 
-    async fn write_object(
+    /// Returns the ID of the incomplete upload, and the entity tags of its parts.
+    async fn upload_parts(
         &self,
         result: &RoundResult,
         object: &StoredObject,
         content: Content,
         identity: &ObjectIdentity,
-    ) -> Result<()> {
+    ) -> Result<(String, Vec<String>)> {
         let mut slices: Vec<Range<u64>> = Vec::new();
         for (key, _) in content.iterate_slices(&result.download) {
             let start = slices.last().map_or(0, |previous| previous.end);
@@ -193,13 +210,13 @@ impl Client {
             attempt_counts: Mutex::default(),
         };
         let outcome = tokio::select! {
-            outcome = upload.write_parts(&parts, identity) => outcome,
+            outcome = upload.write_parts(&parts) => outcome,
             error = upload.refresh_locations(result) => Err(error),
         };
         if outcome.is_err() {
             object.abort_upload(&upload.id).await;
         }
-        outcome
+        outcome.map(|entity_tags| (upload.id, entity_tags))
     }
 }
 
@@ -216,7 +233,7 @@ impl Upload<'_> {
         }
     }
 
-    async fn write_parts(&self, parts: &[PartPlan], identity: &ObjectIdentity) -> Result<()> {
+    async fn write_parts(&self, parts: &[PartPlan]) -> Result<Vec<String>> {
         // Neighboring slices have the same holders.
         let mut indexes: Vec<_> = (0..parts.len()).collect();
         indexes.shuffle(&mut rand::rng());
@@ -229,9 +246,7 @@ impl Upload<'_> {
         let mut entity_tags: Vec<_> =
             stream::iter(indexes).map(write_part).buffer_unordered(concurrency).try_collect().await?;
         entity_tags.sort();
-        self.object
-            .complete_upload(&self.id, &entity_tags.into_iter().map(|(_, tag)| tag).collect::<Vec<_>>(), identity)
-            .await
+        Ok(entity_tags.into_iter().map(|(_, tag)| tag).collect())
     }
 
     /// Returns the part's entity tag.

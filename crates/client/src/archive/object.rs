@@ -8,7 +8,7 @@ use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::protocol::archive::ArchiveDestination;
 use shardfold_transport::apply_jitter;
-use shardfold_transport::object_store::{CHECKSUM_HEADER, Method, StoreClient, StoreResponse};
+use shardfold_transport::object_store::{CHECKSUM_HEADER, Method, StoreClient, StoreResponse, is_not_implemented};
 
 use super::credentials::CredentialSource;
 use super::state_file::build_state_name;
@@ -238,44 +238,74 @@ impl StoredObject {
         Ok(sign_action(action, &[(CHECKSUM_HEADER, checksum)]))
     }
 
+    /// Without `should_overwrite`, it fails with `Conflict` if another object has appeared during the upload.
     pub(super) async fn complete_upload(
         &self,
         upload_id: &str,
         entity_tags: &[String],
         identity: &ObjectIdentity,
+        should_overwrite: bool,
     ) -> Result<()> {
         let tags: Vec<&str> = entity_tags.iter().map(String::as_str).collect();
         let body = self.bucket.complete_multipart_upload(None, &self.key, upload_id, tags.into_iter()).body();
-        let body = body.expect("the list of parts has an XML encoding");
-        // The signature does not cover the body.
-        let sign_url = |credentials: &Credentials| {
-            let tags = std::iter::empty::<&str>();
-            sign_action(self.bucket.complete_multipart_upload(Some(credentials), &self.key, upload_id, tags), &[])
-        };
-        let outcome = retry_request(|_| async {
+        let body = &body.expect("the list of parts has an XML encoding");
+        let send_completion = |headers: &'static [(&str, &str)]| async move {
+            // The signature does not cover the body.
+            let sign_url = |credentials: &Credentials| {
+                let tags = std::iter::empty::<&str>();
+                sign_action(
+                    self.bucket.complete_multipart_upload(Some(credentials), &self.key, upload_id, tags),
+                    headers,
+                )
+            };
             // S3 sends the status 200 before it knows the outcome.
-            let text = self.send_request(Method::POST, &[], &body, sign_url).await?.read_text().await?;
+            let text = self.send_request(Method::POST, headers, body, sign_url).await?.read_text().await?;
             CompleteMultipartUploadResponse::parse(&text).map(drop).map_err(|_| self.build_response_error(&text))
+        };
+        let completing = retry_request(|_| async {
+            // Some stores refuse the condition, and some ignore it.
+            if !should_overwrite {
+                match send_completion(&[("if-none-match", "*")]).await {
+                    Err(error) if is_not_implemented(&error) => {}
+                    outcome => return outcome,
+                }
+            }
+            send_completion(&[]).await
         });
-        match outcome.await {
-            // An attempt whose response was lost has ended the upload.
-            Err(error)
-                if error.code == ErrorCode::NotFound && self.compare_content(Some(identity)).await? == Some(true) =>
-            {
-                Ok(())
+        let has_appeared = !should_overwrite && self.compare_content(None).await?.is_some();
+        match if has_appeared { Err(self.build_conflict_error()) } else { completing.await } {
+            // An attempt whose response was lost has ended the upload, or another command has written the same bytes.
+            Err(error) if error.code == ErrorCode::NotFound || !should_overwrite && !error.code.is_retryable() => {
+                match self.compare_content(Some(identity)).await? {
+                    Some(true) => {
+                        _ = self.send_abort(upload_id).await;
+                        Ok(())
+                    }
+                    Some(false) if !should_overwrite => Err(self.build_conflict_error()),
+                    _ => Err(error),
+                }
             }
             outcome => outcome,
         }
     }
 
+    fn build_conflict_error(&self) -> Error {
+        let message = format!("another command wrote {self} during this upload; pass --overwrite to replace it");
+        Error::new(ErrorCode::Conflict, message)
+    }
+
     /// Makes one attempt to free the stored parts.
     pub(super) async fn abort_upload(&self, upload_id: &str) {
+        if let Err(error) = self.send_abort(upload_id).await {
+            tracing::warn!("cannot abort the upload to {error}");
+        }
+    }
+
+    async fn send_abort(&self, upload_id: &str) -> Result<()> {
         let sign_url = |credentials: &Credentials| {
             sign_action(self.bucket.abort_multipart_upload(Some(credentials), &self.key, upload_id), &[])
         };
-        if let Err(error) = self.send_request(Method::DELETE, &[], "", sign_url).await {
-            tracing::warn!("cannot abort the upload to {error}");
-        }
+        self.send_request(Method::DELETE, &[], "", sign_url).await.map(drop)
     }
 
     fn build_response_error(&self, text: &str) -> Error {

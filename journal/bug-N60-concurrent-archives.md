@@ -1,0 +1,14 @@
+# N60: Two concurrent `archive` commands replaced each other's object
+
+**Found by.** An independent test of the operator's tools, by a model.
+
+**Symptom.** Both exited 0 without `--overwrite`, and the store had only one of the two rounds.
+
+**Cause.** The object was checked only before the upload.
+
+**Fix.** It is checked again before the completion, which also has `If-None-Match: *`. A store that answers 501 gets the request without
+that header.
+
+**Test.** `test_object_that_appears_during_the_upload_is_not_replaced` in tests/test_archive_identity.py, which fails with 0.4.0.
+
+**Cost.** One more request. On a store without conditional writes, the time between the last check and the completion stays unprotected.
