@@ -13,6 +13,7 @@ from safetensors.numpy import save_file
 
 from tests.support.cache import Cache
 from tests.support.command import BINARY, REPOSITORY_DIRECTORY, wait_until
+from tests.support.distant_sites import run_in_network
 from tests.support.polling import list_failures, poll_until
 from tests.support.reference import generate_vector
 from tests.support.workload import Workload
@@ -92,3 +93,22 @@ def test_download_leaves_a_slow_cache_once_the_aggregators_are_reachable(create_
         cluster.network.heal_partitions()
         failures = list_failures([fetch], 45)
     assert failures == []
+
+
+def test_download_leaves_a_slow_cache_after_a_delayed_sample(create_cluster, tmp_path):
+    """A lost SYN delays the sample of the aggregators by about 1 s. The cache needs 2 minutes."""
+    model_path = Workload(tmp_path, [1], element_count=15_000_000).model_path
+    cluster = create_cluster(model_path, [1], isolated=True)
+    cluster.run_command("model", "publish", model_path).expect_success()
+    with contextlib.closing(Cache(cluster)) as cache:
+        cache.start_process("limit_rate 100k;")
+        cluster.run_command("cache", "add", cache.url).expect_success()
+        for node in cluster.list_nodes("aggregator"):
+            cluster.network.cut_link("site-1", cluster.get_listen_ports(node))
+        fetch = cluster.start_command("fetch", cluster.get_output_path(), site=1)
+        wait_until(lambda: run_in_network(cluster, "ss", "-Htn", "state", "syn-sent"), "first sample")
+        time.sleep(0.3)
+        cluster.network.heal_partitions()
+        has_ended = poll_until(lambda: not fetch.is_running(), bool, 45)
+        assert has_ended, fetch.get_lines()[-1]
+    fetch.wait_for_exit().expect_success()

@@ -42,7 +42,9 @@ pub(super) enum CacheOutcome {
     Ended {
         last_failure: Option<String>,
     },
-    Slow,
+    Slow {
+        rate: f64,
+    },
 }
 
 struct CacheReader {
@@ -65,12 +67,11 @@ struct PartRequest {
     cipher: ObjectCipher,
 }
 
-/// Returns `Slow` after a `RATE_INTERVAL` below `min_rate` bytes per second, but not before `earliest_end`.
+/// Returns `Slow` after a `RATE_INTERVAL` below `get_min_rate()` bytes per second.
 pub(super) async fn read_cache(
     transfer: &Arc<Transfer>,
     cache: &CacheClient,
-    min_rate: f64,
-    earliest_end: Instant,
+    get_min_rate: impl Fn() -> f64,
 ) -> Result<CacheOutcome> {
     let (slices, (cancellation, failed_copies, last_failure)) =
         (transfer.scheduler.lock().slices.list_slices(), Default::default());
@@ -86,18 +87,20 @@ pub(super) async fn read_cache(
     let rate_count = transfer.limiter.get_rate().unwrap_or(u64::MAX) / RATE_PER_CONNECTION;
     let connection_count = MAX_CONNECTION_COUNT.min(2 + rate_count.min(transfer.needed_bytes / BYTES_PER_CONNECTION));
     let mut connections: JoinSet<_> = (0..connection_count).map(|_| reader.clone().read_parts()).collect();
+    let mut slow_rate = None;
     while !connections.is_empty() {
         let (started_at, cache_bytes) = (Instant::now(), transfer.progress.get_cache_bytes());
         while let Ok(Some(joined)) = timeout_at(started_at + RATE_INTERVAL, connections.join_next()).await {
             unwrap_join(joined)?;
         }
         let rate = (transfer.progress.get_cache_bytes() - cache_bytes) as f64 / started_at.elapsed().as_secs_f64();
-        if rate < min_rate && Instant::now() >= earliest_end && !connections.is_empty() {
+        if rate < get_min_rate() && !connections.is_empty() {
+            slow_rate.get_or_insert(rate);
             reader.cancellation.cancel();
         }
     }
     let last_failure = reader.last_failure.lock().take();
-    Ok(if reader.cancellation.is_cancelled() { CacheOutcome::Slow } else { CacheOutcome::Ended { last_failure } })
+    Ok(slow_rate.map_or(CacheOutcome::Ended { last_failure }, |rate| CacheOutcome::Slow { rate }))
 }
 
 impl CacheReader {

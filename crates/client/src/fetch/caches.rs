@@ -60,29 +60,31 @@ async fn probe_cache(cache: &CacheClient, index: usize) -> std::result::Result<u
 }
 
 /// Reads from `cache`, and from the aggregators for ever longer intervals while they are much faster.
+///
+/// An outage, a lost packet or a busy moment makes a sample too slow, so each expires once the download has run twice as long.
 async fn alternate_sources(transfer: &Arc<Transfer>, cache: CacheClient) -> Result<()> {
-    let mut direct_rate = transfer.limiter.get_rate().map_or(f64::INFINITY, |rate| rate as f64);
+    let max_rate = transfer.limiter.get_rate().map_or(f64::INFINITY, |rate| rate as f64);
     let block_count = (SAMPLE_FRACTION * transfer.needed_bytes as f64 / BLOCK_BYTES as f64).ceil() as u32;
-    let mut limit = DirectLimit { block_count, duration: SAMPLE_DURATION };
-    let (download_started_at, mut next_sample_at) = (Instant::now(), Instant::now());
+    let first_limit = DirectLimit { block_count, duration: SAMPLE_DURATION };
+    let (mut limit, mut direct_rate) = (first_limit, 0.0);
+    let (download_started_at, mut sample_expires_at) = (Instant::now(), Instant::now());
     loop {
-        match read_cache(transfer, &cache, direct_rate / SLOW_CACHE_FACTOR, next_sample_at).await? {
-            CacheOutcome::Slow => {}
+        let get_min_rate =
+            || if Instant::now() < sample_expires_at { direct_rate } else { max_rate } / SLOW_CACHE_FACTOR;
+        limit = match read_cache(transfer, &cache, get_min_rate).await? {
+            CacheOutcome::Slow { rate } if rate < direct_rate / SLOW_CACHE_FACTOR => DirectLimit {
+                block_count: limit.block_count.saturating_mul(SAMPLE_GROWTH_FACTOR),
+                duration: limit.duration.saturating_mul(SAMPLE_GROWTH_FACTOR),
+            },
+            CacheOutcome::Slow { .. } => first_limit,
             CacheOutcome::Ended { last_failure } => {
                 last_failure.inspect(|cause| tracing::warn!("cannot read from the cache {}: {cause}", cache.url));
                 return Ok(());
             }
-        }
+        };
         let (started_at, wire_bytes) = (Instant::now(), transfer.progress.get_wire_bytes());
         transfer.read_holders(Some(limit)).await?;
-        let sampled_bytes = transfer.progress.get_wire_bytes() - wire_bytes;
-        // An outage says nothing about the rate. The interval doubles, so a lasting one costs few samples.
-        if started_at.elapsed() >= limit.duration && sampled_bytes < BLOCK_BYTES as u64 {
-            next_sample_at = Instant::now() + download_started_at.elapsed();
-            continue;
-        }
-        direct_rate = sampled_bytes as f64 / started_at.elapsed().as_secs_f64();
-        limit.block_count = limit.block_count.saturating_mul(SAMPLE_GROWTH_FACTOR);
-        limit.duration = limit.duration.saturating_mul(SAMPLE_GROWTH_FACTOR);
+        direct_rate = (transfer.progress.get_wire_bytes() - wire_bytes) as f64 / started_at.elapsed().as_secs_f64();
+        sample_expires_at = Instant::now() + download_started_at.elapsed();
     }
 }
