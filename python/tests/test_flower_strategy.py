@@ -15,6 +15,7 @@ import shardfold
 from shardfold.flower import ShardfoldFedAdam, ShardfoldFedAvg, offload_arrays
 
 SITES = [1, 2]
+TEACHER_NAMES = ["student", "teacher"]
 
 
 class LocalGrid:
@@ -144,8 +145,31 @@ def test_run_without_a_recorded_order_takes_that_of_the_replies(cluster):
     assert cluster.connect_operator().get_round(2)["offered"] == []
 
 
+def test_run_whose_order_is_neither_recorded_nor_replied_needs_array_names(cluster):
+    def increment_first_array(arrays):
+        name = next(iter(arrays))
+        return {name: arrays[name] + 1}
+
+    operator, grid = cluster.connect_operator(), LocalGrid(cluster, increment_first_array)
+    operator.publish(build_ones("encoder", "head"), new_layout=True)
+    with pytest.raises(shardfold.InvalidInputError, match="pass array_names="):
+        grid.run_strategy({}, 1)
+    assert (operator.get_round(2)["state"], operator.get_round(2)["offered"]) == ("aborted", [])
+    with pytest.raises(shardfold.InvalidInputError, match=r"differs in \['head'\]"):
+        grid.run_strategy({}, 1, array_names=["encoder"])
+    assert grid.run_strategy({}, 2, array_names=["encoder", "head"]) == {"encoder": 3, "head": 1}
+
+
+def test_arrays_of_a_list_need_no_recorded_order(cluster):
+    cluster.connect_operator().publish(build_ones(*map(str, range(11))), new_layout=True)
+    result = LocalGrid(cluster, lambda arrays: {"10": arrays["10"] + 1}).run_strategy({}, 1)
+    assert list(result.values()) == [1] * 10 + [2]
+
+
 def run_with_noise(grid, round_count):
-    strategy = ShardfoldFedAvg(profile=grid.cluster.operator_profile, fraction_evaluate=0.0)
+    strategy = ShardfoldFedAvg(
+        profile=grid.cluster.operator_profile, fraction_evaluate=0.0, array_names=TEACHER_NAMES
+    )
     wrapper = DifferentialPrivacyClientSideFixedClipping(strategy, 0.001, 10.0, len(SITES))
     result = wrapper.start(grid, ArrayRecord(), round_count)
     return {name: array.numpy() for name, array in result.arrays.items()}
@@ -174,7 +198,10 @@ def test_run_resumes_from_the_round_before_a_hidden_mean(cluster):
         round = operator.hide_round(operator.open_round([1], min_sites=1)["round"])["round"]
         cluster.connect_site(1).submit({name: 7 * array for name, array in arrays.items()}, round)
     wait_until(lambda: operator.get_round(round - 1)["is_deleted"])
-    assert LocalGrid(cluster, add_teacher).run_strategy({}, 1) == {"student": 2, "teacher": 1}
+    assert LocalGrid(cluster, add_teacher).run_strategy({}, 1, array_names=TEACHER_NAMES) == {
+        "student": 2,
+        "teacher": 1,
+    }
 
 
 def test_run_outlasts_an_outage_above_the_connect_timeout(cluster):

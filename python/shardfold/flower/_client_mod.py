@@ -11,6 +11,7 @@ from shardfold.flower._records import (
     OUTAGE_TIMEOUT,
     RECORD_KEY,
     fetch_record,
+    has_evident_order,
     list_widened_names,
     view_record,
 )
@@ -65,9 +66,11 @@ def offload_arrays(
         [(key, record)] = records.items()
         weight = _get_weight(reply.content, settings["weight-key"])
         ordered_names = [name for name in dict.fromkeys([*record, *stored_names]) if name in stored_names]
-        if settings.get("is-order-presumed") and ordered_names != list(stored_names):
+        replied_names = [name for name in record if name in stored_names]
+        is_echo = replied_names == [name for name in stored_names if name in record]
+        if settings.get("is-order-presumed") and not (is_echo and has_evident_order(stored_names)):
             # Flower's own strategies send the arrays in the replies' order, and apps read them by position.
-            reply.content[RECORD_KEY] = ConfigRecord({"names": ordered_names})
+            reply.content[RECORD_KEY] = ConfigRecord({"names": ordered_names, "is-echo": is_echo})
         elif weight != 0:
             update = view_record(record, stored_names, settings["declared-names"])
             update |= {name: update[name].astype("float16") for name in update.keys() & widened_names}

@@ -92,6 +92,11 @@ def read_stored_names(model: ModelDescription) -> dict[str, str] | None:
     return stored_names if set(stored_names.values()) == index_specs(model).keys() else None
 
 
+def has_evident_order(names: Collection[str]) -> bool:
+    """Returns whether there is one name, or `names` are those that Flower gives the arrays of a list."""
+    return len(names) == 1 or list(names) == [str(index) for index in range(len(names))]
+
+
 def build_resumed_names(model: ModelDescription, tied: Mapping[str, str]) -> dict[str, str]:
     """Like `find_stored_names`, for a run without initial arrays."""
     # Flower names the arrays of a list "0", "1" and so on.

@@ -2,7 +2,7 @@
 
 import json
 import weakref
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import ExitStack, suppress
 from logging import INFO, WARNING
 from typing import Any, cast
@@ -25,6 +25,7 @@ from shardfold.flower._records import (
     build_resumed_names,
     fetch_record,
     find_stored_names,
+    has_evident_order,
     read_stored_names,
     view_record,
 )
@@ -54,7 +55,8 @@ class ShardfoldFedAvg(FedAvg):
     `min_sites` accepted sites aborts and leaves the model unchanged. With `fetch_results=False` the ServerApp
     downloads nothing, and `evaluate_fn` and the result get empty arrays. `rounds` maps each Flower round that
     committed to the cluster's record of it. `tied` maps the name of each copy of a tied tensor to the name
-    that the cluster's model stores, unless the model's metadata does.
+    that the cluster's model stores, unless the model's metadata does. `array_names` are the names of the
+    arrays in the app's order, for a run with empty initial arrays.
     """
 
     def __init__(
@@ -64,6 +66,7 @@ class ShardfoldFedAvg(FedAvg):
         min_sites: int = 2,
         fetch_results: bool = True,
         tied: Mapping[str, str] | None = None,
+        array_names: Sequence[str] | None = None,
         **options: Any,
     ) -> None:
         super().__init__(*arguments, **options)
@@ -73,6 +76,7 @@ class ShardfoldFedAvg(FedAvg):
         self.min_sites = min_sites
         self.fetch_results = fetch_results
         self.tied = dict(tied or {})
+        self.array_names = None if array_names is None else list(array_names)
         self.rounds: dict[int, RoundView] = {}
         self._site_by_node: dict[int, int] = {}
         self._open_round: int | None = None
@@ -132,6 +136,8 @@ class ShardfoldFedAvg(FedAvg):
         check_ties(self.tied, arrays or self.tied, model)
         tied = self._declared_ties = model["tied"] | self.tied
         if arrays:
+            if self._base is None and self.array_names not in (None, list(arrays)):
+                raise build_argument_error(f"initial_arrays has the names {list(arrays)}, not array_names")
             # Only the initial arrays show the ties, because noise makes the copies differ.
             if self._base is None or list(arrays) != list(self._stored_names):
                 self._stored_names = find_stored_names(arrays, model, tied)
@@ -140,17 +146,40 @@ class ShardfoldFedAvg(FedAvg):
             base = self._publish_arrays(stored, model)
         else:
             self._stored_names = build_resumed_names(model, tied)
-            self._is_order_presumed = read_stored_names(model) is None
+            self._is_order_presumed = self.array_names is None and read_stored_names(model) is None
+            if self.array_names is not None:
+                self._reorder_names(self.array_names)
             base = self._find_latest_visible_round()
         self._set_base(base, arrays)
         return base
 
+    def _reorder_names(self, names: list[str]) -> None:
+        if sorted(names) != sorted(self._stored_names):
+            differences = sorted(self._stored_names.keys() ^ set(names))
+            raise build_argument_error(
+                f"array_names must have each tensor and tied name of the cluster's model once, but differs "
+                f"in {differences[:8] or 'a repeated name'}"
+            )
+        self._stored_names = {name: self._stored_names[name] for name in names}
+
+    def _adopt_order(self, reports: list[Mapping[str, Any]]) -> None:
+        """A reply in the order of its message shows nothing: the app may read by position and copy names."""
+        names = next((report["names"] for report in reports if not report.get("is-echo")), None)
+        if names is None:
+            self._round_cleanup.close()
+            raise build_argument_error(
+                "initial_arrays is empty, the cluster's model records no order of the arrays, and the nodes' "
+                "replies show none; pass array_names= to the strategy, with the names in the app's order"
+            )
+        self._reorder_names(names)
+
     def _publish_arrays(self, stored: Mapping[str, Any], model: ModelDescription) -> int:
-        """Also records the order of the arrays, if a resumed run would otherwise have another."""
+        """Also records the order of the arrays, if a resumed run would otherwise not know it."""
         resumed_names = build_resumed_names(model, self._declared_ties)
         is_same_order = list(resumed_names.items()) == list(self._stored_names.items())
+        is_known = self._base is not None or read_stored_names(model) or has_evident_order(resumed_names)
         # A change of the metadata needs the frozen tensors.
-        is_recorded = not is_same_order and stored.keys() == index_specs(model).keys()
+        is_recorded = not (is_same_order and is_known) and stored.keys() == index_specs(model).keys()
         metadata = {ORDER_KEY: json.dumps(self._stored_names)} if is_recorded else {}
         change = {"is_new_layout": False, "freeze_globs": [], "copy_globs": [], "metadata": metadata}
         return self._waiting_operator._upload(
@@ -286,8 +315,7 @@ class ShardfoldFedAvg(FedAvg):
         reordered_replies = [reply for reply in valid_replies if RECORD_KEY in reply.content]
         self._is_order_presumed &= not valid_replies
         if reordered_replies:
-            names = cast(list[str], reordered_replies[0].content[RECORD_KEY]["names"])
-            self._stored_names = {name: self._stored_names[name] for name in names}
+            self._adopt_order([reply.content.config_records[RECORD_KEY] for reply in reordered_replies])
         # A wrapper's noise is calibrated for a mean of all the replies that it has seen.
         if reordered_replies and (self._adds_noise or len(reordered_replies) == len(valid_replies)):
             log(WARNING, "Repeating the round with the arrays in the order of the replies")
