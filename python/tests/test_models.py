@@ -56,3 +56,18 @@ def test_frozen_tensor_of_a_live_state_dict_keeps_its_tie():
         model = operator.describe_model()
     assert model["tied"] == {"head.weight": "embedding.weight"}
     assert "head.weight" not in [spec["name"] for spec in model["tensors"] + model["frozen"]]
+
+
+@pytest.mark.parametrize("stored_names", [["embedding"], ["embedding", "head"], ["other"]])
+def test_freezing_one_name_of_an_unrecorded_tie_is_refused(stored_names):
+    state = dict.fromkeys(["embedding", "head"], torch.rand(4, 4)) | {"bias": torch.rand(4)}
+    model = {name: torch.rand(4, 4) for name in stored_names}
+    with shardfold.LocalCluster(model, [1], aggregators=2, coordinators=1) as cluster:
+        operator = cluster.connect_operator()
+        for name in ("head", "embedding"):
+            with pytest.raises(shardfold.InvalidInputError, match="only one is frozen"):
+                operator.publish(state, freeze=name)
+            with pytest.raises(shardfold.InvalidInputError, match="only one is copied"):
+                operator.publish(state, copy=name)
+        operator.publish(state, freeze=["embedding", "head"])
+        assert_same_tensors(operator.fetch_state_dict()[1], state)

@@ -1,10 +1,11 @@
 //! Matches an update's tensors to the model's by name, and explains a mismatch.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io::IoSliceMut;
 use std::sync::Arc;
 
 use rustix::io::ReadWriteFlags;
+use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::layout::{Layout, TensorSpec};
 
@@ -14,8 +15,8 @@ use super::{FLAT_TENSOR_NAME, format_list};
 use crate::source::RangeSource;
 
 const COMPARISON_CHUNK_BYTES: u64 = 64 << 10;
-/// Bounds the work to find the tensor that an unexpected one duplicates. Real models tie a few tensors.
-const MAX_DUPLICATE_SEARCH_COUNT: usize = 16;
+/// An unexpected matrix is compared only with those that have this many of its first bytes.
+const PREFIX_BYTES: u64 = 4 << 10;
 const WRAPPER_ATTRIBUTES: [&str; 4] = ["module", "_orig_mod", "_checkpoint_wrapped_module", "_fsdp_wrapped_module"];
 const UNWRAP_ADVICE: &str = "torch.distributed.checkpoint.state_dict.get_model_state_dict(model) returns the names \
                              without the wrappers of torch.compile, DistributedDataParallel and activation checkpointing";
@@ -31,6 +32,9 @@ pub(super) struct Matches<'a> {
     /// The separately stored copies of tied tensors, each with its index in the model.
     pub copies: Vec<(usize, &'a StoredTensor)>,
 }
+
+/// Matrices by their dtype and shape, and then by the hash of their first bytes.
+type MatrixIndex<'a> = HashMap<(&'a str, &'a [u64]), HashMap<Digest, Vec<&'a StoredTensor>>>;
 
 #[derive(Default)]
 struct Differences<'a> {
@@ -87,14 +91,15 @@ impl TensorSet {
         let bound_locations: HashSet<_> = bound.iter().map(|tensor| identify(tensor)).collect();
         let unbound: Vec<_> =
             self.tensors.iter().filter(|tensor| !bound_locations.contains(&identify(tensor))).collect();
-        let may_search = !is_target && differences.missing.is_empty() && unbound.len() <= MAX_DUPLICATE_SEARCH_COUNT;
+        let may_search = !is_target && differences.missing.is_empty();
+        let candidates = self.index_matrices(&bound, if may_search { &unbound } else { &[] })?;
         let mut copies = Vec::new();
         for tensor in unbound {
             let is_same_type = |&index: &usize| has_same_type(&bound[index].spec, &tensor.spec);
             let tied_index = differences.missing.is_empty().then(|| find_tied_index(&tensor.spec.name, model));
             match tied_index.flatten().filter(is_same_type) {
                 Some(index) if is_target || self.has_equal_bytes(tensor, bound[index])? => copies.push((index, tensor)),
-                None if may_search && self.is_duplicate(tensor, &bound)? => {}
+                None if self.is_duplicate(tensor, &candidates)? => {}
                 _ => differences.unexpected.push(&tensor.spec),
             }
         }
@@ -110,29 +115,51 @@ impl TensorSet {
         iterate_tied_names(name, [&self.metadata, &model.metadata]).find_map(|name| self.find_tensor(name))
     }
 
-    /// Returns whether `tensor` is a copy of a matrix in `bound`. Equal vectors prove no tie: biases start as zeros.
-    fn is_duplicate(&self, tensor: &StoredTensor, bound: &[&StoredTensor]) -> Result<bool> {
-        for candidate in bound.iter().filter(|candidate| has_same_type(&candidate.spec, &tensor.spec)) {
-            if tensor.spec.shape.len() >= 2 && self.has_equal_bytes(tensor, candidate)? {
+    /// Indexes those of `bound` that have the type of a matrix in `unbound`. Equal vectors prove no tie: biases start as zeros.
+    fn index_matrices<'a>(&self, bound: &[&'a StoredTensor], unbound: &[&'a StoredTensor]) -> Result<MatrixIndex<'a>> {
+        let matrices = unbound.iter().filter(|tensor| tensor.spec.shape.len() >= 2);
+        let mut index: MatrixIndex = matrices.map(|tensor| (get_type(&tensor.spec), HashMap::new())).collect();
+        for &tensor in bound {
+            if let Some(by_prefix) = index.get_mut(&get_type(&tensor.spec)) {
+                by_prefix.entry(self.hash_prefix(tensor)?).or_default().push(tensor);
+            }
+        }
+        Ok(index)
+    }
+
+    /// Returns whether `tensor` is a copy of one of `candidates`.
+    fn is_duplicate<'a>(&self, tensor: &'a StoredTensor, candidates: &MatrixIndex<'a>) -> Result<bool> {
+        let Some(by_prefix) = candidates.get(&get_type(&tensor.spec)) else { return Ok(false) };
+        for candidate in by_prefix.get(&self.hash_prefix(tensor)?).into_iter().flatten() {
+            if self.has_equal_bytes(tensor, candidate)? {
                 return Ok(true);
             }
         }
         Ok(false)
     }
 
+    fn hash_prefix(&self, tensor: &StoredTensor) -> Result<Digest> {
+        Ok(Digest::hash_parts(&[&self.read_chunk(tensor, 0, PREFIX_BYTES)?]))
+    }
+
     fn has_equal_bytes(&self, left: &StoredTensor, right: &StoredTensor) -> Result<bool> {
         for offset in (0..left.spec.byte_count).step_by(COMPARISON_CHUNK_BYTES as usize) {
-            let read_chunk = |tensor: &StoredTensor| {
-                let mut chunk = vec![0; COMPARISON_CHUNK_BYTES.min(tensor.spec.byte_count - offset) as usize];
-                let vectors = &mut [IoSliceMut::new(&mut chunk)];
-                let storage = &self.storages[tensor.location.storage_index];
-                storage.read_vectors(tensor.location.offset + offset, vectors, ReadWriteFlags::empty()).map(|_| chunk)
-            };
+            let read_chunk = |tensor| self.read_chunk(tensor, offset, COMPARISON_CHUNK_BYTES);
             if read_chunk(left)? != read_chunk(right)? {
                 return Ok(false);
             }
         }
         Ok(true)
+    }
+
+    fn read_chunk(&self, tensor: &StoredTensor, offset: u64, max_bytes: u64) -> Result<Vec<u8>> {
+        let mut chunk = vec![0; max_bytes.min(tensor.spec.byte_count - offset) as usize];
+        if !chunk.is_empty() {
+            let (storage, vectors) =
+                (&self.storages[tensor.location.storage_index], &mut [IoSliceMut::new(&mut chunk)]);
+            storage.read_vectors(tensor.location.offset + offset, vectors, ReadWriteFlags::empty())?;
+        }
+        Ok(chunk)
     }
 }
 
@@ -154,8 +181,12 @@ fn find_tied_index(name: &str, model: &Layout) -> Option<usize> {
     model.tensors.iter().position(|tensor| tensor.name == *stored_name)
 }
 
+fn get_type(tensor: &TensorSpec) -> (&str, &[u64]) {
+    (&tensor.dtype, &tensor.shape)
+}
+
 fn has_same_type(left: &TensorSpec, right: &TensorSpec) -> bool {
-    left.dtype == right.dtype && left.shape == right.shape
+    get_type(left) == get_type(right)
 }
 
 impl Differences<'_> {

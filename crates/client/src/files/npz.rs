@@ -106,7 +106,7 @@ impl RowMajorConversion<'_> {
         let element_bytes = dtype.bitsize() as u64 / 8;
         let tile_bytes = sizes.iter().product::<u64>() * element_bytes;
         if tile_bytes > MAX_TILE_BYTES {
-            let axis = (0..sizes.len()).max_by_key(|&axis| sizes[axis]).expect("a scalar fits one tile");
+            let axis = choose_split_axis(shape, &sizes);
             let mut head_sizes = sizes.clone();
             head_sizes[axis] /= 2;
             self.convert_tile(offsets.clone(), head_sizes.clone())?;
@@ -134,6 +134,18 @@ impl RowMajorConversion<'_> {
         }
         Ok(())
     }
+}
+
+/// Returns the axis whose halving leaves the longest runs in both orders. Each run costs a system call and 16 bytes.
+fn choose_split_axis(shape: &[u64], sizes: &[u64]) -> usize {
+    let measure_shorter_run = |split_axis: usize| {
+        let get_size = |axis: usize| sizes[axis] / if axis == split_axis { 2 } else { 1 };
+        let extend_run =
+            |length: u64, axis: usize| get_size(axis) * if get_size(axis) == shape[axis] { length } else { 1 };
+        (0..shape.len()).fold(1, extend_run).min((0..shape.len()).rev().fold(1, extend_run))
+    };
+    let axes = (0..sizes.len()).filter(|&axis| sizes[axis] > 1);
+    axes.max_by_key(|&axis| (measure_shorter_run(axis), sizes[axis])).expect("one element fits a tile")
 }
 
 fn convert_to_row_major(columns: &[u8], shape: &[u64], element_bytes: usize) -> Vec<u8> {
