@@ -13,3 +13,5 @@ exits 5. Always exiting 5 was rejected: the repeated `submit` cannot read the fi
 0.3.0. `crates/client/tests/transfers.rs` covers the acceptance that comes first.
 
 **Cost.** A site cannot resume after a transient read error. The round no longer waits a site timeout for it.
+
+Since [N42](bug-N42-second-submit-withdraws-upload.md), a site waits for its drop instead of requesting it.

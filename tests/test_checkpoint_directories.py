@@ -43,7 +43,7 @@ def publish_model(start_cluster, tmp_path, model, **options):
 
 def save_in_order(directory, files):
     for index, (name, tensors) in enumerate(files.items(), 1):
-        (directory / name).parent.mkdir(exist_ok=True)
+        (directory / name).parent.mkdir(parents=True, exist_ok=True)
         save_file(tensors, directory / name)
         os.utime(directory / name, (index, index))
 
@@ -78,6 +78,8 @@ def test_prompt_adapter_replaces_no_whole_model(start_cluster, tmp_path):
     [
         "policy/model.safetensors",
         "policy/adapter_model.bin",
+        "step-100/shard-00001-model-00001-of-00001.safetensors",
+        "out/checkpoint-1/policy/adapter_model.safetensors",
         "trained.safetensors",
         "pytorch_model.fp16.bin",
         "pytorch_model.bin",
@@ -88,6 +90,42 @@ def test_later_save_is_refused(cluster, tmp_path, later_name):
     save_in_order(tmp_path, files)
     expect_refused_submit(cluster, tmp_path, f"{later_name} is newer")
     cluster.run_command("model", "publish", tmp_path).expect_error(EXIT_USAGE, f"{later_name} is newer")
+
+
+def test_save_after_rank_files_is_refused(cluster, tmp_path):
+    names = ["shard-00001-model-00001-of-00001.safetensors", "final/model.safetensors"]
+    save_in_order(tmp_path, dict.fromkeys(names, MODEL))
+    sharding = json.dumps({name: {"saved_offsets": [0]} for name in MODEL})
+    save_file(MODEL, tmp_path / names[0], {"DCP_SHARDING_INFO": sharding})
+    os.utime(tmp_path / names[0], (1, 1))
+    expect_refused_submit(cluster, tmp_path, "final/model.safetensors is newer")
+
+
+def test_skip_frozen_deletes_no_frozen_tensor_of_its_output(start_cluster, tmp_path):
+    cluster, directory = publish_model(start_cluster, tmp_path, MODEL, freeze="embed"), tmp_path / "site"
+    save_in_order(directory, {"model.safetensors": MODEL})
+    for output, after in [(directory, None), (directory / "model.safetensors", None), (directory, 1)]:
+        cluster.run_command("fetch", output, "--skip-frozen", after=after).expect_error(EXIT_USAGE, "embed")
+    assert set(load_file(directory / "model.safetensors")) == set(MODEL)
+    for _ in range(2):
+        cluster.run_command("fetch", tmp_path / "part", "--skip-frozen").expect_success()
+
+
+def test_waiting_fetch_completes_a_directory_of_frozen_tensors(start_cluster, tmp_path):
+    cluster, directory = publish_model(start_cluster, tmp_path, MODEL, freeze="embed"), tmp_path / "site"
+    save_in_order(directory, {"model.safetensors": {"embed": MODEL["embed"]}})
+    cluster.run_command("fetch", directory, after=0).expect_success()
+    assert set(load_file(directory / "model.safetensors")) == set(MODEL)
+
+
+@pytest.mark.parametrize(
+    "name", ["diffusion_pytorch_model.fp16.bin", "pytorch_model.fp16-00001-of-00002.bin"]
+)
+def test_fetch_beside_a_pickled_variant_is_refused(cluster, tmp_path, name):
+    (tmp_path / name).touch()
+    cluster.run_command("fetch", tmp_path).expect_error(EXIT_USAGE, name)
+    (tmp_path / name).rename(tmp_path / name.replace(".fp16", ""))
+    cluster.run_command("fetch", tmp_path).expect_success()
 
 
 def test_earlier_saves_and_training_state_are_ignored(start_cluster, tmp_path):
@@ -120,6 +158,19 @@ def test_second_adapter_of_one_save_is_no_later_save(start_cluster, tmp_path):
     cluster.run_round({1: directory, 2: directory})
     (directory / "README.md").touch()
     cluster.submit_update(1, directory, cluster.open_round()).expect_error(EXIT_USAGE, "is newer")
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        ["adapter_config.json", "adapter_model.safetensors", "trained/adapter_model.safetensors"],
+        ["adapter_model.safetensors", "adapter_config.json", "checkpoint-1/adapter_model.safetensors"],
+    ],
+    ids=["after a fetch", "by a trainer"],
+)
+def test_later_adapter_without_a_model_card_is_refused(cluster, tmp_path, names):
+    save_in_order(tmp_path, dict.fromkeys(["README.md", *names], MODEL))
+    expect_refused_submit(cluster, tmp_path, f"{names[-1]} is newer")
 
 
 def test_fetch_replaces_only_a_checkpoint_with_a_common_tensor(cluster, tmp_path):

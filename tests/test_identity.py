@@ -98,6 +98,18 @@ def test_site_cannot_read_a_round_before_its_commit(cluster, workload):
     assert not output_path.exists()
 
 
+def test_site_that_is_revoked_after_its_acceptance_learns_of_the_commit(cluster, workload):
+    round_number = cluster.open_round(pass_size=1)
+    submits = workload.start_submits(cluster, round_number, [1, 2])
+    wait_until(lambda: 1 in cluster.show_round(round_number)["accepted"], "the acceptance of site 1")
+    cluster.run_command("site", "revoke", 1).expect_success()
+    workload.check_commit(
+        cluster, round_number, submits | workload.start_submits(cluster, round_number, [3, 4])
+    )
+    for command in [("round", "show", round_number), ("fetch", cluster.get_output_path())]:
+        cluster.run_command(*command, site=1).expect_error(EXIT_REFUSED, "revoked")
+
+
 def test_revoked_site_is_cut_off_mid_upload_and_mid_download(start_cluster, tmp_path):
     workload = Workload(tmp_path, range(1, 5), element_count=8_000_000)
     cluster = start_cluster(workload.model_path, workload.sites)

@@ -127,7 +127,7 @@ def test_rounding_of_a_float32_download_is_not_a_gradient(start_cluster, tmp_pat
     assert set(result.astype(dtype).view(np.uint16) - np.ones(1, dtype).view(np.uint16)) == {2}
 
 
-def test_stale_deltas_leave_no_negative_variance(start_cluster, tmp_path):
+def test_delta_leaves_no_negative_variance(start_cluster, tmp_path):
     def build_tensors(*values):
         return {name: np.float32(values) for name in ("norm.running_mean", "norm.running_var")}
 
@@ -136,11 +136,41 @@ def test_stale_deltas_leave_no_negative_variance(start_cluster, tmp_path):
     cluster.run_command("model", "publish", paths[0]).expect_success()
     for base in (1, 2):
         round_number = cluster.open_round(base=base, min_sites=1, max_staleness=1, **NESTEROV)
-        cluster.submit_update(1, paths[1], round_number, base=1).expect_success()
+        cluster.submit_update(1, paths[1], round_number, base=base).expect_success()
     result = load_file(cluster.fetch_round(3, ".safetensors"))
     assert result["norm.running_mean"].tolist() == [-0.5, 0.5]
     assert result["norm.running_var"].tolist() == [0.25, 0.5]
     cluster.run_command("verify", 3, f"--update=1={paths[1]}").expect_success()
+
+
+def test_running_statistics_are_the_mean_of_the_sites_values_despite_stale_deltas(start_cluster, tmp_path):
+    """Site 1 trains from the oldest valid base, and site 2 from the newest. Each adds 1 to `counter`."""
+
+    def build_tensors(statistic, other):
+        statistics = {name: np.full(5, statistic, np.float32) for name in ("running_mean", "running_var")}
+        return statistics | {name: np.full(5, other, np.float32) for name in ("counter", "weight")}
+
+    model_path = save_models(tmp_path, {0: build_tensors(8, 0)})[0]
+    cluster = start_cluster(model_path, [1, 2], coordinators=1, aggregators=2, slices=3)
+    cluster.run_command("model", "publish", model_path).expect_success()
+    statistics, options = {1: 8}, {**NESTEROV, "max_staleness": 2, "no_step": "counter"}
+    for base in range(1, 8):
+        round_number, bases = cluster.open_round(base=base, **options), {1: max(base - 2, 1), 2: base}
+        deltas = {site: build_tensors(base + 2 * site - statistics[bases[site]], 1) for site in bases}
+        paths = save_models(tmp_path, deltas)
+        submits = [cluster.start_submit(site, paths[site], round_number, base=bases[site]) for site in bases]
+        for submit in submits:
+            submit.wait_for_exit().expect_success()
+        result = load_file(cluster.fetch_round(round_number, ".safetensors"))
+        statistics[round_number] = base + 3 if base % 3 == 1 else statistics[base]
+        expected = build_tensors(statistics[round_number], base)
+        assert_same_tensors(result, expected | {"weight": result["weight"]})
+        assert (result["weight"] > base).all()
+        updates = [f"--update={site}={path}" for site, path in paths.items()]
+        cluster.run_command("verify", round_number, *updates).expect_success()
+        if base == 2:
+            cluster.kill_nodes("coordinator-0")
+            cluster.start_nodes("coordinator-0")
 
 
 def test_no_step_adds_to_the_default_globs(federation):

@@ -3,13 +3,15 @@
 
 import itertools
 import signal
+from fnmatch import fnmatch
 
 import numpy as np
+import pytest
 from safetensors.numpy import load_file, save_file
 
 from tests.support.command import EXIT_ABORTED, EXIT_REFUSED, EXIT_USAGE, wait_until
 from tests.support.delay_proxy import DelayProxy
-from tests.support.reference import assert_same_tensors
+from tests.support.reference import BFLOAT16, assert_same_tensors
 from tests.test_archive import create_cluster, store  # noqa: F401
 from tests.test_archive_state import archive_two_steps, continue_training
 from tests.test_optimizer import ADAM, Federation
@@ -108,3 +110,28 @@ def test_freezing_a_float32_result_keeps_the_dtypes_of_updates(start_cluster, tm
         assert_same_tensors(
             load_file(cluster.fetch_round(round_number, ".safetensors")), load_file(result_path)
         )
+
+
+@pytest.mark.parametrize("dtype", [BFLOAT16, np.float16])
+def test_freezing_or_copying_other_tensors_of_a_float32_result_keeps_their_dtypes(
+    start_cluster, tmp_path, dtype
+):
+    generator, paths = np.random.default_rng(1), {site: tmp_path / f"{site}.safetensors" for site in (1, 2)}
+    for path in paths.values():
+        sizes = {"a": 100_001, "a.empty": 0, "b": 77, "c": 5}
+        save_file({name: generator.standard_normal(size).astype(dtype) for name, size in sizes.items()}, path)
+    cluster = start_cluster(paths[1], paths, output_dtype="f32", coordinators=1, aggregators=2)
+    round_number = cluster.run_round(paths)
+    for option, glob in [("freeze", "a*"), ("freeze", "b"), ("copy", "a")]:
+        result_path = cluster.fetch_round(round_number, ".safetensors")
+        expected = {
+            name: tensor.astype(dtype if fnmatch(name, glob) else np.float32)
+            for name, tensor in load_file(result_path).items()
+        }
+        for _ in range(2):
+            published = cluster.run_command("model", "publish", result_path, **{option: glob})
+            assert_same_tensors(
+                load_file(cluster.fetch_round(published.expect_success()["round"], ".safetensors")), expected
+            )
+        cluster.run_command("verify", round_number + 1, f"--update=0={result_path}").expect_success()
+        round_number = cluster.run_round(paths, {1: 3, 2: 4})

@@ -43,6 +43,8 @@ def test_receipt_verifies_an_update_with_frozen_tensors(start_cluster, tmp_path)
     round_number = cluster.run_round({1: model_path}, min_sites=1)
     cluster.run_command("receipt", "get", round_number, receipt_path, site=1).expect_success()
     cluster.run_command("receipt", "verify", receipt_path, update=model_path).expect_success()
+    save_file({"other": np.ones(64, np.float32)}, model_path)
+    cluster.run_command("receipt", "verify", receipt_path, update=model_path).expect_error(1, "other")
 
 
 def test_unsigned_frozen_tensors_of_a_0_3_0_receipt_are_ignored(tmp_path):

@@ -1,14 +1,17 @@
 """How `submit` reads `.npz` archives and rank files."""
 
+import contextlib
 import json
+import shutil
+import signal
 import struct
 
 import numpy as np
 import psutil
 import pytest
-from safetensors.numpy import load_file
+from safetensors.numpy import load_file, save_file
 
-from tests.support.command import EXIT_USAGE
+from tests.support.command import EXIT_USAGE, wait_until
 from tests.support.reference import assert_same_tensors
 from tests.support.resources import MAX_CLIENT_MEMORY_BYTES, measure_peak_bytes
 
@@ -48,12 +51,15 @@ def test_restarted_submit_of_rank_files_uses_cached_digests(create_cluster, tmp_
     assert read_bytes < model_path.stat().st_size / 2
 
 
-def test_submit_of_a_column_major_npz_stays_within_the_memory_bound(create_cluster, tmp_path):
+@pytest.mark.parametrize("has_short_axes", [False, True])
+def test_submit_of_a_column_major_npz_stays_within_the_memory_bound(create_cluster, tmp_path, has_short_axes):
     shapes = {"weight": (5001, 9999), "kernel": (3, 3, 701, 1103), "small": (2, 3)}
     model = {
         name: np.arange(np.prod(shape), dtype=np.uint32).view(np.float32).reshape(shape).T
         for name, shape in shapes.items()
     }
+    if has_short_axes:
+        model = {"mask": np.random.default_rng(1).integers(0, 2, (2,) * 25, bool).T}
     update_path = tmp_path / "update.npz"
     np.savez(update_path, **model)
     cluster = create_cluster(update_path, [1])
@@ -77,13 +83,56 @@ def test_uncompressed_npz_member_with_a_wrong_checksum_is_refused(create_cluster
 
 
 def test_submit_that_cannot_read_its_update_is_dropped_before_it_exits(create_cluster, workload):
-    cluster = create_cluster(workload.model_path, workload.sites)
+    cluster = create_cluster(workload.model_path, workload.sites, site_timeout="10s")
     round_number = cluster.open_round(min_sites=1)
     submit = workload.start_submit(cluster, 1, round_number, max_rate=workload.get_rate(30))
     submit.wait_for_bytes_sent(1)
     workload.paths[1].write_bytes(b"")
     submit.wait_for_exit().expect_error(EXIT_USAGE, workload.paths[1].name)
-    assert "dropped_bad_data" in str(cluster.show_round(round_number)["refused"])
+    assert "dropped_silent" in str(cluster.show_round(round_number)["refused"])
     workload.check_commit(
         cluster, round_number, workload.start_submits(cluster, round_number, workload.sites[1:])
     )
+
+
+def test_read_error_of_a_second_process_leaves_the_upload_of_the_first(create_cluster, workload, tmp_path):
+    cluster = create_cluster(workload.model_path, workload.sites)
+    round_number, copy_path = cluster.open_round([1], min_sites=1), tmp_path / "copy.npy"
+    first = workload.start_submit(cluster, 1, round_number, max_rate=workload.get_rate(10))
+    first.wait_for_bytes_sent(1)
+    first.send_signal(signal.SIGSTOP)
+    shutil.copy(workload.paths[1], copy_path)
+    options = {"weight": workload.weights[1], "max_rate": workload.get_rate(30)}
+    second = cluster.start_submit(1, copy_path, round_number, **options)
+    second.wait_for_bytes_sent(1)
+    copy_path.write_bytes(b"")
+    ports = {port for node in cluster.list_nodes("aggregator") for port in cluster.get_listen_ports(node)}
+
+    def has_stopped_uploading():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            connections = psutil.Process(second.child.pid).net_connections()
+            return not any(connection.raddr and connection.raddr.port in ports for connection in connections)
+        return True
+
+    wait_until(has_stopped_uploading, "the read error")
+    first.send_signal(signal.SIGCONT)
+    workload.check_commit(cluster, round_number, {1: first})
+    assert second.wait_for_exit().expect_success()["round"] == round_number
+
+
+def test_update_may_have_many_copies_of_tied_matrices(create_cluster, tmp_path):
+    """All matrices start with the same 8 kB."""
+    model = {f"layer.{index}": np.zeros((64, 64), np.float32) for index in range(40)}
+    for index, matrix in enumerate(model.values()):
+        matrix[-1] = index
+    model_path, update_path = tmp_path / "model.safetensors", tmp_path / "update.safetensors"
+    save_file(model, model_path)
+    cluster = create_cluster(model_path, [1])
+    round_number = cluster.open_round(min_sites=1)
+    copies = {f"copy.{name}": matrix.copy() for name, matrix in model.items()}
+    copies["copy.layer.7"][-1, -1] = -1
+    save_file(model | copies, update_path)
+    cluster.submit_update(1, update_path, round_number).expect_error(EXIT_USAGE, 'have "copy.layer.7". ')
+    save_file(model | copies | {"copy.layer.7": model["layer.7"].copy()}, update_path)
+    cluster.submit_update(1, update_path, round_number).expect_success()
+    assert_same_tensors(load_file(cluster.fetch_round(round_number, ".safetensors")), model)

@@ -247,3 +247,26 @@ def test_norm_limit_that_is_set_during_the_uploads_keeps_earlier_offers(cluster,
     submits[1].wait_for_bytes_sent(workload.update_bytes // 3)
     cluster.run_command("settings", "set", max_norm=1e-3).expect_success()
     workload.check_commit(cluster, round_number, submits)
+
+
+def test_repeated_submit_with_another_base_or_kind_is_a_conflict(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, aggregators=2, coordinators=1)
+    for _ in range(2):
+        cluster.run_command("model", "publish", workload.model_path).expect_success()
+    round_number = cluster.open_round([1], base=2, min_sites=1)
+    for options in ({"base": 2}, {"base": 2, "updates": "weights"}, {}):
+        workload.start_submit(cluster, 1, round_number, **options).wait_for_exit().expect_success()
+    assert get_refusal(workload, cluster, 1, round_number, base=1) == "conflict"
+    assert get_refusal(workload, cluster, 1, round_number, base=2, updates="deltas") == "conflict"
+
+
+def test_round_without_a_base_records_the_declared_one(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, aggregators=2, coordinators=1)
+    cluster.run_command("model", "publish", workload.model_path).expect_success()
+    round_number, bases = cluster.open_round([1, 2]), {1: 1, 2: None}
+    submits = {site: workload.start_submit(cluster, site, round_number, base=bases[site]) for site in bases}
+    workload.check_commit(cluster, round_number, submits)
+    assert {offer["site"]: offer["base"] for offer in cluster.show_round(round_number)["offers"]} == bases
+    receipt_path = cluster.get_output_path(".json")
+    cluster.run_command("receipt", "get", round_number, receipt_path, site=1).expect_success()
+    assert cluster.run_command("receipt", "verify", receipt_path, site=1).expect_success()["base"] == 1

@@ -64,6 +64,8 @@ pub async fn verify_receipt(
         if has_unsigned_parts && error.code == ErrorCode::LayoutMismatch {
             error.message +=
                 "; a receipt without model_digest proves no frozen or tied tensor, so run `receipt get` again";
+        } else if error.code == ErrorCode::LayoutMismatch {
+            error.code = ErrorCode::VerificationFailed;
         }
         error
     })?;

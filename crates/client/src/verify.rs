@@ -95,7 +95,8 @@ impl Client {
         let accepted_updates = sites.iter().filter_map(|site| updates.remove(site)).collect();
         let input_model =
             if download.kind.is_publish() { model.clone().apply_result_dtypes(download.kind) } else { model.clone() };
-        let mut sources = open_updates(accepted_updates, input_model, has_frozen);
+        let is_converted = model.origin == round && model.vector.is_output_f32;
+        let mut sources = open_updates(accepted_updates, input_model, has_frozen, is_converted);
         let geometry = if has_frozen {
             model.build_full_geometry(download.kind)
         } else {
@@ -260,7 +261,7 @@ pub(crate) fn decode_values(lane_type: LaneType, bytes: &[u8], values: &mut [f32
 }
 
 /// Rounds `values` to `lane_type`, to nearest even, and writes them to the start of `bytes`.
-fn encode_values(lane_type: LaneType, values: &[f32], bytes: &mut [u8]) {
+pub(crate) fn encode_values(lane_type: LaneType, values: &[f32], bytes: &mut [u8]) {
     fn encode_each<T: Copy, const WIDTH: usize>(values: &[T], bytes: &mut [u8], encode: impl Fn(T) -> [u8; WIDTH]) {
         bytes.as_chunks_mut().0.iter_mut().zip(values).for_each(|(bytes, &value)| *bytes = encode(value));
     }

@@ -105,15 +105,15 @@ async fn report_only_silent_aggregators_as_unreachable() {
 
 #[tokio::test]
 async fn fail_when_the_update_shrinks_during_the_upload_unless_it_is_accepted() {
-    for is_withdrawal_late in [false, true] {
+    for is_silent_site_accepted in [false, true] {
         let fixture = Fixture::new([Fault::Overloaded; 4]);
-        fixture.cluster.state.lock().is_withdrawal_late = is_withdrawal_late;
+        fixture.cluster.state.lock().is_silent_site_accepted = is_silent_site_accepted;
         let submit = fixture.start_submit(SubmitOptions::default());
         wait_until(|| fixture.cluster.state.lock().offer.is_some()).await;
         std::fs::write(&fixture.update_path, "").unwrap();
         fixture.cluster.state.lock().faults.fill(Fault::None);
         let outcome = submit.await.unwrap();
-        if is_withdrawal_late {
+        if is_silent_site_accepted {
             assert!(outcome.unwrap().is_committed);
             continue;
         }
@@ -185,7 +185,7 @@ async fn resume_a_cancelled_fetch_and_replace_damaged_slices() {
     let first_options = FetchOptions::default();
     tokio::select! {
         result = fixture.fetch_output(&first_options) => panic!("the fetch ended with {result:?}"),
-        () = wait_until(|| count_lines() == 1 + 9) => {}
+        () = wait_until(|| count_lines() == 2 + 9) => {}
     }
     wait_until(|| std::fs::File::open(staging_directory.join("progress")).unwrap().try_lock().is_ok()).await;
     let staged_path = staging_directory.join("data/output");

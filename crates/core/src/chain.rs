@@ -26,6 +26,10 @@ pub struct Offer {
     /// What the site declares the update to be, if it does.
     #[serde(default)]
     pub updates: Option<UpdateKind>,
+    /// The site loop of 0.4.0 or earlier measures the deltas of running statistics from its base plus its pending deltas.
+    /// Later clients measure them from the base, and set this. It is false before feature version 5.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_statistics_from_base: bool,
 }
 
 impl Offer {

@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, ErrorCode, Result};
-use shardfold_core::geometry::Geometry;
+use shardfold_core::geometry::{Geometry, RoundKind};
 use shardfold_core::ids::{RoundId, SliceIndex};
 use shardfold_core::layout::Layout;
 use shardfold_core::model::Model;
@@ -34,7 +34,7 @@ use self::local::{has_layout, open_reference};
 pub(crate) use self::transfer::get_key;
 use self::transfer::{Destination, PIN_RENEWAL_INTERVAL, Transfer};
 use crate::client::{Client, expect_response};
-use crate::files::{StagedOutput, bind_targets};
+use crate::files::{StagedOutput, bind_targets, check_skipped_tensors};
 use crate::model::append_frozen_tensors;
 use crate::parallel::run_blocking;
 use crate::progress::{Phase, Progress};
@@ -95,9 +95,12 @@ impl RoundResult {
         bind_targets(targets, &layout)
     }
 
+    fn is_skipping_frozen(&self) -> bool {
+        self.layout.tensors.len() == self.model.layout.tensors.len()
+    }
+
     fn build_target_layout<'a>(&self, targets: impl Iterator<Item = &'a MemoryTensor>) -> Layout {
-        let is_skipping = self.layout.tensors.len() == self.model.layout.tensors.len();
-        let names = targets.filter(|_| is_skipping).map(|tensor| tensor.name.as_str()).collect();
+        let names = targets.filter(|_| self.is_skipping_frozen()).map(|tensor| tensor.name.as_str()).collect();
         append_frozen_tensors(&self.layout, &self.model, names, &Default::default())
     }
 }
@@ -117,24 +120,37 @@ impl Client {
         Ok(result)
     }
 
-    /// Like `find_result`. If the round is deleted, it removes what an interrupted `fetch_to_path` staged for `output`.
+    /// Like `find_result`. After `Expired`, it removes what an interrupted `fetch_to_path` staged of a deleted round.
     pub async fn find_result_for_output(&self, selector: RoundSelector, output: &Path) -> Result<RoundResult> {
-        let (result, path) = (self.find_result(selector).await, output.to_owned());
+        let result = self.find_result(selector).await;
         if result.as_ref().is_err_and(|error| error.code == ErrorCode::Expired)
-            && let Err(error) = run_blocking(move || StagedOutput::discard_abandoned(&path)).await
+            && let Err(error) = self.discard_expired_staging(output).await
         {
             tracing::debug!("keeping the staged files: {error}");
         }
         result
     }
 
-    /// Fails if `fetch_to_path` would refuse `output` for any round. Call it before a long wait in `find_result`.
-    pub async fn check_output(&self, output: &Path) -> Result<()> {
-        let (path, mut layout) = (output.to_owned(), self.get_layout().await?);
-        if self.get_vector().await?.is_output_f32 {
-            layout = Arc::new(layout.widen_tensors());
+    async fn discard_expired_staging(&self, output: &Path) -> Result<()> {
+        let path = output.to_owned();
+        let (round, path) = run_blocking(move || Ok((StagedOutput::read_staged_round(&path), path))).await?;
+        let Some(round) = round else { return Ok(()) };
+        match self.get_round(round).await {
+            Ok(view) if !view.is_deleted => Ok(()),
+            Err(error) if error.code != ErrorCode::Expired => Err(error),
+            _ => run_blocking(move || StagedOutput::discard_abandoned(&path, round)).await,
         }
-        run_blocking(move || StagedOutput::check_path(&path, &layout)).await
+    }
+
+    /// Fails if `fetch_to_path` would refuse `output` for any round. Call it before a long wait in `find_result`.
+    pub async fn check_output(&self, output: &Path, should_skip_frozen: bool) -> Result<()> {
+        let (path, mut model) = (output.to_owned(), self.get_model().await?.apply_result_dtypes(RoundKind::Average));
+        let skipped = model.frozen.take_if(|_| should_skip_frozen);
+        run_blocking(move || {
+            StagedOutput::check_path(&path, &model.build_full_layout())?;
+            skipped.map_or(Ok(()), |frozen| check_skipped_tensors(&path, &frozen.layout))
+        })
+        .await
     }
 
     /// Writes `result` in the format that the name of `output` selects. It appears only when whole, verified and synced.
@@ -146,7 +162,12 @@ impl Client {
         let slice_digests: Vec<&[u8]> = slices.iter().map(|slice| &slice.digest.0[..]).collect();
         let content_id = Digest::hash_parts(&[&result.download.layout_id.0, &slice_digests.concat()]);
         let (path, layout, round) = (output.to_owned(), result.layout.clone(), result.round);
-        let staged = Arc::new(run_blocking(move || StagedOutput::open(&path, &layout, round, content_id)).await?);
+        let skipped = result.model.frozen.clone().filter(|_| result.is_skipping_frozen());
+        let open_output = move || {
+            skipped.map_or(Ok(()), |frozen| check_skipped_tensors(&path, &frozen.layout))?;
+            StagedOutput::open(&path, &layout, round, content_id)
+        };
+        let staged = Arc::new(run_blocking(open_output).await?);
         let writing = async {
             let plan = self.plan_fetch(result, options, Some(output)).await?;
             let (path, layout) = (output.to_owned(), result.layout.clone());

@@ -22,6 +22,10 @@ const RANK_FILES_STEM: &str = "shard-*-model";
 const PICKLE_STEMS: [&str; 4] = ["pytorch_model", TRANSFORMERS_STEM, PEFT_STEM, DIFFUSERS_STEM];
 const PICKLE_EXTENSIONS: [&str; 3] = ["bin", "pt", "pth"];
 const MODEL_CARD_NAME: &str = "README.md";
+const PEFT_CONFIG_NAME: &str = "adapter_config.json";
+const TRAINER_DIRECTORY_PREFIX: &str = "checkpoint-";
+/// The `Trainer` of transformers saves a named adapter to `OUTPUT/checkpoint-N/NAME`. A data set can be much deeper.
+const MAX_SAVE_DEPTH: usize = 3;
 const PEFT_TENSOR_PREFIX: &str = "base_model.model.";
 /// Some adapters also have tensors that belong to no layer of the model.
 const PEFT_TUNER_PREFIX: &str = "base_model.";
@@ -196,14 +200,25 @@ impl CheckpointDirectory {
     pub fn check_later_saves(&self) -> Result<()> {
         let Ok(checkpoint) = self.select_checkpoint() else { return Ok(()) };
         let saved_at = self.get_saved_at(checkpoint);
-        // PEFT begins each save with the model card, and writes further adapters to subdirectories that have none.
+        // PEFT saves the model card, and then the weights and the configuration of each adapter. `fetch` writes only weights.
         let is_last_peft_save = checkpoint.stem == PEFT_STEM
-            && self.get_modified_at(MODEL_CARD_NAME).is_some_and(|started_at| Some(started_at) <= saved_at);
+            && self.get_modified_at(MODEL_CARD_NAME).is_some_and(|started_at| Some(started_at) <= saved_at)
+            && self.get_modified_at(PEFT_CONFIG_NAME).is_none_or(|ended_at| Some(ended_at) >= saved_at);
         let tensor_names = LazyCell::new(|| BTreeSet::from_iter(self.read_tensor_names(checkpoint)));
-        let visible_names = self.file_names.iter().filter(|name| !name.starts_with('.'));
-        let children: Vec<_> = visible_names.filter_map(|name| Self::scan(&self.path.join(name)).ok()).collect();
-        let is_other_save = |child: &&Self| !is_last_peft_save || child.file_names.contains(MODEL_CARD_NAME);
-        for directory in std::iter::once(self).chain(children.iter().filter(is_other_save)) {
+        let mut unvisited = vec![(self.path.clone(), 0)];
+        while let Some((path, depth)) = unvisited.pop() {
+            let Ok(directory) = Self::scan(&path) else { continue };
+            if depth < MAX_SAVE_DEPTH {
+                unvisited.extend(list_subdirectories(&path).map(|child| (child, depth + 1)));
+            }
+            // That save's further adapters are in subdirectories without a model card.
+            let is_further_adapter = is_last_peft_save
+                && depth == 1
+                && !directory.file_names.contains(MODEL_CARD_NAME)
+                && !path.file_name().unwrap_or_default().to_string_lossy().starts_with(TRAINER_DIRECTORY_PREFIX);
+            if is_further_adapter {
+                continue;
+            }
             let is_later_pickle = |name: &&String| is_pickle_name(name) && directory.get_modified_at(name) > saved_at;
             if let Some(name) = directory.file_names.iter().find(is_later_pickle).filter(|_| saved_at.is_some()) {
                 let cause = format!(
@@ -249,6 +264,13 @@ impl CheckpointDirectory {
         let absent = Checkpoint::default();
         let (stem, current) = match self.find_replaced(layout)? {
             Some(checkpoint) => (checkpoint.stem.as_str(), checkpoint),
+            None if let Some(name) = self.file_names.iter().find(|name| is_pickled_variant(name)) => {
+                let cause = format!(
+                    "a library that loads the variant {name} would ignore the result; name the .safetensors file to \
+                     write, or move that file"
+                );
+                return Err(build_file_error(&self.path, cause));
+            }
             None => {
                 let stem = self.infer_stem(is_adapter);
                 (stem, self.checkpoints.iter().find(|checkpoint| checkpoint.stem == stem).unwrap_or(&absent))
@@ -324,7 +346,7 @@ impl CheckpointDirectory {
     fn infer_stem(&self, is_adapter: bool) -> &'static str {
         let config = std::fs::read(self.path.join("config.json")).unwrap_or_default();
         let config: serde_json::Value = serde_json::from_slice(&config).unwrap_or_default();
-        if is_adapter || self.file_names.contains("adapter_config.json") {
+        if is_adapter || self.file_names.contains(PEFT_CONFIG_NAME) {
             PEFT_STEM
         } else if config.get("_diffusers_version").is_some() {
             DIFFUSERS_STEM
@@ -344,8 +366,19 @@ impl CheckpointDirectory {
 
     /// Returns no names for an unreadable file.
     fn read_tensor_names(&self, checkpoint: &Checkpoint) -> Vec<String> {
-        match checkpoint.single_name.as_ref().and_then(|name| read_header(&self.path.join(name)).ok()) {
-            Some((_, header)) => header.tensors.into_iter().map(|entry| entry.name).collect(),
+        let read_names = |name: &String| {
+            Some(read_header(&self.path.join(name)).ok()?.1.tensors.into_iter().map(|entry| entry.name))
+        };
+        match checkpoint.single_name.as_ref().and_then(read_names) {
+            Some(names) => names.collect(),
+            None if checkpoint.stem == RANK_FILES_STEM => checkpoint
+                .shard_names
+                .iter()
+                .filter_map(read_names)
+                .flatten()
+                .collect::<BTreeSet<_>>()
+                .into_iter()
+                .collect(),
             None => checkpoint.weight_map.keys().cloned().collect(),
         }
     }
@@ -361,6 +394,14 @@ impl CheckpointDirectory {
         }
         build_file_error(&self.path, cause)
     }
+}
+
+/// Follows links, and leaves out hidden names.
+fn list_subdirectories(path: &Path) -> impl Iterator<Item = PathBuf> {
+    let entries = path.read_dir().into_iter().flatten().flatten();
+    let visible = entries.filter(|entry| !entry.file_name().as_encoded_bytes().starts_with(b"."));
+    let candidates = visible.filter(|entry| !entry.file_type().is_ok_and(|kind| kind.is_file()));
+    candidates.map(|entry| entry.path()).filter(|path| path.is_dir())
 }
 
 fn is_adapter<'a>(tensor_names: impl IntoIterator<Item = &'a String>) -> bool {
@@ -400,6 +441,12 @@ pub(super) fn check_overriding_index(output: &Path) -> Result<()> {
 fn is_pickle_name(name: &str) -> bool {
     let mut parts = name.split('.');
     parts.next().is_some_and(|stem| PICKLE_STEMS.contains(&stem)) && parts.any(|part| PICKLE_EXTENSIONS.contains(&part))
+}
+
+/// Matches `pytorch_model.fp16.bin`, and the shards of such a checkpoint.
+fn is_pickled_variant(name: &str) -> bool {
+    let rest = ["pytorch_model", DIFFUSERS_STEM].into_iter().find_map(|stem| name.strip_prefix(stem));
+    rest.and_then(|rest| rest.strip_suffix(".bin")).is_some_and(|rest| rest.contains('.'))
 }
 
 /// Returns `model.fp16` for `model.safetensors.index.fp16.json`.

@@ -182,6 +182,7 @@ impl InputFile {
     }
 }
 
+#[derive(Clone)]
 pub(super) enum Storage {
     File(Arc<InputFile>),
     Memory(Arc<dyn RangeSource>),

@@ -2,6 +2,7 @@
 
 mod binding;
 mod checkpoint;
+mod conversion;
 mod direct;
 mod extents;
 pub mod formats;
@@ -42,6 +43,20 @@ pub fn read_model(path: &Path, copy_globs: &[String], rank_count: Option<u32>) -
 /// Fails if `path` is a directory whose latest weights are in a file that `TensorSet::open` does not read.
 pub(crate) fn check_latest_save(path: &Path) -> Result<()> {
     checkpoint::CheckpointDirectory::scan(path)?.check_later_saves()
+}
+
+/// Fails if the checkpoint at `path` has one of the `skipped` tensors, which replacing it would delete.
+pub(crate) fn check_skipped_tensors(path: &Path, skipped: &Layout) -> Result<()> {
+    let Ok(stored) = TensorSet::open(path) else { return Ok(()) };
+    let Some(tensor) = skipped.tensors.iter().find(|tensor| stored.find_tensor(&tensor.name).is_some()) else {
+        return Ok(());
+    };
+    let cause = format!(
+        "--skip-frozen would delete its frozen tensors, such as {:?}; name another output, or omit that option, which \
+         downloads no frozen tensor that the output has",
+        tensor.name
+    );
+    Err(build_file_error(path, cause))
 }
 
 /// Returns whether `path` is a directory whose checkpoint has shards that its index does not list.

@@ -114,7 +114,7 @@ impl OutputPlan {
         index_name: String,
         listed_names: &BTreeSet<String>,
     ) -> ParseResult<()> {
-        let shards = split_shards(&layout.tensors, MAX_SHARD_BYTES);
+        let shards = split_shards(&layout.tensors, get_max_shard_bytes());
         let round_tag = MIN_ROUND_TAG + round.0 as usize % ROUND_TAG_COUNT;
         let mut tag = if listed_names.is_empty() { shards.len() } else { round_tag };
         while (0..shards.len()).any(|index| listed_names.contains(&format_shard_name(stem, index, tag))) {
@@ -130,6 +130,14 @@ impl OutputPlan {
         self.files.push(PlannedFile { name: index_name, byte_count: header.len() as u64, header });
         Ok(())
     }
+}
+
+fn get_max_shard_bytes() -> u64 {
+    #[cfg(feature = "failpoints")]
+    if let Some(byte_count) = fail::eval("client-max-shard-bytes", |text| text?.parse().ok()).flatten() {
+        return byte_count;
+    }
+    MAX_SHARD_BYTES
 }
 
 fn split_shards(mut tensors: &[TensorSpec], max_shard_bytes: u64) -> Vec<&[TensorSpec]> {

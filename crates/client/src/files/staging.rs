@@ -1,7 +1,7 @@
 //! An output that is being written. It lives in a hidden directory and is renamed into position when it is whole.
 //!
-//! The directory's `progress` file lists the finished slices, so that a later process can resume. It is only a hint,
-//! and is not synced: a resumed slice is read back and verified.
+//! The directory's `progress` file lists the round and the finished slices, so that a later process can resume. It is
+//! only a hint, and is not synced: a resumed slice is read back and verified.
 //!
 //! A lock on that file excludes other processes. Where the file system has no locks, each process writes a data
 //! directory of its own and removes all others. It cannot resume, and the earlier of two concurrent processes fails.
@@ -27,6 +27,7 @@ use crate::source::{RangeSink, RangeSource};
 
 const PROGRESS_FORMAT_VERSION: u32 = 2;
 const PROGRESS_NAME: &str = "progress";
+const ROUND_PREFIX: &str = "round ";
 const DATA_NAME: &str = "data";
 const CONFLICT_MESSAGE: &str = "another fetch is writing it";
 
@@ -47,17 +48,27 @@ impl StagedOutput {
     pub fn open(path: &Path, layout: &Layout, round: RoundId, content_id: Digest) -> Result<Self> {
         let plan = OutputPlan::new(path, layout, round)?;
         let mut output = Self::lock_staging_directory(path, plan).map_err(|error| build_write_error(path, error))?;
-        if let Err(error) = output.open_files(content_id) {
+        if let Err(error) = output.open_files(round, content_id) {
             output.discard();
             return Err(build_write_error(path, error));
         }
         Ok(output)
     }
 
-    /// Removes the staging directory of `path`. Fails if another process is using it.
-    pub fn discard_abandoned(path: &Path) -> Result<()> {
+    /// Returns the round that the last fetch to `path` has staged. Releases before 0.5.0 recorded none.
+    pub fn read_staged_round(path: &Path) -> Option<RoundId> {
+        let directory = locate_staging_directory(&std::path::absolute(path).ok()?);
+        let progress = io::read_to_string(open_progress_file(&directory, false).ok()?).ok()?;
+        progress.lines().rev().find_map(|line| line.strip_prefix(ROUND_PREFIX))?.parse().ok()
+    }
+
+    /// Removes the staging directory of `path` if it has `round`. Fails if another process is using it.
+    pub fn discard_abandoned(path: &Path, round: RoundId) -> Result<()> {
         let discard_files = || {
             let output = Self::lock_staging_directory(path, OutputPlan::default())?;
+            if Self::read_staged_round(path).is_some_and(|staged_round| staged_round != round) {
+                return Ok(());
+            }
             output.remove_other_data().map(|()| output.discard())
         };
         discard_files().map_err(|error| build_file_error(path, error))
@@ -115,7 +126,7 @@ impl StagedOutput {
         Ok(())
     }
 
-    fn open_files(&mut self, content_id: Digest) -> io::Result<()> {
+    fn open_files(&mut self, round: RoundId, content_id: Digest) -> io::Result<()> {
         self.remove_other_data()?;
         let data_directory = self.data_directory.clone();
         let first_name = &self.plan.files[0].name;
@@ -131,6 +142,7 @@ impl StagedOutput {
             self.progress_file.set_len(0)?;
             self.progress_file.write_all(first_line.as_bytes())?;
         }
+        self.progress_file.write_all(format!("{ROUND_PREFIX}{round}\n").as_bytes())?;
         fs::create_dir_all(&data_directory)?;
         for PlannedFile { name, header, byte_count } in &self.plan.files {
             let file = DirectFile::open(&data_directory.join(name), *byte_count)?;

@@ -12,7 +12,7 @@ use shardfold_core::protocol::report::SiteReport;
 use shardfold_core::protocol::view::SiteView;
 use tokio::sync::{Mutex, SetOnce, mpsc};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::build_rank_error;
 use super::relay::RelayRequest;
@@ -39,8 +39,30 @@ pub(super) enum Message {
 }
 
 struct Link {
+    silence: parking_lot::Mutex<Silence>,
     sender: mpsc::UnboundedSender<Message>,
     gathered: Mutex<mpsc::UnboundedReceiver<Arc<str>>>,
+}
+
+/// The intervals in which this rank has sent nothing on a link.
+struct Silence {
+    last_sent_at: Instant,
+    longest: Duration,
+}
+
+impl Silence {
+    fn new() -> Self {
+        Self { last_sent_at: Instant::now(), longest: Duration::ZERO }
+    }
+
+    fn record_message(&mut self) {
+        *self = Self { longest: self.longest.max(self.last_sent_at.elapsed()), ..Self::new() };
+    }
+
+    /// Returns the longest since the previous call, or the current one if that is longer.
+    fn take_longest(&mut self) -> Duration {
+        std::mem::take(&mut self.longest).max(self.last_sent_at.elapsed())
+    }
 }
 
 pub(crate) struct RankGroup {
@@ -51,6 +73,7 @@ pub(crate) struct RankGroup {
     pub(super) relay_requests: Mutex<mpsc::UnboundedReceiver<RelayRequest>>,
     /// Rank 0 has one for each other rank, in order. The others have one to rank 0.
     links: Vec<Link>,
+    silence_timeout: Duration,
     outcome: SetOnce<Result<()>>,
 }
 
@@ -86,16 +109,25 @@ impl RankGroup {
         let (mut links, mut ends) = (Vec::new(), Vec::new());
         for (peer, channel) in channels {
             let ((sender, outgoing), (incoming, gathered)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
-            links.push(Link { sender, gathered: Mutex::new(gathered) });
+            links.push(Link { silence: Silence::new().into(), sender, gathered: Mutex::new(gathered) });
             ends.push((peer, channel, outgoing, incoming));
         }
         let (upload, peers, relay_requests) = (UploadState::new(), peers.to_vec(), Mutex::new(relay_requests));
-        let group = Arc::new(Self { rank, rank_count, upload, peers, relay_requests, links, outcome: SetOnce::new() });
+        let group = Arc::new(Self {
+            rank,
+            rank_count,
+            upload,
+            peers,
+            relay_requests,
+            links,
+            silence_timeout,
+            outcome: SetOnce::new(),
+        });
         let mut tasks = JoinSet::new();
         for (peer, channel, mut outgoing, incoming) in ends {
             let group = group.clone();
             tasks.spawn(async move {
-                if let Err(error) = group.serve_link(peer, channel, &mut outgoing, &incoming, silence_timeout).await {
+                if let Err(error) = group.serve_link(peer, channel, &mut outgoing, &incoming).await {
                     group.decide_outcome(Err(build_rank_error(peer, error)));
                 }
             });
@@ -109,8 +141,8 @@ impl RankGroup {
         (mut reader, mut writer): Channel,
         outgoing: &mut mpsc::UnboundedReceiver<Message>,
         gathered: &mpsc::UnboundedSender<Arc<str>>,
-        silence_timeout: Duration,
     ) -> io::Result<()> {
+        let silence_timeout = self.silence_timeout;
         let sending = async {
             loop {
                 let message = timeout(PING_INTERVAL, outgoing.recv()).await.ok().flatten();
@@ -118,6 +150,7 @@ impl RankGroup {
                     // The reader fails too, after the outcome that the peer may have sent before it closed.
                     return std::future::pending().await;
                 }
+                self.get_link(peer).silence.lock().record_message();
             }
         };
         let receiving = async {
@@ -152,26 +185,52 @@ impl RankGroup {
         (slice.0 as usize + slice.0 as usize / self.rank_count) % self.rank_count
     }
 
-    /// `peer` is 0, unless this is rank 0. A closed link has already decided the outcome.
+    /// `peer` is 0, unless this is rank 0.
+    fn get_link(&self, peer: usize) -> &Link {
+        &self.links[peer.saturating_sub(1)]
+    }
+
+    /// A closed link has already decided the outcome.
     pub(super) fn send_message(&self, peer: usize, message: Message) {
-        self.links[peer.saturating_sub(1)].sender.send(message).unwrap_or_default();
+        self.get_link(peer).sender.send(message).unwrap_or_default();
     }
 
     /// Returns the `value` of each rank.
     pub(super) async fn gather_values<T: Serialize + DeserializeOwned>(&self, value: &T) -> Result<Vec<T>> {
-        let mut json: Arc<str> = serde_json::to_string(value).expect("the value has a JSON form").into();
-        if self.rank > 0 {
-            self.send_message(0, Message::Gather(json));
-            json = self.receive_gathered(&self.links[0]).await;
+        self.gather_results(|| value).await
+    }
+
+    /// Rank 0 calls `compute_value` once it has the values of all others.
+    async fn gather_results<T: DeserializeOwned, Value: Serialize>(
+        &self,
+        compute_value: impl FnOnce() -> Value,
+    ) -> Result<Vec<T>> {
+        let encode_value = || Arc::from(serde_json::to_string(&compute_value()).expect("the value has a JSON form"));
+        let json: Arc<str> = if self.rank > 0 {
+            self.send_message(0, Message::Gather(encode_value()));
+            self.receive_gathered(&self.links[0]).await
         } else {
-            let mut values = vec![json];
+            let mut values = Vec::new();
             for link in &self.links {
                 values.push(self.receive_gathered(link).await);
             }
-            json = format!("[{}]", values.join(",")).into();
+            values.insert(0, encode_value());
+            let json: Arc<str> = format!("[{}]", values.join(",")).into();
             (1..self.rank_count).for_each(|peer| self.send_message(peer, Message::Gather(json.clone())));
-        }
+            json
+        };
         serde_json::from_str(&json).map_err(|error| build_rank_error(0, format!("the ranks' calls differ ({error})")))
+    }
+
+    /// Returns once every rank has made this call. While rank 0 was paused, a rank that had made it may have timed out,
+    /// so each must then confirm that it still waits.
+    pub(super) async fn wait_for_ranks(&self) -> Result<()> {
+        let detect_pause = || {
+            let longest = self.links.iter().map(|link| link.silence.lock().take_longest()).max();
+            longest.is_some_and(|longest| longest >= self.silence_timeout / 2)
+        };
+        while self.gather_results::<bool, _>(detect_pause).await?[0] {}
+        Ok(())
     }
 
     /// Never returns if the link closes, which makes `agree_on_outcome` cancel the caller.

@@ -69,7 +69,7 @@ impl Client {
             client.ranks = Some(group.clone());
             let output = call(client, tensors).await?;
             // Other ranks may still read or write this one's parts.
-            group.gather_values(&()).await.map(|_| output)
+            group.wait_for_ranks().await.map(|()| output)
         };
         group.agree_on_outcome(work).await
     }
@@ -96,10 +96,14 @@ impl Client {
 
     /// Returns a random ID, which is the same on all ranks.
     pub(crate) async fn generate_request_id(&self) -> Result<u64> {
-        let id = rand::random();
+        self.share_first_value(rand::random()).await
+    }
+
+    /// Returns the `value` of rank 0.
+    pub(crate) async fn share_first_value<T: Serialize + serde::de::DeserializeOwned>(&self, value: T) -> Result<T> {
         match &self.ranks {
-            Some(group) => Ok(group.gather_values(&id).await?[0]),
-            None => Ok(id),
+            Some(group) => Ok(group.gather_values(&value).await?.swap_remove(0)),
+            None => Ok(value),
         }
     }
 }

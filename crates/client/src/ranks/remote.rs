@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use shardfold_core::error::{Error, Result};
+use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::protocol::view::Endpoint;
 use shardfold_transport::{ExpectedPeer, FrameReader, FrameWriter, TlsContext};
 use tokio::net::{TcpListener, TcpStream};
@@ -16,6 +16,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::relay::RelayRequest;
 use super::{RANK_NODE_NAME, Rank, WritableTensor, build_rank_error};
+use crate::client::MAX_DATA_MESSAGE_BYTES;
 use crate::source::{RangeSink, RangeSource};
 
 /// A connection holds this much while it serves a request, and nothing while it is idle.
@@ -110,11 +111,18 @@ impl Server {
                     }
                 }
                 Request::Write { part_index, offset, byte_count } => {
+                    let (sink, mut outcome) = (&get_part(part_index)?.1, Ok(()));
                     for (offset, mut chunk) in iterate_chunks(offset, byte_count) {
                         reader.read_payload(&mut chunk).await?;
-                        get_part(part_index)?.1.write_range(offset, &chunk).map_err(io::Error::other)?;
+                        let write_chunk = || outcome.and_then(|()| sink.write_range(offset, &chunk));
+                        outcome =
+                            if sink.is_blocking() { tokio::task::block_in_place(write_chunk) } else { write_chunk() };
                     }
-                    writer.send_message(&()).await?;
+                    // An ended call is a lost rank to its peers.
+                    match outcome {
+                        Err(error) if error.code != ErrorCode::InvalidFile => return Err(io::Error::other(error)),
+                        outcome => writer.send_message(&outcome).await?,
+                    }
                 }
             }
         }
@@ -165,32 +173,39 @@ impl RemotePart {
             // An old connection fails at its TLS key's record limit, so a new one gets a second attempt.
             let idle_channel = peer.idle_channels.lock().pop();
             if let Some(channel) = idle_channel
-                && self.send_request(channel, offset, &mut transfer).await.is_ok()
+                && let Ok(outcome) = self.send_request(channel, offset, &mut transfer).await
             {
-                return Ok(());
+                return Ok(outcome);
             }
             self.send_request(peer.open_channel().await?, offset, &mut transfer).await
         };
         let result =
             tokio::task::block_in_place(|| peer.runtime.block_on(peer.cancellation.run_until_cancelled(attempts)));
-        result.unwrap_or_else(|| Err(io::Error::other("the call has ended"))).map_err(|error| peer.build_error(error))
+        result
+            .unwrap_or_else(|| Err(io::Error::other("the call has ended")))
+            .map_err(|error| peer.build_error(error))?
     }
 
-    async fn send_request(&self, mut channel: Channel, offset: u64, transfer: &mut Transfer<'_>) -> io::Result<()> {
+    async fn send_request(
+        &self,
+        mut channel: Channel,
+        offset: u64,
+        transfer: &mut Transfer<'_>,
+    ) -> io::Result<Result<()>> {
         let ((reader, writer), part_index) = (&mut channel, self.part_index);
-        match transfer {
+        let outcome = match transfer {
             Transfer::Read(buffer) => {
                 writer.send_message(&Request::Read { part_index, offset, byte_count: buffer.len() }).await?;
-                reader.read_payload(buffer).await?;
+                Ok(reader.read_payload(buffer).await?)
             }
             Transfer::Write(bytes) => {
                 writer.queue_message(&Request::Write { part_index, offset, byte_count: bytes.len() })?;
                 writer.write_payload(bytes).await?;
-                reader.read_message::<()>(MAX_REQUEST_BYTES).await?;
+                reader.read_message(MAX_DATA_MESSAGE_BYTES).await?
             }
-        }
+        };
         self.peer.idle_channels.lock().push(channel);
-        Ok(())
+        Ok(outcome)
     }
 }
 

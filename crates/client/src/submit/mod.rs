@@ -11,10 +11,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use shardfold_core::chain::Offer;
+use shardfold_core::cluster::OfferLimits;
 use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
-use shardfold_core::ids::RoundId;
+use shardfold_core::ids::{RoundId, SiteId};
 use shardfold_core::protocol::control::Request;
 use shardfold_core::protocol::view::{RoundState, RoundView};
 use shardfold_core::step::UpdateKind;
@@ -130,6 +131,17 @@ impl Client {
             Err(error) if error.code == ErrorCode::Conflict => Ok(0),
             result => result.map(|receipt| receipt.bytes_sent),
         }
+    }
+
+    /// Fails with `ValueLimit` if an offer of `update`, which has the model of round `base`, would. It makes no offer.
+    pub async fn check_value_limits(&self, base: RoundId, update: Update) -> Result<()> {
+        let (client, settings) = (self.select_model(base), self.get_directory().await?.1);
+        let (max_norm, max_magnitude) = self.share_first_value((settings.max_norm, settings.max_magnitude)).await?;
+        if max_norm.or(max_magnitude).is_none() {
+            return Ok(());
+        }
+        let offer = client.prepare_update(update, 1).await?.offer;
+        OfferLimits::from_value_limits(max_norm, max_magnitude).check_offer(SiteId::default(), offer)
     }
 
     /// The first step of `submit`, which does not need an open round.

@@ -75,7 +75,8 @@ impl PreparedUpdate {
         let statistics = scans.iter().map(|scan| scan.statistics).reduce(PartialStatistics::merge_statistics);
         #[cfg(feature = "failpoints")]
         let statistics = fail::eval("client-understate-magnitude", |_| PartialStatistics::default()).or(statistics);
-        let offer = Offer { weight, digest: tree.get_root(), statistics: statistics.map(Into::into), updates: None };
+        let offer =
+            Offer { weight, digest: tree.get_root(), statistics: statistics.map(Into::into), ..Offer::default() };
         Self { source, geometry, tree, layout_id, offer }
     }
 }

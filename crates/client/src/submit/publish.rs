@@ -127,7 +127,12 @@ impl Client {
     }
 
     /// A file with other values in the frozen tensors introduces the same model again, so that they are published too.
-    async fn bind_publication(&self, tensors: TensorSet, change: ModelChange, current: &Model) -> Result<Publication> {
+    async fn bind_publication(
+        &self,
+        mut tensors: TensorSet,
+        change: ModelChange,
+        current: &Model,
+    ) -> Result<Publication> {
         if let Some(count) = change.slice_count.filter(|count| !(1..=MAX_SLICE_COUNT).contains(count)) {
             let message = format!("slices={count}, but must be from 1 to {MAX_SLICE_COUNT}");
             return Err(Error::new(ErrorCode::InvalidArgument, message));
@@ -159,6 +164,9 @@ impl Client {
         let has_frozen = build_update_layout(&given, &model).tensors.len() > model.layout.tensors.len();
         let kind = choose_round_kind(&given, &model);
         let published = model.clone().apply_result_dtypes(kind);
+        if is_new_layout && model.vector.is_output_f32 {
+            tensors.convert_floats(&published.build_full_layout());
+        }
         let binding = bind_published_tensors(tensors, &published, has_frozen || slice_count.is_some()).await;
         let source = binding.map_err(|error| match error.code {
             ErrorCode::LayoutMismatch => {
@@ -249,28 +257,28 @@ fn build_layouts(tensors: &TensorSet, change: &ModelChange, previous: &Model) ->
     let is_marked =
         |tensor: &&TensorSpec| copied_names.contains(&tensor.name) && !matches!(tensor.dtype.as_str(), "I64" | "BOOL");
     let metadata = frozen.iter().filter(is_marked).map(|tensor| (tensor.name.clone(), COPIED_MARKER.into())).collect();
-    let frozen = Layout { tensors: frozen, metadata };
-    tensors.record_ties(&mut layout, &frozen, &previous.build_full_layout())?;
+    let (mut frozen, previous_layout) = (Layout { tensors: frozen, metadata }, previous.build_full_layout());
+    tensors.record_ties(&mut layout, &frozen, &previous_layout)?;
     if layout.count_bytes() == 0 || !frozen_names.is_empty() && frozen.count_bytes() == 0 {
         return Err(Error::new(ErrorCode::InvalidArgument, "--freeze must match some tensor data, but not all of it"));
     }
     if previous.vector.is_output_f32 && !change.is_new_layout {
-        restore_update_dtypes(&mut layout, &previous.layout);
+        restore_update_dtypes(layout.tensors.iter_mut().chain(&mut frozen.tensors), &previous_layout);
     }
     Ok((layout, frozen))
 }
 
-/// If `layout` has the dtypes of a result under `--output-dtype f32`, gives it those of the updates in `previous`.
-fn restore_update_dtypes(layout: &mut Layout, previous: &Layout) {
-    let is_16_bit = |tensor: &TensorSpec| matches!(tensor.lane_type, LaneType::BF16 | LaneType::F16);
-    if layout.tensors.iter().any(is_16_bit) {
-        return;
-    }
-    let narrow: HashMap<_, _> =
-        previous.tensors.iter().filter(|tensor| is_16_bit(tensor)).map(|tensor| (&tensor.name, tensor)).collect();
-    for tensor in layout.tensors.iter_mut().filter(|tensor| tensor.lane_type == LaneType::F32) {
-        if let Some(&update) = narrow.get(&tensor.name).filter(|update| update.shape == tensor.shape) {
-            tensor.clone_from(update);
-        }
+/// A result under `--output-dtype f32` has 16-bit tensors as F32. Gives each the dtype that it has in `previous`.
+fn restore_update_dtypes<'a>(tensors: impl Iterator<Item = &'a mut TensorSpec>, previous: &Layout) {
+    let previous: HashMap<_, _> = previous.tensors.iter().map(|tensor| (&tensor.name, tensor)).collect();
+    for tensor in tensors.filter(|tensor| tensor.dtype == "F32") {
+        let Some(&update) = previous.get(&tensor.name).filter(|update| update.shape == tensor.shape) else { continue };
+        let lane_type = match update.dtype.as_str() {
+            "BF16" | "F16" if tensor.lane_type == LaneType::Byte => LaneType::Byte,
+            "BF16" => LaneType::BF16,
+            "F16" => LaneType::F16,
+            _ => continue,
+        };
+        *tensor = TensorSpec { lane_type, ..update.clone() };
     }
 }

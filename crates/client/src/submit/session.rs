@@ -13,7 +13,7 @@ use shardfold_core::ids::RoundId;
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::data::PING_INTERVAL_MS;
 use shardfold_core::protocol::report::SiteReport;
-use shardfold_core::protocol::view::{Endpoint, SiteOutcome, SiteView};
+use shardfold_core::protocol::view::{Endpoint, RoundState, SiteOutcome, SiteView};
 use shardfold_transport::{CpuGovernor, RateLimiter, is_handshake_refusal};
 use tokio::sync::{OnceCell, Semaphore, mpsc};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -87,7 +87,7 @@ pub(super) async fn run_session(
         outcome = follow_outcome(&session, first_view, &targets, &failure_sender) => outcome?,
         Some(error) = failures.recv() => {
             targets.lock().clear();
-            Box::pin(session.withdraw_offer(error)).await?;
+            Box::pin(session.settle_offer(error)).await?;
             Box::pin(follow_outcome(&session, None, &targets, &failure_sender)).await?
         }
         never = count_silence(&targets) => match never {},
@@ -195,7 +195,7 @@ impl Session {
             return Ok(None);
         }
         let PreparedUpdate { mut offer, layout_id, .. } = self.update;
-        offer.updates = self.options.updates;
+        (offer.updates, offer.has_statistics_from_base) = (self.options.updates, self.options.base.is_some());
         let started_at = Instant::now();
         let build_request = || {
             let waited_ms = (leader_wait + started_at.elapsed()).as_millis() as u64;
@@ -211,23 +211,34 @@ impl Session {
 
     /// Fails with `cause`, an error of reading the update, once the update can no longer enter the result. Aggregators
     /// may already have all of it, so the call succeeds if it is accepted.
-    async fn withdraw_offer(&self, cause: Error) -> Result<()> {
+    ///
+    /// Another process of a site may be serving the same offer, so a site only falls silent. A publish has one process.
+    async fn settle_offer(&self, cause: Error) -> Result<()> {
         if cause.code.is_retryable() {
             return Err(cause);
         }
         let (client, round) = (&self.client, self.round);
-        let withdrawing = async {
-            client.call(Request::Withdraw { round }).await?;
-            client.get_round(round).await
+        let is_settled = |response: &Response| match response {
+            Response::Round(view) => {
+                !matches!(view.state, RoundState::Open | RoundState::Closed)
+                    || !view.accepted.is_empty()
+                    || !view.refused.is_empty()
+            }
+            _ => true,
         };
-        match withdrawing.await {
+        let settling = async {
+            if client.get_identity().is_operator() {
+                client.call(Request::Withdraw { round }).await?;
+            } else {
+                tracing::warn!("{cause}; waiting until round {round} has dropped or accepted the site");
+            }
+            let response = client.poll_until(Request::WaitRound { round, is_observer: true }, is_settled).await?;
+            expect_response!(response, Response::Round(view) => view)
+        };
+        match settling.await {
             Ok(view) if view.accepted.is_empty() => Err(cause),
             Ok(_) => Ok(()),
-            Err(error) => {
-                let message =
-                    format!("{cause}; the outcome is unknown, because the offer cannot be withdrawn: {error}");
-                Err(Error::new(ErrorCode::Unavailable, message))
-            }
+            Err(error) => Err(Error::new(ErrorCode::Unavailable, format!("{cause}; the outcome is unknown: {error}"))),
         }
     }
 

@@ -38,19 +38,23 @@ pub(super) fn compute_group_limit(model: &Model) -> SourceUsage {
 }
 
 /// Opens `updates` in order, on one thread: the allocator keeps the memory of a parsed header for each thread.
-/// With `has_frozen`, every frozen tensor of `model` is required.
+/// With `has_frozen`, every frozen tensor of `model` is required. With `is_converted`, a publish may have converted dtypes.
 pub(super) fn open_updates(
     updates: Vec<Update>,
     model: Model,
     has_frozen: bool,
+    is_converted: bool,
 ) -> mpsc::Receiver<Result<Arc<dyn RangeSource>>> {
     let (runtime, layout_id) = (Handle::current(), model.layout.compute_id());
     let open_update = move |update| {
-        let tensors = match update {
+        let mut tensors = match update {
             Update::Source(source) => return Ok(source),
             Update::Path(path) if !path.to_string_lossy().starts_with(URL_PREFIX) => TensorSet::open(&path)?,
             update => runtime.block_on(open_tensors(update))?,
         };
+        if is_converted {
+            tensors.convert_floats(&model.build_full_layout());
+        }
         match tensors.describe_tensors() {
             _ if has_frozen => tensors.bind(&model.build_full_layout()),
             given if given.compute_id() == layout_id => Ok(tensors.into_source()),

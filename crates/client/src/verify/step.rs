@@ -60,6 +60,7 @@ impl<'a> StepReplay<'a> {
         let overlaps = |range: &&Range<u64>| range.start < lanes.end && lanes.start < range.end;
         let unstepped: Vec<_> = self.step.unstepped_lanes.iter().filter(overlaps).collect();
         let variances: Vec<_> = self.step.variance_lanes.iter().filter(overlaps).collect();
+        let held: Vec<_> = self.step.get_held_lanes().iter().filter(overlaps).collect();
         for run in averaged_runs.iter().filter(|_| self.step.is_gradient_base_rounded) {
             let values = &mut served_base[run.lane_offset as usize..][..run.lane_count as usize];
             encode_values(run.lane_type, values, &mut bytes);
@@ -68,14 +69,11 @@ impl<'a> StepReplay<'a> {
         for lane in averaged_runs.iter().flat_map(|run| run.lane_offset..run.lane_offset + run.lane_count) {
             let has_lane = |ranges: &[&Range<u64>]| ranges.iter().any(|range| range.contains(&(lanes.start + lane)));
             let (index, is_stepped) = (lane as usize, !has_lane(&unstepped));
-            let values = compute_lane(
-                optimizer,
-                is_stepped,
-                has_lane(&variances),
-                means[index],
-                served_base[index],
-                variables.each_ref().map(|values| values[index]),
-            );
+            let mut values = variables.each_ref().map(|values| values[index]);
+            if is_stepped || !has_lane(&held) {
+                values =
+                    compute_lane(optimizer, is_stepped, has_lane(&variances), means[index], served_base[index], values);
+            }
             outputs.iter_mut().zip(values).for_each(|(output, value)| output[index] = value);
         }
         means.copy_from_slice(&outputs[0]);

@@ -55,8 +55,8 @@ pub struct State {
     pub site_report: SiteReport,
     pub scrubbed_aggregators: BTreeSet<usize>,
     pub is_round_deleted: bool,
-    /// The round commits just before the leader handles a withdrawal.
-    pub is_withdrawal_late: bool,
+    /// A site that has fallen silent is accepted instead of dropped.
+    pub is_silent_site_accepted: bool,
     pub ignored_request_count: usize,
 }
 
@@ -143,6 +143,10 @@ impl MockCluster {
 
     fn handle_request(&self, request: Request) -> Response {
         let mut state = self.state.lock();
+        let is_silent = matches!(request, Request::WaitRound { .. });
+        if is_silent && state.is_silent_site_accepted {
+            state.proven_slices.extend(self.geometry.iterate_slices());
+        }
         match request {
             Request::GetModel { with_layout, .. } => Response::Model {
                 name: Default::default(),
@@ -151,11 +155,12 @@ impl MockCluster {
                 vector: self.vector.clone(),
                 layout: with_layout.then(|| self.layout.clone()),
             },
-            Request::GetRound { round } => Response::Round(RoundView {
+            Request::GetRound { round } | Request::WaitRound { round, .. } => Response::Round(RoundView {
                 optimizer: None,
                 updates: Default::default(),
                 max_staleness: 0,
                 stale_bases: Vec::new(),
+                may_hold_statistics: false,
                 offers: Vec::new(),
                 outliers: Vec::new(),
                 is_rollback: false,
@@ -175,7 +180,11 @@ impl MockCluster {
                 accepted: Vec::from_iter(
                     (state.proven_slices.len() == self.geometry.slice_count as usize).then_some(SITE),
                 ),
-                refused: Vec::new(),
+                refused: Vec::from_iter((is_silent && !state.is_silent_site_accepted).then(|| Refusal {
+                    site: SITE,
+                    reason: ErrorCode::DroppedSilent,
+                    message: String::new(),
+                })),
                 abort_reason: None,
                 is_pinned: false,
                 imported_step_count: 0,
@@ -186,10 +195,6 @@ impl MockCluster {
                 if state.offer.replace((round, offer)) != Some((round, offer)) {
                     state.proven_slices.clear();
                 }
-                Response::Done
-            }
-            Request::Withdraw { .. } if state.is_withdrawal_late => {
-                state.proven_slices.extend(self.geometry.iterate_slices());
                 Response::Done
             }
             Request::PollSite { report, .. } => {

@@ -271,12 +271,19 @@ impl ClusterState {
             _ => OfferLimits::default(),
         };
         let (now_ms, ready_at_ms) = (self.applied_at_ms, self.applied_at_ms.saturating_sub(waited_ms));
+        let has_version_5 = self.has_feature_version(FeatureVersion::V5);
+        let offer = Offer { has_statistics_from_base: offer.has_statistics_from_base && has_version_5, ..offer };
         self.update_round(id, |round, version| {
             if round.state == RoundState::Open && ready_at_ms >= round.cutoff_at_ms {
                 round.withdraw_site(site, round.build_late_error(site));
             }
             let is_new = !round.members.contains_key(&site);
             round.add_offer(version, site, offer, base, limits)?;
+            if has_version_5 && !is_new {
+                round.check_repeated_declaration(site, offer.updates, base)?;
+            } else if has_version_5 && round.base.is_none() {
+                round.update_rules.stale_members.extend(base.map(|base| (site, base)));
+            }
             let delay_ms = now_ms.min(round.cutoff_at_ms).saturating_sub(round.opened_at_ms);
             round.offer_delays_ms.extend(is_new.then_some((site, delay_ms)));
             Ok(())

@@ -75,7 +75,8 @@ impl RoundOpening {
         let mut step = round.step.clone();
         if let Some(step) = step.as_mut().map(Arc::make_mut) {
             // These grow with the model, and an aborted round does not need them.
-            (step.unstepped_lanes, step.variance_lanes, step.imported_state) = Default::default();
+            (step.unstepped_lanes, step.variance_lanes, step.imported_state, step.running_statistics) =
+                Default::default();
         }
         Self {
             kind: round.shape.kind,

@@ -328,6 +328,9 @@ impl Round {
             self.state = RoundState::Committed;
         }
         self.acceptance = Some(acceptance);
+        if self.accepted_group_count as usize == self.shape.groups.len() {
+            self.decide_running_statistics();
+        }
         Ok(())
     }
 

@@ -9,7 +9,7 @@ use crate::error::{Error, ErrorCode, Result};
 use crate::ids::RoundId;
 use crate::layout::{LaneType, Layout};
 use crate::protocol::view::RoundState;
-use crate::step::{Optimizer, Step, UpdateKind, VARIANCE_GLOBS};
+use crate::step::{DEFAULT_UNSTEPPED_GLOBS, Optimizer, RunningStatistics, Step, UpdateKind, VARIANCE_GLOBS};
 
 fn find_unstepped_lanes(layout: &Layout, globs: &[String]) -> Result<Vec<Range<u64>>> {
     let parse_glob = |text: &String| {
@@ -76,6 +76,16 @@ impl ClusterState {
                 step.add_variance_lanes(find_unstepped_lanes(&model.layout, &VARIANCE_GLOBS.map(String::from))?)
             }
         }
+        if self.has_feature_version(FeatureVersion::V5)
+            && round.update_rules.max_staleness > 0
+            && !step.unstepped_lanes.is_empty()
+        {
+            let lanes = find_unstepped_lanes(&model.layout, &DEFAULT_UNSTEPPED_GLOBS.map(String::from))?;
+            let held = base.get_running_statistics().filter(|statistics| statistics.is_held);
+            let origin = held.map_or(base.shape.round, |held| held.origin);
+            step.running_statistics =
+                (!lanes.is_empty()).then_some(RunningStatistics { lanes, origin, is_held: false });
+        }
         Ok(round.add_step(step))
     }
 
@@ -123,6 +133,21 @@ impl Round {
     fn add_step(mut self, step: Step) -> Self {
         self.shape.step_output_count = step.output_kinds.len() as u32;
         Self { step: Some(Arc::new(step)), ..self }
+    }
+
+    pub(crate) fn get_running_statistics(&self) -> Option<&RunningStatistics> {
+        self.step.as_ref()?.running_statistics.as_ref()
+    }
+
+    /// Decides `RunningStatistics::is_held`. The caller has just accepted the last group.
+    pub(super) fn decide_running_statistics(&mut self) {
+        let Some(origin) = self.get_running_statistics().map(|statistics| statistics.origin) else { return };
+        let has_outdated_delta = self.members.iter().any(|(&site, member)| {
+            !member.is_dropped && member.offer.has_statistics_from_base && self.get_member_base(site) < Some(origin)
+        });
+        if let Some(step) = self.step.as_mut().filter(|_| has_outdated_delta) {
+            Arc::make_mut(step).hold_statistics();
+        }
     }
 
     /// Returns the names of the step's outputs while the round waits for nothing else.

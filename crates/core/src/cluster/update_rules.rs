@@ -25,7 +25,7 @@ pub struct UpdateRules {
     pub max_staleness: u32,
     /// The nearest `max_staleness` ancestors of the round's base, newest first.
     pub stale_bases: Vec<RoundId>,
-    /// The base of each member that declared one of `stale_bases`.
+    /// The base of each member that declared one of `stale_bases` or, from feature version 5 on, any in a round without a base.
     pub(super) stale_members: BTreeMap<SiteId, RoundId>,
 }
 
@@ -40,7 +40,12 @@ pub struct OfferLimits {
 }
 
 impl OfferLimits {
-    pub(super) fn check_offer(&self, site: SiteId, offer: Offer) -> Result<()> {
+    /// Returns the limits on an update's values, and none on its weight.
+    pub fn from_value_limits(max_norm: Option<Constant>, max_magnitude: Option<Constant>) -> Self {
+        Self { max_norm, max_magnitude, ..Self::default() }
+    }
+
+    pub fn check_offer(&self, site: SiteId, offer: Offer) -> Result<()> {
         if let Some(limit) = self.max_weight.filter(|&limit| offer.weight > limit) {
             let message = format!("weight {} is above max_weight {limit} of site {site}", offer.weight);
             return Err(Error::new(ErrorCode::WeightLimit, message));
@@ -86,6 +91,25 @@ impl Round {
     pub(super) fn record_member_base(&mut self, site: SiteId, base: Option<RoundId>) {
         let UpdateRules { stale_bases, stale_members, .. } = &mut self.update_rules;
         stale_members.extend(base.filter(|base| stale_bases.contains(base)).map(|base| (site, base)));
+    }
+
+    /// Fails if the member `site` repeats its offer with another `kind` or `base`. Omitting either is no conflict.
+    pub(crate) fn check_repeated_declaration(
+        &self,
+        site: SiteId,
+        kind: Option<UpdateKind>,
+        base: Option<RoundId>,
+    ) -> Result<()> {
+        let (first_kind, first_base) = (self.get_update_kind(), self.get_member_base(site));
+        let difference = match (kind, base.zip(first_base)) {
+            _ if !self.members.contains_key(&site) => return Ok(()),
+            (Some(kind), _) if kind != first_kind => format!("as {first_kind}, but now declares {kind}"),
+            (_, Some((base, first))) if base != first => format!("with base {first}, but now declares base {base}"),
+            _ => return Ok(()),
+        };
+        let message =
+            format!("site {site} already offered in round {} {difference}; its first offer stands", self.shape.round);
+        Err(Error::new(ErrorCode::Conflict, message))
     }
 
     /// Checks the `kind` and the `base` that a site declares.

@@ -20,8 +20,16 @@ pub(super) fn is_known(state: &ClusterState, identity: &Identity) -> bool {
     }
 }
 
+/// A revocation leaves an accepted update in its round, so the `submit` that waits for that round must learn its outcome.
+fn is_poll_of_accepted_site(state: &ClusterState, identity: &Identity, request: &Request) -> bool {
+    let (Identity::Site { site, .. }, Request::PollSite { round, .. }) = (identity, request) else { return false };
+    state.get_round(*round).is_ok_and(|round| round.shape.kind == RoundKind::Average && round.is_accepted(*site))
+}
+
 pub(super) fn authorize_request(state: &ClusterState, identity: &Identity, request: &Request) -> Result<()> {
-    if state.revocations.is_revoked(identity) || !is_known(state, identity) {
+    if (state.revocations.is_revoked(identity) || !is_known(state, identity))
+        && !is_poll_of_accepted_site(state, identity, request)
+    {
         return Err(Error::new(
             ErrorCode::Unauthorized,
             format!("the certificate of {identity} is revoked or unknown"),

@@ -56,7 +56,8 @@ fn handle_offer(state: &ClusterState, now_ms: UnixMillis, identity: &Identity, r
     let round = &*state.load_round(id)?;
     let site = get_participant(round, identity)?;
     if let Some(reply) = round.get_settled_reply(site, offer) {
-        return reply.map(|()| Step::Respond(Response::Done));
+        reply?;
+        return round.check_repeated_declaration(site, offer.updates, base).map(|()| Step::Respond(Response::Done));
     }
     state.check_base(base.filter(|&base| round.base.is_none() && base >= id))?;
     // A cold round's record never changes, so its refusal is not logged.

@@ -41,6 +41,7 @@ pub(super) fn build_round_view(round: &Round, reader: &Identity) -> RoundView {
         updates: round.get_update_kind(),
         max_staleness: round.update_rules.max_staleness,
         stale_bases: round.update_rules.stale_bases.clone(),
+        may_hold_statistics: round.get_running_statistics().is_some(),
         is_rollback: round.is_rollback(),
         min_sites: round.min_sites,
         opened_at_ms: round.opened_at_ms,

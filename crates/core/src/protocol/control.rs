@@ -55,6 +55,7 @@ pub enum Request {
     /// Replies `Done`.
     Decline { round: RoundId },
     /// Drops the caller, which can no longer read its update, unless that is accepted. Replies `Done`.
+    /// A site of 0.5.0 or later does not send it, because another of its processes may be serving the offer.
     Withdraw { round: RoundId },
     /// The heartbeat. Replies `Site`, at once if `known_serial` is not the view's.
     PollSite { round: RoundId, known_serial: u64, report: SiteReport },

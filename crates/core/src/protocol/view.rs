@@ -73,6 +73,9 @@ pub struct RoundView {
     pub max_staleness: u32,
     /// The rounds besides `base` that an update may have been trained from, newest first.
     pub stale_bases: Vec<RoundId>,
+    /// A stale delta can make the result keep the running statistics of `base`.
+    #[serde(default)]
+    pub may_hold_statistics: bool,
     /// The round has no sites, and commits the result and the optimizer state of `base` again.
     pub is_rollback: bool,
     pub min_sites: u32,

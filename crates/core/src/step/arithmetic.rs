@@ -87,6 +87,7 @@ impl StepBuffers {
                         step_weights(optimizer, values, moments, weights);
                     }
                     (false, UpdateKind::Weights) => weights.copy_from_slice(values),
+                    (false, UpdateKind::Deltas) if !find_span(step.get_held_lanes(), lanes.start + start as u64).0 => {}
                     (false, UpdateKind::Deltas) if !find_span(&step.variance_lanes, lanes.start + start as u64).0 => {
                         let pairs = weights.iter_mut().zip(&*values).filter(|(base, mean)| **base + **mean >= 0.0);
                         pairs.for_each(|(base, mean)| *base += mean)

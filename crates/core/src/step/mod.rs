@@ -13,8 +13,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 pub use arithmetic::StepBuffers;
-pub(crate) use optimizer::VARIANCE_GLOBS;
 pub use optimizer::{Algorithm, Constant, GradientBase, Optimizer, OptimizerKind, OptimizerOptions, UpdateKind};
+pub(crate) use optimizer::{DEFAULT_UNSTEPPED_GLOBS, VARIANCE_GLOBS};
 use serde::{Deserialize, Serialize};
 
 use crate::chain::{SumKey, SumKind, SumName};
@@ -44,8 +44,23 @@ pub struct Step {
     /// The gradient of weights starts from the base in the updates' dtypes, also if that was served as F32.
     #[serde(default)]
     pub is_gradient_base_rounded: bool,
+    /// Set from feature version 5 on, if the round accepts stale deltas of running statistics.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub running_statistics: Option<RunningStatistics>,
     /// Covers the fields above.
     input_hash: Digest,
+}
+
+/// `base + mean` is the mean of the sites' statistics only if each site's base has the statistics of the round's base.
+/// Otherwise it repeats a change that the round's base already has, so the step keeps the base's statistics.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunningStatistics {
+    /// In ascending order.
+    pub lanes: Vec<Range<u64>>,
+    /// The oldest valid base that is known to have the statistics of the round's base.
+    pub origin: RoundId,
+    /// An accepted delta has a base below `origin`. The acceptance of the totals decides this, before any output has a name.
+    pub is_held: bool,
 }
 
 /// One variable of optimizer state from outside the cluster.
@@ -83,6 +98,7 @@ impl Step {
             imported_state: Vec::new(),
             variance_lanes: Vec::new(),
             is_gradient_base_rounded: false,
+            running_statistics: None,
             input_hash,
         }
     }
@@ -92,6 +108,16 @@ impl Step {
             self.input_hash = Digest::hash_parts(&[&self.input_hash.0, b"variance", &lanes.start.to_le_bytes()]);
         }
         self.variance_lanes = variance_lanes;
+    }
+
+    pub(crate) fn hold_statistics(&mut self) {
+        self.input_hash = Digest::hash_parts(&[&self.input_hash.0, b"held"]);
+        self.running_statistics.iter_mut().for_each(|statistics| statistics.is_held = true);
+    }
+
+    /// Returns the lanes that keep the base's values.
+    pub fn get_held_lanes(&self) -> &[Range<u64>] {
+        self.running_statistics.as_ref().filter(|statistics| statistics.is_held).map_or(&[], |held| &held.lanes)
     }
 
     pub(crate) fn round_gradient_base(&mut self) {

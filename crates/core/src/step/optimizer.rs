@@ -10,7 +10,8 @@ use crate::error::{Error, ErrorCode, Result};
 use crate::protocol::control::RoundOptions;
 
 /// BatchNorm's statistics are estimates, not parameters: momentum could make a variance negative.
-const DEFAULT_UNSTEPPED_GLOBS: [&str; 4] = ["*running_mean", VARIANCE_GLOBS[0], "*moving_mean", VARIANCE_GLOBS[1]];
+pub(crate) const DEFAULT_UNSTEPPED_GLOBS: [&str; 4] =
+    ["*running_mean", VARIANCE_GLOBS[0], "*moving_mean", VARIANCE_GLOBS[1]];
 pub(crate) const VARIANCE_GLOBS: [&str; 2] = ["*running_var", "*moving_variance"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -234,7 +234,7 @@ pub async fn fetch_round(arguments: FetchArguments, context: &Context) -> Comman
     let reference = reference.map(Update::Path);
     if after.is_some() {
         client.check_reference(reference.as_ref()).await?;
-        client.check_output(&output).await?;
+        client.check_output(&output, skip_frozen).await?;
     }
     let result = client.find_result_for_output(selector.unwrap_or(RoundSelector::Latest), &output).await?;
     let result = if skip_frozen { result.skip_frozen_tensors() } else { result };

@@ -1,0 +1,14 @@
+# N69: A site that was revoked after its acceptance exited 3, and its update committed
+
+**Found by.** An independent test of the client, by a model.
+
+**Symptom.** `submit` gave `unauthorized`, and the result included the site.
+
+**Cause.** The revocation refused the heartbeat that carries the outcome.
+
+**Fix.** The leader answers a site's heartbeat for a hot round that has accepted the site. Every other request stays refused.
+
+**Test.** `test_site_that_is_revoked_after_its_acceptance_learns_of_the_commit` in tests/test_identity.py, which fails with 0.4.0.
+
+**Cost.** A revoked certificate can learn that a recent round accepted its site. A `submit` that is restarted after the revocation still
+exits 3.
