@@ -6,10 +6,11 @@
 
 **Cause.** The call writes in place.
 
-**Fix.** None is possible within its memory bound. Restoring the old values, or verifying before the first write, takes a second copy, and
-the old values may exist nowhere else. The exception says what the target holds. The site loop and the Flower connector download into new
-buffers, and `fetch_state_dict` does so for other callers.
+**Fix.** The call saves each range that it changes in an unlinked file, and a failure writes them back, newest first. Each rank does so for its
+own parts. A device keeps its old values until the round is verified. Release 0.4.0 only added a note to the exception, because a second copy
+in memory does not fit.
 
-**Test.** The note on the exception is tested in python/tests/test_calls.py and test_ranks.py.
+**Test.** `test_interrupted_fetch_into_restores_its_target` in python/tests/test_calls.py, and
+`test_rank_that_cannot_save_its_old_values_fails_all_and_keeps_them` in test_ranks.py. Both fail with 0.4.0.
 
-**Cost.** None.
+**Cost.** `TMPDIR` needs room for the target's tensors in host memory, and Ctrl-C waits for the restoration. `restore_on_error=False` avoids both.

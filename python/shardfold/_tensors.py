@@ -8,8 +8,10 @@ import json
 import math
 import os
 import sys
+import tempfile
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeAlias, Union
 
@@ -259,11 +261,69 @@ class HostTensors:
                 self._buffers[name] = buffer
                 self.views[name] = self._build_torch_view(name, buffer)
 
-    def copy_buffers_to_devices(self) -> None:
+    @contextmanager
+    def write_values(self, round: int, has_backup: bool) -> Iterator[None]:
+        """Surrounds the download of `round`, and copies its values to the devices.
+
+        With `has_backup`, an exception leaves the old values or, once all are verified, the new ones.
+        """
+        # A device keeps the old values of any other tensor until the round is verified.
+        shared_names = {name for group in self.shared_groups for name in group}
+        if has_backup:
+            self._start_backup(shared_names)
+        is_whole = False
+        try:
+            try:
+                yield
+                self._copy_to_devices(shared_names)
+                self._check_shared_buffers()
+            except BaseException:
+                self.native.end_backup(True)
+                if has_backup:
+                    self._copy_to_devices(shared_names)
+                    is_whole = True
+                raise
+            try:
+                self._copy_to_devices(self.views.keys() - shared_names)
+            except BaseException as error:
+                self._copy_to_devices(self.views.keys() - shared_names)
+                error.add_note(f"The target of fetch_into holds all of round {round}.")
+                is_whole = True
+                raise
+        except BaseException as error:
+            if not is_whole and self.native.list_modified_names():
+                error.add_note(
+                    f"fetch_into wrote part of round {round}: the target holds a mix of old and "
+                    "unverified values. Fetch again before you use it."
+                )
+            raise
+        finally:
+            self.native.end_backup(False)
+            self._mark_modified()
+
+    def _start_backup(self, shared_names: set[str]) -> None:
+        device_names = {name for name, tensor in self._torch_tensors.items() if is_on_device(tensor)}
+        if not (names := self.views.keys() - device_names | shared_names):
+            return
+        # /tmp is often in memory.
+        directory = os.environ.get("TMPDIR") or ("/var/tmp" if os.access("/var/tmp", os.W_OK) else "/tmp")
+        try:
+            with tempfile.TemporaryFile(dir=directory) as file:
+                self.native.start_backup(file.fileno(), directory, names)
+        except OSError as error:
+            message = (
+                f"cannot save the target's old values in {directory}: {error}; set TMPDIR to a writable "
+                "directory, or pass restore_on_error=False"
+            )
+            raise InvalidInputError(message, "invalid_file") from error
+
+    def _copy_to_devices(self, names: set[str]) -> None:
         """Copies only the buffers that the download wrote."""
-        names = self._buffers.keys() & self.native.list_modified_names()
-        for name in names:
+        for name in self._buffers.keys() & self.native.list_modified_names() & names:
             self._torch_tensors[name].copy_(self._buffers[name])
+
+    def _check_shared_buffers(self) -> None:
+        names = self._buffers.keys() & self.native.list_modified_names()
         for group in (sorted(names.intersection(group)) for group in self.shared_groups):
             if len(group) > 1 and (
                 compute_checksum(self._torch_tensors[name].cpu().contiguous() for name in group)
@@ -271,7 +331,7 @@ class HostTensors:
             ):
                 raise build_sharing_error(group)
 
-    def mark_modified(self) -> None:
+    def _mark_modified(self) -> None:
         """Makes autograd refuse a backward pass that needs the overwritten values."""
         for name in self._torch_tensors.keys() & self.native.list_modified_names():
             sys.modules["torch"].autograd.graph.increment_version(self._torch_tensors[name])

@@ -85,6 +85,7 @@ class RoundView(_RoundBase):
     updates: UpdateKind
     max_staleness: int
     stale_bases: list[int]
+    may_hold_statistics: bool
     min_sites: int
     first_offer_at_ms: int | None
     cutoff_at_ms: int

@@ -197,32 +197,41 @@ impl Client {
         let max_rate = parse_max_rate(max_rate)?;
         let options =
             SubmitOptions { weight, base, updates, max_rate, until, is_uncompressed, reference, ..Default::default() };
-        let (client, progress) = (self.clone_client(), options.progress.clone());
+        let progress = options.progress.clone();
         let upload = move |client: shardfold_client::Client, update| async move {
             match round {
                 Some(round) => client.submit(round, update, &options).await,
                 None => client.publish_model(update, change, &options).await,
             }
         };
-        let receipt = match source {
-            Participant::Process(location) => {
-                let (update, _lease) = location.build_update();
-                self.wait_for_future(py, upload(client, update), &progress, on_poll)?
-            }
-            Participant::Rank(arguments) => {
-                let (rank, _lease) = arguments.build_rank()?;
-                let call = |client, tensors| upload(client, convert_to_update(tensors));
-                self.wait_for_future(py, async move { client.run_collective(rank, call).await }, &progress, on_poll)?
-            }
-        };
+        let receipt = self.run_with_update(py, source, upload, &progress, on_poll)?;
         let mut receipt = json!(receipt);
         receipt["wire_bytes"] = progress.get_wire_bytes().into();
         Ok(receipt.to_string())
     }
 
-    fn check_output(&self, py: Python<'_>, output: PathBuf, on_poll: PollCallback<'_>) -> PyResult<()> {
+    fn check_value_limits(
+        &self,
+        py: Python<'_>,
+        source: Participant<'_>,
+        base: u64,
+        on_poll: PollCallback<'_>,
+    ) -> PyResult<()> {
+        let check = move |client: shardfold_client::Client, update| async move {
+            client.check_value_limits(RoundId(base), update).await
+        };
+        self.run_with_update(py, source, check, &Progress::default(), on_poll)
+    }
+
+    fn check_output(
+        &self,
+        py: Python<'_>,
+        output: PathBuf,
+        skip_frozen: bool,
+        on_poll: PollCallback<'_>,
+    ) -> PyResult<()> {
         let client = self.clone_client();
-        let future = async move { client.check_output(&output).await };
+        let future = async move { client.check_output(&output, skip_frozen).await };
         self.wait_for_future(py, future, &Progress::default(), on_poll)
     }
 
@@ -308,6 +317,29 @@ impl Client {
 
     fn clone_client(&self) -> shardfold_client::Client {
         self.get_state().0.clone()
+    }
+
+    /// Runs `call` with the update of this process, or on every rank with that of the site.
+    fn run_with_update<T: Send + 'static, Call: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        py: Python<'_>,
+        source: Participant<'_>,
+        call: impl FnOnce(shardfold_client::Client, Update) -> Call + Send + 'static,
+        progress: &Progress,
+        on_poll: PollCallback<'_>,
+    ) -> PyResult<T> {
+        let client = self.clone_client();
+        match source {
+            Participant::Process(location) => {
+                let (update, _lease) = location.build_update();
+                self.wait_for_future(py, call(client, update), progress, on_poll)
+            }
+            Participant::Rank(arguments) => {
+                let (rank, _lease) = arguments.build_rank()?;
+                let call = |client, tensors| call(client, convert_to_update(tensors));
+                self.wait_for_future(py, async move { client.run_collective(rank, call).await }, progress, on_poll)
+            }
+        }
     }
 
     /// Runs `future` on the runtime's threads, so that it never waits for the GIL. An exception from a signal handler or

@@ -6,6 +6,7 @@ mod errors;
 mod ranks;
 mod strided;
 mod tensors;
+mod undo_log;
 
 use std::ffi::OsString;
 

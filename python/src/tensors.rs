@@ -1,16 +1,18 @@
 //! Gives the client's threads access to Python's tensors, for the duration of one call and without the GIL.
 
 use std::collections::{HashMap, HashSet};
+use std::os::fd::{BorrowedFd, RawFd};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use parking_lot::{RwLock, RwLockReadGuard};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use pyo3::prelude::*;
 use shardfold_client::{MemoryTensor, RangeSink, RangeSource};
 use shardfold_core::error::{Error, ErrorCode, Result};
 
 use crate::strided::StridedMemory;
+use crate::undo_log::UndoLog;
 
 /// `shardfold._tensors.TensorView`. Equal views are tied.
 #[derive(FromPyObject, PartialEq, Eq, Hash)]
@@ -22,6 +24,19 @@ struct TensorView {
     byte_strides: Vec<isize>,
 }
 
+impl TensorView {
+    fn build_memory(&self) -> StridedMemory {
+        StridedMemory::new(self.address, self.item_size, &self.shape, &self.byte_strides)
+    }
+}
+
+/// Where a download saves the old values of the tensors `names`.
+struct Backup {
+    log: UndoLog,
+    directory: PathBuf,
+    names: HashSet<String>,
+}
+
 /// Named views, and the object that keeps their memory allocated.
 #[pyclass(frozen, module = "shardfold._native")]
 pub struct TensorSet {
@@ -30,6 +45,7 @@ pub struct TensorSet {
     modified_flags: Vec<Arc<AtomicBool>>,
     /// The file whose memory mapping the views are in.
     mapped_path: Option<PathBuf>,
+    backup: Mutex<Option<Arc<Backup>>>,
     _owner: Py<PyAny>,
 }
 
@@ -40,7 +56,26 @@ impl TensorSet {
     fn new(views: Vec<(String, TensorView)>, owner: Py<PyAny>, mapped_path: Option<PathBuf>) -> Self {
         let mut flag_by_view: HashMap<_, Arc<AtomicBool>> = HashMap::new();
         let modified_flags = views.iter().map(|(_, view)| flag_by_view.entry(view).or_default().clone()).collect();
-        Self { views, modified_flags, mapped_path, _owner: owner }
+        Self { views, modified_flags, mapped_path, backup: Mutex::default(), _owner: owner }
+    }
+
+    /// Makes a download save what it overwrites of `names` in the empty file `descriptor`, which is in `directory`.
+    fn start_backup(&self, descriptor: RawFd, directory: PathBuf, names: HashSet<String>) -> PyResult<()> {
+        // SAFETY: `HostTensors.start_backup` keeps the file open until this call returns.
+        let file = unsafe { BorrowedFd::borrow_raw(descriptor) }.try_clone_to_owned()?.into();
+        *self.backup.lock() = Some(Arc::new(Backup { log: UndoLog::new(file), directory, names }));
+        Ok(())
+    }
+
+    /// Closes the backup, and with `should_restore` first writes its values back. No signal interrupts that.
+    fn end_backup(&self, py: Python<'_>, should_restore: bool) -> PyResult<()> {
+        Ok(py.detach(|| {
+            let Some(backup) = self.backup.lock().take().filter(|_| should_restore) else { return Ok(()) };
+            backup.log.replay_records(|index, offset, bytes| {
+                // SAFETY: The owner keeps the memory allocated, and the download has written the same range.
+                unsafe { self.views[index].1.build_memory().write_bytes(offset as usize, bytes) }
+            })
+        })?)
     }
 
     /// Returns the names of the tensors that a download has written to.
@@ -66,14 +101,18 @@ pub struct Lease<'a> {
 impl Lease<'_> {
     /// Returns each tensor and the sink that overwrites it.
     pub fn build_tensors(&self) -> Vec<(MemoryTensor, Arc<dyn RangeSink>)> {
-        let mut memories = HashMap::new();
-        let tensors = self.set.views.iter().zip(&self.set.modified_flags).map(|((name, view), is_modified)| {
+        let (mut memories, backup) = (HashMap::new(), self.set.backup.lock().clone());
+        let tensors = self.set.views.iter().enumerate().map(|(index, (name, view))| {
             let memory = memories.entry(view).or_insert_with(|| {
                 Arc::new(LeasedMemory {
-                    memory: StridedMemory::new(view.address, view.item_size, &view.shape, &view.byte_strides),
+                    memory: view.build_memory(),
                     mapped_path: self.set.mapped_path.clone(),
                     is_valid: self.is_valid.clone(),
-                    is_modified: is_modified.clone(),
+                    is_modified: self.set.modified_flags[index].clone(),
+                    backup: backup
+                        .as_ref()
+                        .filter(|backup| backup.names.contains(name))
+                        .map(|backup| (backup.clone(), index)),
                 })
             });
             let (name, dtype, shape) = (name.clone(), view.dtype.clone(), view.shape.clone());
@@ -94,6 +133,8 @@ struct LeasedMemory {
     mapped_path: Option<PathBuf>,
     is_valid: Arc<RwLock<bool>>,
     is_modified: Arc<AtomicBool>,
+    /// With the index of this view.
+    backup: Option<(Arc<Backup>, usize)>,
 }
 
 impl LeasedMemory {
@@ -123,9 +164,28 @@ impl RangeSource for LeasedMemory {
 impl RangeSink for LeasedMemory {
     fn write_range(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         let _guard = self.lock_lease()?;
+        if let Some((backup, index)) = &self.backup {
+            let mut old_bytes = vec![0; bytes.len()];
+            // SAFETY: As for reading.
+            unsafe { self.memory.read_bytes(offset as usize, &mut old_bytes) };
+            if old_bytes != bytes
+                && let Err(error) = backup.log.append_record(*index, offset, &old_bytes)
+            {
+                let message = format!(
+                    "cannot save the target's old values in {}: {error}; set TMPDIR to a directory with room for \
+                     them, or pass restore_on_error=False",
+                    backup.directory.display()
+                );
+                return Err(Error::new(ErrorCode::InvalidFile, message));
+            }
+        }
         self.is_modified.store(true, Ordering::Relaxed);
         // SAFETY: As for reading. `HostTensors` has checked that a target is writable.
         unsafe { self.memory.write_bytes(offset as usize, bytes) };
         Ok(())
+    }
+
+    fn is_blocking(&self) -> bool {
+        self.backup.is_some()
     }
 }

@@ -15,7 +15,15 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from support import SITES, TIMEOUT_SECONDS, assert_same_tensors, build_model, run_round
+from support import (
+    DEVICES,
+    EXAMPLES_DIRECTORY,
+    SITES,
+    TIMEOUT_SECONDS,
+    assert_same_tensors,
+    build_model,
+    run_round,
+)
 
 import shardfold
 from shardfold import views
@@ -153,13 +161,57 @@ def test_interrupted_fetch_says_what_it_left_and_stops_writing(operator):
             raise KeyboardInterrupt
 
     with pytest.raises(KeyboardInterrupt) as error:
-        operator.fetch_into(target, max_rate="100kB/s", progress=interrupt_after_first_write)
+        operator.fetch_into(
+            target, max_rate="100kB/s", progress=interrupt_after_first_write, restore_on_error=False
+        )
     snapshot = copy.deepcopy(target)
     assert "mix of old and unverified values" in error.value.__notes__[0]
     time.sleep(2)
     assert_same_tensors(target, snapshot)
     operator.fetch_into(target)
     assert_same_tensors(target, expected)
+
+
+@pytest.mark.parametrize("device", ["cpu", *DEVICES])
+def test_interrupted_fetch_into_restores_its_target(operator, device):
+    def interrupt_after_half(progress):
+        if progress.phase != "checking" and 2 * progress.transferred_bytes > progress.total_bytes > 0:
+            raise KeyboardInterrupt
+
+    operator.publish(build_model(1).state_dict())
+    target = build_model(2).state_dict()
+    target["projection.weight"] = target["projection.weight"].to(device)
+    with pytest.raises(KeyboardInterrupt) as error:
+        operator.fetch_into(target, max_rate="200kB/s", progress=interrupt_after_half)
+    assert_same_tensors({name: tensor.cpu() for name, tensor in target.items()}, build_model(2).state_dict())
+    assert not hasattr(error.value, "__notes__")
+
+
+def test_fetch_into_without_a_directory_for_the_old_values_writes_nothing(operator, tmp_path, monkeypatch):
+    operator.publish(build_model(1).state_dict())
+    target = build_model(2).state_dict()
+    monkeypatch.setenv("TMPDIR", str(tmp_path / "absent"))
+    with pytest.raises(shardfold.InvalidInputError, match=r"absent.*restore_on_error=False"):
+        operator.fetch_into(target)
+    assert_same_tensors(target, build_model(2).state_dict())
+
+
+def test_documented_calls_skip_a_round_that_has_an_earlier_offer(cluster, operator):
+    """The site has restarted after its offer, and so has another update."""
+    text = (EXAMPLES_DIRECTORY.parent / "docs/python.md").read_text()
+    [program] = [block for block in text.split("```") if "client.wait_for_next_round(" in block]
+    client, base = cluster.connect_site(1), operator.publish(build_model(1).state_dict())["round"]
+
+    def interrupt_after_offer(_progress):
+        if operator.get_round(base + 1)["offered"]:
+            raise KeyboardInterrupt
+
+    operator.open_round([1, 2], base=base)
+    with pytest.raises(KeyboardInterrupt):
+        client.submit(build_model(2).state_dict(), base + 1, base=base, progress=interrupt_after_offer)
+    variables = {"client": client, "model": build_model(3), "train_model": lambda _: 1, "last_round": 0}
+    exec(program.removeprefix("python"), variables)
+    assert variables["last_round"] == base + 1
 
 
 def test_fetch_asks_the_site_cache_and_falls_back(operator):

@@ -9,7 +9,7 @@ import tempfile
 import threading
 import time
 import weakref
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
 from contextlib import suppress
 
@@ -234,8 +234,14 @@ def fetch_until_killed(client):
         if distributed.get_rank() == 1 and progress.transferred_bytes > 50_000:
             os.kill(os.getpid(), signal.SIGKILL)
 
-    with pytest.raises(shardfold.UnavailableError, match=r"(?s)lost rank 1.*Fetch again"):
-        client.fetch_into(distribute_state(1, (3,)), max_rate=5e4, progress=kill_rank)
+    def list_shards():
+        return {name: getattr(tensor, "to_local", tensor.detach)().clone() for name, tensor in state.items()}
+
+    state = distribute_state(1, (3,))
+    original = list_shards()
+    with pytest.raises(shardfold.UnavailableError, match="lost rank 1"):
+        client.fetch_into(state, max_rate=5e4, progress=kill_rank)
+    assert_same_tensors(list_shards(), original)
 
 
 def test_fetch_fails_on_every_rank_if_one_is_killed(cluster, operator, start_ranks):
@@ -586,6 +592,38 @@ def test_loop_compares_tied_copies_across_ranks(stage_cluster, start_ranks):
     assert_same_tensors(operator.fetch_state_dict(2)[1], build_stages(2))
 
 
+def train_resharded_copies(client, last_round):
+    mesh, values = init_device_mesh("cpu", (2, 2)), torch.arange(64.0).view(8, 8)
+    placements = {
+        "embedding": [Shard(0), Replicate()],
+        "head": [Replicate(), Shard(0)],
+        "decoder": [Replicate(), Replicate()],
+        "frozen": [Shard(0), Shard(1)],
+        "frozen_copy": [Shard(1), Replicate()],
+    }
+    model = {name: distribute_tensor(torch.zeros(8, 8), mesh, placements[name]) for name in placements}
+    tied = {"head": "embedding", "decoder": "embedding", "frozen_copy": "frozen"}
+    with shardfold.SiteLoop(client, model, tied=tied, last_round=last_round) as loop:
+        for index, _ in enumerate(loop):
+            for name, tensor in model.items():
+                is_frozen = name.startswith("frozen")
+                assert tensor.full_tensor().equal(-values if is_frozen else values * 2**index), name
+                tensor.to_local().mul_(1 if is_frozen else 2)
+            loop.submit()
+
+
+def test_loop_trains_tied_copies_with_other_placements(stage_cluster, start_ranks):
+    operator, values = stage_cluster.connect_operator(), torch.arange(64.0).view(8, 8)
+    base = operator.publish({"embedding": values, "frozen": -values}, freeze="frozen")["round"]
+    futures = start_ranks(4, train_resharded_copies, stage_cluster.connect_site(1), base + 2)
+    for round in (base + 1, base + 2):
+        operator.open_round([1], base=round - 1, min_sites=1, optimizer=SUM_OF_DELTAS)
+        wait_until(lambda: any(map(Future.done, futures)) or operator.get_round(round)["ended_at_ms"])  # noqa: B023
+        assert [future.exception() for future in futures if future.done() and future.exception()] == []
+    wait_for_results(futures)
+    assert_same_tensors(operator.fetch_state_dict(base + 2)[1], {"embedding": 4 * values, "frozen": -values})
+
+
 def is_refused_update_released(client):
     gc.disable()
     update = {f"stage{distributed.get_rank()}": torch.zeros(4096)}
@@ -628,3 +666,71 @@ def test_rank_that_resumes_after_the_end_of_a_call_learns_its_success(operator, 
     operator.publish(build_model(2).state_dict())
     operator = shardfold.Operator(operator.profile, connect_timeout=10)
     assert wait_for_results(start_ranks(2, fetch_with_a_paused_rank, operator)) == [[], ["finished"]]
+
+
+def fetch_with_rank_0_paused(operator):
+    """Rank 0 has no tensor, and is stopped after its share until the call of rank 1 has ended."""
+    rank, process_ids, pauses = distributed.get_rank(), [0, 0], []
+    distributed.all_gather_object(process_ids, os.getpid())
+
+    def pause_rank(progress):
+        if rank == 0 and progress.phase == "finished" and not pauses:
+            pauses.append(progress)
+            time.sleep(0.2)
+            os.kill(os.getpid(), signal.SIGSTOP)
+
+    target, max_rate = (build_model(1).state_dict(), 1e5) if rank else ({}, None)
+    try:
+        operator.fetch_into(target, group=distributed.group.WORLD, progress=pause_rank, max_rate=max_rate)
+        return "succeeded"
+    except shardfold.UnavailableError:
+        return "unavailable"
+    finally:
+        os.kill(process_ids[0], signal.SIGCONT)
+
+
+def test_ranks_agree_on_the_outcome_after_a_pause_of_rank_0(operator, start_ranks):
+    operator.publish(build_model(2).state_dict())
+    operator = shardfold.Operator(operator.profile, connect_timeout=10)
+    outcomes = wait_for_results(start_ranks(2, fetch_with_rank_0_paused, operator))
+    assert outcomes[0] == outcomes[1]
+
+
+def fetch_with_a_full_backup_directory(operator):
+    """Rank 0 has no tensor, and writes its share into those of rank 1, whose files are limited to 100 kB."""
+    target = build_model(1).state_dict() if distributed.get_rank() else {}
+    if distributed.get_rank():
+        resource.setrlimit(resource.RLIMIT_FSIZE, (100_000, 100_000))
+    with pytest.raises(shardfold.InvalidInputError, match="restore_on_error=False"):
+        operator.fetch_into(target, group=distributed.group.WORLD)
+    assert_same_tensors(target, build_model(1).state_dict() if target else {})
+    operator.fetch_into(target, group=distributed.group.WORLD, restore_on_error=False)
+    assert_same_tensors(target, build_model(2).state_dict() if target else {})
+
+
+def test_rank_that_cannot_save_its_old_values_fails_all_and_keeps_them(operator, start_ranks):
+    operator.publish(build_model(2).state_dict())
+    wait_for_results(start_ranks(2, fetch_with_a_full_backup_directory, operator))
+
+
+def discard_diverged_delta(client, operator):
+    """Only rank 1 has values above the limit."""
+    rank, stage = distributed.get_rank(), torch.zeros(4096)
+    with shardfold.SiteLoop(client, {f"stage{rank}": stage}, group=distributed.group.WORLD) as loop:
+        next(iter(loop))
+        stage += 1000 * rank
+        if rank == 0:
+            operator.open_round(
+                [1], base=operator.roll_back(1)["round"], min_sites=1, optimizer=SUM_OF_DELTAS
+            )
+        distributed.barrier()
+        loop.submit()
+    return loop._uploader._diverged_serials
+
+
+def test_all_ranks_find_a_discarded_delta_above_a_limit(stage_cluster, start_ranks):
+    operator = stage_cluster.connect_operator()
+    operator.set_max_magnitude(100)
+    operator.abort_round(operator.open_round(base=1, optimizer=SUM_OF_DELTAS, max_staleness=1)["round"])
+    futures = start_ranks(2, discard_diverged_delta, stage_cluster.connect_site(1), operator)
+    assert wait_for_results(futures) == [{1}, {1}]

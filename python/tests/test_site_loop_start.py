@@ -1,5 +1,6 @@
 """The model from which an iteration of `SiteLoop` starts: pending deltas, frozen tensors, ties and copies."""
 
+import dataclasses
 import logging
 import threading
 
@@ -92,6 +93,26 @@ def test_delta_above_a_limit_takes_its_successor_with_it(operator, client, reque
     assert operator.fetch_arrays(last)[1]["vector"][0] == 3
 
 
+@pytest.mark.parametrize(("delta", "offer_count"), [(1e6, 0), (5, 1)])
+def test_delta_that_is_discarded_before_its_offer_is_compared_with_the_limits(
+    cluster, operator, client, request, delta, offer_count
+):
+    base = publish_model(operator, np.ones(8, np.float32))
+    operator.set_max_magnitude(10)
+    request.addfinalizer(lambda: operator.set_max_magnitude(None))
+    second = open_round(operator, base, [1, 2], max_staleness=2)
+    with shardfold.SiteLoop(client, np.zeros(8, np.float32)) as loop:
+        next(iter(loop))
+        client.decline_round(second)
+        cluster.connect_site(2).submit(np.ones(8, np.float32), second, base=base, updates="deltas")
+        wait_until(loop._downloader.future.done)
+        loop.model += delta
+        loop.submit()
+        assert add_delta(loop, 3) == 2 + delta
+        last = open_round(operator, second)
+    assert len(loop.receipts) == len(operator.get_round(last)["offered"]) == offer_count
+
+
 @pytest.mark.parametrize("device", ["cpu", *DEVICES])
 def test_each_iteration_starts_from_the_frozen_values(operator, client, device):
     expected = {
@@ -137,6 +158,7 @@ def test_tied_target_takes_only_equal_tensors(operator, client, device, is_trans
     round = open_round(operator, operator.publish(untied)["round"])
     with pytest.raises(shardfold.LayoutMismatchError, match="share memory"):
         client.fetch_into(target)
+    assert target["head"].cpu().equal(equal["head"])
     with (
         pytest.raises(shardfold.LayoutMismatchError, match="share memory"),
         shardfold.SiteLoop(client, target) as loop,
@@ -255,9 +277,10 @@ def test_round_that_was_abandoned_before_the_training_discards_no_delta(operator
 
 
 def test_pending_delta_leaves_no_negative_variance(operator, client):
-    model = {"running_var": torch.ones(2)}
+    """With an empty `no_step`, as below feature version 5, no round holds the running statistics."""
+    model, optimizer = {"running_var": torch.ones(2)}, dataclasses.replace(SUM_OF_DELTAS, no_step=[])
     base = publish_model(operator, model)
-    operator.abort_round(open_round(operator, base, max_staleness=1))
+    operator.abort_round(open_round(operator, base, optimizer=optimizer, max_staleness=1))
     with shardfold.SiteLoop(client, model) as loop:
         next(iter(loop))
         model["running_var"] -= torch.tensor([0.5, 1.5])
@@ -265,6 +288,22 @@ def test_pending_delta_leaves_no_negative_variance(operator, client):
         next(iter(loop))
         assert model["running_var"].tolist() == [0.5, 1]
         assert_same_tensors(operator.fetch_state_dict(commit_round(operator, base))[1], model)
+
+
+def test_running_statistics_start_from_the_base_without_pending_deltas(operator, client):
+    model = {"running_mean": torch.ones(1), "weight": torch.ones(1)}
+    base = publish_model(operator, model)
+    operator.abort_round(open_round(operator, base, max_staleness=2))
+    with shardfold.SiteLoop(client, model) as loop:
+        for weight in (1, 2):
+            next(iter(loop))
+            assert (model["running_mean"].item(), model["weight"].item()) == (1, weight)
+            model["running_mean"].fill_(4 + weight)
+            model["weight"] += 1
+            loop.submit()
+        for weight in (2, 3):
+            base, result = operator.fetch_state_dict(commit_round(operator, base, max_staleness=2))
+            assert (result["running_mean"].item(), result["weight"].item()) == (5, weight)
 
 
 def test_loop_that_starts_without_any_result_declines():

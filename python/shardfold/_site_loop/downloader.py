@@ -6,6 +6,12 @@ from concurrent.futures import Future, ThreadPoolExecutor, wait
 from typing import Any, NamedTuple
 
 from shardfold._sharding import Shards
+from shardfold._site_loop.copies import (
+    append_copies,
+    describe_positions,
+    find_resharded_copies,
+    separate_copies,
+)
 from shardfold._site_loop.model import LocalModel, copy_values, describe_tensor
 from shardfold._site_loop.worker import Worker
 from shardfold.errors import RefusedError
@@ -19,6 +25,8 @@ class Base(NamedTuple):
     opened_at_ms: int
     description: ModelDescription
     tensors: Shards
+    local_description: ModelDescription
+    """Also has the tied copies that are sharded otherwise than their stored tensor."""
 
 
 class Downloader:
@@ -87,8 +95,11 @@ class Downloader:
         is_new_model = previous is None or previous.description["origin"] != description["origin"]
         has_frozen = is_new_model and not self._skip_frozen
         result = result if has_frozen else result.skip_frozen_tensors()
-        model = LocalModel(shards, description, self._tied)
-        buffers = model.allocate_buffers(json.loads(result.encode_tensor_specs()), has_frozen)
+        copies = self._find_resharded_copies(shards, {**description["tied"], **self._tied})
+        result, local_description = result.add_ties(copies), separate_copies(description, copies)
+        model = LocalModel(shards, local_description, self._tied)
+        specs = append_copies(json.loads(result.encode_tensor_specs()), copies)
+        buffers = model.allocate_buffers(specs, has_frozen)
         # What a download overwrites is its reference.
         for name, values in previous.tensors.items() if previous else ():
             if name in buffers and describe_tensor(name, values) == describe_tensor(name, buffers[name]):
@@ -99,4 +110,14 @@ class Downloader:
             else:
                 model.check_frozen_shapes()
             client._write_result(result, buffers, collective, **self._options)
-        return Base(result.round, client.get_round(result.round)["opened_at_ms"], description, buffers)
+        opened_at_ms = client.get_round(result.round)["opened_at_ms"]
+        return Base(result.round, opened_at_ms, description, buffers, local_description)
+
+    def _find_resharded_copies(self, shards: Shards, tied: Mapping[str, str]) -> dict[str, str]:
+        with self._worker.client._start_collective(shards, self._worker.group) as collective:
+            if collective is None or not tied:
+                return {}
+            positions = collective.exchange.gather_results(
+                "the tie check", lambda: describe_positions(shards, tied)
+            )
+        return find_resharded_copies(positions, tied)

@@ -16,7 +16,7 @@ from shardfold._sharding import Shards, find_group, select_shards
 from shardfold._site_loop.copies import check_tied_copies
 from shardfold._site_loop.downloader import Base, Downloader
 from shardfold._site_loop.frozen import FrozenTensors
-from shardfold._site_loop.model import LocalModel, list_model_tensors
+from shardfold._site_loop.model import LocalModel, list_model_tensors, omit_statistics
 from shardfold._site_loop.rounds import (
     check_result_kind,
     find_newest_round,
@@ -119,6 +119,7 @@ class SiteLoop:
         self._iteration: tuple[UpdateKind, list[PendingUpdate]] | None = None
         # The round of an iteration that has not submitted, until the site has declined it.
         self._unsubmitted_round: int | None = None
+        self._may_hold_statistics = False
         self._frozen = FrozenTensors()
         self._resized_origin: int | None = None
         loop_id = self._loop_id = self._agree_on_loop_id()
@@ -164,7 +165,8 @@ class SiteLoop:
                     self._start_download(round)
                 case "reload", _:
                     self._reload_model()
-                case "train", (kind, round, serials, ended_round):
+                case "train", (kind, round, serials, ended_round, may_hold_statistics):
+                    self._may_hold_statistics = may_hold_statistics
                     if base := self._load_base(kind, serials):
                         self._unsubmitted_round, self._ended_round = round, ended_round
                         yield base.round
@@ -188,7 +190,7 @@ class SiteLoop:
         base, (kind, parents) = self._base, self._iteration
         model = self._match_model(base)
         check_tied_copies(self._worker, model)
-        tensors = model.build_update(base.tensors, [parent.tensors for parent in parents], kind == "deltas")
+        tensors = model.build_update(base.tensors, self._list_deltas(parents), kind == "deltas")
         self._serial, self._iteration, self._unsubmitted_round = self._serial + 1, None, None
         origin = base.description["origin"]
         header = UpdateHeader(self._serial, self._site, weight, kind, base.round, base.opened_at_ms, origin)
@@ -228,7 +230,7 @@ class SiteLoop:
         return select_shards(list_model_tensors(self.model))
 
     def _match_model(self, base: Base) -> LocalModel:
-        return LocalModel(self._select_shards(), base.description, self._tied)
+        return LocalModel(self._select_shards(), base.local_description, self._tied)
 
     def _open_store(self, cleanup: ExitStack) -> UpdateStore | None:
         stores = []
@@ -296,7 +298,8 @@ class SiteLoop:
                 if update.header.round in later_commits
             ]
             serials += self._list_acceptable_serials(newest, newest_bases, pending_rounds)
-            return "train", (newest["updates"], round, serials, newest["round"] - is_live(newest))
+            ended_round = newest["round"] - is_live(newest)
+            return "train", (newest["updates"], round, serials, ended_round, newest["may_hold_statistics"])
         for candidate in bases:
             if is_downloadable(find_round(self._client, candidate)):
                 is_skipped = base is None or candidate <= self._downloaded_round
@@ -391,7 +394,7 @@ class SiteLoop:
                 self._worker.run_on_all_ranks("the tensor count", base.tensors.__len__)
             ):
                 raise build_argument_error("a rank has an empty state dict to load; set rank0_only=False")
-            names = base.tensors.keys() & {spec["name"] for spec in base.description["frozen"]}
+            names = base.tensors.keys() & {spec["name"] for spec in base.local_description["frozen"]}
             frozen = {name: base.tensors.pop(name) for name in names}
             base = base._replace(tensors=Shards(base.tensors, base.tensors.parts))
             self._worker.run_on_all_ranks(
@@ -406,10 +409,15 @@ class SiteLoop:
         ]
         return self._start_download()
 
+    def _list_deltas(self, parents: list[PendingUpdate]) -> list[Shards]:
+        """A round that can hold its running statistics needs their deltas to start from the base alone."""
+        deltas = [parent.tensors for parent in parents]
+        return list(map(omit_statistics, deltas)) if self._may_hold_statistics else deltas
+
     def _load_values(self, base: Base, values: Mapping[str, Any], deltas: list[Shards]) -> LocalModel:
         """Returns the model's tensors after the load."""
         tensors = list_model_tensors(self.model)
-        model = LocalModel(select_shards(tensors), base.description, self._tied)
+        model = LocalModel(select_shards(tensors), base.local_description, self._tied)
         model.load_values(values, deltas)
         if not self._has_temporary_tensors:
             return model
@@ -437,7 +445,7 @@ class SiteLoop:
         parents = [update for update, *flags in zip(updates, *flags_by_rank, strict=True) if all(flags)]
 
         def load_and_detect_changes() -> bool:
-            values, deltas = {**self._frozen.buffers, **base.tensors}, [parent.tensors for parent in parents]
+            values, deltas = {**self._frozen.buffers, **base.tensors}, self._list_deltas(parents)
             model = self._load_values(base, values, deltas)
             model.check_shared_memory(values, deltas)
             if self._has_temporary_tensors and (

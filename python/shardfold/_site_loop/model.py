@@ -26,6 +26,7 @@ from shardfold.views import ModelDescription, TensorSpec
 
 FLOAT_DTYPES = ("F16", "BF16", "F32", "F64")
 VARIANCE_SUFFIXES = ("running_var", "moving_variance")
+STATISTICS_SUFFIXES = ("running_mean", "moving_mean", *VARIANCE_SUFFIXES)
 # Temporaries of this size stay in the cache, and the allocator reuses them without page faults.
 BLOCK_ELEMENT_COUNT = 1 << 18
 
@@ -78,6 +79,12 @@ def iterate_blocks(shape: Sequence[int]) -> Iterator[tuple[Any, ...]]:
         yield from ((slice(start, start + row_count),) for start in range(0, shape[0], row_count))
     else:
         yield from ((row, *block) for row in range(shape[0]) for block in iterate_blocks(shape[1:]))
+
+
+def omit_statistics(delta: Shards) -> Shards:
+    return Shards(
+        {name: delta[name] for name in delta if not name.endswith(STATISTICS_SUFFIXES)}, delta.parts
+    )
 
 
 def sum_blocks(terms: Sequence[Any], block: tuple[Any, ...]) -> Any:
@@ -244,7 +251,8 @@ class LocalModel:
 
     def _list_terms(self, stored_name: str, base: Mapping[str, Any], deltas: Sequence[Shards]) -> list[Any]:
         is_averaged = self._get_spec(stored_name)["is_averaged"]
-        terms = [base[stored_name], *(delta[stored_name] for delta in deltas if is_averaged)]
+        changes = [delta[stored_name] for delta in deltas if is_averaged and stored_name in delta]
+        terms = [base[stored_name], *changes]
         if len(terms) == 1 or not stored_name.endswith(VARIANCE_SUFFIXES):
             return terms
         # As on the cluster, a delta that would make a variance negative is left out.

@@ -17,6 +17,7 @@ from shardfold.errors import (
     MissedRoundError,
     RefusedError,
     ShardfoldError,
+    ValueLimitError,
     build_argument_error,
 )
 from shardfold.views import Receipt
@@ -146,6 +147,20 @@ class Uploader:
         for header in reversed(descendants):
             self._saves.submit(self._delete_update, header).result()
 
+    def _exceeds_limit(self, update: PendingUpdate) -> bool:
+        """A round compares only an offer with the limits, and only one that is in time."""
+        worker = self._worker
+        try:
+            worker.run_on_all_ranks(
+                "the check of the limits",
+                lambda: worker.client._check_value_limits(update.tensors, update.header.base, worker.group),
+            )
+        except (ValueLimitError, InvalidValueError):
+            return True
+        except LayoutMismatchError:  # A restore has given the number of the base to another model.
+            pass
+        return False
+
     def _delete_update(self, header: UpdateHeader) -> None:
         self._headers.pop(header.serial, None)
         if self._store:
@@ -188,6 +203,8 @@ class Uploader:
             )
             if isinstance(selection, str):
                 cause = selection
+                if header.kind == "deltas" and self._exceeds_limit(update):
+                    self._record_divergence(header.serial)
                 break
             header.round = selection
             self._on_change()

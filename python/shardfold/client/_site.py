@@ -203,6 +203,17 @@ class Client:
                 )
         return cast(Receipt, json.loads(receipt))
 
+    def _check_value_limits(self, update: Tensors, base: int, group: "ProcessGroup | None") -> None:
+        """Raises `ValueLimitError` if `submit` would, and makes no offer."""
+        opening: AbstractContextManager[_native.TensorSet | RankArguments]
+        with self._start_collective(update, group) as collective:
+            if collective:
+                opening = collective.connect_ranks(collective.view_parts(HostTensors))
+            else:
+                opening = nullcontext(HostTensors(update).native)
+            with opening as source:
+                self._get_native().check_value_limits(source, base, self._add_cancellation(None))
+
     def submit(
         self,
         update: Update,
@@ -321,7 +332,8 @@ class Client:
         if output.endswith(PICKLE_SUFFIXES):
             raise build_argument_error(f"output={output} names a pickle file; use the suffix .safetensors")
         if after is not None:
-            self._get_native().check_output(output, build_timeout_check(timeout, "committed round"))
+            check_timeout = build_timeout_check(timeout, "committed round")
+            self._get_native().check_output(output, skip_frozen, check_timeout)
         result = self._find_result(round, after, timeout, output)
         return self._download(
             result.skip_frozen_tensors() if skip_frozen else result, output, max_rate, progress, reference
@@ -340,13 +352,13 @@ class Client:
         skip_frozen: bool = False,
         reference: Update | None = None,
         tied: Mapping[str, str] | None = None,
+        restore_on_error: bool = True,
     ) -> int:
         """Like `fetch`, but overwrites `target`, such as `model.state_dict()`, in place.
 
-        Bytes are written before they are verified. If the call fails or is interrupted after its first
-        write, `target` holds a mix of old and unverified values until a later fetch succeeds; the exception
-        then has a note that says so. Names, shapes and dtypes are checked before the first write, and
-        nothing is written after the call ends.
+        What it overwrites in host memory is saved in `TMPDIR`, and written back if the call fails or is
+        interrupted. With `restore_on_error=False` nothing is saved, and `target` can then hold a mix of old
+        and unverified values; the exception has a note that says so. Nothing is written after the call ends.
 
         `tied` maps the name of each separate copy of a tied tensor to the name that the model stores, unless
         the model's metadata does. With DTensors or a `group`, the call is collective, as in `submit`.
@@ -365,7 +377,7 @@ class Client:
                 check_ties(tied, names, self.describe_model(result.round))
                 result = result.add_ties(tied)
             written_names = self._write_result(
-                result, target, collective, max_rate, progress, reference, skip_frozen
+                result, target, collective, max_rate, progress, reference, skip_frozen, restore_on_error
             )
         storages = watch_storages(target, written_names)
         del target, collective
@@ -381,6 +393,7 @@ class Client:
         progress: ProgressOption,
         reference: Update | None = None,
         skip_frozen: bool = False,
+        has_backup: bool = False,
     ) -> set[str]:
         """Returns the names of the tensors that it has written."""
         describe_model = partial(self.describe_model, result.round)
@@ -392,19 +405,8 @@ class Client:
         if collective:
             groups = list(chain(*collective.exchange.gather_results("the tie exchange", groups.copy)))
         opening = collective.connect_ranks(tensors) if collective else nullcontext(tensors.native)
-        try:
-            with opening as native_target:
-                self._download(result, native_target, max_rate, progress, reference, groups)
-            tensors.copy_buffers_to_devices()
-        except BaseException as error:
-            if tensors.native.list_modified_names():
-                error.add_note(
-                    f"fetch_into wrote part of round {result.round}: the target holds a mix of old and "
-                    "unverified values. Fetch again before you use it."
-                )
-            raise
-        finally:
-            tensors.mark_modified()
+        with opening as native_target, tensors.write_values(result.round, has_backup):
+            self._download(result, native_target, max_rate, progress, reference, groups)
         return tensors.native.list_modified_names()
 
     def _fetch_new(
