@@ -27,4 +27,4 @@ had to go too.
 ## Cost
 
 Round numbers have 13 digits afterwards, and no program may iterate over them. `archive --follow` of 0.3.0 does, and must be restarted
-without `--round`. A restore that counts as a restart (L3) skips no number.
+without `--round`. Since [K25](bug-K25-two-old-disks.md), numbers are also skipped after what seems a restart.

@@ -15,7 +15,7 @@ A reply that reveals an outcome waits for two failure domains, or for one after 
 Restored coordinators wait for every aggregator (L3), so they find a change that one has stored.
 
 Always requiring two domains was not built. With one of two aggregators down, it would confirm no revocation and no `node add`, and
-could block every download.
+could block every download. [K25](bug-K25-two-old-disks.md) later limited the exception to clusters with two domains.
 
 ## Test
 

@@ -39,6 +39,4 @@ and so does its copy. `test_upgrade_of_the_leader_needs_no_report_of_a_dead_aggr
 
 ## What remains
 
-A block-level snapshot keeps the fingerprint. If every machine that has seen the later state is silent, the running ones have exactly
-the disks of an ordinary restart, so no rule can both tolerate a dead aggregator there and wait here. The procedure in docs/backup.md
-deletes the file.
+A block-level snapshot keeps the fingerprint. [K25](bug-K25-two-old-disks.md) made the rule for a restart safe for it.

@@ -7,6 +7,12 @@ import pytest
 
 from tests.support.command import EXIT_REFUSED, wait_until
 from tests.support.delay_proxy import DelayProxy
+from tests.support.recovery import (
+    restore_coordinators,
+    save_coordinators,
+    wait_for_silent_aggregators,
+    wait_for_warning,
+)
 
 
 @pytest.fixture
@@ -85,3 +91,28 @@ def test_retry_with_a_renewed_profile_keeps_its_tag(cluster):
     command.send_signal(signal.SIGCONT)
     command.wait_for_exit().expect_success()
     assert get_keep_rounds(cluster) is None
+
+
+def test_delayed_recovery_does_not_end_a_later_suspension(start_cluster, workload):
+    """The aggregator that returns suspends the same leader, which would then skip the other one."""
+    cluster = start_cluster(workload.model_path, workload.sites, coordinators=1)
+    snapshots, aggregators = save_coordinators(cluster), cluster.list_nodes("aggregator")
+    stale_nodes, current_nodes = aggregators[:2], aggregators[2:]
+    cluster.kill_nodes(*stale_nodes)
+    workload.run_round(cluster)
+    cluster.kill_nodes(*current_nodes)
+    restore_coordinators(cluster, snapshots)
+    cluster.spawn_nodes(stale_nodes)
+    cluster.run_command("recover", "--skip-silent").expect_success()
+    # Without a suspension, this command changes nothing.
+    record_count = count_records(cluster, "recover")
+    proxies = [DelayProxy(cluster, record_index) for record_index in range(record_count)]
+    for command in [proxy.start_command("recover", "--skip-silent") for proxy in proxies]:
+        command.wait_for_exit().expect_success()
+
+    cluster.spawn_nodes(current_nodes[:1])
+    wait_for_warning(cluster, "suspended")
+    wait_for_silent_aggregators(cluster, current_nodes[1:])
+    for proxy in proxies:
+        proxy.release()
+    wait_for_silent_aggregators(cluster, current_nodes[1:])

@@ -34,10 +34,14 @@ from tests.test_model_changes import (
 
 
 @contextlib.contextmanager
-def lose_changes(cluster, restore=restore_coordinators):
+def lose_changes(cluster, is_taken_for_restart=False):
+    """With `is_taken_for_restart`, the operator passes `--trust-disks` although the disks are snapshots."""
     period = LostPeriod(cluster)
     yield period
-    period.restore_without_current_nodes(restore)
+    if is_taken_for_restart:
+        period.restore_without_current_nodes(restore_block_snapshots, "--trust-disks")
+    else:
+        period.restore_without_current_nodes()
 
 
 @pytest.mark.parametrize("arguments", [["--new-layout"], ["--slices", 50], ["--freeze", "a"]], ids=str)
@@ -72,7 +76,7 @@ def test_recovered_model_change_leaves_later_rounds_their_model(start_cluster, s
 def test_round_is_not_recovered_with_the_frozen_tensors_of_another_log(start_cluster, save_updates):
     models, heads = save_updates(1, backbone=3000, head=100), save_updates(2, head=100)
     cluster = start_cluster(models[1], SITES)
-    with lose_changes(cluster, restore_block_snapshots) as period:
+    with lose_changes(cluster, is_taken_for_restart=True) as period:
         assert publish_model(cluster, models[1], "--freeze", "backbone") == 1
         assert cluster.run_round(heads, WEIGHTS) == 2
     assert publish_model(cluster, models[2], "--freeze", "backbone") == 1
@@ -132,7 +136,7 @@ def test_merge_keeps_the_settings_that_either_log_changed(start_cluster, workloa
 def test_restored_log_that_only_resumed_takes_every_lost_change(cluster, workload):
     publish_rounds(cluster, workload.model_path, 3)
     cluster.run_command("round", "pin", 1).expect_success()
-    with lose_changes(cluster, restore_block_snapshots) as period:
+    with lose_changes(cluster, is_taken_for_restart=True) as period:
         for arguments in [
             ("round", "unpin", 1),
             ("round", "delete", 2),
@@ -234,7 +238,7 @@ def test_one_recovery_merges_an_abandoned_log_and_a_later_one(start_cluster, wor
         for _ in range(2):
             cluster.kill_nodes("coordinator-0")
             cluster.start_nodes("coordinator-0")
-            cluster.run_command("recover", "--skip-silent").expect_success()
+            cluster.run_command("recover", "--skip-silent", "--trust-disks").expect_success()
         assert workload.run_round(cluster) == 1
     cluster.run_command("settings", "set", keep_rounds="all").expect_success()
     later = workload.run_round(cluster)
@@ -247,7 +251,7 @@ def test_one_recovery_merges_an_abandoned_log_and_a_later_one(start_cluster, wor
 
 @pytest.mark.parametrize("has_offer", [False, True])
 def test_number_of_a_lost_commit_and_of_a_live_round_keeps_one_outcome(cluster, workload, has_offer):
-    with lose_changes(cluster, restore_block_snapshots) as period:
+    with lose_changes(cluster, is_taken_for_restart=True) as period:
         assert workload.run_round(cluster) == 1
     assert cluster.open_round() == 1
     if has_offer:

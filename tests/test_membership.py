@@ -1,5 +1,6 @@
 """Nodes that are added, removed, duplicated or cut off for a moment."""
 
+import contextlib
 import re
 import signal
 import time
@@ -10,7 +11,7 @@ from tests.support.command import EXIT_REFUSED, EXIT_UNAVAILABLE, FAILPOINTS_BIN
 from tests.support.connections import get_node_address
 from tests.support.delay_proxy import DelayProxy
 from tests.support.disks import save_disk
-from tests.support.duplicates import start_duplicate
+from tests.support.duplicates import FloatingAddress, choose_free_port, start_duplicate
 
 # Longer than two elections take.
 ELECTION_SECONDS = 5
@@ -59,6 +60,28 @@ def test_duplicate_of_a_follower_forms_no_second_majority(start_cluster, workloa
     assert "Stop the duplicate" in duplicate.kill().stderr
     cluster.wait_until_healthy()
     assert workload.run_round(cluster) == round_number + 1
+
+
+def test_replaced_process_exits_after_its_peers_have_restarted(cluster, workload):
+    """It is paused, so it lacks the entries that its successor acknowledges, and passes no restart gate."""
+    replaced, *peers = cluster.list_nodes("coordinator")
+    with contextlib.closing(FloatingAddress(cluster, replaced)) as address:
+        cluster.wait_until_healthy()
+        snapshot_directory = save_disk(cluster, replaced)
+        cluster.signal_node(replaced, signal.SIGSTOP)
+        address.target_port = choose_free_port()
+        successor = start_duplicate(cluster, replaced, snapshot_directory, address.target_port)
+        cluster.kill_nodes(*peers)
+        cluster.start_nodes(*peers)
+        round_number = workload.run_round(cluster)
+        successor.kill()
+        address.target_port = address.node_port
+        cluster.signal_node(replaced, signal.SIGCONT)
+        wait_until(lambda: not cluster.get_pid(replaced), "exit of the replaced process")
+        assert "another process has run" in (cluster.directory / "nodes" / replaced / "log").read_text()
+        cluster.start_nodes(replaced)
+        cluster.wait_until_healthy()
+        workload.check_output(cluster.fetch_round(round_number))
 
 
 def test_duplicate_with_an_empty_disk_does_not_join(cluster, workload):
@@ -168,9 +191,10 @@ def test_removed_coordinator_that_wins_the_election_after_a_restart_steps_down(s
     cluster.run_command("node", "remove", removed, leader_timeout="5s").expect_error(
         EXIT_UNAVAILABLE, "voter"
     )
-    cluster.kill_nodes(*coordinators)
+    # Running aggregators know the address of the removed coordinator, and would confirm its state.
+    cluster.kill_nodes(*cluster.list_nodes())
     cluster.spawn_nodes(originals, failpoints="coordinator-before-campaign=sleep(4000)")
-    cluster.spawn_nodes([removed])
+    cluster.spawn_nodes([removed, *cluster.list_nodes("aggregator")])
     workload.run_round(cluster)
 
 

@@ -32,6 +32,8 @@ def test_commits_acceptances_and_revocations_survive_a_power_loss(cluster, image
         submits[1].wait_for_exit().expect_success()
         images.cut_power(*nodes)
         images.start_nodes(*(node for node in nodes if node != stopped_node))
+        # The stopped one of two failure domains may have confirmed a change that snapshots would lack.
+        cluster.run_command("recover", "--skip-silent", "--trust-disks").expect_success()
         workload.check_commit(cluster, round_number, submits)
         images.start_nodes(stopped_node)
 

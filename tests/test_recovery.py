@@ -190,7 +190,8 @@ def test_late_aggregators_suspend_a_log_that_has_grown_past_theirs(cluster, work
     cluster.run_command("recover").expect_error(EXIT_REFUSED, *other_nodes, "--skip-silent")
     expect_unavailable(cluster, "round", "open")
 
-    cluster.run_command("recover", "--skip-silent").expect_success()
+    # The operator wrongly takes the snapshots for the latest disks.
+    cluster.run_command("recover", "--skip-silent", "--trust-disks").expect_success()
     assert other_workload.run_round(cluster) == 1
     for count in range(100, 160):
         cluster.run_command("settings", "set", keep_rounds=count).expect_success()

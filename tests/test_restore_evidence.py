@@ -12,6 +12,7 @@ from tests.support.disks import restore_disk
 from tests.support.recovery import (
     fail_metadata_writes,
     recover_after_all_reports,
+    restore_block_snapshots,
     restore_coordinators,
     save_coordinators,
     wait_for_silent_aggregators,
@@ -35,6 +36,7 @@ def test_restored_coordinators_wait_for_the_only_aggregator_that_knows_an_added_
     backup_path, snapshots = create_backup(cluster), save_coordinators(cluster)
     stale_nodes = cluster.list_nodes("aggregator")[:2]
     cluster.kill_nodes(*stale_nodes)
+    cluster.run_command("node", "remove", stale_nodes[0], force=True).expect_success()
     cluster.run_command("node", "add", cluster.directory).expect_success()
     workload.run_round(cluster)
     cluster.kill_nodes(*cluster.list_nodes())
@@ -119,6 +121,15 @@ def test_restart_needs_no_head_of_aggregators_that_have_never_run(deployment, wo
     assert workload.run_round(deployment.cluster) == 1
 
 
+def test_restart_waits_for_silent_aggregators_whose_registration_a_snapshot_may_lack(deployment):
+    coordinator, *_ = deployment.start_nodes(*deployment.names)
+    deployment.cluster.wait_until_healthy()
+    deployment.add_aggregators("a2", "a3")
+    coordinator.kill()
+    deployment.start_nodes("c")
+    expect_no_answer(deployment.cluster)
+
+
 def test_upgrade_of_the_leader_needs_no_report_of_a_dead_aggregator(start_cluster, workload):
     cluster = start_cluster(workload.model_path, workload.sites, coordinators=1)
     cluster.kill_nodes("aggregator-0", "coordinator-0")
@@ -178,7 +189,7 @@ def test_empty_disks_in_two_domains_confirm_no_restart(cluster, workload):
         cluster.wipe_disk(node)
     cluster.start_nodes(*coordinators, *wiped_nodes)
     expect_no_answer(cluster)
-    cluster.run_command("recover", "--skip-silent").expect_success()
+    cluster.run_command("recover", "--skip-silent", "--trust-disks").expect_success()
     assert workload.run_round(cluster) == 2
 
 
@@ -272,19 +283,25 @@ def test_restart_of_the_leader_needs_no_report_of_dead_aggregators(cluster, work
     assert workload.run_round(cluster) == 1
 
 
-def test_two_old_disks_and_a_coordinator_that_missed_a_change_do_not_resume(start_cluster, workload):
+@pytest.mark.parametrize("restore", [restore_coordinators, restore_block_snapshots])
+@pytest.mark.parametrize("role", ["follower", "leader"])
+def test_two_old_disks_and_a_coordinator_that_missed_a_change_do_not_resume(
+    start_cluster, workload, role, restore
+):
     cluster = start_cluster(workload.model_path, workload.sites, aggregators=2, isolated=True)
-    survivor = min(set(cluster.list_nodes("coordinator")) - {cluster.get_leader()})
+    cluster.wait_until_healthy()
+    leader = cluster.get_leader()
+    survivor = leader if role == "leader" else min(set(cluster.list_nodes("coordinator")) - {leader})
     snapshots = save_coordinators(cluster)
     del snapshots[survivor]
     cluster.run_command("site", "add", 9).expect_success()
     cluster.wait_until_healthy()
-    cluster.cut_off(survivor)
     cluster.kill_nodes("aggregator-0")
+    cluster.cut_off(survivor)
     wait_for_warning(cluster, survivor)
     cluster.run_command("site", "revoke", 1).expect_success()
     cluster.kill_nodes("aggregator-1")
-    restore_coordinators(cluster, snapshots)
+    restore(cluster, snapshots)
     cluster.network.heal_partitions()
     cluster.start_nodes("aggregator-0")
     expect_no_answer(cluster)

@@ -10,15 +10,16 @@ from tests.support.recovery import (
 )
 
 
-@known_bug("K25", "disk snapshots that keep raft/fingerprint count as a restart")
-def test_disk_snapshots_do_not_resume_without_the_only_aggregator_with_a_change(start_cluster, workload):
-    cluster = start_cluster(workload.model_path, workload.sites, aggregators=2)
+@known_bug("K25", "a snapshot from before a removal lets the removed aggregator confirm it")
+def test_snapshots_keep_a_change_that_followed_the_removal_of_an_aggregator(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, aggregators=3)
     snapshots = save_coordinators(cluster)
-    cluster.kill_nodes("aggregator-0")
+    cluster.kill_nodes("aggregator-0", "aggregator-1")
+    cluster.run_command("node", "remove", "aggregator-0", force=True).expect_success()
     cluster.run_command("site", "revoke", 1).expect_success()
-    cluster.kill_nodes("aggregator-1")
+    cluster.kill_nodes("aggregator-2")
     restore_block_snapshots(cluster, snapshots)
-    cluster.start_nodes("aggregator-0")
+    cluster.start_nodes("aggregator-0", "aggregator-1")
     result = cluster.run_command("round", "list", site=1)
     with check_promise():
         assert result.exit_code != 0

@@ -74,14 +74,14 @@ def recover_after_all_reports(cluster: Cluster, *arguments: str) -> dict:
     ).expect_success()
 
 
-def _read_head(cluster: Cluster, node: str) -> dict:
+def read_head(cluster: Cluster, node: str) -> dict:
     path = cluster.get_data_directory(node) / "metadata/head"
     return msgpack.unpackb(path.read_bytes()[32:]) if path.exists() else {}
 
 
 def wait_for_stored_heads(cluster: Cluster, nodes: list[str], last_round: int, has_ended: bool) -> None:
     def read_last_round(node: str) -> tuple:
-        head = _read_head(cluster, node)
+        head = read_head(cluster, node)
         return head.get("last_round"), head.get("has_last_round_ended")
 
     expected = [(last_round, has_ended)] * len(nodes)
@@ -91,7 +91,7 @@ def wait_for_stored_heads(cluster: Cluster, nodes: list[str], last_round: int, h
 def wait_for_stored_actions(cluster: Cluster, node: str) -> None:
     """The leader itself waits for at most two aggregators to store a change."""
     expected = cluster.run_command("audit", "actions").expect_success()["after"]
-    wait_until(lambda: _read_head(cluster, node)["actions"]["last_version"] >= expected, "stored actions")
+    wait_until(lambda: read_head(cluster, node)["actions"]["last_version"] >= expected, "stored actions")
 
 
 class LostPeriod:
@@ -104,7 +104,9 @@ class LostPeriod:
         self.stale_nodes, self.current_nodes = aggregators[:2], aggregators[2:]
         cluster.kill_nodes(*self.stale_nodes)
 
-    def restore_without_current_nodes(self, restore: Callable[..., None] = restore_coordinators) -> None:
+    def restore_without_current_nodes(
+        self, restore: Callable[..., None] = restore_coordinators, *arguments: str
+    ) -> None:
         cluster = self.cluster
         rounds = cluster.run_command("round", "list").expect_success()["rounds"]
         wait_for_stored_heads(
@@ -115,7 +117,7 @@ class LostPeriod:
         restore(cluster, self.snapshots)
         starts = cluster.spawn_nodes(self.stale_nodes)
         wait_for_silent_aggregators(cluster, self.current_nodes)
-        cluster.run_command("recover", "--skip-silent").expect_success()
+        cluster.run_command("recover", "--skip-silent", *arguments).expect_success()
         for start in starts:
             start.wait_for_exit()
 

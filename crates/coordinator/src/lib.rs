@@ -55,7 +55,7 @@ async fn run_node(config: CoordinatorConfig, config_path: Option<PathBuf>, trust
     );
     let keys = Keys::new(&config, config_path, tls.clone())?;
     let metrics = Metrics::default();
-    let peers = Arc::new(Peers::new(tls.clone(), config.coordinators.clone()));
+    let peers = Arc::new(Peers::new(tls.clone(), config.coordinators.clone(), &config.data_directory));
     let service = Arc::new(Service::new(open_raft_node(&config, &peers, &metrics).await?, keys, metrics));
     let listener = bind_listener(config.listen)?;
     tracing::info!(name = config.name, listen = %config.listen, "coordinator started");

@@ -22,8 +22,6 @@ pub enum Continuity {
     Unknown,
     /// The process has restarted on its own data directory, or on a block-level snapshot of it.
     Restarted,
-    /// Only of a cluster: like `Restarted`, and one process has not restarted.
-    PartlyRestarted,
     /// The process has led or followed since the aggregators confirmed the log.
     Confirmed,
 }
@@ -36,12 +34,10 @@ fn combine_reports(voter_sets: &[BTreeSet<RaftId>], reports: &BTreeMap<RaftId, C
     };
     if is_in_every_majority(Continuity::Confirmed) {
         Continuity::Confirmed
-    } else if !is_in_every_majority(Continuity::Restarted) {
-        Continuity::Unknown
-    } else if reports.values().any(|&report| report == Continuity::Confirmed) {
-        Continuity::PartlyRestarted
-    } else {
+    } else if is_in_every_majority(Continuity::Restarted) {
         Continuity::Restarted
+    } else {
+        Continuity::Unknown
     }
 }
 
@@ -97,7 +93,7 @@ mod tests {
     fn trust_only_what_a_member_of_every_majority_reports() {
         for (reports, expected) in [
             (&[Unknown, Confirmed, Confirmed][..], Confirmed),
-            (&[Confirmed, Restarted, Unknown], PartlyRestarted),
+            (&[Confirmed, Restarted, Unknown], Restarted),
             (&[Restarted, Restarted], Restarted),
             (&[Confirmed, Unknown, Unknown], Unknown),
             (&[Restarted, Unknown], Unknown),

@@ -48,7 +48,7 @@ impl PeerSession {
         frame: &[u8],
     ) -> anyhow::Result<PeerResponse> {
         let Envelope { boot_id, message: request, .. } = decode_record(frame)?;
-        if raft_node.peers.boot_ids.lock().is_replaced(boot_id) {
+        if raft_node.peers.boot_ids.is_replaced(boot_id) {
             return Ok(PeerResponse::Replaced);
         }
         if !matches!(request, PeerRequest::Ping) {

@@ -1,6 +1,7 @@
 //! The calls between coordinators. They are encoded like stored records, so that adjacent releases can exchange them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
@@ -26,7 +27,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use super::ClientKind;
-use super::duplicates::{BootId, BootIds};
+use super::duplicates::{BootId, BootIdStore};
 use crate::clock::ClockReading;
 use crate::storage::{HistoryRow, decode_record, encode_record};
 use crate::types::{Member, RaftId, SnapshotMeta, Types, Vote};
@@ -167,7 +168,7 @@ struct Reply {
 pub struct Peers {
     pub tls: TlsContext,
     pub(super) boot_id: BootId,
-    pub(super) boot_ids: Mutex<BootIds>,
+    pub(super) boot_ids: Arc<BootIdStore>,
     /// Cancelled by the response `Replaced`.
     pub replaced: CancellationToken,
     /// Whether this process leads, and has found since its election that the log is not an old copy.
@@ -179,11 +180,11 @@ pub struct Peers {
 }
 
 impl Peers {
-    pub fn new(tls: TlsContext, configured_addresses: Vec<String>) -> Self {
+    pub fn new(tls: TlsContext, configured_addresses: Vec<String>, data_directory: &Path) -> Self {
         Self {
             tls,
             boot_id: rand::random(),
-            boot_ids: Mutex::default(),
+            boot_ids: Arc::new(BootIdStore::load(data_directory)),
             replaced: CancellationToken::new(),
             is_state_confirmed: AtomicBool::new(false),
             configured_addresses,
@@ -310,7 +311,7 @@ impl PeerClient {
         let Envelope { boot_id, message, .. } =
             decode_record(&reader.read_message::<ByteBuf>(MAX_CONTROL_MESSAGE_BYTES).await?)?;
         *response_time = sent_at.elapsed();
-        let is_current = self.peers.boot_ids.lock().record_response(name, &self.address, boot_id, *connected_at);
+        let is_current = self.peers.boot_ids.record_response(name, &self.address, boot_id, *connected_at).await;
         ensure!(is_current, "another process has replaced this one as {name}");
         Ok((connection, message))
     }

@@ -1,6 +1,6 @@
 //! Drives the restart gate (`core::gate`), then starts Raft.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -43,7 +43,7 @@ impl RaftNode {
         let mut configured_addresses = self.peers.configured_addresses.clone();
         let mut calls = FuturesUnordered::new();
         let mut is_logged = false;
-        let mut has_restored_peer = false;
+        let mut continuities = BTreeMap::new();
         let mut floor = loop {
             let is_overdue = started_at.elapsed() > GRACE_PERIOD;
             match gate.compute_decision() {
@@ -73,7 +73,7 @@ impl RaftNode {
                 Some((name, PeerResponse::Report { report, members: reported_members, continuity }))
                     if name != self.name =>
                 {
-                    has_restored_peer |= continuity == Some(Continuity::Unknown);
+                    continuities.extend(continuity.map(|continuity| (name.clone(), continuity)));
                     gate.record_report(name, report);
                     members = reported_members;
                 }
@@ -84,7 +84,12 @@ impl RaftNode {
             calls.push(request_report(client, delay, gate.get_fence_term()));
         };
         // The gate covers one old disk. With more, a new term makes the leader check the continuity again.
-        if has_restored_peer && !self.storage.is_original {
+        // A peer that has restarted may run on a snapshot, and one that has not may lead in a term that both have ended.
+        let has_peer = |continuity| continuities.values().any(|&reported| reported == continuity);
+        let has_unconfirmed_peer = has_peer(Continuity::Unknown) || has_peer(Continuity::Restarted);
+        if has_peer(Continuity::Unknown) && !self.storage.is_original
+            || has_unconfirmed_peer && has_peer(Continuity::Confirmed)
+        {
             floor.ballot = Ballot { term: floor.ballot.term + 1, raft_id: NO_RAFT_ID };
         }
         self.set_warning(None);

@@ -1,17 +1,19 @@
 //! Holds back a reply until a restore of the coordinators would keep what it says.
 //!
-//! A change is confirmed once two failure domains have stored it, or one has and no second follows within
-//! `STORE_TIMEOUT`. Restored coordinators wait for every aggregator, so they find it in both cases.
+//! A change is confirmed once two failure domains have stored it, or another write quorum has and no second domain
+//! follows within `STORE_TIMEOUT`. Restarted or restored coordinators wait for a member of each such set.
 
+use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use shardfold_core::cluster::ClusterState;
 use shardfold_core::error::{Error, ErrorCode};
-use shardfold_core::failure_domain::get_failure_domain;
-use shardfold_core::ids::{RoundId, TimelineId, Version};
+use shardfold_core::failure_domain::has_independent_pair;
+use shardfold_core::ids::{NodeName, RoundId, TimelineId, Version};
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::metadata::{MetadataHead, Position};
 use shardfold_core::protocol::view::{RoundState, SiteOutcome};
+use shardfold_core::settings::NodeSpec;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
@@ -19,22 +21,44 @@ use super::degrade_status;
 
 /// With a long poll, this is below a client's timeout.
 const STORE_TIMEOUT: Duration = Duration::from_millis(500);
-/// Once no aggregator has stored a head for this long, a reply is refused after `STORE_TIMEOUT`. Until then it waits,
+/// Once no write quorum has stored a head for this long, a reply is refused after `STORE_TIMEOUT`. Until then it waits,
 /// because each repetition of a change may be another entry, which slow disks would never catch up with.
 const OUTAGE_DURATION: Duration = Duration::from_secs(5);
-const UNCONFIRMED_MESSAGE: &str = "the last changes are in effect but unconfirmed, because no aggregator has stored them; \
-     start one, on an empty disk if all are lost";
+const UNCONFIRMED_MESSAGE: &str = "the last changes are in effect but unconfirmed, because too few failure domains have \
+     stored them; start the aggregators, or `node remove` the lost ones. If all are lost, start one on an empty disk";
 
 #[derive(Default)]
 struct StoredHeads {
     timeline: TimelineId,
-    /// The latest version that an aggregator has stored, and that aggregator's failure domain.
-    latest: (Version, String),
+    /// Each aggregator's head. One of an earlier timeline has version 0.
+    heads: HashMap<NodeName, (Version, RoundId)>,
+    /// The latest version that any aggregator has stored.
+    latest_version: Version,
+    /// The latest version that a write quorum has stored.
+    quorum_version: Version,
     confirmed_version: Version,
-    /// Since when replies have waited for a version above `latest`.
+    /// Since when replies have waited for a version above `quorum_version`.
     stalled_at: Option<Instant>,
-    /// In any stored head, also of an earlier timeline.
+    /// The last round whose end a write quorum has stored, also on an earlier timeline.
     last_ended_round: RoundId,
+}
+
+impl StoredHeads {
+    /// Returns the highest value from `known` to `limit` that the heads of a set that `is_sufficient` have reached.
+    fn find_stored_value<T: Copy + Ord>(
+        &self,
+        (known, limit): (T, T),
+        get_value: fn(&(Version, RoundId)) -> T,
+        is_sufficient: impl Fn(&dyn Fn(&NodeSpec) -> bool) -> bool,
+    ) -> T {
+        if limit <= known {
+            return known;
+        }
+        let values: BTreeSet<T> = self.heads.values().map(get_value).filter(|&value| value > known).collect();
+        let is_stored =
+            |&value: &T| is_sufficient(&|spec| self.heads.get(&spec.name).is_some_and(|head| get_value(head) >= value));
+        values.range(..=limit).copied().rfind(is_stored).unwrap_or(known)
+    }
 }
 
 #[derive(Default)]
@@ -96,33 +120,46 @@ fn build_unconfirmed_error() -> Error {
 
 impl Confirmations {
     pub fn record_head(&self, state: &ClusterState, node: &str, head: &MetadataHead) {
-        let stored = head.position;
-        let Some(spec) = state.iterate_nodes().find(|spec| spec.name == node && state.has_reached(stored)) else {
+        if !state.has_reached(head.position) || state.iterate_nodes().all(|spec| spec.name != node) {
             return;
-        };
-        let domain = get_failure_domain(spec);
+        }
+        let timeline = state.get_head_position().timeline;
+        let version = if head.position.timeline == timeline { head.position.version } else { Version::default() };
+        let round = RoundId(head.last_round.0.saturating_sub(u64::from(!head.has_last_round_ended)));
         self.0.send_if_modified(|heads| {
-            let last_ended_round = head.last_round.0.saturating_sub(u64::from(!head.has_last_round_ended));
-            heads.last_ended_round = heads.last_ended_round.max(RoundId(last_ended_round));
-            if stored.timeline != state.get_head_position().timeline {
-                return false;
+            if heads.timeline != timeline {
+                *heads = StoredHeads { timeline, ..Default::default() };
             }
-            if heads.timeline != stored.timeline {
-                *heads = StoredHeads {
-                    timeline: stored.timeline,
-                    last_ended_round: RoundId(last_ended_round),
-                    ..Default::default()
-                };
+            heads.heads.insert(node.into(), (version, round));
+            heads.latest_version = heads.latest_version.max(version);
+            let known_round = heads.last_ended_round.max(head.last_confirmed_round);
+            let is_quorum = |has_stored: &dyn Fn(&NodeSpec) -> bool| state.is_write_quorum(has_stored);
+            heads.last_ended_round = heads.find_stored_value((known_round, round), |head| head.1, is_quorum);
+            let quorum_version = heads.find_stored_value((heads.quorum_version, version), |head| head.0, is_quorum);
+            if quorum_version > heads.quorum_version {
+                (heads.quorum_version, heads.stalled_at) = (quorum_version, None);
             }
             let previous_version = heads.confirmed_version;
-            if domain != heads.latest.1 {
-                heads.confirmed_version = previous_version.max(stored.version.min(heads.latest.0));
-            }
-            if stored.version > heads.latest.0 {
-                (heads.latest, heads.stalled_at) = ((stored.version, domain.into()), None);
-            }
+            heads.confirmed_version = heads.find_stored_value(
+                (previous_version, version),
+                |head| head.0,
+                |has_stored| has_independent_pair(state.iterate_nodes().filter(|spec| has_stored(spec))),
+            );
             heads.confirmed_version > previous_version
         });
+    }
+
+    pub fn get_last_ended_round(&self, timeline: TimelineId) -> RoundId {
+        let heads = self.0.borrow();
+        if heads.timeline == timeline { heads.last_ended_round } else { RoundId::default() }
+    }
+
+    /// A cluster that has lost all failure domains but one regains a write quorum only by removals.
+    fn is_stored_removal(&self, head: Position, request: &Request) -> bool {
+        let heads = self.0.borrow();
+        matches!(request, Request::RemoveNode { .. })
+            && heads.timeline == head.timeline
+            && heads.latest_version >= head.version
     }
 
     /// Returns `response`, which was built before `head` was read, or else a retryable error.
@@ -142,7 +179,9 @@ impl Confirmations {
         while reveals_outcome(request, &response)
             && let Err(stalled_at) = self.wait_until_stored(head).await
         {
-            if needs_no_later_change(request, &response, self.0.borrow().last_ended_round) {
+            if needs_no_later_change(request, &response, self.get_last_ended_round(head.timeline))
+                || self.is_stored_removal(head, request)
+            {
                 break;
             }
             if stalled_at.elapsed() > OUTAGE_DURATION || !is_leading() {
@@ -163,7 +202,7 @@ impl Confirmations {
         let mut result = Ok(());
         if timeout(STORE_TIMEOUT, self.0.subscribe().wait_for(is_confirmed)).await.is_err() {
             self.0.send_if_modified(|heads| {
-                if heads.timeline == head.timeline && heads.latest.0 >= head.version {
+                if heads.timeline == head.timeline && heads.quorum_version >= head.version {
                     heads.confirmed_version = heads.confirmed_version.max(head.version);
                 } else {
                     result = Err(*heads.stalled_at.get_or_insert_with(Instant::now));

@@ -105,7 +105,9 @@ impl Mirrors {
             let _ = timeout(Duration::from_millis(LONG_POLL_MS), changes.changed()).await;
         }
         let state = machine.read_state();
-        Ok(Response::MetadataHead(Box::new(state.build_metadata_head(authorize_reader(&state, node)?))))
+        let mut head = state.build_metadata_head(authorize_reader(&state, node)?);
+        head.last_confirmed_round = self.confirmations.get_last_ended_round(head.position.timeline);
+        Ok(Response::MetadataHead(Box::new(head)))
     }
 
     async fn read_chunk(

@@ -159,7 +159,9 @@ impl Service {
             }
         }
         let leadership = self.leadership.read().clone();
-        let Some(leadership) = leadership else { return self.handle_without_leadership(identity, request).await };
+        let Some(leadership) = leadership else {
+            return self.handle_without_leadership(identity, request, attempt).await;
+        };
         let response = self.handle_as_leader(&leadership, identity, request, attempt, poll_ms).await;
         // A deposed leader lacks the nodes, sites and operators that its successor has added, and no caller retries a refusal.
         let is_unconfirmed = !is_linearizable(request) || matches!(identity, Some(Identity::Aggregator(_)));
@@ -237,7 +239,12 @@ impl Service {
         })
     }
 
-    async fn handle_without_leadership(&self, identity: Option<&Identity>, request: &Request) -> Response {
+    async fn handle_without_leadership(
+        &self,
+        identity: Option<&Identity>,
+        request: &Request,
+        attempt: Attempt,
+    ) -> Response {
         let check = self.restore_check.read().clone();
         match (check, identity, request) {
             (None, ..) => self.redirect_request(identity, request),
@@ -247,7 +254,7 @@ impl Service {
                 Response::Status(Box::new(status))
             }
             (Some(check), ..) => {
-                Box::pin(check.handle_request(identity, request, || self.connections.collect_node_hellos()))
+                Box::pin(check.handle_request(identity, request, attempt, || self.connections.collect_node_hellos()))
                     .await
                     .unwrap_or_else(Response::Error)
             }

@@ -83,7 +83,9 @@ pub async fn recover_state(
         }
         silent.into_iter().map(|spec| spec.name.clone()).collect()
     };
-    if machine.read_state().get_suspension().is_none() && (skipped.is_empty() || continuity != Continuity::Unknown) {
+    let is_restart =
+        continuity != Continuity::Unknown && (options.trust_disks || reports.has_quorum(&machine.read_state()));
+    if machine.read_state().get_suspension().is_none() && (skipped.is_empty() || is_restart) {
         let command = Command::Timeline(TimelineCommand::Begin(TimelineId(rand::random())));
         return propose_command_as(&raft_node, (!skipped.is_empty()).then_some(caller), command).await;
     }

@@ -11,6 +11,7 @@ use shardfold_core::cluster::{ClusterState, Command, FeatureVersion, PositionRep
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{NodeName, RoundId, TimelineId};
+use shardfold_core::leader::Attempt;
 use shardfold_core::protocol::control::{LONG_POLL_MS, Request, Response};
 use shardfold_core::protocol::hello::Hello;
 use shardfold_core::protocol::metadata::RecoveryOptions;
@@ -21,6 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::mirrors::check_position_report;
 use super::recovery::{Findings, recover_state};
+use crate::clock::get_boot_time;
 use crate::consensus::{Continuity, RaftNode};
 use crate::types::{Proposal, Raft};
 
@@ -35,7 +37,13 @@ pub struct RestoreCheck {
     started_at: Instant,
     continuity: parking_lot::Mutex<Continuity>,
     reports: watch::Sender<PositionReports>,
-    recovery: Mutex<Option<AbortOnDropHandle<Result<()>>>>,
+    recoveries: Mutex<Recoveries>,
+}
+
+struct Recoveries {
+    running: Option<(RecoveryOptions, AbortOnDropHandle<Result<()>>)>,
+    /// When the check began or the last recovery ended, on the boot clock.
+    decided_at_ms: u64,
 }
 
 pub async fn propose_command(raft_node: &RaftNode, command: TimelineCommand) -> Result<()> {
@@ -87,7 +95,7 @@ impl RestoreCheck {
             started_at: Instant::now(),
             continuity: continuity.into(),
             reports: Default::default(),
-            recovery: Mutex::default(),
+            recoveries: Mutex::new(Recoveries { running: None, decided_at_ms: get_boot_time() }),
         })
     }
 
@@ -143,10 +151,10 @@ impl RestoreCheck {
         let (state, reports) = (self.raft_node.storage.machine.read_state(), self.reports.borrow());
         let has_quorum = match *self.continuity.lock() {
             _ if self.started_at.elapsed() <= GRACE_PERIOD => false,
-            // Any one aggregator may be the only one that has stored a change, or the addition of further aggregators.
+            // The copy may predate a removal of aggregators, or be of release 0.4.0. Any one of them then confirms a change.
             Continuity::Unknown => false,
             Continuity::Restarted => reports.has_quorum(&state),
-            Continuity::PartlyRestarted | Continuity::Confirmed => true,
+            Continuity::Confirmed => true,
         };
         state.get_suspension().is_none() && (has_quorum || reports.list_silent_aggregators(&state, &[]).is_empty())
     }
@@ -155,16 +163,19 @@ impl RestoreCheck {
     pub fn build_refusal(&self) -> Error {
         let state = self.raft_node.storage.machine.read_state();
         state.get_suspension().cloned().unwrap_or_else(|| {
-            let cause = match *self.continuity.lock() {
+            let (cause, hint) = match *self.continuity.lock() {
                 Continuity::Unknown => {
-                    "run on new or restored data directories, and answer once every aggregator confirms"
+                    ("run on new or restored data directories, and answer once every aggregator confirms", "")
                 }
-                _ => "have restarted, and answer once the aggregators confirm",
+                _ => (
+                    "have restarted, and answer once the aggregators confirm",
+                    ", with --trust-disks unless a coordinator runs on a snapshot or a copy of its disk",
+                ),
             };
             let reports = self.reports.borrow();
             let message = format!(
                 "the coordinators {cause} that their disks are not old copies; start {}, or run `shardfold recover \
-                 --skip-silent` if those are lost",
+                 --skip-silent` if those are lost{hint}",
                 format_silent_names(&reports.list_silent_aggregators(&state, &[]), &reports)
             );
             Error::new(ErrorCode::Unavailable, message)
@@ -175,6 +186,7 @@ impl RestoreCheck {
         &self,
         identity: Option<&Identity>,
         request: &Request,
+        attempt: Attempt,
         collect_hellos: impl FnOnce() -> BTreeMap<NodeName, Hello>,
     ) -> Result<Response> {
         match (identity, request) {
@@ -191,9 +203,8 @@ impl RestoreCheck {
             // `Unavailable` would send all of the aggregator's calls to another coordinator, its poll included.
             (Some(Identity::Aggregator(_)), _) => Err(Error { code: ErrorCode::Overloaded, ..self.build_refusal() }),
             (Some(caller @ Identity::Operator { .. }), &Request::Recover(options)) => {
-                let recovery = self.wait_for_recovery(caller, options, collect_hellos);
-                let recovery = timeout(Duration::from_millis(LONG_POLL_MS), recovery).await;
-                recovery.map_or(Ok(Response::Pending), |result| result.map(|()| Response::Done))
+                let recovery = self.wait_for_recovery(caller, options, attempt, collect_hellos);
+                timeout(Duration::from_millis(LONG_POLL_MS), recovery).await.unwrap_or(Ok(Response::Pending))
             }
             (None | Some(Identity::Site { .. }), _) => {
                 Err(Error::new(ErrorCode::Unavailable, "the cluster is recovering from a restart"))
@@ -207,24 +218,27 @@ impl RestoreCheck {
         &self,
         caller: &Identity,
         options: RecoveryOptions,
+        attempt: Attempt,
         collect_hellos: impl FnOnce() -> BTreeMap<NodeName, Hello>,
-    ) -> Result<()> {
+    ) -> Result<Response> {
         // The aggregators that run must have had the time to report.
         tokio::time::sleep_until((self.started_at + GRACE_PERIOD).into()).await;
-        let mut recovery = self.recovery.lock().await;
+        let Recoveries { running, decided_at_ms } = &mut *self.recoveries.lock().await;
+        // The options of an older attempt may be meant for another suspension. Only a client that still waits repeats it.
+        if running.is_none() && attempt.sent_after_ms < *decided_at_ms {
+            return Ok(Response::Pending);
+        }
         let start_task = || {
             let outdated = collect_hellos().into_iter().find(|(_, hello)| hello.feature_version < FeatureVersion::V4);
             let (reports, continuity) = (self.reports.borrow().clone(), *self.continuity.lock());
             let findings = Findings { reports, continuity, outdated_node: outdated.map(|(name, _)| name) };
-            AbortOnDropHandle::new(tokio::spawn(recover_state(
-                self.raft_node.clone(),
-                findings,
-                caller.clone(),
-                options,
-            )))
+            let task = tokio::spawn(recover_state(self.raft_node.clone(), findings, caller.clone(), options));
+            (options, AbortOnDropHandle::new(task))
         };
-        let result = recovery.get_or_insert_with(start_task).await;
-        *recovery = None;
-        result.expect("the recovery is not aborted while it is awaited")
+        let (task_options, task) = running.get_or_insert_with(start_task);
+        let (result, is_own) = (task.await, *task_options == options);
+        (*running, *decided_at_ms) = (None, get_boot_time());
+        let result = result.expect("the recovery is not aborted while it is awaited");
+        if is_own { result.map(|()| Response::Done) } else { Ok(Response::Pending) }
     }
 }

@@ -183,7 +183,7 @@ fn open_database(data_directory: &Path) -> Result<Database, StorageError> {
 }
 
 /// After a failed fsync the kernel marks the pages clean, so a retry can succeed with the data gone.
-fn exit_on_write_error(subject: &str, result: Result<(), impl std::fmt::Display>) {
+pub fn exit_on_write_error(subject: &str, result: Result<(), impl std::fmt::Display>) {
     if let Err(error) = result {
         tracing::error!("exiting, because writing {subject} failed: {error}");
         std::process::exit(1);

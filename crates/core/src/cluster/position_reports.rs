@@ -1,6 +1,9 @@
 //! Decides whether enough aggregators have confirmed that the coordinators' state is not an old copy.
 //!
 //! Missing evidence confirms nothing: an aggregator without a stored head is as silent as one that does not report.
+//!
+//! A snapshot of a disk cannot be told from that disk. So the reports that end a restart (`PositionReports::has_quorum`)
+//! must intersect every set that can have confirmed a change (`ClusterState::is_write_quorum`).
 
 use std::collections::BTreeMap;
 
@@ -27,6 +30,18 @@ impl ClusterState {
     pub fn is_joining(&self, name: &str) -> bool {
         self.nodes.get(name).is_some_and(|node| node.registration.is_none())
             && self.nodes.values().any(|node| node.registration.is_some())
+    }
+
+    fn iterate_registered_aggregators(&self) -> impl Iterator<Item = &NodeSpec> {
+        self.nodes.values().filter(|node| node.registration.is_some()).map(|node| &node.spec)
+    }
+
+    /// Returns whether the aggregators that `has_stored` a change confirm it: they are in two failure domains, or all
+    /// others are in one. The latter adds only a whole domain of a cluster that has two.
+    pub fn is_write_quorum(&self, has_stored: impl Fn(&NodeSpec) -> bool) -> bool {
+        has_independent_pair(self.iterate_nodes().filter(|spec| has_stored(spec)))
+            || self.iterate_nodes().any(&has_stored)
+                && !has_independent_pair(self.iterate_registered_aggregators().filter(|spec| !has_stored(spec)))
     }
 }
 
@@ -70,14 +85,13 @@ impl PositionReports {
         nodes.into_values().map(|node| &node.spec).filter(|spec| !has_reported(&spec.name)).collect()
     }
 
-    /// Returns whether the silent aggregators are in one failure domain, so that they cannot have committed a round.
-    /// A majority is not enough, because two failure domains can commit without it.
+    /// Returns whether the silent aggregators are no write quorum: they are in one failure domain, and the others in two.
     pub fn has_quorum(&self, state: &ClusterState) -> bool {
         let mut silent = self.list_silent_aggregators(state, &[]);
-        let has_report = self.0.keys().any(|name| silent.iter().all(|spec| spec.name != *name));
-        // A log that was not restored has every registration.
-        silent.retain(|spec| state.nodes[&spec.name].registration.is_some());
-        has_report && !has_independent_pair(silent)
+        // One that has never registered, and reports an empty disk, has never stored a head.
+        silent.retain(|spec| state.nodes[&spec.name].registration.is_some() || !self.has_empty_disk(&spec.name));
+        let reporting = state.iterate_registered_aggregators().filter(|spec| !silent.contains(spec));
+        has_independent_pair(reporting) && !has_independent_pair(silent)
     }
 
     /// Returns the heads that `state` has not reached. Each precedes those that its log has reached.

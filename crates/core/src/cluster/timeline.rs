@@ -167,6 +167,7 @@ impl ClusterState {
             live_round: self.get_live_round().map(|round| RoundOpening::from_round(round).into()),
             opened_rounds: self.timelines.opened_rounds.clone(),
             scheduled_at_ms: self.scheduled_at_ms.map(|at_ms| at_ms.saturating_add_signed(-self.clock_offset_ms)),
+            last_confirmed_round: RoundId::default(),
         }
     }
 

@@ -49,6 +49,9 @@ pub struct MetadataHead {
     /// When the schedule last opened a round, on the cluster clock.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub scheduled_at_ms: Option<u64>,
+    /// A write quorum has stored the end of this round. A later leader may hear from no such quorum.
+    #[serde(default)]
+    pub last_confirmed_round: RoundId,
 }
 
 /// `opened` is `None` if every number up to `last_round` was used.
@@ -135,6 +138,9 @@ pub struct RecoveryOptions {
     pub skip_silent: bool,
     /// Give up the rounds that cannot be recovered.
     pub discard_unrecoverable: bool,
+    /// The operator asserts that no coordinator runs on an old disk, so `skip_silent` need not skip round numbers.
+    #[serde(default)]
+    pub trust_disks: bool,
 }
 
 /// The key of the last history row that a backup has.

@@ -14,9 +14,12 @@ use crate::output::CommandResult;
 
 #[derive(Args)]
 pub struct RecoverArguments {
-    /// Go on without the aggregators that are down or have lost their disks. After a restore, round numbers then jump
+    /// Go on without the aggregators that are down or have lost their disks. Round numbers then jump
     #[arg(long)]
     skip_silent: bool,
+    /// The coordinators have only restarted, and none runs on a snapshot or a copy of its disk: keep the round numbers and the live round
+    #[arg(long, requires = "skip_silent")]
+    trust_disks: bool,
     /// Delete the results of the later rounds that have no readable record, or whose numbers were used again
     #[arg(long)]
     discard_unrecoverable: bool,
@@ -26,13 +29,13 @@ pub struct RecoverArguments {
 }
 
 pub async fn recover_cluster(arguments: RecoverArguments, context: &Context) -> CommandResult {
-    let RecoverArguments { skip_silent, discard_unrecoverable, authority } = arguments;
+    let RecoverArguments { skip_silent, trust_disks, discard_unrecoverable, authority } = arguments;
     let mut caller = Profile::load(context.get_profile_path()?)?;
     if let Some(path) = authority {
         caller.credentials = load_authority(&path)?.issue_own_credentials(&caller.credentials)?;
     }
     let client = context.create_client_for(&caller)?;
-    client.recover_state(RecoveryOptions { skip_silent, discard_unrecoverable }).await?;
+    client.recover_state(RecoveryOptions { skip_silent, discard_unrecoverable, trust_disks }).await?;
     // This returns once the leader answers ordinary requests.
     client.get_directory().await?;
     let latest_round = client.get_status().await?.latest_committed_round;
