@@ -1,12 +1,19 @@
-# K33: a restore loses records older than 1,024 rounds
+# K33: a restore lost records older than 1,024 rounds
 
-A review of the documented limits, by a model, found it. Under `disk_limit=128MiB`, only the last 2 records of deleted rounds survive a
-restore. Aggregators delete records by a count that assumes the largest record. The bug is open, and the gap is reported.
+**Found by** a review of the documented limits, by a model.
 
-## Attempt
+**Symptom.** Under `disk_limit=128MiB`, only the last 2 records of deleted rounds survived a restore.
 
-Commit 51b90fb kept older records while `metadata/` took under 1% of the disk, and `recover` read them.
-`test_restore_keeps_the_record_of_every_round_since_the_backup` passed with it, but
-`test_records_of_deleted_rounds_take_a_bounded_part_of_the_disk` failed, because it requires the documented count. The change was reverted.
+**Cause.** Aggregators deleted records by a count that assumed the largest record.
 
-It only moved the limit: records grow without bound and disks do not, so a backup that is old enough always leaves a gap.
+**Fix.** They still fetch that many, but delete older ones only when `metadata/` exceeds 1% of `disk_limit` or of the free space. Their reports list
+those, and `recover` reads all that any aggregator has. At the calculated 0.3 MB of a production round, 1% of 1 TB holds over a year of 20-minute rounds.
+
+**What failed.** Release 0.4.0 reverted this fix, because a test required the exact count. That test now checks the bound in bytes, which the count stood for.
+
+**Test.** `test_restore_keeps_the_record_of_every_round_since_the_backup` and `test_records_of_deleted_rounds_take_a_bounded_part_of_the_disk`.
+
+**Cost.** Up to 1% of each disk.
+
+**What remains.** Records grow without bound and disks do not, so a backup that is old enough leaves a reported gap. An aggregator does not fetch the
+older records that it missed, and a merge of two logs deletes them, because their numbers may have been reused.

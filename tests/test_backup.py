@@ -7,6 +7,8 @@ import pytest
 from tests.support.command import EXIT_REFUSED, EXIT_USAGE, run_shardfold
 from tests.support.recovery import (
     recover_after_all_reports,
+    restore_coordinators,
+    save_coordinators,
     wait_for_stored_actions,
     wait_for_warning,
 )
@@ -157,6 +159,16 @@ def test_replaced_disks_are_healthy_only_with_the_records_of_the_kept_rounds(sta
     restore_backup(cluster, backup_path, "coordinator-0", "--replace").expect_success()
     cluster.start_nodes("coordinator-0")
     assert recover_after_all_reports(cluster, "--skip-silent")["missing_rounds"] == []
+
+
+def test_restore_keeps_the_record_of_every_round_since_the_backup(start_cluster, workload):
+    """With this `disk_limit`, an aggregator fetches the records of only 2 deleted rounds."""
+    cluster = start_cluster(workload.model_path, workload.sites, disk_limit="128MiB", aggregators=2)
+    snapshots = save_coordinators(cluster)
+    for _ in range(6):
+        cluster.run_command("round", "delete", workload.run_round(cluster)).expect_success()
+    restore_coordinators(cluster, snapshots)
+    assert recover_after_all_reports(cluster)["missing_rounds"] == []
 
 
 @pytest.mark.parametrize("survivor_state", ["stopped", "paused"])

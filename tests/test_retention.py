@@ -1,7 +1,9 @@
 """Deletion, full disks, interrupted readers, and resource use over many rounds."""
 
 import contextlib
+import os
 import signal
+from functools import partial
 
 import pytest
 
@@ -78,15 +80,19 @@ def test_only_kept_and_pinned_rounds_remain(start_cluster, tmp_path, element_cou
 
 
 def test_records_of_deleted_rounds_take_a_bounded_part_of_the_disk(start_cluster, workload):
-    cluster = start_cluster(workload.model_path, workload.sites, keep_rounds=1, disk_limit="192MiB")
+    """1% of `disk_limit` holds 14 files of one page."""
+    options = {"keep_rounds": 1, "disk_limit": "6MB", "aggregators": 2, "slices": 2}
+    cluster = start_cluster(workload.model_path, workload.sites, **options)
     cluster.run_command("round", "pin", workload.run_round(cluster)).expect_success()
-    for _ in range(5):
-        cluster.run_round(workload.paths, workload.weights)
-    wait_until(
-        lambda: {path.name for path in cluster.directory.glob("nodes/*/data/metadata/round-*")},
-        "records of the kept and the last three rounds",
-        lambda names: names == {"round-1", "round-4", "round-5", "round-6"},
-    )
+    for _ in range(20):
+        cluster.run_command("model", "publish", workload.model_path).expect_success()
+    for node in cluster.list_nodes("aggregator"):
+        names = wait_until(
+            partial(os.listdir, cluster.get_data_directory(node) / "metadata"),
+            "records within 1% of disk_limit",
+            lambda names: "round-21" in names and len(names) <= 14,
+        )
+        assert "round-1" in names and "round-2" not in names
 
 
 def test_running_reader_keeps_its_round_and_its_output(start_cluster, tmp_path):

@@ -35,13 +35,13 @@ def test_revocation_holds_while_its_aggregators_are_skipped(cluster):
         assert result.exit_code != 0
 
 
-@known_bug("K33", "a restore loses the records that the aggregators no longer keep")
-def test_restore_keeps_the_record_of_every_round_since_the_backup(start_cluster, workload):
-    """With this `disk_limit`, an aggregator must store the records of only 2 deleted rounds."""
-    cluster = start_cluster(workload.model_path, workload.sites, disk_limit="128MiB", aggregators=2)
+@known_bug("K33", "a restore loses the records that exceed 1% of the aggregators' disks")
+def test_restore_keeps_more_records_than_the_aggregators_have_space_for(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, disk_limit="6MB", aggregators=2, slices=2)
     snapshots = save_coordinators(cluster)
-    for _ in range(6):
-        cluster.run_command("round", "delete", workload.run_round(cluster)).expect_success()
+    for _ in range(20):
+        published = cluster.run_command("model", "publish", workload.model_path).expect_success()
+        cluster.run_command("round", "delete", published["round"]).expect_success()
     restore_coordinators(cluster, snapshots)
     recovered = recover_after_all_reports(cluster)
     with check_promise():

@@ -90,6 +90,12 @@ impl MetadataFiles {
         if result.is_ok() && decode_head(&bytes).is_some() { Ok(()) } else { self.write_head(head) }
     }
 
+    /// Returns whether the files take over 1% of `disk_limit` or of the free space.
+    pub fn is_over_budget(&self) -> io::Result<bool> {
+        let budget_bytes = self.directory.limit_bytes.min(self.directory.measure_free_bytes()?) / 100;
+        Ok(self.directory.metadata_bytes.load(Ordering::Relaxed) > budget_bytes)
+    }
+
     pub fn create_file(&self) -> io::Result<NamedTempFile> {
         NamedTempFile::with_prefix_in(TEMPORARY_PREFIX, &self.path)
     }

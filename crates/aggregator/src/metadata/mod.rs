@@ -111,7 +111,10 @@ fn select_newest(numbers: &RoundSet, count: usize) -> RoundSet {
 
 impl Mirror {
     fn build_position_report(&self) -> PositionReport {
-        let stored = self.head.clone();
+        let stored = self
+            .head
+            .as_ref()
+            .map(|head| MetadataHead { surplus_records: self.list_surplus_records(head), ..head.clone() });
         let state = self.node.state.lock();
         PositionReport {
             // `status` reports a failed disk as such.
@@ -139,13 +142,23 @@ impl Mirror {
         [head.collect_mirrored_rounds(count), select_newest(&head.actions.indexes, count as usize)]
     }
 
+    fn list_surplus_records(&self, head: &MetadataHead) -> [RoundSet; 2] {
+        let listed = self.list_records(head);
+        [ROUND_KIND, PAGE_KIND].map(|kind| &self.records[kind] - &listed[kind])
+    }
+
     async fn store_head(&mut self, head: MetadataHead) -> anyhow::Result<()> {
         let stored = self.head.as_ref();
         let is_merged = stored.is_some_and(|stored| stored.fork_count != head.fork_count);
         let grown_page =
             stored.filter(|stored| stored.actions != head.actions).and_then(|stored| stored.actions.indexes.max());
-        // A file that the stored head does not list may be an incomplete page, or from a log that was lost since.
-        self.delete_other_records(&stored.map(|stored| self.list_records(stored)).unwrap_or_default()).await?;
+        // A file beyond the stored head may be an incomplete page, or from a log that was lost since.
+        let mut invalid = self.records.clone();
+        if let Some(stored) = stored {
+            invalid[ROUND_KIND] -= stored.collect_mirrored_rounds(u64::MAX);
+            invalid[PAGE_KIND].remove_range(..stored.actions.indexes.max().map_or(0, |index| index + 1));
+        }
+        self.delete_records(invalid).await?;
         let [mut rounds, mut pages] = self.list_records(&head);
         // After a merge of two logs any record can differ, and may exist nowhere else. So each is replaced first.
         if !is_merged {
@@ -164,6 +177,9 @@ impl Mirror {
         for part in pages.iter().map(MetadataPart::Actions).chain(configuration) {
             fetched.push((part, self.fetch_part(part, head.position).await?));
         }
+        if is_merged {
+            self.delete_records(self.list_surplus_records(&head)).await?;
+        }
         for (part, file) in fetched {
             self.persist_part(part, file).await?;
         }
@@ -175,11 +191,11 @@ impl Mirror {
         Ok(())
     }
 
-    /// Deletes and fetches records until they are those of the head. The next call repeats what fails.
+    /// Fetches the missing records of the head. The next call repeats what fails.
     async fn reconcile_records(&mut self) -> Infallible {
         if let Some(head) = &self.head {
             let (position, records) = (head.position, self.list_records(head));
-            let _ = self.delete_other_records(&records).await;
+            let _ = self.trim_surplus_records(self.list_surplus_records(head)).await;
             for (kind, numbers) in records.into_iter().enumerate() {
                 for number in (numbers - &self.records[kind]).into_iter().rev() {
                     let _ = self.fetch_record(kind, number, position).await;
@@ -190,9 +206,20 @@ impl Mirror {
         std::future::pending().await
     }
 
-    async fn delete_other_records(&mut self, kept: &[RoundSet; 2]) -> io::Result<()> {
-        for (kind, kept) in kept.iter().enumerate() {
-            for number in &self.records[kind] - kept {
+    /// Deletes the oldest of `surplus` until the rest fit.
+    async fn trim_surplus_records(&mut self, mut surplus: [RoundSet; 2]) -> io::Result<()> {
+        while surplus.iter().any(|numbers| !numbers.is_empty())
+            && self.run_blocking(MetadataFiles::is_over_budget).await?
+        {
+            let oldest = surplus.each_mut().map(|numbers| numbers.min().filter(|&number| numbers.remove(number)));
+            self.delete_records(oldest.map(RoundSet::from_iter)).await?;
+        }
+        Ok(())
+    }
+
+    async fn delete_records(&mut self, records: [RoundSet; 2]) -> io::Result<()> {
+        for (kind, numbers) in records.into_iter().enumerate() {
+            for number in numbers {
                 self.records[kind].remove(number);
                 self.run_blocking(move |files| files.delete_file(&files.get_path(RECORD_KINDS[kind](number)))).await?;
             }

@@ -143,7 +143,11 @@ async fn read_lost_logs(
         let configuration = read
             .await?
             .map_err(|error| Error::new(error.code, format!("cannot recover the list of sites and nodes: {error}")))?;
-        logs.push((latest.clone(), configuration));
+        let mut merged = latest.clone();
+        for (_, head) in heads.iter().filter(|(_, head)| is_same_log(head, latest, &configuration)) {
+            merged.surplus_records.iter_mut().zip(&head.surplus_records).for_each(|(all, numbers)| *all |= numbers);
+        }
+        logs.push((merged, configuration));
     }
     Ok(logs)
 }
@@ -188,7 +192,8 @@ async fn import_rounds(
 /// Returns whether the readable pages reach back to an action that the state had, or to the cluster's creation.
 async fn import_actions(sources: &mut Sources<'_>, latest: &MetadataHead) -> Result<bool> {
     let (raft_node, mut is_complete) = (sources.raft_node, latest.actions.is_complete);
-    for index in &latest.actions.indexes {
+    let [_, surplus_pages] = &latest.surplus_records;
+    for index in &latest.actions.indexes | surplus_pages {
         let page: Result<Vec<ActionRecord>> = sources
             .read_part(MetadataPart::Actions(index), |head| {
                 head.actions.last_version == latest.actions.last_version || head.actions.indexes.max() > Some(index)
@@ -201,6 +206,8 @@ async fn import_actions(sources: &mut Sources<'_>, latest: &MetadataHead) -> Res
                 propose_command(raft_node, TimelineCommand::ImportAction(Box::new(action))).await?;
             }
         }
+        // No index says which pages followed one this old.
+        is_complete &= latest.actions.indexes.contains(index);
     }
     Ok(is_complete)
 }

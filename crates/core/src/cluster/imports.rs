@@ -35,7 +35,8 @@ impl ClusterState {
         // After a merge of diverged logs, two logs with a common timeline can have different rounds under one number.
         let last_shared_round = last_shared_round.filter(|_| self.timelines.fork_count + head.fork_count == 0);
         shared_rounds.remove_range(last_shared_round.unwrap_or_default().0 + 1..);
-        head.collect_mirrored_rounds(MIRRORED_RECORD_COUNT) - shared_rounds
+        let [surplus_rounds, _] = &head.surplus_records;
+        (head.collect_mirrored_rounds(MIRRORED_RECORD_COUNT) | surplus_rounds) - shared_rounds
     }
 
     /// Returns the entry that imports `round`, which an aggregator has stored at any time since its end, or

@@ -166,6 +166,7 @@ impl ClusterState {
             retired_ca_count: self.access.trusted_cas.first_index,
             live_round: self.get_live_round().map(|round| RoundOpening::from_round(round).into()),
             opened_rounds: self.timelines.opened_rounds.clone(),
+            surplus_records: Default::default(),
             scheduled_at_ms: self.scheduled_at_ms.map(|at_ms| at_ms.saturating_add_signed(-self.clock_offset_ms)),
             last_confirmed_round: RoundId::default(),
         }

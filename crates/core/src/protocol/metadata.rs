@@ -8,7 +8,7 @@ use serde_bytes::ByteBuf;
 use crate::cluster::RoundOpening;
 use crate::ids::{RoundId, RoundSet, TimelineId, Version};
 
-/// Aggregators store this many pages of actions, and the records of this many recent rounds besides the kept ones.
+/// Aggregators fetch this many pages of actions, and the records of this many recent rounds besides the kept ones.
 pub const MIRRORED_RECORD_COUNT: u64 = 1024;
 /// A page has the actions of this many consecutive versions.
 pub const PAGE_VERSION_COUNT: u64 = 256;
@@ -52,6 +52,13 @@ pub struct MetadataHead {
     /// A write quorum has stored the end of this round. A later leader may hear from no such quorum.
     #[serde(default)]
     pub last_confirmed_round: RoundId,
+    /// Only in a report: the rounds and the pages that the aggregator still has, beyond those that it must store.
+    #[serde(default, skip_serializing_if = "are_empty")]
+    pub surplus_records: [RoundSet; 2],
+}
+
+fn are_empty(sets: &[RoundSet; 2]) -> bool {
+    sets.iter().all(RoundSet::is_empty)
 }
 
 /// `opened` is `None` if every number up to `last_round` was used.
