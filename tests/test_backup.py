@@ -89,6 +89,17 @@ def test_one_restored_coordinator_rejoins_a_running_cluster(cluster, workload):
     assert workload.run_round(cluster) == 2
 
 
+def test_intact_majority_elects_a_leader_beside_one_restored_coordinator(cluster, workload):
+    backup_path, coordinators = create_backup(cluster), cluster.list_nodes("coordinator")
+    workload.run_round(cluster)
+    cluster.kill_nodes(*coordinators)
+    restore_backup(cluster, backup_path, coordinators[0], "--replace").expect_success()
+    cluster.start_nodes(*coordinators)
+    workload.check_output(cluster.fetch_round(1))
+    cluster.wait_until_healthy()
+    assert workload.run_round(cluster) == 2
+
+
 def test_refused_restore_changes_nothing(start_cluster, cluster, workload):
     node, backup_path = "coordinator-0", create_backup(cluster)
     cluster.run_command("backup", "create", backup_path, site=1).expect_error(EXIT_REFUSED)

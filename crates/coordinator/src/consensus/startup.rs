@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use shardfold_core::gate::{Ballot, Decision, Floor, Gate};
+use shardfold_core::gate::{Ballot, Decision, Floor, Gate, LogPosition, Report};
 use shardfold_core::ids::NodeName;
 
 use super::network::Network;
@@ -38,6 +38,7 @@ impl RaftNode {
     async fn wait_for_gate(&self, trust_disk: bool) -> anyhow::Result<Floor> {
         let started_at = Instant::now();
         let (own_report, mut members) = self.storage.build_report().await?;
+        let own_last_log = own_report.last_log;
         let mut gate = Gate::new(self.name.clone(), own_report);
         let mut called_addresses = BTreeSet::new();
         let mut configured_addresses = self.peers.configured_addresses.clone();
@@ -74,7 +75,7 @@ impl RaftNode {
                     if name != self.name =>
                 {
                     continuities.extend(continuity.map(|continuity| (name.clone(), continuity)));
-                    gate.record_report(name, report);
+                    gate.record_report(name, discount_unused_restore(report, own_last_log, gate.get_fence_term()));
                     members = reported_members;
                 }
                 Some((name, PeerResponse::Refused(reason))) => self.peers.log_refusal(&name, reason),
@@ -95,6 +96,22 @@ impl RaftNode {
         self.set_warning(None);
         Ok(floor)
     }
+}
+
+/// Turns the report of a later `backup restore` that no leader has continued into that of an empty disk.
+///
+/// Such a disk has acknowledged nothing, and has other Raft IDs. If most coordinators have one, they elect a leader
+/// without this coordinator. Otherwise its log would be a floor that no candidate reaches.
+fn discount_unused_restore(
+    report: Report<NodeName>,
+    own_last_log: Option<LogPosition>,
+    fence_term: Option<u64>,
+) -> Report<NodeName> {
+    let is_restore = report.last_log.is_some_and(|position| position.ballot.raft_id == NO_RAFT_ID);
+    if !is_restore || report.last_log <= own_last_log {
+        return report;
+    }
+    Report { ballot: Ballot { term: fence_term.unwrap_or(0), raft_id: NO_RAFT_ID }, last_log: None, voters: None }
 }
 
 async fn request_report(
