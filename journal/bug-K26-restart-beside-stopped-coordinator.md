@@ -15,7 +15,10 @@ returns within A's lease of 900 ms, and would make safety depend on clocks. So B
 
 A restart of all coordinators with silent aggregators in two failure domains has the same form: those may be the only ones that saw a later state.
 
-**Not attempted.** With five coordinators, one dead, and a leader that reaches only one peer, the cluster stalls until the network heals. This one
-is not needed for safety. [raft-timeouts.md](raft-timeouts.md) has the setting that ends it, and why that is off.
+**Fixed: five coordinators.** With one dead and a leader that reached only one peer, the cluster stalled until the network healed: the leader's
+heartbeats kept that peer from voting in the majority that it formed with the other two. A coordinator that has reached no majority for over 2 s now sends no
+entries to the voters that it does reach. Pings decide this, so a slow disk does not cause it, unlike openraft's setting in [raft-timeouts.md](raft-timeouts.md).
+It has no effect with three coordinators, or during a change of the membership.
 
-**Test.** `test_round_commits_after_a_restart_beside_a_stopped_coordinator` is an expected failure.
+**Test.** `test_majority_of_five_replaces_a_leader_that_reaches_only_one_peer`. `test_round_commits_after_a_restart_beside_a_stopped_coordinator` is an
+expected failure.

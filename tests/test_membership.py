@@ -140,6 +140,21 @@ def test_outage_of_one_second_keeps_the_leader(start_cluster, workload):
     assert count_leaderships(cluster) == leadership_count
 
 
+def test_majority_of_five_replaces_a_leader_that_reaches_only_one_peer(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, coordinators=5, aggregators=2, isolated=True)
+    cluster.wait_until_healthy()
+    leader, (stopped, _, *unreachable) = cluster.get_leader(), list_followers(cluster)
+    cluster.kill_nodes(stopped)
+    for node in unreachable:
+        cut_links(cluster, leader, node)
+    workload.run_round(cluster)
+    assert cluster.get_leader() != leader
+
+    cluster.network.heal_partitions()
+    cluster.start_nodes(stopped)
+    cluster.wait_until_healthy()
+
+
 @pytest.mark.parametrize("blocked_count", [1, 2])
 def test_aggregators_that_reach_only_followers_commit(start_cluster, workload, blocked_count):
     cluster = start_cluster(workload.model_path, workload.sites, aggregators=2, isolated=True)

@@ -146,8 +146,8 @@ fn build_config() -> openraft::Config {
         // The restart gate makes a follower with an old disk safe, and this lets the leader send its entries again.
         allow_log_reversion: Some(true),
         // This would let a majority depose a leader that still reaches only one of its members. It is off because
-        // it turns every stall of one lease into an election, and a slow disk into no leader at all. Turn it on if
-        // partial partitions are common (journal/raft-timeouts.md).
+        // it turns every stall of one lease into an election, and a slow disk into no leader at all.
+        // `reachability` covers that case instead.
         quorum_loss_probe_interval: None,
         // The leader's fsync overlaps with the followers'.
         broadcast_submitted_on_append: Some(true),

@@ -105,6 +105,9 @@ impl RaftNetworkV2<Types> for RaftClient {
         request: AppendEntriesRequest<Types>,
         option: RPCOption,
     ) -> CallResult<AppendResult<Types>> {
+        if self.client.peers.minority.lock().contains(&self.name) {
+            return Err(build_unreachable("this coordinator reaches no majority of the voters").into());
+        }
         Ok(
             call_raft!(self, option, RaftRequest::Append(request), PeerResponse::Appended(result) => result.map_err(Into::into)),
         )

@@ -175,6 +175,8 @@ pub struct Peers {
     pub is_state_confirmed: AtomicBool,
     /// From the configuration file, which may be older than the membership.
     pub configured_addresses: Vec<String>,
+    /// The voters that this coordinator reaches, while they are too few to commit. See `reachability`.
+    pub(super) minority: Mutex<BTreeSet<NodeName>>,
     replies: Mutex<BTreeMap<NodeName, Reply>>,
     logged_refusals: Mutex<BTreeSet<String>>,
 }
@@ -188,6 +190,7 @@ impl Peers {
             replaced: CancellationToken::new(),
             is_state_confirmed: AtomicBool::new(false),
             configured_addresses,
+            minority: Mutex::default(),
             replies: Mutex::default(),
             logged_refusals: Mutex::default(),
         }

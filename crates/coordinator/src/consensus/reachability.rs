@@ -2,6 +2,8 @@
 //!
 //! Raft needs only the leader's outgoing connections, so it would keep a leader that no site or aggregator can reach.
 //! Each coordinator therefore dials the other voters, and ignores one that it cannot dial if a majority remains.
+//!
+//! A leader that reaches a minority also sends it no entries, which would keep it from voting in a majority of the others.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -11,6 +13,7 @@ use std::time::{Duration, Instant};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shardfold_core::ids::NodeName;
+use shardfold_core::protocol::view::NodeState;
 
 use super::peer::{PeerClient, PeerRequest};
 use super::{RaftNode, get_metrics};
@@ -35,6 +38,14 @@ impl Reachability {
         self.0.get(name).is_some_and(|answered_at| now - *answered_at > UNREACHABLE_AGE)
             && reachable_count + 1 > voter_count / 2
     }
+
+    /// Returns the voters that answer pings, if they are too few to commit with those that `is_answering` Raft's calls.
+    fn list_minority(&self, now: Instant, is_answering: impl Fn(&str) -> bool) -> BTreeSet<NodeName> {
+        let is_reachable = |name: &&NodeName| now - self.0[*name] <= UNREACHABLE_AGE;
+        let answer_count = self.0.keys().filter(|name| is_reachable(name) || is_answering(name)).count();
+        let has_majority = (answer_count + 1) * 2 > self.0.len() + 1;
+        self.0.keys().filter(|name| !has_majority && is_reachable(name)).cloned().collect()
+    }
 }
 
 impl RaftNode {
@@ -52,6 +63,7 @@ impl RaftNode {
                             pings.push(self.ping_voter(name, address));
                         }
                     }
+                    self.update_minority(raft);
                 }
                 Some(name) = pings.next() => drop(pinged_names.remove(&name)),
             }
@@ -67,6 +79,14 @@ impl RaftNode {
         let get_answer = |name| answers.get(name).copied().unwrap_or_else(Instant::now);
         *answers = voters.iter().map(|member| (member.name.clone(), get_answer(&member.name))).collect();
         voters
+    }
+
+    fn update_minority(&self, raft: &Raft) {
+        // A quorum of a joint membership need not be a majority of all its voters.
+        let is_joint = get_metrics(raft).membership_config.get_joint_config().len() > 1;
+        let is_answering = |name: &str| is_joint || self.peers.get_state(name) != NodeState::Down;
+        let minority = self.reachability.lock().list_minority(Instant::now(), is_answering);
+        *self.peers.minority.lock() = minority;
     }
 
     /// Returns `name` once it is no longer a voter.
