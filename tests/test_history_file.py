@@ -6,6 +6,8 @@ import re
 import struct
 import time
 
+import pytest
+
 from tests.support.command import FAILPOINTS_BINARY, wait_until
 from tests.support.polling import list_failures
 from tests.support.workload import Workload
@@ -41,6 +43,35 @@ def test_hung_read_of_a_cold_base_blocks_no_other_request(start_cluster, tmp_pat
     time.sleep(5)
     failures = list_failures([cluster.start_command("round", "decline", round_number, site=1)], 15)
     assert failures == []
+
+
+@pytest.mark.parametrize("opening", ["previous round", "stale bases", "schedule", "live base"])
+def test_hung_read_for_an_opening_blocks_no_other_request(start_cluster, tmp_path, opening):
+    """Only the first round has sites. The cold rollbacks that follow it each continue the one before."""
+    workload, node = Workload(tmp_path, [1, 2], 10_003), "coordinator-0"
+    options = {"slices": SLICE_COUNT, "coordinators": 1, "aggregators": 2}
+    cluster = start_cluster(workload.model_path, [1, 2], binary=FAILPOINTS_BINARY, **options)
+    workload.run_round(cluster)
+    for base in range(1, ROUND_COUNT):
+        cluster.run_command("model", "rollback", base).expect_success()
+    wait_for_cold_copies(cluster, 3, 2)
+    stale_options = {"updates": "deltas", "max_staleness": ROUND_COUNT}
+    if opening != "previous round":
+        live_round = cluster.open_round(base=1 if opening == "live base" else None)
+    if opening == "schedule":
+        cluster.run_command("schedule", "set", every="1h", base="latest", **stale_options).expect_success()
+    force_snapshot(cluster, node)
+    cluster.kill_nodes(node)
+    cluster.spawn_nodes([node], failpoints="coordinator-history-read=pause")
+    assert list_failures([cluster.start_command("round", "show", ROUND_COUNT)], 60) == []
+    if opening in ("stale bases", "schedule"):
+        cluster.run_command("round", "abort", live_round).expect_success()
+    if opening == "previous round":
+        cluster.start_command("round", "open")
+    elif opening == "stale bases":
+        cluster.start_command("round", "open", base=ROUND_COUNT, **stale_options)
+    time.sleep(5)
+    assert list_failures([cluster.start_command("round", "show", ROUND_COUNT)], 15) == []
 
 
 def flip_row_key(path):

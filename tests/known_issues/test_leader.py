@@ -1,15 +1,10 @@
-"""A leader that a site cannot reach, or whose read of the history file hangs."""
+"""A leader that a site cannot reach."""
 
 import time
 
 import pytest
 
-from tests.support.command import FAILPOINTS_BINARY
 from tests.support.known_bugs import check_promise, known_bug
-from tests.support.polling import list_failures
-from tests.support.workload import Workload
-from tests.test_history_file import force_snapshot
-from tests.test_long_history import ROUND_COUNT, SLICE_COUNT, wait_for_cold_copies
 
 
 @known_bug(
@@ -30,23 +25,3 @@ def test_site_that_starts_just_before_the_cutoff_is_relayed_in_time(start_cluste
     with check_promise():
         assert result.last_line.get("error") != "late"
     result.expect_success()
-
-
-@known_bug("K14", "an opening reads a cold previous round under the leader's lock")
-def test_hung_read_during_an_opening_blocks_no_other_request(start_cluster, tmp_path):
-    workload, node = Workload(tmp_path, [1, 2], 10_003), "coordinator-0"
-    options = {"slices": SLICE_COUNT, "coordinators": 1, "aggregators": 2}
-    cluster = start_cluster(workload.model_path, [1, 2], binary=FAILPOINTS_BINARY, **options)
-    workload.run_round(cluster)
-    for _ in range(ROUND_COUNT - 1):
-        cluster.run_command("model", "publish", workload.model_path).expect_success()
-    wait_for_cold_copies(cluster, 3, 2)
-    force_snapshot(cluster, node)
-    cluster.kill_nodes(node)
-    cluster.start_nodes(node, failpoints="coordinator-history-read=pause")
-    cluster.show_round(ROUND_COUNT)
-    cluster.start_command("round", "open")
-    time.sleep(5)
-    failures = list_failures([cluster.start_command("round", "show", ROUND_COUNT)], 15)
-    with check_promise():
-        assert failures == []

@@ -168,9 +168,14 @@ impl Leadership {
             self.wait_for_confirmation().await?;
         }
         let machine = &self.raft_node.storage.machine;
-        let rounds =
-            identity.map(|identity| leader::list_requested_cold_rounds(&machine.read_state(), identity, request));
-        let _rows = self.history_reader.prefetch_rounds(machine, rounds.unwrap_or_default()).await;
+        let (mut prefetched_rounds, mut _rows) = (BTreeSet::new(), Vec::new());
+        while let Some(rounds) = identity
+            .map(|identity| leader::list_requested_cold_rounds(&machine.read_state(), identity, request))
+            .filter(|rounds| !rounds.is_subset(&prefetched_rounds))
+        {
+            prefetched_rounds.extend(rounds);
+            _rows = self.history_reader.prefetch_rounds(machine, prefetched_rounds.clone()).await;
+        }
         loop {
             let handle = |decisions: &mut Decisions, state: &ClusterState, now_ms| {
                 let may_wait = tokio::time::Instant::now() < poll_deadline;

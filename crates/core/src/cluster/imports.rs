@@ -99,6 +99,9 @@ impl ClusterState {
     }
 
     fn insert_recovered_round(&mut self, round: Arc<Round>) {
+        if let Some(last_round) = self.last_round_with_sites.as_mut().filter(|_| round.has_sites()) {
+            *last_round = round.shape.round.max(*last_round);
+        }
         self.add_opened_rounds([round.shape.round.0].into());
         self.rounds.insert(round.shape.round, round);
         if let Some(last_round) = self.find_eviction_limit() {

@@ -28,6 +28,15 @@ impl ClusterState {
         self.rounds.values().rev().map(Arc::as_ref).find(|round| round.request_id == Some(request_id))
     }
 
+    /// Returns the recorded rounds that may have invited sites, newest first. Almost always the first one has.
+    pub(crate) fn iterate_rounds_with_sites(&self) -> impl Iterator<Item = RoundId> {
+        let mut rounds = self.collect_recorded_rounds();
+        if let Some(last_round) = self.last_round_with_sites {
+            rounds.remove_range(last_round.0 + 1..);
+        }
+        rounds.into_iter().rev().map(RoundId)
+    }
+
     pub(super) fn open_round(
         &mut self,
         request_id: u64,
@@ -201,6 +210,9 @@ impl ClusterState {
             self.previous_max_staleness = self.get_last_max_staleness();
             self.step_base =
                 round.step.as_ref().and(round.base).and_then(|base| self.load_manifest(base)).map(Arc::new);
+        }
+        if round.has_sites() {
+            self.last_round_with_sites = Some(round.shape.round);
         }
         self.add_opened_rounds([round.shape.round.0].into());
         self.rounds.insert(self.last_round, Arc::new(round));

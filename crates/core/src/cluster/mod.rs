@@ -143,6 +143,9 @@ pub struct ClusterState {
     /// `get_last_max_staleness` before the last round opened.
     #[serde(default)]
     previous_max_staleness: u32,
+    /// No later round has invited sites. `None` in a state of release 0.4.0, so no entry's effect depends on it.
+    #[serde(default)]
+    last_round_with_sites: Option<RoundId>,
     /// See `lost_retention`. It can differ between replicas, so no entry's effect depends on it.
     #[serde(default)]
     may_keep_all_rounds: bool,
@@ -182,6 +185,7 @@ impl Default for ClusterState {
             mismatched_rounds: Vec::new(),
             step_base: None,
             previous_max_staleness: 0,
+            last_round_with_sites: Some(RoundId::default()),
             may_keep_all_rounds: false,
         }
     }

@@ -10,6 +10,7 @@ use super::{Acceptance, OfferLimits, UpdateRules};
 use crate::chain::{Member, Members, Offer, RoundShape, SumKind, build_chain};
 use crate::digest::Digest;
 use crate::error::{Error, ErrorCode, Result};
+use crate::geometry::RoundKind;
 use crate::identity::Identity;
 use crate::ids::{RoundId, SiteId, UnixMillis, Version};
 use crate::model::{Model, ModelName};
@@ -109,6 +110,11 @@ impl Round {
 
     pub(super) fn delete_result(&mut self) {
         (self.deleted_digest, self.is_deleted, self.acceptance) = (self.compute_result_digest(), true, None);
+    }
+
+    /// Returns false for a rollback and a publish.
+    pub(crate) fn has_sites(&self) -> bool {
+        self.shape.kind == RoundKind::Average && !self.invited.is_empty()
     }
 
     /// Returns the highest ID of the accepted groups.

@@ -1,6 +1,7 @@
 //! Which updates a round admits: their kind, the bases that they were trained from, and their statistics.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -157,16 +158,28 @@ impl ClusterState {
         Ok(OfferLimits { max_weight: self.get_site(site)?.max_weight, max_norm, max_magnitude, implied_max_magnitude })
     }
 
-    pub(super) fn build_update_rules(&self, options: &RoundOptions) -> UpdateRules {
-        let (max_staleness, mut stale_bases) = (options.max_staleness, Vec::new());
+    /// Returns `UpdateRules::stale_bases` for a round with `base`. The list ends where `load_round` finds no ancestor.
+    pub(crate) fn list_stale_bases(
+        &self,
+        base: Option<RoundId>,
+        max_staleness: u32,
+        mut load_round: impl FnMut(RoundId) -> Option<Arc<Round>>,
+    ) -> Vec<RoundId> {
+        let mut stale_bases = Vec::new();
         while stale_bases.len() < max_staleness as usize
-            && let Some(Ok(round)) = stale_bases.last().copied().or(options.base).map(|id| self.load_round(id))
+            && let Some(round) = stale_bases.last().copied().or(base).and_then(&mut load_round)
             && let Some(parent) = self.find_parent_round(&round)
         {
             stale_bases.push(parent);
             stale_bases.extend(&round.update_rules.stale_bases);
         }
         stale_bases.truncate(max_staleness as usize);
+        stale_bases
+    }
+
+    pub(super) fn build_update_rules(&self, options: &RoundOptions) -> UpdateRules {
+        let max_staleness = options.max_staleness;
+        let stale_bases = self.list_stale_bases(options.base, max_staleness, |id| self.load_round(id).ok());
         let kind = options.get_update_kind();
         let is_kind_required = self.has_feature_version(FeatureVersion::V4) && options.is_kind_required;
         UpdateRules { kind, is_kind_required, max_staleness, stale_bases, stale_members: BTreeMap::new() }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use super::Leader;
 use super::aggregators::{Aggregator, Liveness};
 use super::placement::{Shares, SizedPlanner};
+use super::round_options::omit_stale_bases;
 use super::step::load_step_inputs;
 use crate::chain::{SumKey, SumKind, SumName};
 use crate::cluster::{Acceptance, ClusterState, Round};
@@ -221,7 +222,7 @@ impl ClusterState {
     /// Returns the schedule's next round, or else a round of all sites.
     pub(super) fn predict_round(&self) -> Round {
         let round = match &self.schedule {
-            Some(schedule) => self.build_scheduled_round(schedule),
+            Some(schedule) => self.build_scheduled_round(&omit_stale_bases(schedule)),
             None => self.build_round(&RoundOptions {
                 cutoff_ms: 1,
                 deadline_ms: 1,

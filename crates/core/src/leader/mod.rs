@@ -420,9 +420,10 @@ impl Leader {
             return;
         }
         // `status` shows the error.
-        if round_options::build_checked_round(state, schedule)
-            .and_then(|round| self.claim_capacity(state, &round))
-            .is_ok()
+        if cold::has_scheduled_bases(state, schedule)
+            && round_options::build_checked_round(state, schedule)
+                .and_then(|round| self.claim_capacity(state, &round))
+                .is_ok()
         {
             let (last_round, deleted_base) = (state.last_round, state.get_last_committed_round());
             let gradient_base = crate::step::GradientBase::Served;

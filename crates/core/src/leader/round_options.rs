@@ -2,8 +2,6 @@
 
 use crate::cluster::{ClusterState, MAX_STALENESS, Round};
 use crate::error::{Error, ErrorCode, Result};
-use crate::geometry::RoundKind;
-use crate::ids::RoundId;
 use crate::protocol::control::{RoundOptions, Schedule};
 use crate::step::{Optimizer, UpdateKind};
 
@@ -15,10 +13,17 @@ pub(super) fn check_new_options(state: &ClusterState, options: &RoundOptions, ha
     message.map_or(Ok(()), |message| Err(Error::new(ErrorCode::InvalidArgument, message)))
 }
 
+/// For a round that is only checked or predicted. Its stale bases affect neither, and may be cold.
+pub(super) fn omit_stale_bases(schedule: &Schedule) -> Schedule {
+    let mut schedule = schedule.clone();
+    schedule.options.max_staleness = 0;
+    schedule
+}
+
 /// Returns the schedule's next round, unless a change of the model has invalidated its options.
 pub(super) fn build_checked_round(state: &ClusterState, schedule: &Schedule) -> Result<Round> {
     schedule.options.optimizer.iter().try_for_each(|optimizer| state.check_unstepped_globs(optimizer))?;
-    state.build_scheduled_round(schedule)
+    state.build_scheduled_round(&omit_stale_bases(schedule))
 }
 
 fn describe_invalid_staleness(options: &RoundOptions, has_base: bool) -> Option<String> {
@@ -49,8 +54,8 @@ fn describe_omission(state: &ClusterState, options: &RoundOptions) -> Option<Str
         describe_difference("the schedule".into(), options.optimizer.as_ref(), options.get_update_kind())
     });
     scheduled.or_else(|| {
-        let mut rounds = state.collect_recorded_rounds().into_iter().flat_map(|id| state.load_round(RoundId(id)));
-        let round = rounds.rfind(|round| round.shape.kind == RoundKind::Average && !round.invited.is_empty())?;
+        let round =
+            state.iterate_rounds_with_sites().flat_map(|id| state.load_round(id)).find(|round| round.has_sites())?;
         describe_difference(format!("round {}", round.shape.round), round.get_optimizer(), round.get_update_kind())
     })
 }

@@ -10,6 +10,7 @@ mod reads;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use findings::{Finding, Findings};
+pub(super) use prefetch::has_scheduled_bases;
 pub use prefetch::list_requested_cold_rounds;
 use reads::ColdReads;
 
@@ -240,7 +241,11 @@ impl Leader {
         cold.reads.remove_unneeded_rounds(&cold.kept, now);
         let base = state.get_live_round().and_then(|round| round.base).filter(|base| cold.kept.contains(base.0));
         if cold.base.as_ref().map(|manifest| manifest.name.round) != base {
-            cold.base = base.and_then(|base| state.load_manifest(base));
+            // The state has the manifest of a step's base. Any other base is listed once it is read.
+            let is_step = state.get_live_round().is_some_and(|round| round.step.is_some());
+            let loaded = base.filter(|&base| is_step || state.history.is_in_memory(base));
+            aggregators.is_inventory_changed |= loaded != base;
+            cold.base = loaded.and_then(|base| state.load_manifest(base));
         }
         let batches = cold.check_batch.manifests.iter().chain(&cold.repair_batch.manifests);
         let manifests = batches.chain(cold.reads.iterate_manifests()).chain(&cold.base);

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::cluster::ClusterState;
+use crate::cluster::{ClusterState, MAX_STALENESS};
 use crate::identity::Identity;
 use crate::ids::RoundId;
 use crate::leader::Leader;
@@ -20,18 +20,46 @@ fn find_frozen_round(state: &ClusterState, id: RoundId) -> Option<RoundId> {
     model.frozen.map(|_| model.origin)
 }
 
+fn is_in_memory(state: &ClusterState, id: RoundId) -> bool {
+    !state.is_cold(id) || state.history.is_in_memory(id)
+}
+
+/// Returns `base` and the ancestors that an opening loads, up to the first that is not in memory.
+fn list_base_rounds(state: &ClusterState, base: Option<RoundId>, max_staleness: u32) -> Vec<RoundId> {
+    let mut rounds = Vec::from_iter(base);
+    state.list_stale_bases(base, max_staleness.min(MAX_STALENESS), |id| {
+        rounds.push(id);
+        is_in_memory(state, id).then(|| state.load_round(id).ok())?
+    });
+    rounds
+}
+
+fn list_scheduled_bases(state: &ClusterState, Schedule { options, is_base_latest, .. }: &Schedule) -> Vec<RoundId> {
+    let base = if *is_base_latest { state.get_latest_kept_round() } else { options.base };
+    list_base_rounds(state, base, options.max_staleness)
+}
+
+/// Returns whether the schedule's next round can be built without disk I/O.
+pub(in crate::leader) fn has_scheduled_bases(state: &ClusterState, schedule: &Schedule) -> bool {
+    list_scheduled_bases(state, schedule).into_iter().all(|id| is_in_memory(state, id))
+}
+
 /// Returns the rounds that the status, the next opening and the next download are likely to load.
 fn iterate_current_rounds(state: &ClusterState) -> impl Iterator<Item = RoundId> {
     let unarchived = state.archives.iter().flat_map(|archive| state.collect_unarchived_rounds(&archive.destination));
-    let scheduled_base = state.schedule.as_ref().and_then(|schedule| schedule.options.base);
+    let scheduled_bases = state.schedule.iter().flat_map(|schedule| match state.get_live_round() {
+        Some(_) => Vec::from_iter(schedule.options.base),
+        None => list_scheduled_bases(state, schedule),
+    });
     let live_base = state.get_live_round().and_then(|round| round.base);
     let frozen_round = find_frozen_round(state, RoundId(u64::MAX));
-    let others =
-        [state.get_last_committed_round(), state.get_latest_kept_round(), scheduled_base, live_base, frozen_round];
-    unarchived.filter_map(|rounds| rounds.min().map(RoundId)).chain(others.into_iter().flatten())
+    let others = [state.get_last_committed_round(), state.get_latest_kept_round(), live_base, frozen_round];
+    unarchived.filter_map(|rounds| rounds.min().map(RoundId)).chain(others.into_iter().flatten()).chain(scheduled_bases)
 }
 
 /// Returns the cold rounds that `Leader::handle_request` loads for `request`.
+///
+/// Once those are in memory, another call may return more.
 pub fn list_requested_cold_rounds(state: &ClusterState, identity: &Identity, request: &Request) -> BTreeSet<RoundId> {
     match request {
         Request::Offer { round, .. }
@@ -46,8 +74,13 @@ pub fn list_requested_cold_rounds(state: &ClusterState, identity: &Identity, req
         | Request::OpenRollback { base: round, .. }
         | Request::OpenStateImport { base: round, .. } => select_cold_rounds(state, [*round]),
         Request::ChangeArchive { change: ArchiveChange::Record(name), .. } => select_cold_rounds(state, [name.round]),
-        Request::OpenRound { options, .. } | Request::SetSchedule(Some(Schedule { options, .. })) => {
-            select_cold_rounds(state, options.base)
+        Request::OpenRound { options, .. } => {
+            let bases = list_base_rounds(state, options.base, options.max_staleness);
+            select_cold_rounds(state, bases.into_iter().chain(state.iterate_rounds_with_sites().next()))
+        }
+        Request::SetSchedule(Some(schedule)) => {
+            let bases = list_scheduled_bases(state, schedule).into_iter().chain(schedule.options.base);
+            select_cold_rounds(state, bases.chain(state.iterate_rounds_with_sites().next()))
         }
         Request::GetDownload { selector, .. } => {
             let id = match *selector {
