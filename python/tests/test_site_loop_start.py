@@ -132,6 +132,34 @@ def test_each_iteration_starts_from_the_frozen_values(operator, client, device):
             base = operator.wait_for_round(round)["round"]
 
 
+def test_skip_frozen_loads_the_frozen_tensors_of_a_later_model(operator, client):
+    def build_tensors(value, size=4):
+        return {"body": np.full(size, value, np.float32), "head": np.full(4, value, np.float32)}
+
+    def resize_model(description):
+        tensors = build_tensors(9, description["frozen"][0]["shape"][0])
+        return tensors if len(tensors["body"]) < 8 else {"head": tensors["head"]}
+
+    def train_from(base):
+        round = open_round(operator, base)
+        next(iter(loop))
+        start = {name: array[0] for name, array in loop.model.items()}
+        loop.model["head"] += 5
+        loop.submit()
+        operator.wait_for_round(round)
+        return start
+
+    base = publish_model(operator, build_tensors(1), freeze="body")
+    with shardfold.SiteLoop(client, build_tensors(7), skip_frozen=True, resize=resize_model) as loop:
+        assert train_from(base) == {"body": 7, "head": 1}
+        assert train_from(publish_model(operator, build_tensors(2), freeze="body")) == {"body": 2, "head": 2}
+        assert train_from(publish_model(operator, build_tensors(3, 6), freeze="body")) == {
+            "body": 3,
+            "head": 3,
+        }
+        assert train_from(publish_model(operator, build_tensors(4, 8), freeze="body")) == {"head": 4}
+
+
 @pytest.mark.parametrize("option", ["freeze", "copy"])
 def test_float32_site_loads_16_bit_tensors_that_are_not_averaged(operator, client, option):
     published = {"head": torch.ones(4).bfloat16(), option: torch.rand(4).bfloat16()}

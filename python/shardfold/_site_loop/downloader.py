@@ -48,6 +48,8 @@ class Downloader:
         self._worker = worker
         self._tied = tied
         self._skip_frozen = skip_frozen
+        self._first_origin: int | None = None
+        self._is_resized = False
         self._options = options
         self._on_change = on_change
         self._executor = ThreadPoolExecutor(1, "shardfold-download")
@@ -55,6 +57,9 @@ class Downloader:
     def close(self) -> None:
         self._worker.cancellation.set()
         self._executor.shutdown()
+
+    def record_resize(self) -> None:
+        self._is_resized = True
 
     def cancel_download(self) -> None:
         self._worker.cancellation.set()
@@ -93,7 +98,7 @@ class Downloader:
         self.has_found_round = True
         description = self.description = client.describe_model(result.round)
         is_new_model = previous is None or previous.description["origin"] != description["origin"]
-        has_frozen = is_new_model and not self._skip_frozen
+        has_frozen = is_new_model and not self._may_skip_frozen(shards, description)
         result = result if has_frozen else result.skip_frozen_tensors()
         copies = self._find_resharded_copies(shards, {**description["tied"], **self._tied})
         result, local_description = result.add_ties(copies), separate_copies(description, copies)
@@ -112,6 +117,18 @@ class Downloader:
             client._write_result(result, buffers, collective, **self._options)
         opened_at_ms = client.get_round(result.round)["opened_at_ms"]
         return Base(result.round, opened_at_ms, description, buffers, local_description)
+
+    def _may_skip_frozen(self, shards: Shards, description: ModelDescription) -> bool:
+        """The site has loaded the frozen tensors itself only for the model with which the loop started."""
+        if self._first_origin is None:
+            self._first_origin = description["origin"]
+        if not self._skip_frozen or (description["origin"] == self._first_origin and not self._is_resized):
+            return self._skip_frozen
+        has_frozen = LocalModel(shards, description, self._tied).has_frozen_tensors
+        with self._worker.client._start_collective(shards, self._worker.group) as collective:
+            if collective is None:
+                return not has_frozen()
+            return not any(collective.exchange.gather_results("the search for frozen tensors", has_frozen))
 
     def _find_resharded_copies(self, shards: Shards, tied: Mapping[str, str]) -> dict[str, str]:
         with self._worker.client._start_collective(shards, self._worker.group) as collective:

@@ -366,6 +366,7 @@ class SiteLoop:
         logger.info("Resizing the model to that of round %d", description["origin"])
         resized_model, self._resized_origin = self._resize(description), description["origin"]
         self.model = self.model if resized_model is None else resized_model
+        self._downloader.record_resize()
 
     def _check_ties(self, description: ModelDescription) -> None:
         if self._tied:

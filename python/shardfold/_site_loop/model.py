@@ -137,6 +137,9 @@ class LocalModel:
                 buffers[stored_name] = allocate_buffer(spec, is_torch_tensor(self._shards[name]))
         return Shards(buffers, self.parts)
 
+    def has_frozen_tensors(self) -> bool:
+        return not self.frozen_names.isdisjoint(self._local_names)
+
     def check_frozen_shapes(self) -> None:
         """A download does not check the tensors that it skips."""
         for stored_name in self.frozen_names & self._local_names.keys():
