@@ -14,3 +14,4 @@ in memory does not fit.
 `test_rank_that_cannot_save_its_old_values_fails_all_and_keeps_them` in test_ranks.py. Both fail with 0.4.0.
 
 **Cost.** `TMPDIR` needs room for the target's tensors in host memory, and Ctrl-C waits for the restoration. `restore_on_error=False` avoids both.
+A fetch of 268 MB took 0.51 to 0.61 s instead of 0.25 to 0.34 s, in four alternating runs over loopback with the file on ext4, on 4 busy cores.
