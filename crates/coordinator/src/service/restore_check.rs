@@ -229,7 +229,7 @@ impl RestoreCheck {
             return Ok(Response::Pending);
         }
         let start_task = || {
-            let outdated = collect_hellos().into_iter().find(|(_, hello)| hello.feature_version < FeatureVersion::V4);
+            let outdated = collect_hellos().into_iter().find(|(_, hello)| hello.feature_version < FeatureVersion::V5);
             let (reports, continuity) = (self.reports.borrow().clone(), *self.continuity.lock());
             let findings = Findings { reports, continuity, outdated_node: outdated.map(|(name, _)| name) };
             let task = tokio::spawn(recover_state(self.raft_node.clone(), findings, caller.clone(), options));

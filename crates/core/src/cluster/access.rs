@@ -109,7 +109,7 @@ impl ClusterState {
     }
 
     /// Generations follow the time in seconds, so that a restored log neither reuses nor fails to revoke a lost one.
-    fn compute_min_generation(&self) -> u32 {
+    pub(super) fn compute_min_generation(&self) -> u32 {
         if self.is_upgraded() { (self.applied_at_ms / 1000).min(MAX_TIMED_GENERATION) as u32 } else { 0 }
     }
 

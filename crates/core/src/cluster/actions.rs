@@ -135,6 +135,7 @@ impl ClusterState {
         RecordGaps {
             missing_rounds: runs.map(|run| (run[0], run[run.len() - 1])).collect(),
             action_gaps_at_ms: self.timelines.action_gaps_at_ms.iter().copied().collect(),
+            last_skipped_round: self.timelines.skipped_log.get_last_round(),
         }
     }
 }

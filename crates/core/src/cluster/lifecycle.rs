@@ -342,6 +342,10 @@ impl ClusterState {
                 return Err(Error::new(ErrorCode::Expired, format!("round {id} is deleted")));
             }
             RoundChange::Delete => {
+                if self.has_feature_version(FeatureVersion::V5) && round.state == RoundState::Committed {
+                    self.deleted_rounds.insert(id.0);
+                    self.deleted_rounds.optimize();
+                }
                 self.delete_round(id);
                 return Ok(());
             }

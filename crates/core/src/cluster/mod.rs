@@ -67,7 +67,7 @@ use crate::chain::SumName;
 use crate::error::{Error, ErrorCode, Result};
 use crate::failure_domain::are_independent;
 use crate::identity::Revocations;
-use crate::ids::{NodeName, RoundId, SiteId, UnixMillis, Version};
+use crate::ids::{NodeName, RoundId, RoundSet, SiteId, UnixMillis, Version};
 use crate::model::Model;
 use crate::protocol::access::{CertificateRecord, TrustedCas};
 use crate::protocol::control::Schedule;
@@ -146,6 +146,9 @@ pub struct ClusterState {
     /// No later round has invited sites. `None` in a state of release 0.4.0, so no entry's effect depends on it.
     #[serde(default)]
     last_round_with_sites: Option<RoundId>,
+    /// The rounds that `round delete` has removed since feature version 5. Those that retention has removed are not among them.
+    #[serde(default, skip_serializing_if = "RoundSet::is_empty")]
+    deleted_rounds: RoundSet,
     /// See `lost_retention`. It can differ between replicas, so no entry's effect depends on it.
     #[serde(default)]
     may_keep_all_rounds: bool,
@@ -186,6 +189,7 @@ impl Default for ClusterState {
             step_base: None,
             previous_max_staleness: 0,
             last_round_with_sites: Some(RoundId::default()),
+            deleted_rounds: RoundSet::new(),
             may_keep_all_rounds: false,
         }
     }

@@ -168,7 +168,7 @@ impl ClusterState {
             timeline,
             source: lost_logs.first().cloned(),
             has_silent_aggregator: !skipped_aggregators.is_empty(),
-            feature_version: FeatureVersion::V4,
+            feature_version: FeatureVersion::V5,
             has_action_gap: !skipped_aggregators.is_empty(),
             discarded_rounds: Vec::new(),
             skipped_aggregators: skipped_aggregators.clone(),
@@ -199,7 +199,7 @@ impl ClusterState {
         }
         self.end_live_rounds(&possibly_committed);
         let mut revocations = LostRevocations::default();
-        if let Some((head, configuration)) = source {
+        if let Some((head, mut configuration)) = source {
             let position = Position { timeline, version: self.version };
             let keys = if is_v4 { self.merge_setting_changes(&configuration, position) } else { BTreeSet::new() };
             let lost_settings = if has_forked { LostSettings::Listed(keys) } else { LostSettings::All };
@@ -217,6 +217,14 @@ impl ClusterState {
                 self.merge_unnamed_models(&configuration.models);
             }
             self.merge_round_sets(&head.rounds, has_forked);
+            if self.has_feature_version(FeatureVersion::V5) {
+                let discarded: RoundSet = recovery.discarded_rounds.iter().map(|id| id.0).collect();
+                self.merge_deletions(&(&head.rounds.deleted - &discarded));
+                if has_forked && !self.collect_kept_rounds().is_subset(&(&head.rounds.kept - discarded)) {
+                    self.defer_removals(&mut configuration);
+                }
+                self.restore_max_staleness(head.live_round.as_ref().map(|round| round.update_rules.max_staleness));
+            }
             self.merge_timelines(&head, &configuration.timelines);
             self.merge_configuration(configuration, &lost_settings);
             if is_v4 {
@@ -288,9 +296,40 @@ impl ClusterState {
         }
     }
 
+    /// Repeats the lost log's `round delete` commands, because the aggregators of that log have deleted their copies.
+    fn merge_deletions(&mut self, deleted: &RoundSet) {
+        for id in (deleted & self.collect_kept_rounds()).into_iter().rev().map(RoundId) {
+            if !self.is_pinned(id) && !self.has_needed_frozen_tensors(id) {
+                self.delete_round(id);
+            }
+        }
+        self.deleted_rounds |= deleted - self.collect_kept_rounds();
+    }
+
+    /// Turns the removals of aggregators in `other` into drains. The lost log checked them only against its own rounds,
+    /// and each aggregator that has run with this log may have the last copies of the others.
+    fn defer_removals(&mut self, other: &mut Configuration) {
+        for (name, node) in &mut self.nodes {
+            if node.spec.role == NodeRole::Aggregator
+                && !self.timelines.skipped_log.has_aggregator(name)
+                && other.revocations.removed_nodes.remove(name)
+            {
+                node.is_draining = true;
+                self.timelines.deferred_removals.insert(name.clone());
+            }
+        }
+    }
+
+    /// Returns the aggregators that `defer_removals` has kept, and that are neither removed nor added again since.
+    pub(crate) fn iterate_deferred_removals(&self) -> impl Iterator<Item = &NodeName> {
+        let is_draining = |name: &&NodeName| self.nodes.get(*name).is_some_and(|node| node.is_draining);
+        self.timelines.deferred_removals.iter().filter(is_draining)
+    }
+
     fn merge_timelines(&mut self, head: &MetadataHead, other: &Timelines) {
         self.timelines.action_gaps_at_ms.extend(&other.action_gaps_at_ms);
         self.timelines.skipped_log.merge_rounds(&other.skipped_log);
+        self.timelines.deferred_removals.extend(other.deferred_removals.iter().cloned());
         let last_ended_round = RoundId(head.rounds.committed.max().unwrap_or_default());
         let head_end = TimelineEnd { version: head.position.version, last_ended_round, is_recovered: true };
         for (&timeline, &end) in other.ends.iter().chain([(&head.position.timeline, &head_end)]) {

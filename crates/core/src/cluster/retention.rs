@@ -129,7 +129,7 @@ impl ClusterState {
         };
         let mut unrecorded = self.collect_opened_rounds() - recorded;
         unrecorded.optimize();
-        RoundSets { committed, kept, pinned, hidden, unrecorded }
+        RoundSets { committed, kept, pinned, hidden, unrecorded, deleted: self.deleted_rounds.clone() }
     }
 
     /// Returns the rounds that have a record, hot or cold.

@@ -121,14 +121,17 @@ impl ClusterState {
     pub(super) fn revoke_site(&mut self, id: SiteId) -> Result<()> {
         let is_revoked = self.get_site(id)?.is_revoked;
         self.record_access_event(Change::RevokeSite(id));
-        if is_revoked {
+        // A lost log may have admitted the site again, with any generation up to the current time.
+        let min_generation = self.has_feature_version(FeatureVersion::V5).then(|| self.compute_min_generation());
+        if is_revoked && min_generation.is_none() {
             return Ok(());
         }
         let site = self.sites.entry(id).or_default();
         (site.is_revoked, site.invitation) = (true, None);
-        *self.revocations.site_generations.entry(id).or_default() += 1;
+        let generation = self.revocations.site_generations.entry(id).or_default();
+        *generation = min_generation.unwrap_or(0).max(*generation) + 1;
         self.revocations_changed_at = self.version;
-        if self.get_live_round().is_none_or(|round| round.shape.kind.is_publish()) {
+        if is_revoked || self.get_live_round().is_none_or(|round| round.shape.kind.is_publish()) {
             return Ok(());
         }
         self.update_round(self.last_round, |round, version| {

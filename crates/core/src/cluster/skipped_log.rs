@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::ClusterState;
+use super::{ClusterState, FeatureVersion};
 use crate::error::{Error, ErrorCode, Result};
 use crate::ids::{NodeName, RoundId, RoundSet, UnixMillis};
 use crate::protocol::metadata::{MIRRORED_RECORD_COUNT, expand_opened_rounds};
@@ -26,6 +26,15 @@ pub(super) struct SkippedLog {
 impl SkippedLog {
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
+    }
+
+    pub fn has_aggregator(&self, name: &str) -> bool {
+        self.aggregators.contains(name)
+    }
+
+    /// Returns the highest number that a round which only the skipped aggregators know can have.
+    pub fn get_last_round(&self) -> Option<RoundId> {
+        (!self.aggregators.is_empty()).then_some(self.last_round)
     }
 
     pub fn merge_rounds(&mut self, other: &Self) {
@@ -54,10 +63,15 @@ impl ClusterState {
 
     /// Ends a recovery for which exactly `aggregators` have not reported.
     pub(super) fn skip_aggregators(&mut self, aggregators: BTreeSet<NodeName>, wall_time_ms: UnixMillis) {
+        // A round or an action takes over 1 ms, so no log's numbers overtake the clock, even after a skip of its own.
+        let compute_bound = |last: u64| if wall_time_ms > last { wall_time_ms } else { last + wall_time_ms };
+        if !aggregators.is_empty() && self.has_feature_version(FeatureVersion::V5) {
+            let last_version = &mut self.actions.pages.last_version;
+            last_version.0 = compute_bound(last_version.0);
+        }
         let (skipped, last_round) = (&mut self.timelines.skipped_log, self.last_round.0);
         if !aggregators.is_empty() {
-            // A round takes over 1 ms, so no log's numbers overtake the clock, even after a skip of its own.
-            let bound = if wall_time_ms > last_round { wall_time_ms } else { last_round + wall_time_ms };
+            let bound = compute_bound(last_round);
             skipped.last_round = skipped.last_round.max(RoundId(bound));
             skipped.first_rounds.insert_range(last_round + 1..=bound.min(last_round + MIRRORED_RECORD_COUNT));
             skipped.first_rounds.optimize();
@@ -74,8 +88,7 @@ impl ClusterState {
 
     /// Returns whether a skipped aggregator may have seen a commit after the round `id`, or a reason to keep that round.
     pub(super) fn precedes_skipped_log(&self, id: RoundId) -> bool {
-        let skipped = &self.timelines.skipped_log;
-        !skipped.aggregators.is_empty() && id <= skipped.last_round
+        Some(id) <= self.timelines.skipped_log.get_last_round()
     }
 
     /// Returns the rounds without a record whose commit a skipped aggregator may have. Their sums must stay.

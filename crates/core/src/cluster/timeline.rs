@@ -66,6 +66,9 @@ pub(crate) struct Timelines {
     pub(super) setting_changes: SettingChanges,
     #[serde(default, skip_serializing_if = "SkippedLog::is_empty")]
     pub(super) skipped_log: SkippedLog,
+    /// The aggregators that a lost log removed, and that a merge has only drained.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(super) deferred_removals: BTreeSet<NodeName>,
     /// See `MetadataHead::opened_rounds`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) opened_rounds: Option<RoundSet>,

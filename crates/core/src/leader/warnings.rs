@@ -64,6 +64,11 @@ impl Leader {
                  of them"
             )
         }));
+        warnings.extend(format_list(state.iterate_deferred_removals()).map(|names| {
+            format!(
+                "a merged log had removed {names}, which may hold later rounds; `node remove` each of them once it is drained"
+            )
+        }));
         warnings.extend(status.outliers.as_ref().and_then(super::outliers::describe_outliers));
         warnings.extend(format_list(state.iterate_mismatched_rounds()).map(|rounds| {
             format!("a recovery by release 0.2.0 lost the model of these rounds, so they are unreadable: {rounds}; `round delete` them")

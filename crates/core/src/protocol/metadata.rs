@@ -107,6 +107,9 @@ pub struct RoundSets {
     /// Rounds that have ended and have no record. Each of them may have committed.
     #[serde(default)]
     pub unrecorded: RoundSet,
+    /// Rounds that `round delete` has removed.
+    #[serde(default, skip_serializing_if = "RoundSet::is_empty")]
+    pub deleted: RoundSet,
 }
 
 /// Aggregators store the parts without decoding them.

@@ -38,6 +38,9 @@ pub struct RecordGaps {
     pub missing_rounds: Vec<(RoundId, RoundId)>,
     /// The time of each recovery before which actions may be missing.
     pub action_gaps_at_ms: Vec<UnixMillis>,
+    /// Up to this number, the aggregators that a recovery skipped can still add records of rounds.
+    #[serde(default)]
+    pub last_skipped_round: Option<RoundId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

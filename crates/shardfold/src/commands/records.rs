@@ -89,13 +89,22 @@ pub async fn run_audit_command(command: AuditCommand, context: &Context) -> Comm
             .map_err(|error| build_file_error("write", Path::new("standard output"), error))
     };
     let last = match command {
-        AuditCommand::Rounds { mut after } => loop {
-            let page = client.list_round_records(after).await?;
-            page.iter()
-                .try_for_each(|record| print_record(serde_json::to_string(record), format_round_record(record)))?;
-            let Some(last) = page.last() else { break after.0 };
-            after = last.round;
-        },
+        AuditCommand::Rounds { mut after } => {
+            let last_skipped_round = client.get_record_gaps().await?.last_skipped_round;
+            // The next export must start before each number that a merge can still fill.
+            let mut cursor = after;
+            loop {
+                let page = client.list_round_records(after).await?;
+                for record in &page {
+                    print_record(serde_json::to_string(record), format_round_record(record))?;
+                    if record.round.0 == cursor.0 + 1 || Some(cursor) >= last_skipped_round {
+                        cursor = record.round;
+                    }
+                }
+                let Some(last) = page.last() else { break cursor.0 };
+                after = last.round;
+            }
+        }
         AuditCommand::Actions { mut after } => loop {
             let page = client.list_actions(after).await?;
             page.iter().try_for_each(|record| print_record(serde_json::to_string(record), format_action(record)))?;

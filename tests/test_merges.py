@@ -1,0 +1,119 @@
+"""What a recovery keeps of retention, deletions, removals, revocations and exports."""
+
+import pytest
+
+from tests.support.command import wait_until
+from tests.support.recovery import (
+    LostPeriod,
+    recover_after_all_reports,
+    restore_coordinators,
+    save_coordinators,
+    wait_for_stored_heads,
+    wait_for_warning,
+)
+from tests.test_backup import publish_rounds
+from tests.test_diverged_logs import lose_changes
+from tests.test_keys import copy_file, expect_refusal
+
+
+def list_kept_rounds(cluster):
+    rounds = cluster.run_command("round", "list").expect_success()["rounds"]
+    return [entry["round"] for entry in rounds if entry["state"] == "committed" and not entry["is_deleted"]]
+
+
+@pytest.mark.parametrize("last_round", ["live", "rollback"])
+def test_recovery_keeps_the_stale_bases(start_cluster, workload, last_round):
+    cluster = start_cluster(workload.model_path, workload.sites, aggregators=2, keep_rounds=100)
+    publish_rounds(cluster, workload.model_path, 4)
+    snapshots = save_coordinators(cluster)
+    options = {"base": 4, "optimizer": "sgd", "updates": "deltas", "max_staleness": 2}
+    assert cluster.open_round([1], min_sites=1, **options) == 5
+    if last_round == "rollback":
+        cluster.submit_update(1, workload.paths[1], 5, base=4, updates="deltas").expect_success()
+        assert cluster.run_command("model", "rollback", 5).expect_success()["round"] == 6
+    head = (5, False) if last_round == "live" else (6, True)
+    wait_for_stored_heads(cluster, cluster.list_nodes("aggregator"), *head)
+    restore_coordinators(cluster, snapshots)
+    recover_after_all_reports(cluster)
+
+    expected = list_kept_rounds(cluster)[-3:]
+    cluster.run_command("settings", "set", keep_rounds=1).expect_success()
+    wait_until(lambda: list_kept_rounds(cluster), "deletion of round 1", lambda kept: 1 not in kept)
+    assert list_kept_rounds(cluster) == expected
+
+
+def test_merge_keeps_a_deleted_round_deleted_unless_it_is_pinned(cluster, workload):
+    publish_rounds(cluster, workload.model_path, 3)
+    with lose_changes(cluster) as period:
+        for round_number in (1, 3):
+            cluster.run_command("round", "delete", round_number).expect_success()
+    cluster.run_command("round", "pin", 1).expect_success()
+    period.recover_with_current_nodes()
+    assert list_kept_rounds(cluster) == [1, 2]
+    assert cluster.run_command("fetch", cluster.get_output_path(), site=1).expect_success()["round"] == 2
+
+
+def test_merge_drains_the_removed_holders_of_a_later_round(cluster, workload):
+    period = LostPeriod(cluster)
+    for node in period.stale_nodes:
+        cluster.run_command("node", "remove", node).expect_success()
+    period.restore_without_current_nodes()
+    later = workload.run_round(cluster)
+    period.recover_with_current_nodes()
+    workload.check_output(cluster.fetch_round(later))
+
+    wait_for_warning(cluster, f"had removed {', '.join(period.stale_nodes)}")
+    for node in period.stale_nodes:
+        wait_until(
+            cluster.get_status,
+            f"drain of {node}",
+            lambda status, node=node: (
+                {entry["name"]: entry["state"] for entry in status["nodes"]}[node] == "drained"
+            ),
+        )
+        cluster.run_command("node", "remove", node).expect_success()
+    cluster.wait_until_healthy()
+    workload.check_output(cluster.fetch_round(later))
+
+
+@pytest.mark.parametrize("is_revoked_in_backup", [False, True])
+def test_revocation_covers_a_site_key_of_a_skipped_log(cluster, is_revoked_in_backup):
+    if is_revoked_in_backup:
+        cluster.run_command("site", "revoke", 4).expect_success()
+    directory = cluster.get_output_path("")
+    directory.mkdir()
+    with lose_changes(cluster):
+        cluster.run_command("site", "revoke", 4).expect_success()
+        cluster.run_command("site", "add", 4, output_directory=directory).expect_success()
+    leaked = copy_file(cluster, next(directory.glob("*.toml")))
+    cluster.run_command("site", "revoke", 4).expect_success()
+    cluster.run_command("site", "add", 4).expect_success()
+    expect_refusal(cluster, leaked)
+
+
+def test_incremental_exports_miss_no_record_around_a_skip(cluster, workload):
+    cursors, exported = {"rounds": 0, "actions": 0}, {"rounds": [], "actions": []}
+
+    def export_records():
+        for kind, after in cursors.items():
+            *records, summary = cluster.run_command("audit", kind, after=after).lines
+            exported[kind] += records
+            cursors[kind] = summary["after"]
+
+    with lose_changes(cluster) as period:
+        publish_rounds(cluster, workload.model_path, 4)
+        export_records()
+        publish_rounds(cluster, workload.model_path, 1)
+    cluster.run_command("site", "revoke", 4).expect_success()
+    publish_rounds(cluster, workload.model_path, 1)
+    export_records()
+    period.recover_with_current_nodes()
+    cluster.wait_until_healthy()
+    export_records()
+
+    for kind, key in [("rounds", "round"), ("actions", "entry")]:
+        known = [record[key] for record in exported[kind]]
+        assert [
+            line for line in cluster.run_command("audit", kind).lines[:-1] if line[key] not in known
+        ] == []
+    assert cursors["rounds"] == exported["rounds"][-1]["round"]
