@@ -9,7 +9,6 @@ from tests.support.recovery import (
     restore_coordinators,
     save_coordinators,
     wait_for_stored_heads,
-    wait_for_warning,
 )
 from tests.test_backup import publish_rounds
 from tests.test_diverged_logs import lose_changes
@@ -62,7 +61,8 @@ def test_merge_drains_the_removed_holders_of_a_later_round(cluster, workload):
     period.recover_with_current_nodes()
     workload.check_output(cluster.fetch_round(later))
 
-    wait_for_warning(cluster, f"had removed {', '.join(period.stale_nodes)}")
+    expected = f"had removed {', '.join(period.stale_nodes)}"
+    assert any(expected in line for line in cluster.get_status()["warnings"])
     for node in period.stale_nodes:
         wait_until(
             cluster.get_status,

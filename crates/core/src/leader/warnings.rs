@@ -43,7 +43,13 @@ impl Leader {
                 "cannot write to their disks; free space or replace the disks",
             ],
         ));
-        let unreachable = aggregators.filter(|entry| entry.is_up() && entry.is_excluded());
+        let restarting = aggregators.clone().filter(|entry| entry.is_restarting_repeatedly());
+        warnings.extend(
+            format_list(restarting.map(|entry| &entry.spec.name))
+                .map(|names| format!("{names} restarted repeatedly during the live round; check the logs")),
+        );
+        let unreachable =
+            aggregators.filter(|entry| entry.is_up() && entry.is_excluded() && !entry.is_restarting_repeatedly());
         warnings.extend(
             format_list(unreachable.map(|entry| format!("{} ({})", entry.spec.name, entry.spec.public_address)))
                 .map(|names| format!("sites or other aggregators cannot reach {names}; check the network")),

@@ -63,7 +63,9 @@ async fn serve_node(node: impl Future<Output = anyhow::Result<()>>, context: &Co
 /// Logs to standard error, filtered by `SHARDFOLD_LOG`: JSON Lines with `--json`, and `key=value` text otherwise.
 fn initialize_logging(is_json: bool) {
     let filter = EnvFilter::try_from_env("SHARDFOLD_LOG").unwrap_or_else(|_| EnvFilter::new(DEFAULT_LOG_FILTER));
-    let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    // The subscriber would report a failed write with `eprintln!`, which panics on a full disk.
+    let builder =
+        tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).log_internal_errors(false);
     // The only error is that a host program has already installed a subscriber.
     let _ = if is_json {
         builder.json().flatten_event(true).try_init()

@@ -4,7 +4,7 @@
 //! be overload.
 
 use super::{Aggregator, AggregatorIndex, Aggregators, Liveness};
-use crate::ids::SliceIndex;
+use crate::ids::{Holder, Incarnation, SliceIndex};
 
 /// A punctual aggregator is down after this long without a report. A report is late after half of it.
 const REPORT_TIMEOUT_MS: u64 = 2000;
@@ -28,6 +28,11 @@ impl Aggregator {
         self.disconnected_at.is_some_and(|at| !self.is_report_late(at))
     }
 
+    /// Each restart discards its unaccepted work, so one that is never down for long can still finish nothing.
+    pub fn is_restarting_repeatedly(&self) -> bool {
+        self.restart_count > 1
+    }
+
     fn was_recently_late(&self, now: u64) -> bool {
         self.late_at.is_some_and(|at| now <= at + OVERLOAD_TIMEOUT_MS)
     }
@@ -37,6 +42,19 @@ impl Aggregators {
     /// After an outage, every site of a live round dials the leader at once, which delays the owners' reports.
     pub fn expect_late_reports(&mut self, now: u64) {
         self.iterate_entries_mut().for_each(|(_, entry)| entry.late_at = Some(now));
+    }
+
+    /// Call it before `holder` replaces the known one.
+    pub(super) fn count_restart(&mut self, index: AggregatorIndex, holder: Option<&Holder>, now: u64) {
+        // A new timeline resets every incarnation, without a restart.
+        let is_registered = |holder: Option<&Holder>| holder.is_some_and(|it| it.incarnation != Incarnation::default());
+        if is_registered(self[index].holder.as_ref()) && is_registered(holder) {
+            self[index].restart_count += 1;
+            if self[index].is_restarting_repeatedly() {
+                let cause = format!("it has restarted {} times in this round", self[index].restart_count);
+                self.exclude_aggregator(index, &cause, now);
+            }
+        }
     }
 
     fn holds_for_most(&self, predicate: impl Fn(&Aggregator) -> bool) -> bool {

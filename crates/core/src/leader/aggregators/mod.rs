@@ -85,6 +85,8 @@ pub(super) struct Aggregator {
     pub rate_meter: RateMeter,
     /// How often it has reported again after it lost its slices.
     return_count: u32,
+    /// How often it has restarted during the live round.
+    restart_count: u32,
     /// How many slices were taken from it.
     pub moved_slice_count: usize,
     /// For how many slices it is the planned replica.
@@ -290,6 +292,9 @@ impl Aggregators {
             }
             let holder = node.get_holder();
             if self[index].holder != holder {
+                if state.get_live_round().is_some() {
+                    self.count_restart(index, holder.as_ref(), now);
+                }
                 self.clear_reports(index);
                 (self[index].holder, self[index].responsive_since) = (holder, now);
             }
@@ -353,7 +358,7 @@ impl Aggregators {
             (entry.progress, entry.site_range) = (None, None);
             (entry.first_needed_site, entry.excluded_at, entry.exclusion_count) = (SiteId::default(), None, 0);
             (entry.moved_slice_count, entry.replica_count, entry.return_count) = (0, 0, 0);
-            entry.is_unreachable_for_most_sites = false;
+            (entry.is_unreachable_for_most_sites, entry.restart_count) = (false, 0);
         }
     }
 }
