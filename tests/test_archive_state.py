@@ -124,3 +124,12 @@ def test_state_must_belong_to_the_weights(create_cluster, store, tmp_path):
     cluster.run_command("model", "publish", url).expect_error(EXIT_REFUSED, "schedule clear")
     cluster.run_command("archive", url, "--overwrite", round=4).expect_success()
     assert store.read_object("pairs/round-3.optimizer.safetensors") is None
+
+
+def test_rollback_to_the_weights_alone_continues_no_optimizer(create_cluster, tmp_path):
+    federation = Federation(create_cluster, tmp_path)
+    cluster, url = federation.cluster, archive_two_steps(federation, "rollback", ADAM)
+    state_round = cluster.run_command("model", "publish", url).expect_success()["round"]
+    base = cluster.run_command("model", "rollback", state_round - 1).expect_success()["round"]
+    cluster.run_command("round", "open", base=base, **ADAM).expect_error(EXIT_USAGE, "state")
+    cluster.open_round(base=state_round, **ADAM)

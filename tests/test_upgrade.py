@@ -3,7 +3,8 @@
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 
-from tests.support.command import EXIT_REFUSED, FAILPOINTS_BINARY, wait_until
+from tests.support.command import EXIT_REFUSED, EXIT_USAGE, FAILPOINTS_BINARY, wait_until
+from tests.test_backup import create_backup, restore_backup
 
 
 def test_rolling_upgrade_drops_no_site_and_gates_new_entries(start_cluster, workload):
@@ -56,3 +57,19 @@ def test_only_coordinator_cannot_return_to_the_earlier_release(start_cluster, wo
     assert "upgrade it" in (cluster.directory / "nodes/coordinator-0/log").read_text()
     cluster.start_nodes("coordinator-0", failpoints="next-release=return")
     workload.run_round(cluster)
+
+
+def test_backup_of_a_later_release_is_not_restored(start_cluster, workload):
+    cluster = start_cluster(
+        workload.model_path, workload.sites, binary=FAILPOINTS_BINARY, coordinators=1, aggregators=2
+    )
+    # Releases up to 0.4.0 check only this prefix.
+    assert not create_backup(cluster).read_bytes().startswith(b"shardfold backup")
+    cluster.kill_nodes(*cluster.list_nodes())
+    cluster.start_nodes(*cluster.list_nodes(), failpoints="next-release=return")
+    wait_until(
+        lambda: cluster.run_command("site", "set", 1, max_weight=5000).exit_code == 0, "raised version"
+    )
+    backup_path = create_backup(cluster)
+    cluster.kill_nodes("coordinator-0")
+    restore_backup(cluster, backup_path, "coordinator-0", "--replace").expect_error(EXIT_USAGE, "upgrade it")

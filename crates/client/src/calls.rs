@@ -1,6 +1,6 @@
 //! Typed calls to the coordinators. `protocol::control::Request` says who may make each.
 
-use shardfold_core::error::Result;
+use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::{NodeName, RoundId, SiteId};
 use shardfold_core::protocol::control::{
     MAX_PAGE_LENGTH, NewSite, Request, Response, RoundChange, RoundOptions, Schedule,
@@ -15,6 +15,15 @@ use shardfold_core::step::Constant;
 
 use crate::client::{Client, expect_response};
 
+/// Fails if a recovery has replaced the rollback to `base` by the round that a lost log committed under its number.
+pub(crate) fn check_rollback(view: RoundView, base: RoundId) -> Result<RoundView> {
+    if view.state != RoundState::Committed || view.is_rollback && view.base == Some(base) {
+        return Ok(view);
+    }
+    let message = format!("a recovery has given the number {} to another round; repeat the command", view.round);
+    Err(Error::new(ErrorCode::Aborted, message))
+}
+
 impl Client {
     pub async fn open_round(&self, options: RoundOptions) -> Result<RoundView> {
         self.call_for_round(Request::OpenRound { request_id: rand::random(), options }).await
@@ -22,8 +31,8 @@ impl Client {
 
     /// Commits the result and the optimizer state of `base` as the next round, and returns that round once it has ended.
     pub async fn roll_back(&self, base: RoundId) -> Result<RoundView> {
-        self.wait_round(self.call_for_round(Request::OpenRollback { request_id: rand::random(), base }).await?.round)
-            .await
+        let round = self.call_for_round(Request::OpenRollback { request_id: rand::random(), base }).await?.round;
+        check_rollback(self.wait_round(round).await?, base)
     }
 
     pub async fn change_round(&self, round: RoundId, change: RoundChange) -> Result<RoundView> {

@@ -139,7 +139,7 @@ impl StateImport {
                 Request::OpenStateImport { request_id: rand::random(), base, imported_state: self.sums.clone() };
             let round = client.call_for_round(request).await?.round;
             let view = tokio::select! {
-                view = client.wait_import_round(round) => view?,
+                view = client.wait_import_round(round) => crate::calls::check_rollback(view?, base)?,
                 error = self.serve_aggregators(client, round) => {
                     client.change_round(round, RoundChange::Abort).await?;
                     return Err(error);

@@ -210,7 +210,11 @@ impl RaftNode {
             let metrics = get_metrics(raft);
             let membership = &metrics.membership_config;
             let is_named = |voter: &RaftId| membership.get_node(voter).is_some_and(|member| member.name == name);
-            let (removed, remaining): (BTreeSet<_>, _) = membership.voter_ids().partition(is_named);
+            let (removed, mut remaining): (BTreeSet<_>, _) = membership.voter_ids().partition(is_named);
+            // The removal of the others is logged.
+            let listed = self.list_coordinators();
+            remaining
+                .retain(|voter| membership.get_node(voter).is_some_and(|member| listed.contains_key(&member.name)));
             let has_answered = |&&voter: &&RaftId| {
                 let elapsed = started_at.elapsed();
                 voter == metrics.id
@@ -219,7 +223,7 @@ impl RaftNode {
             };
             // The log refuses the removal of the last coordinator.
             removed.is_empty()
-                || remaining.is_empty()
+                || listed.len() == 1
                 || remaining.iter().filter(has_answered).count() > remaining.len() / 2
         };
         let message = format!(

@@ -48,6 +48,8 @@ pub struct Service {
     leadership: RwLock<Option<Arc<Leadership>>>,
     restore_check: RwLock<Option<Arc<RestoreCheck>>>,
     mirrors: Mirrors,
+    /// Held from the check of a coordinator's removal until it is applied, so that two do not count on each other's vote.
+    removal_lock: tokio::sync::Mutex<()>,
     connections: ConnectionTable,
     pub keys: Keys,
     pub metrics: Metrics,
@@ -62,6 +64,7 @@ impl Service {
             leadership: RwLock::default(),
             restore_check: RwLock::default(),
             mirrors: Mirrors::default(),
+            removal_lock: Default::default(),
             connections,
             keys,
             metrics,
@@ -188,6 +191,14 @@ impl Service {
         {
             return response;
         }
+        let _removal_guard = match (identity, request) {
+            (Some(Identity::Operator { .. }), Request::RemoveNode { node, .. })
+                if self.get_raft_node().storage.machine.has_member(node) =>
+            {
+                Some(self.removal_lock.lock().await)
+            }
+            _ => None,
+        };
         if let Err(error) = self.check_request(identity, request).await {
             if request.is_operator_change() {
                 leadership.record_refused_change().await;

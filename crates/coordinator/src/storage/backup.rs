@@ -7,8 +7,9 @@ use std::io::{self, BufReader, Read, Write};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
+use serde::Deserialize;
 use shardfold_config::CoordinatorConfig;
-use shardfold_core::cluster::ClusterState;
+use shardfold_core::cluster::{ClusterState, FeatureVersion};
 use shardfold_core::gate::FENCE_TERM_MARGIN;
 use shardfold_core::protocol::metadata::{BackupCursor, BackupRecord};
 use shardfold_transport::ca_chain::is_same_cluster;
@@ -21,8 +22,22 @@ use super::{
 use crate::clock::get_wall_time;
 use crate::types::{LogId, NO_RAFT_ID, Snapshot, Vote};
 
-const MAGIC: &[u8; 16] = b"shardfold backup";
+/// For feature version 5 and later. Releases up to 0.4.0 check no feature version, so they must refuse this value.
+const MAGIC: &[u8; 16] = b"shardfold bkp v5";
+const MAGIC_BEFORE_V5: &[u8; 16] = b"shardfold backup";
 const BATCH_BYTES: usize = 4 << 20;
+
+/// The part of `Applied` that every release can decode.
+#[derive(Deserialize)]
+struct SnapshotVersion {
+    state: StateVersion,
+}
+
+#[derive(Deserialize)]
+struct StateVersion {
+    #[serde(default)]
+    feature_version: FeatureVersion,
+}
 
 /// Returns the snapshot, or else the rows after `cursor`. It blocks.
 pub fn build_backup_record(machine: &StateMachine, cursor: Option<BackupCursor>) -> BackupRecord {
@@ -38,8 +53,10 @@ pub fn build_backup_record(machine: &StateMachine, cursor: Option<BackupCursor>)
     BackupRecord { bytes: encode_record(&rows).into(), next: rows.last().map(|row| row.key) }
 }
 
-pub fn write_backup_header(file: &mut impl Write, ca_certificate: &str) -> io::Result<()> {
-    file.write_all(MAGIC)?;
+/// `snapshot` is the first result of `build_backup_record`, which the caller writes next.
+pub fn write_backup_header(file: &mut impl Write, ca_certificate: &str, snapshot: &[u8]) -> io::Result<()> {
+    let SnapshotVersion { state } = decode_record(snapshot).map_err(io::Error::other)?;
+    file.write_all(if state.feature_version < FeatureVersion::V5 { MAGIC_BEFORE_V5 } else { MAGIC })?;
     write_backup_record(file, &encode_record(&ca_certificate))
 }
 
@@ -87,7 +104,8 @@ fn write_state(
     config: &CoordinatorConfig,
     data_directory: &Path,
 ) -> anyhow::Result<ClusterState> {
-    ensure!(read_bytes(file, MAGIC.len() as u64)? == MAGIC, "it is not from `shardfold backup create`");
+    let magic = read_bytes(file, MAGIC.len() as u64)?;
+    ensure!(magic == MAGIC || magic == MAGIC_BEFORE_V5, "it is not from `shardfold backup create`");
     let ca_certificate: String = decode_record(&read_record(file)?)?;
     ensure!(
         is_same_cluster(&ca_certificate, &config.credentials.ca_certificate),
@@ -95,6 +113,8 @@ fn write_state(
     );
     let snapshot = read_record(file)?;
     let Applied { meta, state, history_version } = decode_record(&snapshot)?;
+    // Writing the state again would drop the fields that this release does not know.
+    state.check_node_version(FeatureVersion::get_supported())?;
 
     // With a far higher term and new Raft IDs, a disk of the lost log can neither lead nor vote. Its coordinator joins
     // as if it were empty. Both values follow from the backup, so all restored coordinators agree on them.

@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use shardfold_core::cluster::{Acceptance, HistoryStore, MemoryHistory, Round};
-use shardfold_core::ids::{RoundId, Version};
+use shardfold_core::ids::{RoundId, RoundSet as VersionSet, Version};
 use shardfold_core::leader::build_round_summary;
 use shardfold_core::protocol::metadata::PAGE_VERSION_COUNT;
 use shardfold_core::protocol::records::ActionRecord;
@@ -51,7 +51,28 @@ pub struct HistoryRow {
     parts: Vec<ByteBuf>,
 }
 
+/// The versions of the written rows. A damaged page of the file can hide keys from a scan, without any error.
+#[derive(Default)]
+struct RowVersions {
+    all: VersionSet,
+    actions: VersionSet,
+}
+
+impl RowVersions {
+    fn insert_key(&mut self, (version, round): (u64, u64)) {
+        self.all.insert(version);
+        self.actions.extend((round == ACTION_ROUND.0).then_some(version));
+    }
+}
+
+fn list_later_versions(versions: &VersionSet, after: Version, limit: usize) -> Vec<u64> {
+    let mut later = versions.iter();
+    later.advance_to(after.0.saturating_add(1));
+    later.take(limit).collect()
+}
+
 pub struct HistoryFile {
+    row_versions: Mutex<RowVersions>,
     database: redb::Database,
     buffer: MemoryHistory,
     /// The rows that callers of `prefetch_round` hold.
@@ -115,6 +136,7 @@ impl HistoryFile {
     pub(super) fn open_file(path: &Path) -> Result<Self, StorageError> {
         let file = Self {
             database: open_checked_file(path, CACHE_BYTES)?,
+            row_versions: Mutex::default(),
             buffer: MemoryHistory::default(),
             prefetched_rows: Mutex::default(),
             recent_actions: Mutex::default(),
@@ -153,6 +175,7 @@ impl HistoryFile {
         for entry in table.iter()? {
             let (version, round) = entry?.0.value();
             index.get((round, version))?.ok_or_else(|| build_key_error((version, round)))?;
+            self.row_versions.lock().insert_key((version, round));
         }
         if table.len()? != index.len()? {
             return Err(redb::Error::Corrupted("the index has a key without a row".into()));
@@ -168,8 +191,9 @@ impl HistoryFile {
 
     /// Returns the next written rows after the key `after`: about `max_bytes` at most, and none at the end. It blocks.
     pub fn read_rows(&self, after: RowKey, max_bytes: usize) -> Vec<HistoryRow> {
+        let expected = list_later_versions(&self.row_versions.lock().all, after.0, MAX_BATCH_ROW_COUNT);
         self.run_read(|transaction| {
-            let (mut rows, mut byte_count) = (Vec::new(), 0);
+            let (mut rows, mut byte_count, mut last_version) = (Vec::new(), 0, u64::MAX);
             let (table, index) = (transaction.open_table(ROW_TABLE)?, transaction.open_table(INDEX_TABLE)?);
             for entry in table.range((Bound::Excluded((after.0.0, after.1.0)), Bound::Unbounded))? {
                 let (key, parts) = entry?;
@@ -180,10 +204,15 @@ impl HistoryFile {
                 byte_count += row.parts.iter().map(|part| part.len()).sum::<usize>();
                 rows.push(row);
                 if byte_count >= max_bytes || rows.len() == MAX_BATCH_ROW_COUNT {
+                    last_version = key.value().0;
                     break;
                 }
             }
-            Ok(rows)
+            let is_hidden = |&version: &u64| version <= last_version && rows.iter().all(|row| row.key.0.0 != version);
+            match expected.into_iter().find(is_hidden) {
+                Some(version) => Err(redb::Error::Corrupted(format!("the rows of version={version} are missing"))),
+                None => Ok(rows),
+            }
         })
     }
 
@@ -208,37 +237,49 @@ impl HistoryFile {
     fn write_rows(&self, rows: impl IntoIterator<Item = HistoryRow>, version: Version) -> Result<(), redb::Error> {
         let mut transaction = self.database.begin_write()?;
         transaction.set_two_phase_commit(true);
+        let mut keys = Vec::new();
         {
             let (mut table, mut index) = (transaction.open_table(ROW_TABLE)?, transaction.open_table(INDEX_TABLE)?);
             for HistoryRow { key: (version, round), parts } in rows.into_iter().inspect(|row| self.cache_action(row)) {
                 table.insert((version.0, round.0), parts.iter().map(|part| part.as_slice()).collect::<Vec<_>>())?;
                 index.insert((round.0, version.0), ())?;
+                keys.push((version.0, round.0));
             }
             let mut versions = transaction.open_table(VERSION_TABLE)?;
             let previous = versions.get(())?.map_or(0, |version| version.value());
             versions.insert((), previous.max(version.0))?;
         }
-        Ok(transaction.commit()?)
+        transaction.commit()?;
+        let mut versions = self.row_versions.lock();
+        keys.into_iter().for_each(|key| versions.insert_key(key));
+        Ok(())
     }
 
     fn run_read<T>(&self, read: impl FnOnce(ReadTransaction) -> Result<T, redb::Error>) -> T {
         exit_on_error(self.database.begin_read().map_err(redb::Error::from).and_then(read))
     }
 
-    /// Returns the first `limit` rows of `round` after the version `after`.
-    fn find_rows(&self, round: RoundId, after: Version, limit: usize) -> Vec<HistoryRow> {
+    /// Returns the first row of `round`.
+    fn find_row(&self, round: RoundId) -> Option<HistoryRow> {
         fail::fail_point!("coordinator-history-read");
         self.run_read(|transaction| {
             let (table, index) = (transaction.open_table(ROW_TABLE)?, transaction.open_table(INDEX_TABLE)?);
-            let range = (Bound::Excluded((round.0, after.0)), Bound::Included((round.0, u64::MAX)));
-            let mut rows = Vec::new();
-            for entry in index.range(range)?.take(limit) {
-                let (indexed_round, version) = entry?.0.value();
-                let key = (version, indexed_round);
-                let parts = table.get(key)?.filter(|_| indexed_round == round.0).ok_or_else(|| build_key_error(key))?;
-                rows.push(build_row(key, parts.value()));
-            }
-            Ok(rows)
+            let Some(entry) = index.range((round.0, 1)..=(round.0, u64::MAX))?.next() else { return Ok(None) };
+            let (indexed_round, version) = entry?.0.value();
+            let key = (version, indexed_round);
+            let parts = table.get(key)?.filter(|_| indexed_round == round.0).ok_or_else(|| build_key_error(key))?;
+            Ok(Some(build_row(key, parts.value())))
+        })
+    }
+
+    /// Returns the first `limit` rows of actions after the version `after`.
+    fn find_action_rows(&self, after: Version, limit: usize) -> Vec<HistoryRow> {
+        fail::fail_point!("coordinator-history-read");
+        let versions = list_later_versions(&self.row_versions.lock().actions, after, limit);
+        self.run_read(|transaction| {
+            let table = transaction.open_table(ROW_TABLE)?;
+            let read_row = |key| Ok(build_row(key, table.get(key)?.ok_or_else(|| build_key_error(key))?.value()));
+            versions.into_iter().map(|version| read_row((version, ACTION_ROUND.0))).collect()
         })
     }
 
@@ -249,7 +290,7 @@ impl HistoryFile {
     fn find_round_row(&self, id: RoundId) -> Option<Arc<HistoryRow>> {
         // The rounds of one eviction share a version, so a damaged key can name a neighbor.
         let has_round = |row: &HistoryRow| row.decode_part::<RoundSummary>(SUMMARY_PART).round == id;
-        let read_row = || self.find_rows(id, Version::default(), 1).pop().filter(has_round).map(Arc::new);
+        let read_row = || self.find_row(id).filter(has_round).map(Arc::new);
         (id != ACTION_ROUND).then(|| self.find_prefetched_row(id).or_else(read_row))?
     }
 
@@ -319,10 +360,34 @@ impl HistoryStore for HistoryFile {
 
     fn list_actions(&self, after: Version, limit: usize) -> Vec<ActionRecord> {
         let mut actions = self.buffer.list_actions(after, limit);
-        actions.extend(self.find_rows(ACTION_ROUND, after, limit).iter().map(|row| row.decode_part(BODY_PART)));
+        actions.extend(self.find_action_rows(after, limit).iter().map(|row| row.decode_part(BODY_PART)));
         actions.sort_by_key(|action| action.version);
         actions.dedup_by_key(|action| action.version);
         actions.truncate(limit);
         actions
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardfold_core::cluster::Command;
+    use shardfold_core::identity::Identity;
+
+    use super::*;
+
+    #[test]
+    fn action_that_a_damaged_index_page_hides_is_still_listed() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = HistoryFile::open_file(&directory.path().join("history.redb")).unwrap();
+        for version in (1..=3).map(Version) {
+            let action = Command::SetSchedule(None).build_action(version, 0, Identity::FIRST_OPERATOR).unwrap();
+            file.append_action(version, action);
+        }
+        file.flush_buffer(Version(3));
+        let transaction = file.database.begin_write().unwrap();
+        transaction.open_table(INDEX_TABLE).unwrap().remove((ACTION_ROUND.0, 2)).unwrap();
+        transaction.commit().unwrap();
+        let versions: Vec<_> = file.list_actions(Version(0), 10).iter().map(|action| action.version.0).collect();
+        assert_eq!(versions, [1, 2, 3]);
     }
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterState, SliceMove, check_argument};
+use super::{ClusterState, FeatureVersion, SliceMove, check_argument};
 use crate::error::{Error, ErrorCode, Result};
 use crate::failure_domain::has_independent_pair;
 use crate::ids::{DiskId, Holder, Incarnation, NodeName, Version};
@@ -133,6 +133,10 @@ impl ClusterState {
 
     fn check_remaining_nodes(&self, leaving: &Node) -> Result<()> {
         let NodeSpec { name, role, .. } = &leaving.spec;
+        // The leader has checked this too, but before any concurrent drain or removal was applied.
+        if self.has_feature_version(FeatureVersion::V5) {
+            self.check_failure_domains(Some(name))?;
+        }
         let is_substitute = |node: &&Node| node.spec.role == *role && node.spec.name != *name && !node.is_draining;
         let (required_count, noun) = match role {
             NodeRole::Coordinator => (1, "coordinator"),

@@ -20,7 +20,7 @@ impl ClusterState {
         check_argument(imported_state.iter().all(|sum| sum.slice_digests.len() == slice_count), || {
             format!("the optimizer state must have {slice_count} slices")
         })?;
-        let mut round = self.build_rollback_round(base)?;
+        let mut round = Round { is_state_missing: false, ..self.build_rollback_round(base)? };
         let step = Arc::make_mut(round.step.as_mut().expect("a rollback has a step"));
         check_argument(step.output_kinds.len() == 1, || format!("round {base} already has optimizer state"))?;
         if !self.has_feature_version(FeatureVersion::V4) {

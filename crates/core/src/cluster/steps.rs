@@ -99,6 +99,7 @@ impl ClusterState {
             cutoff_at_ms: self.applied_at_ms,
             invited: Vec::new(),
             is_hidden_from_sites: base.is_hidden_from_sites,
+            is_state_missing: base.is_state_missing && self.has_feature_version(FeatureVersion::V5),
             ..self.build_publish_round()
         };
         (round.shape.kind, round.shape.groups) = (base.shape.kind, Vec::new());

@@ -423,3 +423,12 @@ fn ignore_move_from_an_old_epoch_and_keep_two_aggregators() {
         ErrorCode::Conflict
     );
 }
+
+#[test]
+fn concurrent_drains_leave_two_failure_domains() {
+    let mut fixture = Fixture::new(1, 4, 1);
+    fixture.commit(Command::DrainNode { node: get_name(0) });
+    assert_eq!(fixture.get_error_code(Command::DrainNode { node: get_name(1) }), ErrorCode::Conflict);
+    let removal = Command::RemoveNode { node: get_name(1), checked_at: None };
+    assert_eq!(fixture.get_error_code(removal), ErrorCode::Conflict);
+}

@@ -60,10 +60,12 @@ async fn create_backup(path: &Path, context: &Context) -> Result<u64> {
     let target = path.canonicalize().or_else(|_| std::path::absolute(path)).map_err(build_error)?;
     let directory = target.with_file_name("");
     let mut file = tempfile::NamedTempFile::new_in(&directory).map_err(build_error)?;
-    write_backup_header(&mut file, &profile.credentials.ca_certificate).map_err(build_error)?;
     let mut cursor = None;
     loop {
         let record = client.read_backup(cursor).await?;
+        if cursor.is_none() {
+            write_backup_header(&mut file, &profile.credentials.ca_certificate, &record.bytes).map_err(build_error)?;
+        }
         write_backup_record(&mut file, &record.bytes).map_err(build_error)?;
         cursor = record.next;
         if cursor.is_none() {
