@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.support.command import wait_until
+from tests.support.command import EXIT_REFUSED, wait_until
 from tests.support.recovery import (
     LostPeriod,
     recover_after_all_reports,
@@ -117,3 +117,13 @@ def test_incremental_exports_miss_no_record_around_a_skip(cluster, workload):
             line for line in cluster.run_command("audit", kind).lines[:-1] if line[key] not in known
         ] == []
     assert cursors["rounds"] == exported["rounds"][-1]["round"]
+
+
+def test_no_other_aggregator_is_removed_while_some_are_skipped(cluster):
+    with lose_changes(cluster) as period:
+        cluster.run_command("site", "revoke", 4).expect_success()
+    node = period.stale_nodes[0]
+    cluster.run_command("node", "remove", node).expect_error(EXIT_REFUSED, "--skip-silent")
+    period.recover_with_current_nodes()
+    cluster.wait_until_healthy()
+    cluster.run_command("node", "remove", node).expect_success()

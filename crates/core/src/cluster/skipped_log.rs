@@ -102,6 +102,19 @@ impl ClusterState {
         rounds
     }
 
+    /// Fails if the aggregator `name` may have sums of `collect_unresolved_rounds`, which no repair or drain copies.
+    pub(crate) fn check_unresolved_sums(&self, name: &str) -> Result<()> {
+        let skipped = &self.timelines.skipped_log;
+        if skipped.aggregators.is_empty() || skipped.has_aggregator(name) {
+            return Ok(());
+        }
+        let message = format!(
+            "{name} may have the last copy of a round that only the aggregators of `recover --skip-silent` know; start \
+             or remove those first, or use --force to give up that round"
+        );
+        Err(Error::new(ErrorCode::Conflict, message))
+    }
+
     /// Fails if a later round than `latest` may have committed.
     pub(crate) fn check_latest_round(&self, latest: Option<RoundId>) -> Result<()> {
         if !self.precedes_skipped_log(latest.unwrap_or_default()) {

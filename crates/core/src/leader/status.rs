@@ -128,6 +128,7 @@ impl Leader {
         let aggregator = &self.aggregators[index];
         let is_replaced = |(key, digest)| !aggregator.may_have_sum(key) || self.aggregators.is_replicated(key, digest);
         !aggregator.are_copies_counted()
+            && state.check_unresolved_sums(&aggregator.spec.name).is_ok()
             && iterate_required_sums(state).all(is_replaced)
             && self.cold.is_drained(&self.aggregators, index)
     }
@@ -150,6 +151,7 @@ impl Leader {
     /// Fails if the aggregator has, or may have, the last readable copy of a sum.
     fn check_last_copies(&self, state: &ClusterState, index: AggregatorIndex) -> Result<()> {
         let aggregator = &self.aggregators[index];
+        state.check_unresolved_sums(&aggregator.spec.name)?;
         let is_last_copy = |&(key, digest): &(SumKey, Digest)| {
             aggregator.may_have_sum(key)
                 && self.aggregators.iterate_readable_holders(key, digest).all(|holder| holder == index)
