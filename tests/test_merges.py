@@ -2,10 +2,11 @@
 
 import pytest
 
-from tests.support.command import EXIT_REFUSED, wait_until
+from tests.support.command import EXIT_ABORTED, EXIT_REFUSED, wait_until
 from tests.support.recovery import (
     LostPeriod,
     recover_after_all_reports,
+    restore_block_snapshots,
     restore_coordinators,
     save_coordinators,
     wait_for_stored_heads,
@@ -127,3 +128,18 @@ def test_no_other_aggregator_is_removed_while_some_are_skipped(cluster):
     period.recover_with_current_nodes()
     cluster.wait_until_healthy()
     cluster.run_command("node", "remove", node).expect_success()
+
+
+def test_rollback_that_a_lost_commit_replaces_is_reported_as_aborted(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, aggregators=4, slices=16)
+    target = workload.run_round(cluster)
+    cluster.wait_until_healthy()
+    period = LostPeriod(cluster)
+    assert workload.run_round(cluster) == 2
+    period.restore_without_current_nodes(restore_block_snapshots)
+    # Some slices of `target` are only on the skipped aggregators, so the rollback waits.
+    rollback = cluster.start_command("model", "rollback", target)
+    wait_until(lambda: cluster.get_status()["live_round"], "opening of the rollback")
+    period.recover_with_current_nodes()
+    rollback.wait_for_exit().expect_error(EXIT_ABORTED, "another round")
+    workload.check_output(cluster.fetch_round(2))
