@@ -136,7 +136,7 @@ def test_rollback_that_a_lost_commit_replaces_is_reported_as_aborted(start_clust
     cluster.wait_until_healthy()
     period = LostPeriod(cluster)
     assert workload.run_round(cluster) == 2
-    period.restore_without_current_nodes(restore_block_snapshots)
+    period.restore_without_current_nodes(restore_block_snapshots, "--trust-disks")
     # Some slices of `target` are only on the skipped aggregators, so the rollback waits.
     rollback = cluster.start_command("model", "rollback", target)
     wait_until(lambda: cluster.get_status()["live_round"], "opening of the rollback")

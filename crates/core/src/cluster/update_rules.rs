@@ -138,10 +138,6 @@ impl Round {
     }
 }
 
-fn has_sites(round: &Round) -> bool {
-    round.shape.kind == RoundKind::Average && !round.invited.is_empty()
-}
-
 impl ClusterState {
     pub(super) fn set_update_limit(&mut self, statistic: Statistic, limit: Option<Constant>) -> Result<()> {
         if let Some(Constant(limit)) = limit {
@@ -202,14 +198,14 @@ impl ClusterState {
 
     /// Returns the `max_staleness` of the last round that invited sites. A rollback or a publish has none of its own.
     pub(super) fn get_last_max_staleness(&self) -> u32 {
-        let last_round = self.rounds.get(&self.last_round).filter(|round| has_sites(round));
+        let last_round = self.rounds.get(&self.last_round).filter(|round| round.has_sites());
         last_round.map_or(self.previous_max_staleness, |round| round.update_rules.max_staleness)
     }
 
     /// Updates `previous_max_staleness` after a recovery, whose rounds were not opened here. The lost log's live round,
     /// which had `live_max_staleness`, is recovered without its sites.
     pub(super) fn restore_max_staleness(&mut self, live_max_staleness: Option<u32>) {
-        let last_round = self.rounds.values().rfind(|round| has_sites(round));
+        let last_round = self.rounds.values().rfind(|round| round.has_sites());
         let last = last_round.map_or(self.previous_max_staleness, |round| round.update_rules.max_staleness);
         self.previous_max_staleness = last.max(live_max_staleness.unwrap_or(0));
     }
