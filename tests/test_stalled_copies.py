@@ -44,6 +44,20 @@ def test_slices_move_from_an_owner_whose_large_packets_are_lost(start_cluster, t
     workload.check_output(cluster.fetch_round(round_number))
 
 
+def test_checks_of_cold_rounds_do_not_hide_a_stalled_copy(start_cluster, tmp_path):
+    workload = Workload(tmp_path / "updates", [1, 2], element_count=200_003)
+    options = {"coordinators": 1, "aggregators": 3, "slices": 64, "keep_rounds": 100}
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, **options)
+    for _ in range(40):
+        publish_model(cluster, workload)
+    cluster.network.set_mtu(9000)
+    for peer in ("aggregator-1", "aggregator-2"):
+        for source, destination in [("aggregator-0", peer), (peer, "aggregator-0")]:
+            cluster.network.drop_large_link_packets(source, cluster.get_listen_ports(destination), 4000)
+    for submit in workload.start_submits(cluster, cluster.open_round()).values():
+        submit.wait_for_exit(100).expect_success()
+
+
 def test_one_timeout_of_a_source_makes_all_copies_use_the_other(start_cluster, workload):
     cluster = start_cluster(workload.model_path, workload.sites, isolated=True, coordinators=1, slices=512)
     base = run_optimizer_round(cluster, workload, publish_model(cluster, workload))

@@ -62,9 +62,8 @@ pub(super) struct Aggregator {
     pub applied_version: Version,
     pub resources: Option<Resources>,
     pub object_secret: Option<Secret>,
-    /// Its reported `copied_bytes` and number of sums,
-    copy_progress: (u64, usize),
-    /// and when either last changed.
+    copied_bytes: u64,
+    /// When it last reported further `copied_bytes`, an ordered copy or a sum of the live round.
     pub copied_at: u64,
     /// Since when it has had no connection to this leader, after it had one.
     pub disconnected_at: Option<u64>,

@@ -1,6 +1,7 @@
 //! Applies the aggregators' reports.
 
 use super::{AggregatorIndex, Aggregators, Liveness, SumCopy};
+use crate::chain::SumKey;
 use crate::error::Result;
 use crate::ids::{RoundId, Version};
 use crate::protocol::assignment::HeldSum;
@@ -54,15 +55,18 @@ impl Aggregators {
         if previous != (entry.liveness, entry.can_store()) {
             self.mark_sums_changed(index);
         }
-        if self[index].has_complete_inventory {
-            self.apply_sum_changes(index, &report.sums);
-        }
         let entry = &mut self[index];
-        let copy_progress = (report.copied_bytes, entry.sums.len());
-        if std::mem::replace(&mut entry.copy_progress, copy_progress) != copy_progress {
+        // Copies may wait for a disk that stores other sums. The check of a cold round also adds sums, but stores none.
+        let is_stored =
+            |key: SumKey| Some(key.name.round) == live_round || entry.copies.iter().any(|order| order.sum.key == key);
+        let has_stored = report.sums.added.iter().any(|sum| !entry.sums.contains(&sum.key) && is_stored(sum.key));
+        if std::mem::replace(&mut entry.copied_bytes, report.copied_bytes) != report.copied_bytes || has_stored {
             entry.copied_at = now;
         }
-        Ok(!entry.has_complete_inventory)
+        if entry.has_complete_inventory {
+            self.apply_sum_changes(index, &report.sums);
+        }
+        Ok(!self[index].has_complete_inventory)
     }
 
     fn apply_sum_changes(&mut self, index: AggregatorIndex, changes: &SumChanges) {
