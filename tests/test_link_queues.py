@@ -59,15 +59,28 @@ def test_last_site_has_the_overtime_when_the_aggregator_links_slow_down(start_cl
     result.expect_success()
 
 
-def test_site_offers_through_an_uplink_with_a_queue_of_11_seconds(start_cluster, tmp_path, request):
-    workload = Workload(tmp_path / "updates", [1, 2], element_count=1000)
-    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, aggregators=2)
+def fill_uplink_queue(cluster, request, queue_seconds):
     cluster.network.limit_uplink("site-1", 2)
     cluster.network.set_uplink_queue("site-1", 10_000_000)
     prefix = cluster.network.get_command_prefix("site-1")
-    cross_traffic = Process([*prefix, sys.executable, "-c", CROSS_TRAFFIC_PROGRAM, 250_000, 11])
+    cross_traffic = Process([*prefix, sys.executable, "-c", CROSS_TRAFFIC_PROGRAM, 250_000, queue_seconds])
     request.addfinalizer(cross_traffic.kill)
     assert poll_until(cross_traffic.get_lines, bool, 60)
+
+
+def test_site_whose_dials_take_longer_than_the_site_timeout_is_kept(start_cluster, tmp_path, request):
+    workload = Workload(tmp_path / "updates", [1, 2], element_count=1000)
+    options = {"aggregators": 2, "coordinators": 1, "site_timeout": "10s"}
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, **options)
+    fill_uplink_queue(cluster, request, 4)
+    round_number = cluster.open_round()
+    workload.check_commit(cluster, round_number, workload.start_submits(cluster, round_number))
+
+
+def test_site_offers_through_an_uplink_with_a_queue_of_11_seconds(start_cluster, tmp_path, request):
+    workload = Workload(tmp_path / "updates", [1, 2], element_count=1000)
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, aggregators=2)
+    fill_uplink_queue(cluster, request, 11)
     round_number = cluster.open_round(cutoff="120s")
     submit = workload.start_submit(cluster, 1, round_number)
     shown = poll_until(

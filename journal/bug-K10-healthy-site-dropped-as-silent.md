@@ -1,0 +1,17 @@
+# K10: a healthy site was dropped as silent
+
+**Found by** a model, in 1 of 27 runs on separate machines with a site timeout of 7.5 s, and by an independent fault run.
+
+**Symptom.** A live site got `dropped_silent`.
+
+**Cause.** Not known. The [causes that the code suggested](deadlines.md#silence-that-the-cluster-causes) are fixed, as are [H19](bug-H19-lost-stripe.md) and
+[N33](bug-N33-large-packets-lost-beyond-gateway.md), which have this symptom.
+
+**Attempts.** All ran on loopback at 20 to 240 ms, with a site timeout of 7.5 s and a killed leader, on two to four cores that other tests shared. Every site was accepted.
+
+| Build | Rounds |
+|---|---|
+| Between 0.3.0 and 0.4.0 | Three of 200 x 8 MB with 0.1% loss and a lost aggregator |
+| Before 0.5.0 | Two of 200 x 4 MB with 0.5% loss |
+
+**Test.** None, because no run has repeated it. A run that passes does not show that the bug is gone.
