@@ -3,6 +3,8 @@
 //! Two restores of one copy produce logs with the same Raft IDs and indexes, and Raft never compares the entries that
 //! a node has applied. Each of those logs has begun other timelines.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use super::ClusterState;
@@ -31,6 +33,15 @@ impl ClusterState {
     pub fn has_diverged_from(&self, other: Lineage) -> bool {
         let (first_version, last_version) = other.versions;
         self.version >= first_version && self.find_lineage(last_version).checksum != other.checksum
+    }
+
+    /// Returns the timelines that this log has begun since it reached feature version 4.
+    pub(super) fn collect_lineage_timelines(&self) -> BTreeSet<TimelineId> {
+        let checksums = || self.timelines.lineage_checksums.values();
+        checksums()
+            .zip([&0].into_iter().chain(checksums()))
+            .map(|(next, previous)| TimelineId(next ^ previous))
+            .collect()
     }
 
     pub(super) fn extend_lineage(&mut self, timeline: TimelineId) {

@@ -3,7 +3,7 @@
 //! That release encoded `all` like an unchanged setting, in the log and between coordinators. Its entries keep that
 //! effect, and the first leader of a later release logs `all` again before retention runs.
 
-use super::{ClusterState, Command};
+use super::{ClusterState, Command, TimelineCommand};
 use crate::ids::TimelineId;
 
 impl ClusterState {
@@ -17,6 +17,11 @@ impl ClusterState {
                 self.may_keep_all_rounds = false;
             }
             Command::SetSettings { .. } if is_first_release => self.may_keep_all_rounds = true,
+            Command::Timeline(TimelineCommand::Recover(recovery))
+                if recovery.source.as_ref().is_some_and(|(_, configuration)| configuration.has_retention_change()) =>
+            {
+                self.may_keep_all_rounds = false;
+            }
             // A snapshot hides the entry, but not the rounds that the leader kept because of it.
             Command::Timeline(_) if is_first_release => {
                 self.may_keep_all_rounds |= !self.list_expirable_rounds(1, |_| true).is_empty();

@@ -108,7 +108,34 @@ fn overrides_retention(first: &Timelines, second: &Timelines) -> bool {
         && replaced.is_none_or(|replaced| first.has_reached(replaced.entry, Version(u64::MAX)))
 }
 
+impl Configuration {
+    /// Returns whether release 0.4.0 or a later one has set `keep_rounds` in this log.
+    pub(super) fn has_retention_change(&self) -> bool {
+        self.timelines.setting_changes.contains_key(&Setting::KeepRounds.build_key())
+    }
+}
+
+/// Returns the settings of `configuration`, except for the retention.
+fn list_settings(configuration: &Configuration) -> impl Iterator<Item = Setting<'_>> {
+    let limits = [Statistic::Norm, Statistic::MaxMagnitude].map(Setting::UpdateLimit);
+    let sites = configuration.sites.keys().flat_map(|&site| [Setting::Admission(site), Setting::MaxWeight(site)]);
+    let drains = configuration.nodes.keys().map(|name| Setting::Drain(name));
+    [Setting::SiteTimeout, Setting::Schedule, Setting::Gateway, Setting::Caches]
+        .into_iter()
+        .chain(limits)
+        .chain(sites)
+        .chain(drains)
+}
+
 impl ClusterState {
+    /// Returns whether the log of `other` has every entry of this suspended one that may precede feature version 4.
+    /// It then has the later value of each setting for which neither log has recorded a change.
+    fn are_unrecorded_changes_in(&self, other: &Configuration) -> bool {
+        let recording = self.collect_lineage_timelines();
+        let mut ends = self.timelines.ends.iter().filter(|(timeline, _)| !recording.contains(timeline));
+        ends.all(|(&timeline, end)| other.has_reached(Position { timeline, version: end.version }))
+    }
+
     pub(super) fn record_setting_changes(&mut self, keys: Vec<String>) {
         if self.has_feature_version(FeatureVersion::V4) {
             let change = SettingChange { entry: self.get_position(), time_ms: self.applied_at_ms };
@@ -127,6 +154,12 @@ impl ClusterState {
             overrides_retention(&other.timelines, &self.timelines)
         };
         let mut keys = BTreeSet::from_iter(takes_retention.then(|| Setting::KeepRounds.build_key()));
+        if self.has_feature_version(FeatureVersion::V5) && self.are_unrecorded_changes_in(other) {
+            let is_recorded = |key: &String| {
+                [&self.timelines, &other.timelines].iter().any(|log| log.setting_changes.contains_key(key))
+            };
+            keys.extend(list_settings(other).map(Setting::build_key).filter(|key| !is_recorded(key)));
+        }
         for (key, &lost) in &other.timelines.setting_changes {
             let (is_taken, merged) = match self.timelines.setting_changes.get(key) {
                 None => (true, lost),
@@ -144,5 +177,68 @@ impl ClusterState {
             keys.extend((is_taken && *key != Setting::KeepRounds.build_key()).then(|| key.clone()));
         }
         keys
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::cluster::TimelineCommand;
+    use crate::cluster::tests::{Fixture, get_name};
+    use crate::ids::TimelineId;
+    use crate::protocol::metadata::PositionReport;
+
+    fn copy_fixture(fixture: &Fixture) -> Fixture {
+        Fixture { state: fixture.state.clone(), now_ms: fixture.now_ms }
+    }
+
+    fn set_site_timeout(fixture: &mut Fixture, timeout_ms: u64) {
+        fixture.commit(Command::SetSettings { site_timeout_ms: Some(timeout_ms), keep_rounds: None });
+    }
+
+    fn skip_aggregator(restored: &mut Fixture) {
+        let recovery = restored.state.build_recovery(TimelineId(10), &[], &[get_name(0)].into(), restored.now_ms);
+        restored.commit(Command::Timeline(TimelineCommand::Recover(recovery.into())));
+    }
+
+    fn merge_log(restored: &mut Fixture, lost: &Fixture) {
+        let head = lost.state.build_metadata_head(String::new());
+        let report = PositionReport { stored: Some(head.clone()), ..Default::default() }.into();
+        restored.commit(Command::Timeline(TimelineCommand::Suspend { node: get_name(0), report }));
+        let logs = [(head, lost.state.build_configuration())];
+        let mut recovery = restored.state.build_recovery(TimelineId(11), &logs, &BTreeSet::new(), restored.now_ms);
+        recovery.feature_version = FeatureVersion::V5;
+        restored.commit(Command::Timeline(TimelineCommand::Recover(recovery.into())));
+    }
+
+    #[test]
+    fn merge_keeps_changes_from_before_feature_version_4() {
+        for has_own_change in [false, true] {
+            let mut lost = Fixture::new(2, 2, 2);
+            lost.state.feature_version = FeatureVersion::BASELINE;
+            let mut restored = copy_fixture(&lost);
+            set_site_timeout(&mut lost, 21_000);
+            lost.commit(Command::SetMaxWeight { site: SiteId(1), max_weight: Some(9) });
+            if has_own_change {
+                restored.commit(Command::Timeline(TimelineCommand::Begin(TimelineId(9))));
+                set_site_timeout(&mut restored, 22_000);
+            }
+            skip_aggregator(&mut restored);
+            restored.commit(Command::SetMaxWeight { site: SiteId(2), max_weight: Some(7) });
+            merge_log(&mut restored, &lost);
+            let max_weights = [1, 2].map(|site| restored.state.sites[&SiteId(site)].max_weight);
+            let expected = if has_own_change { (22_000, [None, Some(7)]) } else { (21_000, [Some(9), Some(7)]) };
+            assert_eq!((restored.state.settings.site_timeout_ms, max_weights), expected);
+        }
+    }
+
+    #[test]
+    fn recovered_retention_needs_no_repair() {
+        let mut lost = Fixture::new(2, 2, 2);
+        lost.state.may_keep_all_rounds = true;
+        let mut restored = copy_fixture(&lost);
+        lost.commit(Command::SetSettings { site_timeout_ms: None, keep_rounds: Some(Some(3)) });
+        merge_log(&mut restored, &lost);
+        assert_eq!((restored.state.settings.keep_rounds, restored.state.plan_retention_repair()), (Some(3), None));
     }
 }
