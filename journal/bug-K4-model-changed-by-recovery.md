@@ -9,7 +9,12 @@
 **Fix.** The entry that reaches feature version 4 gives each kept round of those releases the latest earlier model with its manifest's slice
 count, unless several different ones have it. A round that still disagrees with its model makes `status` degraded until it is deleted.
 
-**What remains.** A manifest has only digests, so a wrong model with the same slice count is neither repaired nor reported.
+From feature version 5, `status` also names each kept round of those releases that precedes a merge of diverged logs and fits several different models
+(`test_status_names_a_round_whose_model_a_merge_may_have_changed`).
+
+**What remains.** Such a round is not repaired, and the warning also names correct ones. A manifest has only digests. The round is wrong only if it is of the
+restored log and the model change of the lost one, and 0.2.0 stored neither fact: both logs use the same round numbers and incarnations, and the merge
+overwrote the end of their common timeline. A guess would give correct rounds a wrong model.
 
 **Test.** `test_state_that_crashed_every_leader_runs_again` now fetches and verifies the round, which fails on 0.3.0. No test covers the
 ambiguous case.

@@ -228,3 +228,12 @@ def test_upgraded_directories_have_formats_that_earlier_releases_refuse(stored_c
     assert (cluster.get_data_directory("aggregator-0") / "disk").read_bytes()[8] > 1
     # A backup has the coordinators' record format, after a magic number and a length.
     assert create_backup(cluster).read_bytes()[24] > 1
+
+
+@pytest.mark.parametrize("stored_cluster", ["0.2.0-renamed"], indirect=True)
+def test_status_names_a_round_whose_model_a_merge_may_have_changed(stored_cluster):
+    """Round 2 renamed the tensor in the lost log, and round 3 of the restored log got that model."""
+    cluster, expected = prepare_stored_cluster(stored_cluster), "tensor names of another model: 3;"
+    wait_until(cluster.get_status, "warning", lambda status: expected in str(status["warnings"]))
+    cluster.run_command("round", "delete", 3).expect_success()
+    assert expected not in str(cluster.get_status()["warnings"])

@@ -137,6 +137,9 @@ pub struct ClusterState {
     /// The rounds that `repair_round_models` could not repair.
     #[serde(default)]
     mismatched_rounds: Vec<RoundId>,
+    /// The result of `find_ambiguous_rounds`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    ambiguous_rounds: Vec<RoundId>,
     /// The manifest that the last round's step reads, so that a new leader needs no history store to run that round.
     #[serde(default)]
     step_base: Option<Arc<Acceptance>>,
@@ -186,6 +189,7 @@ impl Default for ClusterState {
             actions: ActionIndex::default(),
             request_results: RequestResults::default(),
             mismatched_rounds: Vec::new(),
+            ambiguous_rounds: Vec::new(),
             step_base: None,
             previous_max_staleness: 0,
             last_round_with_sites: Some(RoundId::default()),
@@ -212,7 +216,8 @@ impl ClusterState {
     }
 
     fn apply_command(&mut self, previous_version: Version, command: Command) -> Result<Outcome> {
-        let had_version_4 = self.has_feature_version(FeatureVersion::V4);
+        let [had_version_4, had_version_5] =
+            [FeatureVersion::V4, FeatureVersion::V5].map(|required| self.has_feature_version(required));
         match command {
             Command::Timeline(command) => self.apply_timeline_command(previous_version, command)?,
             Command::Register { node, disk, boot_id } => {
@@ -286,6 +291,9 @@ impl ClusterState {
         }
         if !had_version_4 && self.has_feature_version(FeatureVersion::V4) {
             self.repair_round_models();
+        }
+        if !had_version_5 && self.has_feature_version(FeatureVersion::V5) {
+            self.ambiguous_rounds = self.find_ambiguous_rounds();
         }
         Ok(Outcome::Done)
     }

@@ -25,6 +25,17 @@ impl ClusterState {
         }
     }
 
+    /// Runs once, in the entry that reaches feature version 5.
+    pub(super) fn find_ambiguous_rounds(&self) -> Vec<RoundId> {
+        // Only a merge of diverged logs put a model change below existing rounds.
+        let ends = self.timelines.ends.values().filter(|end| end.is_recovered && self.timelines.fork_count > 0);
+        let last_merged_round = ends.map(|end| end.last_ended_round).max().unwrap_or_default();
+        let merged = self.collect_kept_rounds().into_iter().map(RoundId).take_while(|&id| id <= last_merged_round);
+        let unnamed = merged.flat_map(|id| self.load_round(id)).take_while(|round| round.model.is_none());
+        let ambiguous = unnamed.filter(|round| round.new_model.is_none() && self.infer_model_name(round).is_none());
+        ambiguous.map(|round| round.shape.round).filter(|id| !self.mismatched_rounds.contains(id)).collect()
+    }
+
     /// Returns the latest earlier model that has the slice count of `round`, unless they differ in their tensors.
     fn infer_model_name(&self, round: &Round) -> Option<ModelName> {
         let (id, slice_count) = (round.shape.round, round.get_manifest()?.slices.len());
@@ -42,6 +53,11 @@ impl ClusterState {
         let model = self.get_definition(name);
         let frozen_count = model.frozen.as_ref().filter(|_| id == name.origin).map_or(0, |frozen| frozen.slice_count);
         (model.vector.slice_count + frozen_count) as usize
+    }
+
+    /// Returns the kept rounds that have the slice count of several different models.
+    pub(crate) fn iterate_ambiguous_rounds(&self) -> impl Iterator<Item = RoundId> {
+        self.ambiguous_rounds.iter().copied().filter(|id| self.collect_kept_rounds().contains(id.0))
     }
 
     /// Returns the kept rounds whose model is known to be wrong.

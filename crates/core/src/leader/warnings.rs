@@ -79,6 +79,12 @@ impl Leader {
         warnings.extend(format_list(state.iterate_mismatched_rounds()).map(|rounds| {
             format!("a recovery by release 0.2.0 lost the model of these rounds, so they are unreadable: {rounds}; `round delete` them")
         }));
+        warnings.extend(format_list(state.iterate_ambiguous_rounds()).map(|rounds| {
+            format!(
+                "a recovery by release 0.2.0 may have given these rounds the tensor names of another model: {rounds}; \
+                 check their downloads, and `round delete` the wrong ones"
+            )
+        }));
         warnings.extend(status.archives.iter().filter_map(describe_archive_lag));
         warnings.extend(describe_expiring_certificates(state, self.clock.get_wall_time()));
         warnings.extend(self.describe_unreadable_rounds(state).or_else(|| self.describe_repairs(state, status)));
