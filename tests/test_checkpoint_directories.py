@@ -3,6 +3,7 @@
 import fcntl
 import json
 import os
+import pickle
 
 import numpy as np
 import pytest
@@ -99,6 +100,26 @@ def test_save_after_rank_files_is_refused(cluster, tmp_path):
     save_file(MODEL, tmp_path / names[0], {"DCP_SHARDING_INFO": sharding})
     os.utime(tmp_path / names[0], (1, 1))
     expect_refused_submit(cluster, tmp_path, "final/model.safetensors is newer")
+
+
+def test_later_distcp_save_of_the_model_is_refused(start_cluster, tmp_path):
+    cluster, directory = publish_model(start_cluster, tmp_path, MODEL), tmp_path / "site"
+    save_in_order(directory, {"model.safetensors": MODEL})
+    os.utime(directory / "model.safetensors", (1, 1))
+    (directory / "step-9").mkdir()
+    (directory / "step-9/__0_0.distcp").touch()
+
+    def save_metadata(key_paths):
+        """PyTorch's metadata has each flattened key, and its path in the nested state dict."""
+        keys = {".".join(key_path): key_path for key_path in key_paths}
+        (directory / "step-9/.metadata").write_bytes(pickle.dumps(keys, protocol=4))
+
+    optimizer = [("param_groups", "0", "lr"), *(("state", name, "exp_avg") for name in MODEL)]
+    for key_paths in [[(name,) for name in MODEL], [*optimizer, *(("model", name) for name in MODEL)]]:
+        save_metadata(key_paths)
+        expect_refused_submit(cluster, directory, "step-9/.metadata is newer")
+    save_metadata(optimizer)
+    cluster.run_round({1: directory, 2: directory})
 
 
 def test_skip_frozen_deletes_no_frozen_tensor_of_its_output(start_cluster, tmp_path):

@@ -12,7 +12,7 @@ use shardfold_core::error::{Error, Result};
 use shardfold_core::layout::Layout;
 
 use super::tensor_set::{read_header, read_index};
-use super::{build_file_error, format_list};
+use super::{build_file_error, distcp, format_list};
 
 const TRANSFORMERS_STEM: &str = "model";
 const PEFT_STEM: &str = "adapter_model";
@@ -196,7 +196,7 @@ impl CheckpointDirectory {
         }
     }
 
-    /// Fails if the checkpoint's tensors were saved again after it: in a pickle file, under another stem or in a subdirectory.
+    /// Fails if the checkpoint's tensors were saved again after it: in a pickle or .distcp file, under another stem or in a subdirectory.
     pub fn check_later_saves(&self) -> Result<()> {
         let Ok(checkpoint) = self.select_checkpoint() else { return Ok(()) };
         let saved_at = self.get_saved_at(checkpoint);
@@ -225,6 +225,18 @@ impl CheckpointDirectory {
                     "{} is newer than the safetensors files; save with safe_serialization=True, or name the \
                      .safetensors file or index to send",
                     directory.path.join(name).display()
+                );
+                return Err(build_file_error(&self.path, cause));
+            }
+            if saved_at.is_some()
+                && directory.file_names.iter().any(|name| name.ends_with(".distcp"))
+                && directory.get_modified_at(distcp::METADATA_NAME) > saved_at
+                && distcp::has_any_tensor(&directory.path, &tensor_names)
+            {
+                let cause = format!(
+                    "{} is newer than the safetensors files, and has their tensors in .distcp files; save with \
+                     HuggingFaceStorageWriter, or name the .safetensors file or index to send",
+                    directory.path.join(distcp::METADATA_NAME).display()
                 );
                 return Err(build_file_error(&self.path, cause));
             }

@@ -4,6 +4,7 @@ mod binding;
 mod checkpoint;
 mod conversion;
 mod direct;
+mod distcp;
 mod extents;
 pub mod formats;
 mod npz;
