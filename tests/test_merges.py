@@ -53,12 +53,20 @@ def test_merge_keeps_a_deleted_round_deleted_unless_it_is_pinned(cluster, worklo
     assert cluster.run_command("fetch", cluster.get_output_path(), site=1).expect_success()["round"] == 2
 
 
-def test_merge_drains_the_removed_holders_of_a_later_round(cluster, workload):
+@pytest.mark.parametrize("lost_log_count", [1, 2])
+def test_merge_drains_the_removed_holders_of_a_later_round(cluster, workload, lost_log_count):
     period = LostPeriod(cluster)
     for node in period.stale_nodes:
         cluster.run_command("node", "remove", node).expect_success()
+    # Of two lost logs, the one with more restarts is merged first.
+    for _ in range(lost_log_count):
+        cluster.kill_nodes(*period.snapshots)
+        cluster.start_nodes(*period.snapshots)
+        cluster.wait_until_healthy()
     period.restore_without_current_nodes()
     later = workload.run_round(cluster)
+    if lost_log_count == 2:
+        restore_coordinators(cluster, period.snapshots)
     period.recover_with_current_nodes()
     workload.check_output(cluster.fetch_round(later))
 

@@ -101,6 +101,7 @@ impl ClusterState {
         }
         self.nodes.entry(name.clone()).or_insert_with(|| Node::new(spec.clone()));
         self.change_node(name).is_draining = false;
+        self.timelines.deferred_removals.remove(name);
         Ok(())
     }
 

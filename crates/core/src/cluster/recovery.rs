@@ -183,6 +183,7 @@ impl ClusterState {
         self.feature_version = self.feature_version.max(feature_version);
         let is_v4 = self.has_feature_version(FeatureVersion::V4);
         self.timelines.action_gaps_at_ms.extend(has_action_gap.then_some(self.applied_at_ms));
+        let has_further_log = recovery.further_commits.is_some();
         let mut possibly_committed = recovery.further_commits.unwrap_or_default();
         if let Some((head, _)) = &source {
             possibly_committed |= &head.rounds.committed | &head.rounds.unrecorded;
@@ -220,13 +221,18 @@ impl ClusterState {
             if self.has_feature_version(FeatureVersion::V5) {
                 let discarded: RoundSet = recovery.discarded_rounds.iter().map(|id| id.0).collect();
                 self.merge_deletions(&(&head.rounds.deleted - &discarded));
-                if has_forked && !self.collect_kept_rounds().is_subset(&(&head.rounds.kept - discarded)) {
-                    self.defer_removals(&mut configuration);
+                if has_further_log
+                    || has_forked && !self.collect_kept_rounds().is_subset(&(&head.rounds.kept - discarded))
+                {
+                    self.defer_removals(&mut configuration, has_further_log);
                 }
                 self.restore_max_staleness(head.live_round.as_ref().map(|round| round.update_rules.max_staleness));
             }
             self.merge_timelines(&head, &configuration.timelines);
             self.merge_configuration(configuration, &lost_settings);
+            if !has_further_log {
+                self.settle_deferred_removals();
+            }
             if is_v4 {
                 let lost_ms = head.scheduled_at_ms.map(|at_ms| at_ms.saturating_add_signed(self.clock_offset_ms));
                 self.scheduled_at_ms = self.scheduled_at_ms.max(lost_ms).filter(|_| self.schedule.is_some());
@@ -306,24 +312,33 @@ impl ClusterState {
         self.deleted_rounds |= deleted - self.collect_kept_rounds();
     }
 
-    /// Turns the removals of aggregators in `other` into drains. The lost log checked them only against its own rounds,
-    /// and each aggregator that has run with this log may have the last copies of the others.
-    fn defer_removals(&mut self, other: &mut Configuration) {
-        for (name, node) in &mut self.nodes {
-            if node.spec.role == NodeRole::Aggregator
-                && !self.timelines.skipped_log.has_aggregator(name)
-                && other.revocations.removed_nodes.remove(name)
-            {
-                node.is_draining = true;
-                self.timelines.deferred_removals.insert(name.clone());
+    /// Takes the removals of aggregators out of `other`. The lost log checked them only against its own rounds, and each
+    /// aggregator that has run with this log or a further one may have the last copies of the others.
+    fn defer_removals(&mut self, other: &mut Configuration, has_further_log: bool) {
+        let is_deferred = |name: &NodeName| match self.nodes.get(name) {
+            Some(node) => node.spec.role == NodeRole::Aggregator && !self.timelines.skipped_log.has_aggregator(name),
+            None => has_further_log,
+        };
+        let (deferred, removed): (BTreeSet<_>, _) =
+            std::mem::take(&mut other.revocations.removed_nodes).into_iter().partition(is_deferred);
+        other.revocations.removed_nodes = removed;
+        self.timelines.deferred_removals.extend(deferred);
+    }
+
+    /// Drains the aggregators of `defer_removals` that a merged log has, and revokes the others.
+    fn settle_deferred_removals(&mut self) {
+        self.timelines.deferred_removals.retain(|name| {
+            match self.nodes.get_mut(name) {
+                Some(node) => node.is_draining = true,
+                None => _ = self.revocations.removed_nodes.insert(name.clone()),
             }
-        }
+            self.nodes.contains_key(name)
+        });
     }
 
     /// Returns the aggregators that `defer_removals` has kept, and that are neither removed nor added again since.
     pub(crate) fn iterate_deferred_removals(&self) -> impl Iterator<Item = &NodeName> {
-        let is_draining = |name: &&NodeName| self.nodes.get(*name).is_some_and(|node| node.is_draining);
-        self.timelines.deferred_removals.iter().filter(is_draining)
+        self.timelines.deferred_removals.iter().filter(|name| self.nodes.contains_key(*name))
     }
 
     fn merge_timelines(&mut self, head: &MetadataHead, other: &Timelines) {
