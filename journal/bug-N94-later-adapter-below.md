@@ -12,4 +12,5 @@ the configuration is as new as the weights, which it is not after a fetch.
 **Test.** `test_later_save_is_refused` and `test_later_adapter_without_a_model_card_is_refused` in tests/test_checkpoint_directories.py,
 which fail with 0.4.0.
 
-**Cost.** `submit DIR` lists three levels of the directory. A deeper save, or one as `.distcp` files, is still not noticed.
+**Cost.** A save of several adapters that was copied without its times is refused, because the copy's order looks like a later save. Name the file.
+`submit DIR` lists three levels of the directory. A deeper save, or one as `.distcp` files, is still not noticed.

@@ -133,3 +133,19 @@ def test_rollback_to_the_weights_alone_continues_no_optimizer(create_cluster, tm
     base = cluster.run_command("model", "rollback", state_round - 1).expect_success()["round"]
     cluster.run_command("round", "open", base=base, **ADAM).expect_error(EXIT_USAGE, "state")
     cluster.open_round(base=state_round, **ADAM)
+
+
+def test_archive_that_loses_a_race_leaves_no_state(create_cluster, proxy, tmp_path):
+    federation = Federation(create_cluster, tmp_path)
+    cluster, url = federation.cluster, f"s3://{BUCKET}/race.safetensors"
+    state_round = federation.run_round(1, ADAM)
+    cluster.environment["AWS_ENDPOINT_URL_S3"], results = proxy.endpoint, []
+
+    def archive_weights(request):
+        results.append(cluster.run_command("archive", url, round=1))
+        request.send_reply(*request.forward_request())
+
+    proxy.faults["completion"] = [archive_weights]
+    cluster.run_command("archive", url, round=state_round).expect_error(EXIT_REFUSED, "--overwrite")
+    assert results[0].expect_success()["written"]
+    assert not cluster.run_command("model", "publish", url).expect_success()["has_optimizer_state"]

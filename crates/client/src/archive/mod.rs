@@ -155,7 +155,7 @@ impl Client {
             }
         }
         // No object changes until all parts are stored. Weights never appear before their state, nor lose it first.
-        let mut uploads = VecDeque::new();
+        let (mut uploads, mut completed) = (VecDeque::new(), None);
         let writing = async {
             for (object, content, identity) in changes.iter().rev() {
                 if let Some(identity) = identity {
@@ -164,13 +164,20 @@ impl Client {
             }
             while let Some((object, identity, (id, entity_tags))) = uploads.front() {
                 object.complete_upload(id, entity_tags, identity, should_overwrite).await?;
-                uploads.pop_front();
+                completed = uploads.pop_front();
             }
             Ok(())
         };
         let outcome: Result<()> = writing.await;
         for (object, _, (id, _)) in &uploads {
             object.abort_upload(id).await;
+        }
+        // Another command has stored weights without state, which this round's state would make unusable.
+        if let (Err(Error { code: ErrorCode::Conflict, .. }), Some((state, identity, _))) = (&outcome, completed)
+            && !should_overwrite
+            && state.compare_content(Some(identity)).await? == Some(true)
+        {
+            state.delete_object().await?;
         }
         outcome?;
         for (object, ..) in changes.iter().filter(|(.., identity)| identity.is_none()) {
