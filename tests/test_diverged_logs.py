@@ -249,6 +249,32 @@ def test_one_recovery_merges_an_abandoned_log_and_a_later_one(start_cluster, wor
         workload.check_output(cluster.fetch_round(round_number))
 
 
+@pytest.mark.parametrize("is_in_backup", [True, False])
+def test_first_of_two_lost_logs_deletes_no_round_that_the_second_has_pinned(
+    start_cluster, workload, is_in_backup
+):
+    cluster = start_cluster(workload.model_path, workload.sites, coordinators=1, keep_rounds=1)
+    snapshots, aggregators = save_coordinators(cluster), cluster.list_nodes("aggregator")
+    cluster.kill_nodes(*aggregators[2:])
+    assert workload.run_round(cluster) == 1
+    cluster.start_nodes(*aggregators[2:])
+    period = LostPeriod(cluster, None if is_in_backup else snapshots)
+    # The log with more timelines is merged first.
+    for _ in range(3):
+        cluster.kill_nodes("coordinator-0")
+        cluster.start_nodes("coordinator-0")
+        cluster.run_command("recover", "--skip-silent", "--trust-disks").expect_success()
+    workload.run_round(cluster)
+    wait_until(lambda: cluster.show_round(1)["is_deleted"], "expiry of round 1")
+    period.restore_without_current_nodes()
+    cluster.run_command("round", "pin", 1).expect_success()
+
+    restore_coordinators(cluster, period.snapshots)
+    period.recover_with_current_nodes()
+    assert cluster.show_round(1)["is_pinned"]
+    workload.check_output(cluster.fetch_round(1))
+
+
 @pytest.mark.parametrize("has_offer", [False, True])
 def test_number_of_a_lost_commit_and_of_a_live_round_keeps_one_outcome(cluster, workload, has_offer):
     with lose_changes(cluster, is_taken_for_restart=True) as period:

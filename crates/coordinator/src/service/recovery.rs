@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use serde::de::DeserializeOwned;
-use shardfold_core::cluster::{Command, Configuration, PositionReports, TimelineCommand};
+use shardfold_core::cluster::{Command, Configuration, PositionReports, TimelineCommand, collect_spared_rounds};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
-use shardfold_core::ids::{NodeName, RoundId, TimelineId};
+use shardfold_core::ids::{NodeName, RoundId, RoundSet, TimelineId};
 use shardfold_core::protocol::metadata::{MetadataHead, MetadataPart, RecoveryOptions};
 use shardfold_core::protocol::records::ActionRecord;
 
@@ -101,7 +101,8 @@ pub async fn recover_state(
         if let Some((latest, configuration)) = lost_logs.get(index) {
             let heads = heads.iter().filter(|(_, head)| is_same_log(head, latest, configuration));
             let mut sources = Sources { raft_node: &raft_node, heads: heads.collect() };
-            recovery.discarded_rounds = import_rounds(&mut sources, latest, configuration, options).await?;
+            let spared = collect_spared_rounds(&lost_logs[index..]);
+            recovery.discarded_rounds = import_rounds(&mut sources, latest, configuration, spared, options).await?;
             recovery.has_action_gap |= !import_actions(&mut sources, latest).await?;
         }
         let command = Command::Timeline(TimelineCommand::Recover(Box::new(recovery)));
@@ -152,15 +153,16 @@ async fn read_lost_logs(
     Ok(logs)
 }
 
-/// Returns the committed rounds that it could not import.
+/// Returns the committed rounds that it could not import. A further log has the results of `spared_rounds`.
 async fn import_rounds(
     sources: &mut Sources<'_>,
     latest: &MetadataHead,
     configuration: &Configuration,
+    spared_rounds: RoundSet,
     options: RecoveryOptions,
 ) -> Result<Vec<RoundId>> {
     let (raft_node, mut failures) = (sources.raft_node, Vec::new());
-    let lost_rounds = raft_node.storage.machine.read_state().list_lost_rounds(latest, configuration);
+    let lost_rounds = raft_node.storage.machine.read_state().list_lost_rounds(latest, configuration) - spared_rounds;
     for id in lost_rounds.into_iter().map(RoundId) {
         let round = sources.read_part(MetadataPart::Round(id), |_| true).await?;
         let import = async {

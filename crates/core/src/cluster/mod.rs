@@ -49,7 +49,7 @@ pub use lineage::Lineage;
 use models::Models;
 pub use nodes::{Node, Registration, Shard};
 pub use position_reports::PositionReports;
-pub use recovery::{Configuration, Recovery, RoundOpening};
+pub use recovery::{Configuration, Recovery, RoundOpening, collect_spared_rounds};
 #[cfg(test)]
 pub(crate) use request_results::MAX_RESULT_COUNT;
 use request_results::RequestResults;

@@ -139,6 +139,14 @@ pub struct Recovery {
     pub further_commits: Option<RoundSet>,
 }
 
+/// Returns the rounds that the first of `lost_logs` has no result of, and that a further one keeps. A `round delete`
+/// in the first overrides any but a pin.
+pub fn collect_spared_rounds(lost_logs: &[(MetadataHead, Configuration)]) -> RoundSet {
+    let Some(((first, _), further)) = lost_logs.split_first() else { return RoundSet::new() };
+    let kept = further.iter().map(|(head, _)| &head.rounds.kept - (&first.rounds.deleted - &head.rounds.pinned));
+    kept.fold(RoundSet::new(), |all, rounds| all | rounds) - &first.rounds.kept
+}
+
 impl ClusterState {
     pub fn build_configuration(&self) -> Configuration {
         Configuration {
@@ -164,9 +172,18 @@ impl ClusterState {
         wall_time_ms: UnixMillis,
     ) -> Recovery {
         let further_commits = lost_logs.iter().skip(1).map(|(head, _)| head.rounds.committed.clone());
+        let mut source = lost_logs.first().cloned();
+        if let Some((MetadataHead { rounds, .. }, configuration)) = &mut source {
+            let spared = collect_spared_rounds(lost_logs);
+            rounds.deleted -= &spared;
+            // Only then does the merge delete the rounds that `kept` lacks.
+            if !self.timelines.has_forked_from(&configuration.timelines) {
+                rounds.kept |= spared;
+            }
+        }
         Recovery {
             timeline,
-            source: lost_logs.first().cloned(),
+            source,
             has_silent_aggregator: !skipped_aggregators.is_empty(),
             feature_version: FeatureVersion::V5,
             has_action_gap: !skipped_aggregators.is_empty(),
