@@ -9,8 +9,7 @@ only after that.
 
 **Fix.** It completes its own removal while it waits, which starts an election.
 
-**Test.** `test_removed_coordinator_that_wins_the_election_after_a_restart_steps_down` restarts the coordinators during a removal, but
-it also passes without the fix, for a reason that was not found. The evidence is the original reproduction, which failed on 0.3.0 and passed its 10 restarts
-with the fix. A test that fails without the fix is still missing.
+**Test.** `test_removed_coordinator_that_wins_the_election_after_a_restart_steps_down`. Its first version also passed without the fix, because the
+aggregators kept running, knew the removed coordinator's address and confirmed its state. A second case restarts them too, and fails on a build without the fix.
 
 **Cost.** None.

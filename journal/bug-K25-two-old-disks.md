@@ -42,8 +42,11 @@ A snapshot cannot be told from its disk, so the rule for a restart is now safe f
 
 - While only one of three or more domains works, changes take effect but exit 5, and `node add` must follow the removal of lost aggregators.
 - A cluster with two domains, one of them down, needs `recover --skip-silent --trust-disks` after a restart of most coordinators. So does one
-  with two domains down after a restart of only two of three. The test of power loss, which has two aggregators and leaves one down, now runs that
-  command. Requiring both domains for a change instead would make the failure of one machine block every command.
+  with two domains down after a restart of only two of three. An aggregator on an empty disk counts as down. Until then not even committed rounds are served,
+  which gives up two promises of 0.4.0 for such clusters: that a restart tolerates one silent domain, and that a round stays readable after the loss of one
+  aggregator and a restart of a single coordinator. Serving them would admit a site whose revocation only the silent domain has stored. The case is an expected
+  failure of K26, `test_round_is_readable_after_a_restart_with_one_of_two_failure_domains`, and the test of power loss now has three aggregators instead of two.
+  Requiring both domains for a change instead would make the failure of one machine block every command.
 - One more election when two coordinators restart beside a running one. One more write of the head in each round that is followed by an idle
   second, and one of `boot-ids` for each start of a peer.
 

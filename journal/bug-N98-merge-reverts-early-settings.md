@@ -13,3 +13,4 @@
 **Cost.** The merge is gated on feature version 5.
 
 **What remains.** If the restored coordinators also served before feature version 4, nothing says which log changed a setting, and theirs stays.
+`merge_keeps_changes_if_both_logs_served_before_feature_version_4` is an expected failure.

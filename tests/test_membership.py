@@ -196,7 +196,10 @@ def test_removal_does_not_count_a_coordinator_that_has_just_stopped(cluster, wor
     workload.run_round(cluster)
 
 
-def test_removed_coordinator_that_wins_the_election_after_a_restart_steps_down(start_cluster, workload):
+@pytest.mark.parametrize("restarted_role", ["coordinator", ""], ids=["coordinators", "all nodes"])
+def test_removed_coordinator_that_wins_the_election_after_a_restart_steps_down(
+    start_cluster, workload, restarted_role
+):
     cluster = start_cluster(workload.model_path, workload.sites, binary=FAILPOINTS_BINARY)
     originals, removed = cluster.list_nodes("coordinator"), add_coordinator(cluster)
     coordinators = [*originals, removed]
@@ -206,8 +209,8 @@ def test_removed_coordinator_that_wins_the_election_after_a_restart_steps_down(s
     cluster.run_command("node", "remove", removed, leader_timeout="5s").expect_error(
         EXIT_UNAVAILABLE, "voter"
     )
-    # Running aggregators know the address of the removed coordinator, and would confirm its state.
-    cluster.kill_nodes(*cluster.list_nodes())
+    # Running aggregators know the address of the removed coordinator, and confirm its state.
+    cluster.kill_nodes(*cluster.list_nodes(restarted_role))
     cluster.spawn_nodes(originals, failpoints="coordinator-before-campaign=sleep(4000)")
     cluster.spawn_nodes([removed, *cluster.list_nodes("aggregator")])
     workload.run_round(cluster)

@@ -12,7 +12,7 @@ from tests.support.disk_images import DiskImages, can_mount_images
 def cluster(start_cluster, workload):
     if not can_mount_images():
         pytest.skip("needs mkfs.ext4, loop devices and the right to create a mount namespace")
-    return start_cluster(workload.model_path, workload.sites, aggregators=2)
+    return start_cluster(workload.model_path, workload.sites, aggregators=3)
 
 
 @pytest.fixture
@@ -24,7 +24,7 @@ def images(cluster):
 
 
 def test_commits_acceptances_and_revocations_survive_a_power_loss(cluster, images, workload):
-    """One test covers all three, so that parallel tests need no more than five loop devices."""
+    """One test covers all three, so that parallel tests need no more than six loop devices."""
     nodes = cluster.list_nodes()
     for stopped_node in cluster.list_nodes("aggregator"):
         round_number = cluster.open_round()
@@ -32,8 +32,6 @@ def test_commits_acceptances_and_revocations_survive_a_power_loss(cluster, image
         submits[1].wait_for_exit().expect_success()
         images.cut_power(*nodes)
         images.start_nodes(*(node for node in nodes if node != stopped_node))
-        # The stopped one of two failure domains may have confirmed a change that snapshots would lack.
-        cluster.run_command("recover", "--skip-silent", "--trust-disks").expect_success()
         workload.check_commit(cluster, round_number, submits)
         images.start_nodes(stopped_node)
 

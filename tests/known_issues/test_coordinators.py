@@ -35,3 +35,20 @@ def test_round_commits_after_a_restart_beside_a_stopped_coordinator(cluster, wor
     assert cluster.get_pid(restarted)
     with check_promise():
         assert failures == []
+
+
+@known_bug("K26", "restarted coordinators wait for both of two failure domains")
+@pytest.mark.parametrize("fault", ["down", "empty disk"])
+def test_round_is_readable_after_a_restart_with_one_of_two_failure_domains(start_cluster, workload, fault):
+    cluster = start_cluster(workload.model_path, workload.sites, aggregators=2)
+    round_number, coordinators = workload.run_round(cluster), cluster.list_nodes("coordinator")
+    cluster.kill_nodes("aggregator-0", *coordinators)
+    if fault == "empty disk":
+        cluster.wipe_disk("aggregator-0")
+        cluster.spawn_nodes(["aggregator-0"])
+    cluster.start_nodes(*coordinators)
+    output_path = cluster.get_output_path()
+    result = cluster.run_command("fetch", output_path, round=round_number, leader_timeout="10s")
+    with check_promise():
+        assert result.exit_code == 0
+    workload.check_output(output_path)

@@ -211,25 +211,34 @@ mod tests {
         restored.commit(Command::Timeline(TimelineCommand::Recover(recovery.into())));
     }
 
+    /// Returns the site timeout and the sites' `max_weight` after the merge.
+    fn merge_early_changes(has_own_change: bool) -> (u64, [Option<u64>; 2]) {
+        let mut lost = Fixture::new(2, 2, 2);
+        lost.state.feature_version = FeatureVersion::BASELINE;
+        let mut restored = copy_fixture(&lost);
+        set_site_timeout(&mut lost, 21_000);
+        lost.commit(Command::SetMaxWeight { site: SiteId(1), max_weight: Some(9) });
+        if has_own_change {
+            restored.commit(Command::Timeline(TimelineCommand::Begin(TimelineId(9))));
+            set_site_timeout(&mut restored, 22_000);
+        }
+        skip_aggregator(&mut restored);
+        restored.commit(Command::SetMaxWeight { site: SiteId(2), max_weight: Some(7) });
+        merge_log(&mut restored, &lost);
+        (restored.state.settings.site_timeout_ms, [1, 2].map(|site| restored.state.sites[&SiteId(site)].max_weight))
+    }
+
     #[test]
     fn merge_keeps_changes_from_before_feature_version_4() {
-        for has_own_change in [false, true] {
-            let mut lost = Fixture::new(2, 2, 2);
-            lost.state.feature_version = FeatureVersion::BASELINE;
-            let mut restored = copy_fixture(&lost);
-            set_site_timeout(&mut lost, 21_000);
-            lost.commit(Command::SetMaxWeight { site: SiteId(1), max_weight: Some(9) });
-            if has_own_change {
-                restored.commit(Command::Timeline(TimelineCommand::Begin(TimelineId(9))));
-                set_site_timeout(&mut restored, 22_000);
-            }
-            skip_aggregator(&mut restored);
-            restored.commit(Command::SetMaxWeight { site: SiteId(2), max_weight: Some(7) });
-            merge_log(&mut restored, &lost);
-            let max_weights = [1, 2].map(|site| restored.state.sites[&SiteId(site)].max_weight);
-            let expected = if has_own_change { (22_000, [None, Some(7)]) } else { (21_000, [Some(9), Some(7)]) };
-            assert_eq!((restored.state.settings.site_timeout_ms, max_weights), expected);
-        }
+        assert_eq!(merge_early_changes(false), (21_000, [Some(9), Some(7)]));
+        assert_eq!(merge_early_changes(true).0, 22_000);
+    }
+
+    /// An expected failure.
+    #[test]
+    #[should_panic(expected = "known bug N98")]
+    fn merge_keeps_changes_if_both_logs_served_before_feature_version_4() {
+        assert_eq!(merge_early_changes(true).1, [Some(9), Some(7)], "known bug N98");
     }
 
     #[test]
