@@ -8,6 +8,9 @@ A review of the documents, by a model, found them. Each is what the documents pr
 Such an aggregator sees the same messages whether or not the site was revoked after the cut. To refuse the site in one case it must refuse every
 site in both, and then a download would not outlast an outage of the coordinators.
 
+**Failed attempt.** With a lease, an aggregator refused sites 5 s after its last answered report. The expected failure then passed. The same download
+without a revocation exited 5, where it had succeeded. A longer lease only moves both outcomes, so it was undone.
+
 The site gets only rounds that the aggregator had before the cut, which it was allowed to read then. A later round needs an assignment, and that has the
 revocation. An upload cannot be accepted without the leader.
 

@@ -30,9 +30,10 @@ def test_revocation_ends_a_download_from_aggregators_without_a_leader(start_clus
     workload = Workload(tmp_path / "large", [1], element_count=10_000_000)
     cluster = start_cluster(workload.model_path, [1], isolated=True, aggregators=2, coordinators=1)
     cluster.run_command("model", "publish", workload.model_path).expect_success()
-    # A third aggregator, which has no slice of the round, stores the revocation so that it is confirmed.
+    # Two more aggregators, which have no slice of the round, store the revocation so that it is confirmed.
     holders = cluster.list_nodes("aggregator")
-    cluster.run_command("node", "add", cluster.directory).expect_success()
+    for _ in range(2):
+        cluster.run_command("node", "add", cluster.directory).expect_success()
     options = {"max_rate": workload.get_rate(15), "progress_interval": "50ms"}
     fetch = cluster.start_command("fetch", cluster.get_output_path(), site=1, **options)
     wait_until(lambda: any(line.get("bytes_received") for line in fetch.get_lines()), "first bytes")
