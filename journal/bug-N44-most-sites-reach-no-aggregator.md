@@ -15,5 +15,5 @@ reports count only if it has reached an aggregator since its last failure began.
 
 **Rejected.** Counting the failures only while no other site reaches the owner. After those sites are accepted, that is the same observation as two unreachable owners.
 
-**Cost.** Such a site dials every aggregator, and an exclusion waits for one more handshake and heartbeat. The probe is small, so a site whose own path loses only
-large packets can still move an only slice, until half of the aggregators are excluded.
+**Cost.** Such a site dials every aggregator, and an exclusion waits for one more handshake and heartbeat. The probe is small, so it does not expose a site whose own path loses only
+large packets ([N103](bug-N103-lossy-site-excludes-in-turn.md)).

@@ -71,6 +71,22 @@ def test_slices_leave_an_aggregator_that_receives_no_client_hello(start_cluster,
     assert any("aggregator-0 is excluded" in line for line in read_coordinator_logs(cluster))
 
 
+@pytest.mark.parametrize(("slice_count", "max_exclusion_count"), [(1, 1), (3, 0)])
+def test_site_whose_own_path_loses_large_packets_excludes_at_most_one(
+    start_cluster, tmp_path, slice_count, max_exclusion_count
+):
+    workload = Workload(tmp_path / "updates", [1, 2, 3], element_count=1_000_000)
+    options = {"aggregators": 6, "slices": slice_count, "site_timeout": "10s"}
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, **options)
+    cluster.network.set_mtu(9000)
+    cluster.network.drop_large_packets("site-2", [], "send", 8500)
+    round_number = cluster.open_round()
+    submits = workload.start_submits(cluster, round_number)
+    assert submits.pop(2).wait_for_exit().expect_error(EXIT_REFUSED)["error"].startswith("dropped_")
+    workload.check_commit(cluster, round_number, submits)
+    assert sum("is excluded" in line for line in read_coordinator_logs(cluster)) <= max_exclusion_count
+
+
 @pytest.mark.parametrize("has_gateway", [False, True])
 def test_slices_leave_an_aggregator_that_loses_the_large_packets_of_the_last_site(
     start_cluster,

@@ -17,6 +17,7 @@ impl SiteRecord {
         let mut failed: BTreeSet<_> = find_indexes(&report.unreachable);
         let stalled = self.stalled_aggregators.iter().copied().filter(|_| report.is_ready_to_send);
         let stalled: Vec<_> = stalled.filter(|&index| failed.insert(index)).collect();
+        self.has_caused_exclusion |= self.lossy_aggregators.iter().any(|&index| aggregators[index].is_excluded());
         self.lossy_aggregators = find_indexes(&report.stalled);
         self.lossy_aggregators.extend(&stalled);
         let has_new_failure = failed.iter().any(|index| !self.unreachable_since.contains_key(index));
@@ -45,6 +46,8 @@ struct PathFailures {
     /// The longest loss of one site's payloads, if no other site's have arrived since it began. Pongs do not show that
     /// large packets pass, so then no site is known to reach the aggregator.
     loss_age_ms: Option<u64>,
+    /// The sites whose payloads are also lost on another path, which suggests their own network.
+    repeated_loss_count: usize,
     peer_ages_ms: Vec<u64>,
 }
 
@@ -72,7 +75,12 @@ fn collect_path_failures(
         {
             let (failures, age_ms) = (path_failures.entry(index).or_default(), confirmed_at - since);
             failures.site_ages_ms.push(age_ms);
-            if record.lossy_aggregators.contains(&index) && aggregators[index].delivered_at < *since {
+            if !record.lossy_aggregators.contains(&index) {
+                continue;
+            }
+            if record.has_caused_exclusion || record.lossy_aggregators.len() > 1 {
+                failures.repeated_loss_count += 1;
+            } else if aggregators[index].delivered_at < *since {
                 failures.loss_age_ms = failures.loss_age_ms.max(Some(age_ms));
             }
         }
@@ -110,12 +118,14 @@ pub(super) fn exclude_unreachable_aggregators(
     let is_any_receiving = aggregators.is_any_receiving();
     let median_rate = aggregators.compute_median(|_, progress| Some(progress.leases.total_rate as f64)).unwrap_or(0.0);
     let (mut suspected_aggregators, mut timeouts) = (BTreeSet::new(), Vec::new());
-    for (index, PathFailures { mut site_ages_ms, loss_age_ms, mut peer_ages_ms }) in path_failures {
+    for (index, PathFailures { mut site_ages_ms, loss_age_ms, repeated_loss_count, mut peer_ages_ms }) in path_failures
+    {
         let aggregator = &aggregators[index];
         let leases = aggregator.progress.as_ref().map(|progress| &progress.leases);
         let is_reached = leases.is_none_or(|leases| leases.responsive_count > 0 || leases.expected_count == 0);
         let expected_count = leases.map_or(0, |leases| leases.expected_count as usize);
-        let min_site_count = expected_count.div_ceil(FEW_SITES_DIVISOR).max(1 + usize::from(is_reached));
+        let min_site_count =
+            expected_count.div_ceil(FEW_SITES_DIVISOR).max(1 + usize::from(is_reached || repeated_loss_count > 0));
         let failures = [
             (find_common_age_ms(&mut site_ages_ms, min_site_count), is_reached),
             (loss_age_ms, true),
