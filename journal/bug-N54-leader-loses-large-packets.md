@@ -6,9 +6,9 @@
 
 **Cause.** The probe of [H12](bug-H12-leader-takes-no-connections.md) was a handshake and a small ping. A follower's relay crosses the same path.
 
-**Fix.** The probe and its response carry 10,000 bytes of padding, which is more than a jumbo frame and fits TCP's initial window. Older coordinators skip the field, and
+**Fix.** Every 6 to 12 s, each follower sends the leader a further probe. It and its response carry 10,000 bytes of padding, which is more than a jumbo frame and fits TCP's initial window. Older coordinators skip the field, and
 send none back.
 
 **Test.** tests/test_leader_outages.py, `test_leader_whose_path_passes_only_handshakes_and_small_messages_hands_over`.
 
-**Cost.** 20 kB in 2 s for each ordered pair of coordinators. If only the clients' path loses the packets, the leader stays, and each large response is relayed after a timeout.
+**Cost.** 20 kB for each such probe; more frequent ones caused [N105](bug-N105-padded-probes-fill-link.md). The handover takes up to about 20 s. If only the clients' path loses the packets, the leader stays, and each large response is relayed after a timeout.

@@ -84,6 +84,15 @@ def test_leader_that_cannot_replicate_large_entries_hands_over(start_cluster, wo
     )
 
 
+def test_probes_do_not_fill_a_slow_link_between_the_coordinators(cluster, workload):
+    coordinators = cluster.list_nodes("coordinator")
+    ports = [port for node in coordinators for port in cluster.get_listen_ports(node)]
+    cluster.network.limit_shared_link(coordinators, ports, 0.5)
+    deadline = time.monotonic() + 25
+    while time.monotonic() < deadline:
+        workload.run_round(cluster)
+
+
 def test_sites_are_served_when_most_cannot_reach_the_leader(cluster, workload):
     round_number = cluster.open_round()
     workload.start_submit(cluster, 1, round_number)

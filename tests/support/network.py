@@ -152,6 +152,16 @@ class Network:
         marks = ", ".join(str(self._get_group_id(name)) for name in names)
         self._limit_rate(f"ct mark {{ {marks} }} ct direction original", megabits_per_second)
 
+    def limit_shared_link(
+        self, names: Iterable[str], ports: Iterable[int], megabits_per_second: float
+    ) -> None:
+        """Sets the rate of one link that carries both directions of the connections of `names` to `ports`."""
+        marks = ", ".join(str(self._get_group_id(name)) for name in names)
+        match = (
+            f"meta l4proto tcp ct mark {{ {marks} }} ct original proto-dst {{ {', '.join(map(str, ports))} }}"
+        )
+        self._limit_rate(match, megabits_per_second)
+
     def reset_connections(self, ports: Iterable[int]) -> None:
         """Closes the established connections to `ports` with a TCP reset."""
         condition = " or ".join(f"sport = :{port}" for port in ports)

@@ -7,13 +7,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shardfold_core::ids::NodeName;
 use shardfold_core::protocol::view::NodeState;
+use shardfold_transport::apply_jitter;
 
 use super::peer::{PeerClient, PeerRequest};
 use super::{RaftNode, get_metrics};
@@ -24,7 +25,9 @@ const PING_INTERVAL: Duration = Duration::from_millis(250);
 const REACHABLE_AGE: Duration = Duration::from_secs(1);
 const UNREACHABLE_AGE: Duration = Duration::from_secs(2);
 const CONNECTION_PROBE_INTERVAL: Duration = Duration::from_secs(2);
-/// After this many failed probes in a row, only a ping on a new connection counts.
+/// Padded probes must not fill a slow link, so they are rare and go only to the leader.
+const PADDED_PROBE_INTERVAL: Duration = Duration::from_secs(12);
+/// After this many failed probes in a row, only a ping on a new connection counts. After as many padded ones, none does.
 const MAX_CONNECTION_FAILURE_COUNT: u32 = 2;
 
 /// When each of the other voters last answered, or else when it became a voter.
@@ -91,37 +94,66 @@ impl RaftNode {
 
     /// Returns `name` once it is no longer a voter.
     async fn ping_voter(&self, name: NodeName, address: String) -> NodeName {
-        let failure_count = AtomicU32::new(0);
+        let (failure_count, is_lossy) = (AtomicU32::new(0), AtomicBool::new(false));
         tokio::select! {
-            name = self.send_pings(name, &address, &failure_count) => name,
+            name = self.send_pings(name, &address, &failure_count, &is_lossy) => name,
+            never = self.probe_large_packets(&address, &is_lossy) => match never {},
             never = self.probe_connections(&address, &failure_count) => match never {},
         }
     }
 
-    /// Counts the consecutive failures of new connections. A stateful firewall spares established ones, and a small
-    /// MTU spares small messages.
+    /// Counts the consecutive failures of new connections. A stateful firewall spares established ones.
     async fn probe_connections(&self, address: &str, failure_count: &AtomicU32) -> Infallible {
         loop {
             let has_failed = failure_count.load(Ordering::Relaxed) > 0;
             tokio::time::sleep(if has_failed { PING_INTERVAL } else { CONNECTION_PROBE_INTERVAL }).await;
-            match PeerClient::new(self.peers.clone(), address.into()).with_padding().call_peer(&PeerRequest::Ping).await
-            {
+            match PeerClient::new(self.peers.clone(), address.into()).call_peer(&PeerRequest::Ping).await {
                 Ok(_) => failure_count.store(0, Ordering::Relaxed),
                 Err(_) => _ = failure_count.fetch_add(1, Ordering::Relaxed),
             }
         }
     }
 
-    async fn send_pings(&self, name: NodeName, address: &str, failure_count: &AtomicU32) -> NodeName {
+    /// Sets `is_lossy` while the voter answers small messages and no large ones, which a small MTU causes.
+    async fn probe_large_packets(&self, address: &str, is_lossy: &AtomicBool) -> Infallible {
+        loop {
+            tokio::time::sleep(apply_jitter(PADDED_PROBE_INTERVAL)).await;
+            let is_leader = self.find_remote_leader().is_some_and(|leader| leader.address == address);
+            if is_leader || is_lossy.load(Ordering::Relaxed) {
+                is_lossy.store(self.are_large_packets_lost(address).await, Ordering::Relaxed);
+            }
+        }
+    }
+
+    async fn are_large_packets_lost(&self, address: &str) -> bool {
+        for _ in 0..MAX_CONNECTION_FAILURE_COUNT {
+            let mut client = PeerClient::new(self.peers.clone(), address.into());
+            // A voter that is down must count again as soon as it returns.
+            if client.call_peer(&PeerRequest::Ping).await.is_err()
+                || client.with_padding().call_peer(&PeerRequest::Ping).await.is_ok()
+            {
+                return false;
+            }
+        }
+        true
+    }
+
+    async fn send_pings(
+        &self,
+        name: NodeName,
+        address: &str,
+        failure_count: &AtomicU32,
+        is_lossy: &AtomicBool,
+    ) -> NodeName {
         let mut client = PeerClient::new(self.peers.clone(), address.into());
         loop {
             if failure_count.load(Ordering::Relaxed) >= MAX_CONNECTION_FAILURE_COUNT {
-                client = PeerClient::new(self.peers.clone(), address.into()).with_padding();
+                client = PeerClient::new(self.peers.clone(), address.into());
             }
             let has_answered = client.call_with_hedging(&PeerRequest::Ping, PING_INTERVAL).await.is_ok();
             match self.reachability.lock().0.get_mut(&name) {
                 None => return name,
-                Some(answered_at) if has_answered => *answered_at = Instant::now(),
+                Some(answered_at) if has_answered && !is_lossy.load(Ordering::Relaxed) => *answered_at = Instant::now(),
                 Some(_) => {}
             }
             tokio::time::sleep(PING_INTERVAL).await;
