@@ -184,3 +184,20 @@ def test_downloads_leave_the_disk_space_of_the_next_round(start_cluster, tmp_pat
     workload.run_round(cluster)
     for node in cluster.list_nodes("aggregator"):
         assert "cannot store a sum" not in cluster.get_data_directory(node).with_name("log").read_text()
+
+
+def test_two_restarts_abort_no_round_that_fits(start_cluster, tmp_path):
+    """The restarts exclude one of two aggregators, and the other has no space for all its slices."""
+    workload = Workload(tmp_path / "updates", range(1, 7), element_count=1_000_003)
+    options = {"aggregators": 2, "coordinators": 1, "slices": 8, "site_timeout": "10s"}
+    cluster = start_cluster(
+        workload.model_path, workload.sites, max_ingress="600kB/s", disk_limit="15MB", **options
+    )
+    round_number = cluster.open_round(pass_size=1, cutoff="15s", deadline="16s")
+    submits = workload.start_submits(cluster, round_number)
+    cluster.wait_for_offers(round_number, submits)
+    for _ in range(2):
+        cluster.kill_nodes("aggregator-0")
+        cluster.start_nodes("aggregator-0")
+        wait_until(lambda: cluster.get_status()["nodes"][0]["state"] == "up", "report of aggregator-0")
+    workload.check_commit(cluster, round_number, submits)

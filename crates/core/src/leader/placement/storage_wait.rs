@@ -31,7 +31,10 @@ impl Leader {
     }
 
     pub(super) fn review_storage_wait(&mut self, state: &ClusterState) {
-        let (is_waiting, now) = (self.is_round_waiting_for_space(), self.clock.get_now());
+        // Such an aggregator works meanwhile, and all its space counts again when its exclusion ends.
+        let is_space_withheld = (self.aggregators.iterate_entries())
+            .any(|(_, entry)| entry.can_store() && entry.is_excluded() && entry.is_restarting_repeatedly());
+        let (is_waiting, now) = (self.is_round_waiting_for_space() && !is_space_withheld, self.clock.get_now());
         let wait = &mut self.placement_timers.storage_wait;
         let reviewed_at = std::mem::replace(&mut wait.reviewed_at, is_waiting.then_some(now));
         let Some(live) = self.live.as_ref().filter(|_| is_waiting) else { return };
