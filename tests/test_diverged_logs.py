@@ -275,6 +275,22 @@ def test_first_of_two_lost_logs_deletes_no_round_that_the_second_has_pinned(
     workload.check_output(cluster.fetch_round(1))
 
 
+def test_export_of_the_second_lost_log_continues_with_the_actions_of_the_first(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, coordinators=1)
+    with lose_changes(cluster) as period:
+        # The log with more timelines is merged first.
+        for _ in range(3):
+            cluster.kill_nodes("coordinator-0")
+            cluster.start_nodes("coordinator-0")
+            cluster.run_command("recover", "--skip-silent", "--trust-disks").expect_success()
+        cluster.run_command("site", "add", 9).expect_success()
+    cursor = cluster.run_command("audit", "actions").expect_success()["after"]
+    restore_coordinators(cluster, period.snapshots)
+    period.recover_with_current_nodes()
+    actions = cluster.run_command("audit", "actions", after=cursor).lines
+    assert "add_sites" in [action.get("action") for action in actions]
+
+
 @pytest.mark.parametrize("has_offer", [False, True])
 def test_number_of_a_lost_commit_and_of_a_live_round_keeps_one_outcome(cluster, workload, has_offer):
     with lose_changes(cluster, is_taken_for_restart=True) as period:

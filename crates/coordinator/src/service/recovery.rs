@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use shardfold_core::cluster::{Command, Configuration, PositionReports, TimelineCommand, collect_spared_rounds};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
-use shardfold_core::ids::{NodeName, RoundId, RoundSet, TimelineId};
+use shardfold_core::ids::{NodeName, RoundId, RoundSet, TimelineId, Version};
 use shardfold_core::protocol::metadata::{MetadataHead, MetadataPart, RecoveryOptions};
 use shardfold_core::protocol::records::ActionRecord;
 
@@ -103,7 +103,11 @@ pub async fn recover_state(
             let mut sources = Sources { raft_node: &raft_node, heads: heads.collect() };
             let spared = collect_spared_rounds(&lost_logs[index..]);
             recovery.discarded_rounds = import_rounds(&mut sources, latest, configuration, spared, options).await?;
-            recovery.has_action_gap |= !import_actions(&mut sources, latest).await?;
+            // An export may have reached any version of a further log, which lacks these actions.
+            let further =
+                lost_logs[index + 1..].iter().map(|(head, _)| head.actions.last_version.max(head.position.version));
+            let min_version = further.max().map_or(Version::default(), |version| Version(version.0 + 1));
+            recovery.has_action_gap |= !import_actions(&mut sources, latest, min_version).await?;
         }
         let command = Command::Timeline(TimelineCommand::Recover(Box::new(recovery)));
         propose_command_as(&raft_node, Some(caller.clone()), command).await?;
@@ -192,7 +196,7 @@ async fn import_rounds(
 }
 
 /// Returns whether the readable pages reach back to an action that the state had, or to the cluster's creation.
-async fn import_actions(sources: &mut Sources<'_>, latest: &MetadataHead) -> Result<bool> {
+async fn import_actions(sources: &mut Sources<'_>, latest: &MetadataHead, min_version: Version) -> Result<bool> {
     let (raft_node, mut is_complete) = (sources.raft_node, latest.actions.is_complete);
     let [_, surplus_pages] = &latest.surplus_records;
     for index in &latest.actions.indexes | surplus_pages {
@@ -205,6 +209,7 @@ async fn import_actions(sources: &mut Sources<'_>, latest: &MetadataHead) -> Res
         for action in page.unwrap_or_default() {
             is_complete |= action.entry.is_some_and(|entry| raft_node.storage.machine.read_state().has_reached(entry));
             if raft_node.storage.machine.read_state().is_action_lost(&action) {
+                let action = ActionRecord { version: action.version.max(min_version), ..action };
                 propose_command(raft_node, TimelineCommand::ImportAction(Box::new(action))).await?;
             }
         }
