@@ -272,12 +272,23 @@ class HostTensors:
         if has_backup:
             self._start_backup(shared_names)
         is_whole = False
+
+        def finish_copies(error: BaseException, names: set[str]) -> None:
+            nonlocal is_whole
+            self._copy_to_devices(names)
+            error.add_note(f"The target of fetch_into holds all of round {round}.")
+            is_whole = True
+
         try:
             try:
                 yield
                 self._copy_to_devices(shared_names)
                 self._check_shared_buffers()
-            except BaseException:
+            except BaseException as error:
+                # The other ranks keep the round, so restoring this one's shards would mix two models.
+                if self.native.has_agreed_round() and not isinstance(error, InvalidInputError):
+                    finish_copies(error, set(self.views))
+                    raise
                 self.native.end_backup(True)
                 if has_backup:
                     self._copy_to_devices(shared_names)
@@ -286,9 +297,7 @@ class HostTensors:
             try:
                 self._copy_to_devices(self.views.keys() - shared_names)
             except BaseException as error:
-                self._copy_to_devices(self.views.keys() - shared_names)
-                error.add_note(f"The target of fetch_into holds all of round {round}.")
-                is_whole = True
+                finish_copies(error, self.views.keys() - shared_names)
                 raise
         except BaseException as error:
             if not is_whole and self.native.list_modified_names():

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use pyo3::prelude::*;
@@ -269,8 +271,25 @@ impl Client {
         match target {
             Participant::Rank(arguments) => {
                 let (rank, _lease) = arguments.build_rank()?;
-                let call = |client, tensors| fetch_into_tensors(client, result, tensors, options, shared_groups);
-                self.wait_for_future(py, async move { client.run_collective(rank, call).await }, &progress, on_poll)
+                // Set by whichever comes first: an interrupt, or this rank's vote for success, which it cannot take back.
+                let is_decided = Arc::new(AtomicBool::new(false));
+                let (has_voted, is_agreed) = (is_decided.clone(), arguments.get_agreement_flag());
+                let call = async move |client, tensors| {
+                    fetch_into_tensors(client, result, tensors, options, shared_groups).await?;
+                    if has_voted.swap(true, Ordering::SeqCst) {
+                        std::future::pending::<()>().await;
+                    }
+                    Ok(())
+                };
+                let runtime = &self.get_state().1;
+                let mut task = AbortOnDropHandle::new(runtime.spawn(async move {
+                    client.run_collective(rank, call).await.inspect(|()| is_agreed.store(true, Ordering::SeqCst))
+                }));
+                let outcome = self.wait_for_task(py, &mut task, &progress, on_poll);
+                if is_decided.swap(true, Ordering::SeqCst) && !task.is_finished() {
+                    _ = py.detach(|| runtime.block_on(&mut task));
+                }
+                outcome
             }
             Participant::Process(Location::Path(path)) => {
                 let future = async move { client.fetch_to_path(&result, &path, &options).await };
@@ -351,11 +370,20 @@ impl Client {
         progress: &Progress,
         on_poll: PollCallback<'_>,
     ) -> PyResult<T> {
+        self.wait_for_task(py, &mut AbortOnDropHandle::new(self.get_state().1.spawn(future)), progress, on_poll)
+    }
+
+    fn wait_for_task<T: Send + 'static>(
+        &self,
+        py: Python<'_>,
+        task: &mut AbortOnDropHandle<Result<T>>,
+        progress: &Progress,
+        on_poll: PollCallback<'_>,
+    ) -> PyResult<T> {
         let runtime = &self.get_state().1;
-        let mut task = AbortOnDropHandle::new(runtime.spawn(future));
         loop {
             let outcome =
-                py.detach(|| runtime.block_on(async { tokio::time::timeout(POLL_INTERVAL, &mut task).await }));
+                py.detach(|| runtime.block_on(async { tokio::time::timeout(POLL_INTERVAL, &mut *task).await }));
             let output = match outcome {
                 Ok(Ok(result)) => Some(result.map_err(convert_error)?),
                 Ok(Err(join_error)) => std::panic::resume_unwind(join_error.into_panic()),

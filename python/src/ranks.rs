@@ -1,6 +1,8 @@
 //! One rank's arguments to a collective call.
 
 use std::os::fd::{BorrowedFd, RawFd};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use pyo3::prelude::*;
 use shardfold_client::{PartPosition, Rank};
@@ -21,6 +23,10 @@ pub struct RankArguments<'py> {
 }
 
 impl RankArguments<'_> {
+    pub fn get_agreement_flag(&self) -> Arc<AtomicBool> {
+        self.parts.get().is_agreed.clone()
+    }
+
     /// The parts can be read and written while the returned lease exists.
     pub fn build_rank(&self) -> PyResult<(Rank, Lease<'_>)> {
         let lease = self.parts.get().acquire_lease();

@@ -46,6 +46,8 @@ pub struct TensorSet {
     /// The file whose memory mapping the views are in.
     mapped_path: Option<PathBuf>,
     backup: Mutex<Option<Arc<Backup>>>,
+    /// All ranks have agreed that a download into their views has succeeded.
+    pub is_agreed: Arc<AtomicBool>,
     _owner: Py<PyAny>,
 }
 
@@ -56,7 +58,7 @@ impl TensorSet {
     fn new(views: Vec<(String, TensorView)>, owner: Py<PyAny>, mapped_path: Option<PathBuf>) -> Self {
         let mut flag_by_view: HashMap<_, Arc<AtomicBool>> = HashMap::new();
         let modified_flags = views.iter().map(|(_, view)| flag_by_view.entry(view).or_default().clone()).collect();
-        Self { views, modified_flags, mapped_path, backup: Mutex::default(), _owner: owner }
+        Self { views, modified_flags, mapped_path, backup: Mutex::default(), is_agreed: Arc::default(), _owner: owner }
     }
 
     /// Makes a download save what it overwrites of `names` in the empty file `descriptor`, which is in `directory`.
@@ -76,6 +78,10 @@ impl TensorSet {
                 unsafe { self.views[index].1.build_memory().write_bytes(offset as usize, bytes) }
             })
         })?)
+    }
+
+    fn has_agreed_round(&self) -> bool {
+        self.is_agreed.load(Ordering::SeqCst)
     }
 
     /// Returns the names of the tensors that a download has written to.

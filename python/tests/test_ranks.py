@@ -249,6 +249,28 @@ def test_fetch_fails_on_every_rank_if_one_is_killed(cluster, operator, start_ran
     wait_for_results(start_ranks(3, fetch_until_killed, cluster.connect_site(1))[::2])
 
 
+def interrupt_finished_fetch(client):
+    def interrupt_rank(progress):
+        if distributed.get_rank() == 1 and progress.transferred_bytes >= progress.total_bytes > 0:
+            raise KeyboardInterrupt
+
+    outcomes = []
+    for _ in range(5):
+        state = distribute_state(1, (3,))
+        shard = state["projection.weight"].to_local()
+        original = shard.clone()
+        with suppress(KeyboardInterrupt, shardfold.UnavailableError):
+            client.fetch_into(state, progress=interrupt_rank)
+        outcomes.append(shard.equal(original))
+    return tuple(outcomes)
+
+
+def test_ranks_hold_one_round_after_a_late_interrupt(cluster, operator, start_ranks):
+    operator.publish(build_model(2).state_dict())
+    outcomes = wait_for_results(start_ranks(3, interrupt_finished_fetch, cluster.connect_site(1)))
+    assert len(set(outcomes)) == 1, outcomes
+
+
 def pass_bad_input(client, operator):
     rank, state = distributed.get_rank(), distribute_state(1, (2,))
     published_round = operator.publish(state)["round"]
