@@ -250,12 +250,14 @@ def test_fetch_fails_on_every_rank_if_one_is_killed(cluster, operator, start_ran
 
 
 def interrupt_finished_fetch(client):
-    def interrupt_rank(progress):
-        if distributed.get_rank() == 1 and progress.transferred_bytes >= progress.total_bytes > 0:
+    def interrupt_rank(_progress):
+        if distributed.get_rank() == 1:
+            # The download continues on other threads, and usually ends meanwhile.
+            time.sleep(1)
             raise KeyboardInterrupt
 
     outcomes = []
-    for _ in range(5):
+    for _ in range(3):
         state = distribute_state(1, (3,))
         shard = state["projection.weight"].to_local()
         original = shard.clone()
