@@ -140,15 +140,22 @@ def test_outage_of_one_second_keeps_the_leader(start_cluster, workload):
     assert count_leaderships(cluster) == leadership_count
 
 
-def test_majority_of_five_replaces_a_leader_that_reaches_only_one_peer(start_cluster, workload):
+@pytest.mark.parametrize("is_one_way", [False, True])
+def test_majority_of_five_replaces_a_leader_that_reaches_only_one_peer(start_cluster, workload, is_one_way):
+    """A voter that cannot dial the leader answers its pings, but refuses its entries."""
     cluster = start_cluster(workload.model_path, workload.sites, coordinators=5, aggregators=2, isolated=True)
     cluster.wait_until_healthy()
     leader, (stopped, _, *unreachable) = cluster.get_leader(), list_followers(cluster)
     cluster.kill_nodes(stopped)
-    for node in unreachable:
-        cut_links(cluster, leader, node)
+    cut_links(cluster, leader, unreachable[0])
+    if is_one_way:
+        cluster.network.cut_link(unreachable[1], cluster.get_listen_ports(leader))
+    else:
+        cut_links(cluster, leader, unreachable[1])
+    wait_until(
+        cluster.get_status, "new leader", lambda status: status.get("leader") not in (None, leader), 60
+    )
     workload.run_round(cluster)
-    assert cluster.get_leader() != leader
 
     cluster.network.heal_partitions()
     cluster.start_nodes(stopped)

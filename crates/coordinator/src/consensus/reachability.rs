@@ -42,10 +42,13 @@ impl Reachability {
             && reachable_count + 1 > voter_count / 2
     }
 
-    /// Returns the voters that answer pings, if they are too few to commit with those that `is_answering` Raft's calls.
-    fn list_minority(&self, now: Instant, is_answering: impl Fn(&str) -> bool) -> BTreeSet<NodeName> {
-        let is_reachable = |name: &&NodeName| now - self.0[*name] <= UNREACHABLE_AGE;
-        let answer_count = self.0.keys().filter(|name| is_reachable(name) || is_answering(name)).count();
+    /// Returns the voters that answer pings, if they are too few to commit with those that accept Raft's calls.
+    /// One that refuses those calls counts for neither.
+    fn list_minority(&self, now: Instant, get_state: impl Fn(&str) -> NodeState) -> BTreeSet<NodeName> {
+        let is_reachable = |name: &&NodeName| {
+            now - self.0[*name] <= UNREACHABLE_AGE && matches!(get_state(name), NodeState::Up | NodeState::Down)
+        };
+        let answer_count = self.0.keys().filter(|name| is_reachable(name) || get_state(name) == NodeState::Up).count();
         let has_majority = (answer_count + 1) * 2 > self.0.len() + 1;
         self.0.keys().filter(|name| !has_majority && is_reachable(name)).cloned().collect()
     }
@@ -87,8 +90,8 @@ impl RaftNode {
     fn update_minority(&self, raft: &Raft) {
         // A quorum of a joint membership need not be a majority of all its voters.
         let is_joint = get_metrics(raft).membership_config.get_joint_config().len() > 1;
-        let is_answering = |name: &str| is_joint || self.peers.get_state(name) != NodeState::Down;
-        let minority = self.reachability.lock().list_minority(Instant::now(), is_answering);
+        let get_state = |name: &str| if is_joint { NodeState::Up } else { self.peers.get_state(name) };
+        let minority = self.reachability.lock().list_minority(Instant::now(), get_state);
         *self.peers.minority.lock() = minority;
     }
 
