@@ -13,3 +13,4 @@ records with the outdated head.
 **Test.** `test_unreadable_metadata_file_is_stored_again` and `test_status_is_not_healthy_while_the_metadata_cannot_be_stored`.
 
 **Cost.** None measured. An unreadable `metadata/`, `work/` or `sums/` still stops the start with its error, as for [L18](bug-L18-corrupt-inode.md).
+No fix for that was tried. `test_aggregator_starts_with_an_unreadable_directory` in tests/known_issues/test_disk_errors.py is an expected failure.
