@@ -10,8 +10,7 @@ both. The round was lost.
 **Fix.** From feature version 5, if this log keeps a round that the lost one does not, each such aggregator that has run since the restore is drained
 instead. `status` asks for its removal. Refusing the merge would not do, because a suspended cluster copies nothing.
 
-**N104.** An independent test of this fix, by a model, found the same loss when one recovery merges two lost logs: the first had not diverged from
-the restored state, so its removals applied. All but the last merge now defer them.
+With two lost logs, the loss remained: see [N104](bug-N104-first-merge-removes-holders.md).
 
 **Test.** `test_merge_drains_the_removed_holders_of_a_later_round` in tests/test_merges.py.
 

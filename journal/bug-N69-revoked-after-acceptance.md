@@ -1,6 +1,6 @@
 # N69: A site that was revoked after its acceptance exited 3, and its update committed
 
-**Found by.** An independent test of the client, by a model.
+**Found by.** An independent test of the client, by a model. N73 is a duplicate.
 
 **Symptom.** `submit` gave `unauthorized`, and the result included the site.
 
