@@ -20,5 +20,4 @@ The expected failure for a policer is in tests/known_issues/test_slow_links.py.
 
 **Cost.** A field in the reports. A slow site gets the overtime if it begins to send only after all others are accepted.
 
-**Lead.** At 58989be, one of the simulator's seeds 0 to 19,999 dropped a healthy site as slow (16569). It had 32 awaited sites on a full link and had to resend 2.8 updates, so this fix does not
-apply. The lowest IDs had waited 4.7 times as long as the median site. The cause was not found, and no run on real processes has shown it.
+**Related.** [N112](bug-N112-slower-uplink-at-max-ingress.md) drops a healthy site while many are awaited, so this fix does not apply to it.

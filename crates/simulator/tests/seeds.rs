@@ -78,6 +78,20 @@ fn blame_no_site_that_has_yet_to_connect() {
     run_seed(13_949).unwrap();
 }
 
+/// An expected failure: known bug N112. Site 6 has a third of the median uplink rate, and both aggregators are at `max_ingress`.
+#[test]
+#[should_panic(expected = "a healthy site was dropped: site 6 was dropped from round 2: it is too slow to finish")]
+fn keep_a_site_with_a_slower_uplink_at_max_ingress() {
+    run_seed(16_569).unwrap();
+}
+
+/// An expected failure: known bug N114. The round has no overtime, so the expected code is `DroppedOvertime`.
+#[test]
+#[should_panic(expected = "a healthy site was dropped: site 36 was dropped from round 1: it is too slow to finish")]
+fn blame_no_site_for_slow_aggregator_links_without_overtime() {
+    run_seed(16_923).unwrap();
+}
+
 #[test]
 fn repeat_a_run_exactly() {
     for seed in 0..20 {

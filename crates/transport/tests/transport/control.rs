@@ -163,6 +163,18 @@ async fn wait_for_a_late_response_only_while_no_other_coordinator_leads() {
     assert_eq!(responses, (Ok(Response::Pending), Ok(Response::Done)));
 }
 
+/// An expected failure. The first attempt times out after more than `retry_for`, so no second one may follow.
+#[tokio::test]
+#[should_panic(expected = "known bug N113")]
+async fn count_the_whole_wait_for_a_late_response() {
+    let authority = CertificateAuthority::generate().unwrap();
+    let stopped_leader = start_slow_leader(&authority, RETRY_TIMEOUT);
+    let client = ControlClient::new(build_context(&authority, SITE), vec![stopped_leader]);
+    let error = client.call(&Request::GetDirectory, Duration::from_secs(3)).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::Unavailable);
+    assert!(error.message.contains("the response timed out"), "known bug N113: {error}");
+}
+
 #[tokio::test]
 async fn retry_on_one_connection_during_an_election() {
     let authority = CertificateAuthority::generate().unwrap();

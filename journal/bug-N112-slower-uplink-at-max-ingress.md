@@ -1,0 +1,26 @@
+# N112: a site with a slower uplink is dropped as slow while the aggregators are at `max_ingress`
+
+**Open. Found by** simulator seed 16569. No run on real processes has shown it, and none has tried to.
+
+**Symptom.** Three healthy sites got `dropped_slow` in the overtime. Their uplinks carry 300 bytes/s, and the median site's 900. An update takes them 2.9 s, and their allowance was 5.8 s.
+Both aggregators had full links, with 53 sites.
+
+**Cause,** as read from `--trace 16569` and the code. No experiment has confirmed it. On aggregator 0, these sites had all sent 448 bytes:
+
+| Uplink, bytes/s | `wait_ms` | `peak_silent_ms` |
+|---|---|---|
+| 300 | 17,900 to 18,400 | 2,800 to 2,950 |
+| 600 | 9,250 to 11,350 | 2,300 to 3,100 |
+| 1,200 | 2,650 | 950 |
+
+The first dropped site had sent 1,206 bytes to both aggregators, which takes its uplink 4 s. Most of its 18.4 s therefore passed in the aggregator's queue.
+
+1. Sites that get credit together reach the full link in the order of their uplink rates, so the slower ones wait behind the others for each block. 32 blocks take that link 3.4 s.
+2. `LeaseTable::advance_time` stops a site's clock at `max_ingress` only while its rate is at least half of the senders' mean. That mean is the total rate divided by the present number of senders,
+   so it rises as the queue drains. The clocks of the last sites in the queue then run.
+3. The median comes from clocks that were mostly stopped: other sites had `wait_ms` 0 after over a second of waiting. The ratio reached 4.7, above `CONTENDED_SLOW_FACTOR`.
+
+**No fix was tried.** The rule in 2 is also what drops a slow site under `max_ingress`, so a change needs the seeds and the process tests of slow sites. Candidates: average the number of senders
+over the same time as the rate, or take the median from clocks that include the throttled time.
+
+**Test.** `keep_a_site_with_a_slower_uplink_at_max_ingress` in crates/simulator/tests/seeds.rs, an expected failure. Any change to the simulator's event order can make the seed pass without a fix.
