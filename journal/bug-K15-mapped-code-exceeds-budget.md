@@ -2,7 +2,7 @@
 
 **Found by.** A review of the documents, by a model.
 
-**Symptom.** Code and the small heap exceeded their 16 MiB by 9 to 11 MB. No run has exceeded the cap for that, and the kernel can reclaim those pages.
+**Symptom.** Code and the small heap exceeded their 16 MiB by 9 to 11 MB. The kernel can reclaim those pages, but they count in the peaks of [N107](bug-N107-pending-sites-exceed-cap.md) and [N110](bug-N110-admitted-dtype-runs-exceed-cap.md), which exceeded the cap.
 
 **Fix.** The budget charges up to 25 MiB for code, and takes the difference from the readers' share. From `memory_limit` 128 MB on, that covers it.
 

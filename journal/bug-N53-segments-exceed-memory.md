@@ -10,6 +10,4 @@ No budget had it.
 **Fix.** A run is charged 220 bytes, from the memory that [sites](bug-H20-memory-for-sites.md) and slices share. `init`, a publish and `round open` refuse a
 model that any running aggregator cannot hold, since one without slices receives it too.
 
-**Test.** `test_dtype_changes_between_tensors_count_toward_the_cap`.
-
-**Cost.** A model has under 59,000 runs at 64 MB, and under 277,000 at 256 MB. A cluster with more opens no round until `memory_limit` is raised.
+That charge was too low. [N110](bug-N110-admitted-dtype-runs-exceed-cap.md) has the current charge, the tests and the cost.

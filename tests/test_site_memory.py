@@ -1,10 +1,12 @@
 """A round's sites, its model and the program's code count toward the aggregators' memory limits."""
 
+import re
+
 import numpy as np
 import pytest
-from safetensors.numpy import save_file
+from safetensors.numpy import load_file, save_file
 
-from tests.support.command import EXIT_REFUSED
+from tests.support.command import EXIT_REFUSED, wait_until
 from tests.support.memory import MemoryMonitor, read_code_budget
 from tests.support.resources import get_resident_bytes
 
@@ -32,29 +34,62 @@ def test_largest_admitted_round_stays_under_the_cap(start_cluster, workload, sit
     assert max(monitor.peak_bytes.values()) <= 64_000_000
 
 
-def write_alternating_tensors(path, tensor_count):
-    dtypes = [np.float16, np.float32]
-    save_file({f"{index:06}": np.ones(4, dtypes[index % 2]) for index in range(tensor_count)}, path)
+def write_alternating_tensors(path, run_count, last_element_count=4):
+    dtypes, counts = [np.float16, np.float32], [4] * (run_count - 1) + [last_element_count]
+    save_file({f"{index:06}": np.ones(count, dtypes[index % 2]) for index, count in enumerate(counts)}, path)
     return path
 
 
-def test_dtype_changes_between_tensors_count_toward_the_cap(start_cluster, tmp_path):
-    path = write_alternating_tensors(tmp_path / "largest.safetensors", 58_000)
+def test_model_with_too_many_dtype_runs_is_refused(start_cluster, workload, tmp_path):
     options = {"aggregators": 2, "coordinators": 1, "memory_limit": "64MB", "slices": 8}
-    cluster = start_cluster(path, [1], **options)
-    with MemoryMonitor(cluster) as monitor:
-        base = cluster.run_command("model", "publish", path).expect_success()["round"]
-        round_number = cluster.open_round(base=base, optimizer="adam", min_sites=1)
-        cluster.start_submit(
-            1, path, round_number, base=base, updates="weights"
-        ).wait_for_exit().expect_success()
-        cluster.wait_for_commit(round_number)
-    assert max(monitor.peak_bytes.values()) <= 64_000_000
-    path = write_alternating_tensors(tmp_path / "refused.safetensors", 60_000)
+    cluster = start_cluster(workload.model_path, [1], **options)
+    path = write_alternating_tensors(tmp_path / "refused.safetensors", 15_001)
     result = cluster.run_command("model", "publish", path, new_layout=True, slices=8)
-    result.expect_error(EXIT_REFUSED, "60000 runs of one dtype")
+    result.expect_error(EXIT_REFUSED, "15001 runs of one dtype")
     with pytest.raises(AssertionError, match="give adjacent tensors the same dtype"):
         start_cluster(path, [1], **options)
+
+
+def test_most_dtype_runs_stay_under_the_cap_beside_downloads_and_model_changes(start_cluster, tmp_path):
+    path, sites = tmp_path / "largest.safetensors", range(1, 9)
+    options = {"aggregators": 2, "coordinators": 1, "memory_limit": "64MB", "slices": 8}
+    cluster = start_cluster(write_alternating_tensors(path, 15_000, 6_000_000), sites, **options)
+    for run_count in (15_000, 14_998):
+        write_alternating_tensors(path, run_count, 6_000_000)
+        base = cluster.run_command("model", "publish", path, new_layout=True).expect_success()["round"]
+        round_number = cluster.open_round(base=base, optimizer="adam", pass_size=3)
+        commands = [cluster.start_submit(site, path, round_number, base=base) for site in sites]
+        for site in sites[:4]:
+            output_path = cluster.get_output_path(".safetensors")
+            commands.append(
+                cluster.start_command("fetch", output_path, site=site, round=base, max_rate="4MB/s")
+            )
+        for command in commands:
+            command.wait_for_exit().expect_success()
+        cluster.wait_for_commit(round_number)
+    resources = [node["resources"] for node in cluster.get_status()["nodes"] if node["resources"]]
+    assert max(entry["peak_memory_bytes"] for entry in resources) <= 64_000_000
+
+
+def test_stored_model_with_too_many_dtype_runs_is_served_and_repaired(start_cluster, workload, tmp_path):
+    path = write_alternating_tensors(tmp_path / "stored.safetensors", 40_000)
+    cluster = start_cluster(path, [1], aggregators=2, coordinators=1, memory_limit="128MB", slices=8)
+    base = cluster.run_command("model", "publish", path).expect_success()["round"]
+    aggregators = cluster.list_nodes("aggregator")
+    cluster.kill_nodes(*aggregators)
+    for node in aggregators:
+        config_path = cluster.get_data_directory(node).with_name("config.toml")
+        config_path.write_text(
+            re.sub(r"(?m)^memory_limit.*", 'memory_limit = "64MB"', config_path.read_text())
+        )
+    cluster.wipe_disk("aggregator-1")
+    cluster.start_nodes(*aggregators)
+    sums_directory = cluster.get_data_directory("aggregator-1") / "sums"
+    wait_until(lambda: len(list(sums_directory.glob(f"round-{base}-*-final-*"))) == 8, "repair")
+    assert len(load_file(cluster.fetch_round(base, ".safetensors"))) == 40_000
+    cluster.run_command("round", "open", min_sites=1).expect_error(EXIT_REFUSED, "40000 runs of one dtype")
+    cluster.run_command("model", "publish", workload.model_path, new_layout=True).expect_success()
+    cluster.wait_until_healthy()
 
 
 def test_mapped_code_fits_its_part_of_the_budget(cluster, workload):

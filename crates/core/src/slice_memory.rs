@@ -16,9 +16,11 @@ const SITE_MEMORY_BYTES: u64 = 2000;
 /// What each site adds to a slice: its proven digest, and its part of the summaries' checksums and of the sums' index.
 const SITE_SLICE_MEMORY_BYTES: u64 = 32;
 /// The memory of a run of tensors with one dtype: in the assignment's frame, in the round's geometries, and in the step's.
-const SEGMENT_MEMORY_BYTES: u64 = 220;
+const SEGMENT_MEMORY_BYTES: u64 = 400;
 /// The part of `FIXED_MEMORY_BYTES` that is for sites and segments.
 const FIXED_ROUND_MEMORY_BYTES: u64 = 11_000_000;
+/// The most of that for `count_common_bytes`, which stays allocated beside full block pools and readers' buffers.
+const FIXED_COMMON_MEMORY_BYTES: u64 = 4_000_000;
 
 /// What a round keeps in every aggregator's memory, whichever slices that holds.
 #[derive(Clone, Copy, Debug, Default)]
@@ -34,6 +36,10 @@ impl RoundSize {
         self.site_count as u64 * SITE_MEMORY_BYTES + self.segment_count as u64 * SEGMENT_MEMORY_BYTES
     }
 
+    fn count_excess_common_bytes(self) -> u64 {
+        self.count_common_bytes().saturating_sub(FIXED_COMMON_MEMORY_BYTES)
+    }
+
     fn count_slice_site_bytes(self) -> u64 {
         self.site_count as u64 * SITE_SLICE_MEMORY_BYTES
     }
@@ -42,12 +48,25 @@ impl RoundSize {
 /// Returns the memory of a round and of an aggregator's slices, beyond `FIXED_MEMORY_BYTES`.
 pub fn compute_round_memory_bytes(slice_count: usize, size: RoundSize) -> u64 {
     let round_bytes = size.count_common_bytes() + slice_count as u64 * size.count_slice_site_bytes();
-    slice_count as u64 * SLICE_MEMORY_BYTES + round_bytes.saturating_sub(FIXED_ROUND_MEMORY_BYTES)
+    let excess_bytes = round_bytes.saturating_sub(FIXED_ROUND_MEMORY_BYTES).max(size.count_excess_common_bytes());
+    slice_count as u64 * SLICE_MEMORY_BYTES + excess_bytes
+}
+
+/// Returns the memory that slices, sites and segments share beyond `FIXED_MEMORY_BYTES`.
+fn compute_available_bytes(memory_limit_bytes: u64) -> u64 {
+    memory_limit_bytes.saturating_sub(FIXED_MEMORY_BYTES) / SLICE_MEMORY_DIVISOR
+}
+
+/// Returns the most segments that the model of a new round may have.
+fn compute_segment_limit(memory_limit_bytes: u64) -> usize {
+    ((compute_available_bytes(memory_limit_bytes) + FIXED_COMMON_MEMORY_BYTES) / SEGMENT_MEMORY_BYTES) as usize
 }
 
 /// Returns how many slices of a round an aggregator may own and replicate together.
 pub fn compute_slice_limit(memory_limit_bytes: u64, size: RoundSize) -> usize {
-    let available_bytes = memory_limit_bytes.saturating_sub(FIXED_MEMORY_BYTES) / SLICE_MEMORY_DIVISOR;
+    // A stored model above the segment limit opens no round, but its slices must still be placed and repaired.
+    let size = RoundSize { segment_count: size.segment_count.min(compute_segment_limit(memory_limit_bytes)), ..size };
+    let available_bytes = compute_available_bytes(memory_limit_bytes);
     let remaining_bytes = (available_bytes + FIXED_ROUND_MEMORY_BYTES).saturating_sub(size.count_common_bytes());
     (available_bytes / SLICE_MEMORY_BYTES).min(remaining_bytes / (SLICE_MEMORY_BYTES + size.count_slice_site_bytes()))
         as usize
@@ -55,12 +74,14 @@ pub fn compute_slice_limit(memory_limit_bytes: u64, size: RoundSize) -> usize {
 
 /// Fails unless the aggregator holds the model's segments, which it receives even if it has no slice.
 pub fn check_segment_count(spec: &NodeSpec, memory_limit_bytes: u64, segment_count: usize) -> Result<()> {
-    if compute_slice_limit(memory_limit_bytes, RoundSize { site_count: 1, segment_count }) > 0 {
+    let segment_limit = compute_segment_limit(memory_limit_bytes);
+    if segment_count <= segment_limit {
         return Ok(());
     }
     let message = format!(
-        "in the order of their names, the model's tensors form {segment_count} runs of one dtype, which exceed \
-         memory_limit={memory_limit_bytes} of {}; raise memory_limit, or give adjacent tensors the same dtype",
+        "in the order of their names, the model's tensors form {segment_count} runs of one dtype, but \
+         memory_limit={memory_limit_bytes} of {} holds at most {segment_limit}; raise memory_limit, or give adjacent \
+         tensors the same dtype",
         spec.name
     );
     Err(Error::new(ErrorCode::Conflict, message))
@@ -96,5 +117,11 @@ mod tests {
             compute_slice_limit(megabytes * 1_000_000, RoundSize { site_count, segment_count: 1 })
         });
         assert_eq!(limits, [166, 135, 0, 4166, 749, 123, 28640]);
+    }
+
+    #[test]
+    fn place_the_slices_of_a_stored_model_above_the_segment_limit() {
+        assert_eq!([64_000_000, 256_000_000].map(compute_segment_limit), [15_000, 135_000]);
+        assert_eq!(compute_slice_limit(64_000_000, RoundSize { site_count: 8, segment_count: 400_000 }), 166);
     }
 }
