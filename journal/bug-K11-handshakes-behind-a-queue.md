@@ -12,6 +12,9 @@ reports a target as unreachable.
 **Failed attempts.** With only that, the offer arrived after 143 s. The probe that ends a relay discarded its connection to the leader, so the next call was redirected and dialed again. And a
 pipelined request was not relayed, so it was repeated. Both are fixed.
 
+The test then passed only if the site's first completed dial reached the leader. Otherwise its relayed request made the leader hand over, while the probe
+replaced the connection to the follower with one to that former leader. The probe now asks whether its peer still leads.
+
 **Test.** tests/test_link_queues.py, `test_site_offers_through_an_uplink_with_a_queue_of_11_seconds`.
 
 **Cost.** One more socket for each address that times out, for up to 60 s. The offer still takes about nine round trips.

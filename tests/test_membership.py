@@ -150,12 +150,14 @@ def test_majority_of_five_replaces_a_leader_that_reaches_only_one_peer(start_clu
     cut_links(cluster, leader, unreachable[0])
     if is_one_way:
         cluster.network.cut_link(unreachable[1], cluster.get_listen_ports(leader))
+        # A round could commit before that voter ignores the leader.
+        wait_until(
+            cluster.get_status, "new leader", lambda status: status.get("leader") not in (None, leader), 30
+        )
     else:
         cut_links(cluster, leader, unreachable[1])
-    wait_until(
-        cluster.get_status, "new leader", lambda status: status.get("leader") not in (None, leader), 60
-    )
     workload.run_round(cluster)
+    assert cluster.get_leader() != leader
 
     cluster.network.heal_partitions()
     cluster.start_nodes(stopped)

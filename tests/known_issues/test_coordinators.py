@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.support.command import EXIT_UNAVAILABLE
 from tests.support.known_bugs import check_promise, known_bug
 from tests.support.polling import list_failures
 from tests.support.workload import Workload
@@ -49,6 +50,7 @@ def test_round_is_readable_after_a_restart_with_one_of_two_failure_domains(start
     cluster.start_nodes(*coordinators)
     output_path = cluster.get_output_path()
     result = cluster.run_command("fetch", output_path, round=round_number, leader_timeout="10s")
+    assert result.exit_code in (0, EXIT_UNAVAILABLE), result
     with check_promise():
         assert result.exit_code == 0
     workload.check_output(output_path)

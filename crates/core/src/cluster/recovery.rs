@@ -238,6 +238,10 @@ impl ClusterState {
             if self.has_feature_version(FeatureVersion::V5) {
                 let discarded: RoundSet = recovery.discarded_rounds.iter().map(|id| id.0).collect();
                 self.merge_deletions(&(&head.rounds.deleted - &discarded));
+                if !has_forked {
+                    // The lost log has added the others again, or removed them.
+                    self.timelines.deferred_removals.clear();
+                }
                 if has_further_log
                     || has_forked && !self.collect_kept_rounds().is_subset(&(&head.rounds.kept - discarded))
                 {
@@ -247,13 +251,13 @@ impl ClusterState {
             }
             self.merge_timelines(&head, &configuration.timelines);
             self.merge_configuration(configuration, &lost_settings);
-            if !has_further_log {
-                self.settle_deferred_removals();
-            }
             if is_v4 {
                 let lost_ms = head.scheduled_at_ms.map(|at_ms| at_ms.saturating_add_signed(self.clock_offset_ms));
                 self.scheduled_at_ms = self.scheduled_at_ms.max(lost_ms).filter(|_| self.schedule.is_some());
             }
+        }
+        if !has_further_log {
+            self.settle_deferred_removals();
         }
         if is_v4 {
             self.skip_aggregators(recovery.skipped_aggregators, recovery.wall_time_ms);

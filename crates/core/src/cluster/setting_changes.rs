@@ -232,6 +232,7 @@ mod tests {
     fn merge_keeps_changes_from_before_feature_version_4() {
         assert_eq!(merge_early_changes(false), (21_000, [Some(9), Some(7)]));
         assert_eq!(merge_early_changes(true).0, 22_000);
+        assert_eq!(merge_early_changes(true).1[1], Some(7));
     }
 
     /// An expected failure.
