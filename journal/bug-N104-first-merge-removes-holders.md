@@ -11,3 +11,6 @@
 **Test.** `test_merge_drains_the_removed_holders_of_a_later_round[2]` in tests/test_merges.py.
 
 **Cost.** As for N59, a drained aggregator's certificate stays valid until the operator removes it again.
+
+**A regression of the first fix.** It also deferred a removal that both lost logs had, which an independent test, by a model, found. The entry now names the further
+logs' nodes. `test_aggregator_that_both_lost_logs_removed_stays_removed` in tests/test_merges.py shows it.

@@ -151,3 +151,18 @@ def test_rollback_that_a_lost_commit_replaces_is_reported_as_aborted(start_clust
     period.recover_with_current_nodes()
     rollback.wait_for_exit().expect_error(EXIT_ABORTED, "another round")
     workload.check_output(cluster.fetch_round(2))
+
+
+def test_aggregator_that_both_lost_logs_removed_stays_removed(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, aggregators=5)
+    first_snapshots = save_coordinators(cluster)
+    cluster.run_command("node", "remove", "aggregator-4").expect_success()
+    cluster.kill_nodes("aggregator-4")
+    period = LostPeriod(cluster)
+    period.current_nodes = ["aggregator-2", "aggregator-3"]
+    workload.run_round(cluster)
+    period.restore_without_current_nodes()
+    workload.run_round(cluster)
+    restore_coordinators(cluster, first_snapshots)
+    period.recover_with_current_nodes()
+    assert "aggregator-4" not in [node["name"] for node in cluster.get_status()["nodes"]]

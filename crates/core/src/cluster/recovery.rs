@@ -137,6 +137,9 @@ pub struct Recovery {
     /// The committed rounds of the lost logs that are merged next. With `Some`, the suspension continues.
     #[serde(default)]
     pub further_commits: Option<RoundSet>,
+    /// The nodes of those logs.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub further_nodes: BTreeSet<NodeName>,
 }
 
 /// Returns the rounds that the first of `lost_logs` has no result of, and that a further one keeps. A `round delete`
@@ -192,6 +195,7 @@ impl ClusterState {
             wall_time_ms,
             ended_timeline: Some(self.timelines.current),
             further_commits: further_commits.reduce(|first, second| first | second),
+            further_nodes: lost_logs.iter().skip(1).flat_map(|(_, log)| log.nodes.keys().cloned()).collect(),
         }
     }
 
@@ -242,11 +246,9 @@ impl ClusterState {
                     // The lost log has added the others again, or removed them.
                     self.timelines.deferred_removals.clear();
                 }
-                if has_further_log
-                    || has_forked && !self.collect_kept_rounds().is_subset(&(&head.rounds.kept - discarded))
-                {
-                    self.defer_removals(&mut configuration, has_further_log);
-                }
+                let has_own_rounds =
+                    has_forked && !self.collect_kept_rounds().is_subset(&(&head.rounds.kept - discarded));
+                self.defer_removals(&mut configuration, has_own_rounds, &recovery.further_nodes);
                 self.restore_max_staleness(head.live_round.as_ref().map(|round| round.update_rules.max_staleness));
             }
             self.merge_timelines(&head, &configuration.timelines);
@@ -335,10 +337,11 @@ impl ClusterState {
 
     /// Takes the removals of aggregators out of `other`. The lost log checked them only against its own rounds, and each
     /// aggregator that has run with this log or a further one may have the last copies of the others.
-    fn defer_removals(&mut self, other: &mut Configuration, has_further_log: bool) {
+    fn defer_removals(&mut self, other: &mut Configuration, has_own_rounds: bool, further_nodes: &BTreeSet<NodeName>) {
         let is_deferred = |name: &NodeName| match self.nodes.get(name) {
-            Some(node) => node.spec.role == NodeRole::Aggregator && !self.timelines.skipped_log.has_aggregator(name),
-            None => has_further_log,
+            Some(node) if node.spec.role != NodeRole::Aggregator => false,
+            Some(_) if has_own_rounds && !self.timelines.skipped_log.has_aggregator(name) => true,
+            _ => further_nodes.contains(name),
         };
         let (deferred, removed): (BTreeSet<_>, _) =
             std::mem::take(&mut other.revocations.removed_nodes).into_iter().partition(is_deferred);

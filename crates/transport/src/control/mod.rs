@@ -457,28 +457,19 @@ impl RequestTagger {
     }
 }
 
-/// Returns a connection to `address`, and whether its coordinator leads.
-async fn connect_leader(dialer: &Dialer, address: &str) -> io::Result<(Channel, bool)> {
-    let mut channel = dialer.connect(address, ExpectedPeer::AnyCoordinator).await?.split();
-    let timeout = crate::scale_timeout(channel.0.get_socket(), MAX_ADAPTIVE_TIMEOUT)?;
-    let response = run_with_timeout(timeout, "the response", silence::request_directory(&mut channel)).await?;
-    Ok((channel, !matches!(response, Response::NotLeader(_))))
-}
-
-/// Ends the relay once `leader`, the endpoint `index`, answers. The next call uses that connection, unless the relay has
-/// made it hand over the leadership to the follower.
+/// Ends the relay once `leader`, the endpoint `index`, accepts a connection. The next call uses that connection.
 async fn probe_leader(state: Weak<Mutex<State>>, dialer: Dialer, leader: NodeSpec, index: usize) {
     // Thousands of sites must not add a handshake each second to a leader that is only overloaded.
     let interval = if dialer.uses_private_addresses { RELAY_PROBE_INTERVAL } else { CLIENT_RELAY_PROBE_INTERVAL };
     while state.upgrade().is_some_and(|state| state.lock().relayed_leader.is_some()) {
         let address = leader.get_address(dialer.uses_private_addresses);
-        if let Ok((channel, is_leader)) = connect_leader(&dialer, address).await
+        if let Ok(connection) = dialer.connect(address, ExpectedPeer::AnyCoordinator).await
             && let Some(state) = state.upgrade()
         {
             let mut state = state.lock();
             state.endpoints[index].is_unreachable = false;
-            if state.relayed_leader.take().is_some() && is_leader {
-                (state.current_index, state.idle_channels) = (index, vec![channel]);
+            if state.relayed_leader.take().is_some() {
+                (state.current_index, state.idle_channels) = (index, vec![connection.split()]);
             }
         }
         tokio::time::sleep(interval).await;

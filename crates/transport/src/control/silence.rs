@@ -89,20 +89,17 @@ impl ControlClient {
     }
 
     /// Returns the address to which the peer redirects requests.
-    async fn query_leader(&self, channel: &mut Channel) -> io::Result<Option<String>> {
-        Ok(match run_with_timeout(INITIAL_SILENCE_TIMEOUT, "the response", request_directory(channel)).await? {
-            Response::NotLeader(Some(leader)) => Some(self.get_address(&leader).to_owned()),
-            _ => None,
+    async fn query_leader(&self, (reader, writer): &mut Channel) -> io::Result<Option<String>> {
+        run_with_timeout(INITIAL_SILENCE_TIMEOUT, "the response", async {
+            writer.send_message(&Request::GetDirectory).await?;
+            loop {
+                match reader.read_message(MAX_CONTROL_MESSAGE_BYTES).await? {
+                    Response::PollTime(_) => {}
+                    Response::NotLeader(Some(leader)) => return Ok(Some(self.get_address(&leader).to_owned())),
+                    _ => return Ok(None),
+                }
+            }
         })
-    }
-}
-
-pub(super) async fn request_directory((reader, writer): &mut Channel) -> io::Result<Response> {
-    writer.send_message(&Request::GetDirectory).await?;
-    loop {
-        match reader.read_message(MAX_CONTROL_MESSAGE_BYTES).await? {
-            Response::PollTime(_) => {}
-            response => return Ok(response),
-        }
+        .await
     }
 }
