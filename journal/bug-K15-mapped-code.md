@@ -10,7 +10,8 @@
 2,000 sites with 3 MB updates, 200 slices and concurrent downloads peaked at 138 MB, in one run.
 
 **Open.** Below 128 MB the readers cannot spare all of it, and at 64 MB nothing. Taking it from the blocks would leave about 50, and a pass needs 130.
-See also [N107](bug-N107-pending-sites-exceed-cap.md).
+The kernel can reclaim those pages, but they count in the peaks of [N107](bug-N107-pending-sites-exceed-cap.md) and [N110](bug-N110-admitted-dtype-runs-exceed-cap.md).
+Part of the state of a round with nearly the most sites or slices also rests on the slack of the other budgets ([H20](bug-H20-memory-for-sites.md)).
 
 **Failed attempt.** Unmapping the program's pages at each measurement. The kernel had mapped 18 to 20 MB again by the next one.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The check for later saves knew only safetensors and the libraries' pickle files.
 
-**Fix.** It looks for a sample of the model's tensor names in the save's `.metadata` pickle, without unpickling it. A save of only an optimizer is no
+**Fix.** It looks for the model's tensor names in the save's `.metadata` pickle, without unpickling it. A save of only an optimizer is no
 later save. Both were tried on real saves of PyTorch: the model alone and with its optimizer, and the optimizer alone.
 
 Saves more than three directories below are still not seen, as docs/files.md states: a data set can be much deeper.

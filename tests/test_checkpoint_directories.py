@@ -122,6 +122,22 @@ def test_later_distcp_save_of_the_model_is_refused(start_cluster, tmp_path):
     cluster.run_round({1: directory, 2: directory})
 
 
+def save_beside_later_distcp(directory, model, key_paths):
+    save_in_order(directory, {"model.safetensors": model})
+    os.utime(directory / "model.safetensors", (1, 1))
+    (directory / "step-9").mkdir()
+    (directory / "step-9/__0_0.distcp").touch()
+    keys = {".".join(key_path): key_path for key_path in key_paths}
+    (directory / "step-9/.metadata").write_bytes(pickle.dumps(keys, protocol=4))
+
+
+def test_later_distcp_save_of_one_tensor_is_refused(start_cluster, tmp_path):
+    model = {f"layer{index:03}.weight": VECTOR for index in range(300)}
+    cluster = publish_model(start_cluster, tmp_path, model)
+    save_beside_later_distcp(tmp_path / "site", model, [("layer299.weight",)])
+    expect_refused_submit(cluster, tmp_path / "site", "step-9/.metadata is newer")
+
+
 def test_skip_frozen_deletes_no_frozen_tensor_of_its_output(start_cluster, tmp_path):
     cluster, directory = publish_model(start_cluster, tmp_path, MODEL, freeze="embed"), tmp_path / "site"
     save_in_order(directory, {"model.safetensors": MODEL})

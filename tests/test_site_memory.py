@@ -54,19 +54,21 @@ def test_most_dtype_runs_stay_under_the_cap_beside_downloads_and_model_changes(s
     path, sites = tmp_path / "largest.safetensors", range(1, 9)
     options = {"aggregators": 2, "coordinators": 1, "memory_limit": "64MB", "slices": 8}
     cluster = start_cluster(write_alternating_tensors(path, 15_000, 6_000_000), sites, **options)
-    for run_count in (15_000, 14_998):
-        write_alternating_tensors(path, run_count, 6_000_000)
-        base = cluster.run_command("model", "publish", path, new_layout=True).expect_success()["round"]
-        round_number = cluster.open_round(base=base, optimizer="adam", pass_size=3)
-        commands = [cluster.start_submit(site, path, round_number, base=base) for site in sites]
-        for site in sites[:4]:
-            output_path = cluster.get_output_path(".safetensors")
-            commands.append(
-                cluster.start_command("fetch", output_path, site=site, round=base, max_rate="4MB/s")
-            )
-        for command in commands:
-            command.wait_for_exit().expect_success()
-        cluster.wait_for_commit(round_number)
+    with MemoryMonitor(cluster) as monitor:
+        for run_count in (15_000, 14_998):
+            write_alternating_tensors(path, run_count, 6_000_000)
+            base = cluster.run_command("model", "publish", path, new_layout=True).expect_success()["round"]
+            round_number = cluster.open_round(base=base, optimizer="adam", pass_size=3)
+            commands = [cluster.start_submit(site, path, round_number, base=base) for site in sites]
+            for site in sites[:4]:
+                output_path = cluster.get_output_path(".safetensors")
+                commands.append(
+                    cluster.start_command("fetch", output_path, site=site, round=base, max_rate="4MB/s")
+                )
+            for command in commands:
+                command.wait_for_exit().expect_success()
+            cluster.wait_for_commit(round_number)
+    assert max(monitor.peak_bytes.values()) <= 64_000_000
     resources = [node["resources"] for node in cluster.get_status()["nodes"] if node["resources"]]
     assert max(entry["peak_memory_bytes"] for entry in resources) <= 64_000_000
 

@@ -17,8 +17,7 @@ impl SiteRecord {
         let mut failed: BTreeSet<_> = find_indexes(&report.unreachable);
         let stalled = self.stalled_aggregators.iter().copied().filter(|_| report.is_ready_to_send);
         let stalled: Vec<_> = stalled.filter(|&index| failed.insert(index)).collect();
-        let excluded = self.lossy_aggregators.iter().copied().find(|&index| aggregators[index].is_excluded());
-        self.first_excluded = self.first_excluded.or(excluded);
+        self.has_caused_exclusion |= self.lossy_aggregators.iter().any(|&index| aggregators[index].is_excluded());
         self.lossy_aggregators = find_indexes(&report.stalled);
         self.lossy_aggregators.extend(&stalled);
         let has_new_failure = failed.iter().any(|index| !self.unreachable_since.contains_key(index));
@@ -79,7 +78,7 @@ fn collect_path_failures(
             if !record.lossy_aggregators.contains(&index) {
                 continue;
             }
-            if record.first_excluded.is_some_and(|first| first != index) || record.lossy_aggregators.len() > 1 {
+            if record.has_caused_exclusion || record.lossy_aggregators.len() > 1 {
                 failures.repeated_loss_count += 1;
             } else if aggregators[index].delivered_at < *since {
                 failures.loss_age_ms = failures.loss_age_ms.max(Some(age_ms));
