@@ -11,6 +11,9 @@
 **What remains.** That timeout takes 2 s, so a submit that starts in the last 2 s before the cutoff is still late. The leader cannot tell
 such a site from an absent one, unless every round with absent sites stays open that much longer.
 
+An independent test of recorded histories, by a model, found a wider case: if the leader's host drops every new connection, the followers cannot relay either, and a
+site that starts 7 s before the cutoff is late (3 of 3 runs). No fix was tried.
+
 **Test.** `test_handover_of_a_blocked_leader_makes_no_waiting_site_late`.
 
 **Cost.** That of K27.
