@@ -1,10 +1,13 @@
 """Frozen tensors that are lost, tied or copied."""
 
+import errno
+
 import numpy as np
 import pytest
 from safetensors.numpy import load_file, save_file
 
 from tests.support.command import EXIT_USAGE, wait_until
+from tests.support.disk_errors import DiskErrors
 from tests.support.reference import assert_same_tensors
 
 
@@ -41,6 +44,21 @@ def test_publish_stores_frozen_tensors_that_no_holder_can_serve(start_cluster, s
         ),
         "state of the holders",
     )
+    output = cluster.fetch_round(publish_model(cluster, path), ".safetensors")
+    assert_same_tensors(load_file(output), load_file(path))
+
+
+def test_publish_stores_frozen_tensors_whose_last_copy_is_unreadable(start_cluster, save_model):
+    path = save_model(1)
+    cluster = start_cluster(path, [1], aggregators=2, coordinators=1)
+    wiped_node, faulty_node = holders = cluster.list_nodes("aggregator")
+    errors = DiskErrors(cluster, faulty_node)
+    origin = publish_model(cluster, path, freeze="embed")
+    cluster.kill_nodes(*holders)
+    cluster.wipe_disk(wiped_node)
+    errors.fail_path(cluster.get_data_directory(faulty_node) / f"sums/round-{origin}-", errno.EBADMSG)
+    cluster.start_nodes(*holders)
+    wait_until(lambda: all(node["state"] == "up" for node in cluster.get_status()["nodes"]), "start of the holders")
     output = cluster.fetch_round(publish_model(cluster, path), ".safetensors")
     assert_same_tensors(load_file(output), load_file(path))
 

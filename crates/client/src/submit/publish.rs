@@ -190,8 +190,8 @@ impl Client {
         let geometry = Arc::new(model.build_full_geometry(kind));
         let own_slices: Vec<_> = geometry.iterate_slices().filter(|&slice| self.is_own_slice(slice)).collect();
         let frozen_slices = &own_slices[own_slices.partition_point(|slice| slice.0 < model.vector.slice_count)..];
-        let is_stored = match self.fetch_manifest(model.origin).await {
-            Ok(download) if self.has_working_holders(&download).await? => {
+        let is_stored = match self.fetch_readable_manifest(model.origin).await {
+            Ok(Some(download)) => {
                 let copy = LocalCopy { source, geometry: &geometry, download: &download };
                 copy.find_current_slices(frozen_slices).await? == frozen_slices
             }
@@ -201,19 +201,24 @@ impl Client {
         Ok(!self.gather_slice_values(vec![is_stored; own_slices.len()]).await?.contains(&false))
     }
 
-    /// Returns whether each slice has a holder that can serve it. It waits for the first reports to a new leader.
-    async fn has_working_holders(&self, download: &Download) -> Result<bool> {
+    /// Returns `None` unless a working aggregator has reported each slice. It waits for the first reports to a new leader.
+    async fn fetch_readable_manifest(&self, round: RoundId) -> Result<Option<Download>> {
+        let mut had_all_reports = false;
         loop {
+            let download = self.fetch_manifest(round).await?;
             let nodes = self.list_nodes().await?;
-            let has_holders = |is_match: fn(&&NodeStatus) -> bool| {
-                let names: HashSet<_> = nodes.iter().filter(is_match).map(|node| &node.name).collect();
-                let is_holder = |&index: &u32| names.contains(&download.endpoints[index as usize].node);
-                download.slices.iter().all(|slice| slice.holders.iter().any(is_holder))
-            };
-            let is_readable = has_holders(|node| is_working(node));
-            if is_readable || !has_holders(|node| is_working(node) || node.state == NodeState::Unknown) {
-                return Ok(is_readable);
+            let names: HashSet<_> = nodes.iter().filter(|node| is_working(node)).map(|node| &node.name).collect();
+            let is_holder = |&index: &u32| names.contains(&download.endpoints[index as usize].node);
+            if download.slices.iter().all(|slice| !slice.is_unreported && slice.holders.iter().any(is_holder)) {
+                return Ok(Some(download));
             }
+            // `download` reflects all reports only if the leader had them both before and after it.
+            let has_all_reports =
+                !nodes.iter().any(|node| node.role == NodeRole::Aggregator && node.state == NodeState::Unknown);
+            if had_all_reports && has_all_reports {
+                return Ok(None);
+            }
+            had_all_reports = has_all_reports;
             tokio::time::sleep(NODE_POLL_INTERVAL).await;
         }
     }

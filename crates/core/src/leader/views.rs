@@ -160,7 +160,8 @@ impl Leader {
                     self.aggregators.iterate_valid_copies(key, digest).map(|c| c.holder).collect();
                 // No holder tells the reader that the slice is lost, but a copy may be missing from the reports.
                 let may_hold = |index: &AggregatorIndex| !self.aggregators[*index].has_reported_round(id);
-                if holders.is_empty() {
+                let is_unreported = holders.is_empty();
+                if is_unreported {
                     let names = recorded.holders.iter().map(|&index| &manifest.holders[index as usize].node);
                     holders.extend(names.filter_map(|name| self.aggregators.find_index(name)).filter(may_hold));
                 }
@@ -175,7 +176,8 @@ impl Leader {
                         endpoints.len() as u32 - 1
                     })
                 };
-                slices.push(SliceLocation { digest, holders: holders.into_iter().map(get_endpoint_index).collect() });
+                let holders = holders.into_iter().map(get_endpoint_index).collect();
+                slices.push(SliceLocation { digest, holders, is_unreported });
             }
             slices
         };

@@ -166,6 +166,9 @@ pub struct SliceLocation {
     pub digest: Digest,
     /// Indexes into `endpoints`: the responsive holders or, if there is none, the recorded ones.
     pub holders: Vec<u32>,
+    /// No aggregator has reported a readable copy, so `holders` are only those that may have one.
+    #[serde(default)]
+    pub is_unreported: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
