@@ -58,7 +58,9 @@ def test_publish_stores_frozen_tensors_whose_last_copy_is_unreadable(start_clust
     cluster.wipe_disk(wiped_node)
     errors.fail_path(cluster.get_data_directory(faulty_node) / f"sums/round-{origin}-", errno.EBADMSG)
     cluster.start_nodes(*holders)
-    wait_until(lambda: all(node["state"] == "up" for node in cluster.get_status()["nodes"]), "start of the holders")
+    wait_until(
+        lambda: all(node["state"] == "up" for node in cluster.get_status()["nodes"]), "start of the holders"
+    )
     output = cluster.fetch_round(publish_model(cluster, path), ".safetensors")
     assert_same_tensors(load_file(output), load_file(path))
 
