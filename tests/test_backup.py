@@ -1,5 +1,7 @@
 """`backup create` and `backup restore`."""
 
+import os
+import shutil
 import signal
 
 import pytest
@@ -61,6 +63,21 @@ def test_restore_recovers_what_followed_the_backup(start_cluster, workload):
     assert workload.run_round(cluster) == 19
     cluster.wait_until_healthy()
     assert len(cluster.get_status()["nodes"]) == 6
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+@pytest.mark.parametrize("has_data_directory", [True, False])
+def test_restore_by_root_gives_its_files_to_the_service_user(start_cluster, workload, has_data_directory):
+    cluster = start_cluster(workload.model_path, [1], coordinators=1, aggregators=2)
+    backup_path, (node,), service_user = create_backup(cluster), cluster.list_nodes("coordinator"), 65534
+    cluster.wipe_disk(node)
+    directory = cluster.get_data_directory(node)
+    os.chown(directory if has_data_directory else directory.parent, service_user, -1)
+    if not has_data_directory:
+        shutil.rmtree(directory)
+    restore_backup(cluster, backup_path, node).expect_success()
+    assert any(directory.glob("raft/*"))
+    assert {path.stat().st_uid for path in [directory, *directory.rglob("*")]} == {service_user}
 
 
 def test_coordinator_that_was_not_restored_joins_the_restored_ones(cluster, workload):

@@ -292,6 +292,28 @@ def test_aggregator_that_missed_a_retirement_applies_it_before_its_first_handsha
         connection.recv(1)
 
 
+def test_node_add_refuses_the_ca_of_a_failed_rotation(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, [1], aggregators=2)
+    path, copy_path = cluster.directory / "authority.toml", cluster.get_output_path(".toml")
+    copy_path.write_text(path.read_text())
+    first_node = cluster.list_nodes("coordinator")[0]
+    cluster.kill_nodes(first_node)
+    rotate_ca(cluster).expect_error(EXIT_UNAVAILABLE, first_node)
+    cluster.start_nodes(first_node)
+    cluster.run_command("node", "add", cluster.directory).expect_error(
+        EXIT_USAGE, "no running coordinator has"
+    )
+    rotate_ca(cluster, authority=copy_path).expect_success()
+    cluster.run_command("node", "add", cluster.directory).expect_error(
+        EXIT_USAGE, "no running coordinator has"
+    )
+    assert len(cluster.get_status()["nodes"]) == 5
+
+    path.write_text(copy_path.read_text())
+    cluster.kill_nodes(first_node)
+    cluster.run_command("node", "add", cluster.directory).expect_success()
+
+
 def test_node_add_needs_the_current_authority_and_passes_on_the_retirement(start_cluster, workload):
     cluster = start_cluster(workload.model_path, [1], coordinators=1, aggregators=2)
     path = cluster.directory / "authority.toml"

@@ -10,11 +10,11 @@ use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
 use shardfold_core::protocol::access::{AccessChange, AccessView, TrustedCas};
 use shardfold_core::protocol::control::{Request, Response};
-use shardfold_core::settings::NodeSpec;
-use shardfold_transport::RequestTagger;
+use shardfold_core::settings::{NodeRole, NodeSpec};
 use shardfold_transport::ca_chain::CaChain;
 use shardfold_transport::pki::{CertificateAuthority, describe_credentials};
 use shardfold_transport::renewal::renew_credentials;
+use shardfold_transport::{ControlClient, RequestTagger, TlsContext};
 
 use crate::client::{Client, expect_response};
 
@@ -74,6 +74,21 @@ impl Client {
 
     pub async fn get_access(&self) -> Result<AccessView> {
         expect_response!(self.call(Request::GetAccess).await?, Response::Access(view) => view)
+    }
+
+    /// Returns whether a coordinator among `nodes` has the last CA of `authority`, or a successor of it. A failed
+    /// `ca rotate` leaves a CA that has a valid signature and index, but that another rotation does not continue.
+    pub async fn is_authority_installed(&self, authority: &CertificateAuthority, nodes: &[NodeSpec]) -> Result<bool> {
+        let retired_ca_count = CaChain::parse(authority.get_certificate_pem())?.count_cas() - 1;
+        if retired_ca_count == 0 {
+            return Ok(true);
+        }
+        // The handshake is the check, because this context trusts only that CA.
+        let credentials = Credentials { retired_ca_count, ..authority.issue_credentials(&Identity::AUTHORITY)? };
+        let control = ControlClient::new(TlsContext::new(&credentials)?, Vec::new());
+        let calls = (nodes.iter().filter(|node| node.role == NodeRole::Coordinator))
+            .map(|node| Box::pin(control.call_coordinator(node, &Request::GetDirectory)));
+        Ok(futures::future::select_ok(calls).await.is_ok())
     }
 
     pub async fn install_authority(&self, coordinator: &NodeSpec, authority: &CertificateAuthority) -> Result<()> {

@@ -4,6 +4,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read, Write};
+use std::os::unix::fs::{MetadataExt, chown};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
@@ -87,9 +88,20 @@ pub fn restore_backup(path: &Path, config: &CoordinatorConfig, should_replace: b
         None | Some(Err(StorageError::Corrupt(_))) => None,
         Some(database) => Some(database.with_context(|| format!("stop {} first", config.name))?),
     };
+    let absolute_path = std::path::absolute(data_directory)?;
+    let new_directories: Vec<_> = absolute_path.ancestors().take_while(|path| !path.exists()).collect();
+    let owner = absolute_path.ancestors().nth(new_directories.len()).expect("the root exists").metadata()?.uid();
     fs::create_dir_all(data_directory)?;
     let staging = tempfile::tempdir_in(data_directory)?;
+    // The coordinator may run as a service user that cannot open the files of root.
+    let is_root = staging.path().metadata()?.uid() == 0;
+    if is_root {
+        new_directories.iter().try_for_each(|path| chown(path, Some(owner), None))?;
+    }
     let state = write_state(&mut BufReader::new(File::open(path)?), config, staging.path())?;
+    if is_root {
+        change_tree_owner(staging.path(), owner)?;
+    }
     if has_state {
         preserve_discarded_directory(data_directory)?;
         discard_directory(data_directory)?;
@@ -97,6 +109,16 @@ pub fn restore_backup(path: &Path, config: &CoordinatorConfig, should_replace: b
     fs::rename(staging.path().join(RAFT_DIRECTORY), &directory)?;
     [&directory, data_directory].iter().try_for_each(|path| File::open(path)?.sync_all())?;
     Ok(state)
+}
+
+fn change_tree_owner(directory: &Path, owner: u32) -> io::Result<()> {
+    fs::read_dir(directory)?.try_for_each(|entry| {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            change_tree_owner(&entry.path(), owner)?;
+        }
+        chown(entry.path(), Some(owner), None)
+    })
 }
 
 fn write_state(

@@ -124,6 +124,13 @@ async fn add_nodes(arguments: AddArguments, context: &Context) -> Result<()> {
             trusted.last_index
         )));
     }
+    if !client.is_authority_installed(&authority, &members).await? {
+        return Err(build_argument_error(format!(
+            "no running coordinator has the last CA of the authority.toml in {}; run `ca rotate` again if it failed, \
+             or replace the file with the one that a later `ca rotate` wrote",
+            directory.path.display()
+        )));
+    }
     // The files come second, so that a refused node leaves none.
     let add_node = async |plan: &NodePlan| {
         plan.resources.validate_values()?;
