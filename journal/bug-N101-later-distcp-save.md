@@ -9,7 +9,7 @@
 **Fix.** It looks for the model's tensor names in the save's `.metadata` pickle, without unpickling it. A save of only an optimizer is no
 later save. Both were tried on real saves of PyTorch: the model alone and with its optimizer, and the optimizer alone.
 
-Saves more than three directories below are still not seen, as docs/files.md states: a data set can be much deeper.
+[N117](bug-N117-later-distcp-saves.md) and [N121](bug-N121-deep-later-save.md) cover other forms and deeper saves.
 
 **Test.** `test_later_distcp_save_of_the_model_is_refused` in tests/test_checkpoint_directories.py.
 

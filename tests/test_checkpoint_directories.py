@@ -81,6 +81,8 @@ def test_prompt_adapter_replaces_no_whole_model(start_cluster, tmp_path):
         "policy/adapter_model.bin",
         "step-100/shard-00001-model-00001-of-00001.safetensors",
         "out/checkpoint-1/policy/adapter_model.safetensors",
+        "outputs/2027-01-09/12-00-00/checkpoints/step-10/model.safetensors",
+        "model-00001-of-00001.safetensors",
         "trained.safetensors",
         "pytorch_model.fp16.bin",
         "pytorch_model.bin",
@@ -93,6 +95,13 @@ def test_later_save_is_refused(cluster, tmp_path, later_name):
     cluster.run_command("model", "publish", tmp_path).expect_error(EXIT_USAGE, f"{later_name} is newer")
 
 
+def test_later_npz_archive_is_refused(cluster, tmp_path):
+    save_in_order(tmp_path, {"model.safetensors": MODEL})
+    np.savez(tmp_path / "samples.npz", images=VECTOR)
+    np.savez(tmp_path / "trained.npz", **MODEL)
+    expect_refused_submit(cluster, tmp_path, "trained.npz is newer")
+
+
 def test_save_after_rank_files_is_refused(cluster, tmp_path):
     names = ["shard-00001-model-00001-of-00001.safetensors", "final/model.safetensors"]
     save_in_order(tmp_path, dict.fromkeys(names, MODEL))
@@ -102,33 +111,26 @@ def test_save_after_rank_files_is_refused(cluster, tmp_path):
     expect_refused_submit(cluster, tmp_path, "final/model.safetensors is newer")
 
 
-def test_later_distcp_save_of_the_model_is_refused(start_cluster, tmp_path):
-    cluster, directory = publish_model(start_cluster, tmp_path, MODEL), tmp_path / "site"
-    save_in_order(directory, {"model.safetensors": MODEL})
-    os.utime(directory / "model.safetensors", (1, 1))
-    (directory / "step-9").mkdir()
-    (directory / "step-9/__0_0.distcp").touch()
-
-    def save_metadata(key_paths):
-        """PyTorch's metadata has each flattened key, and its path in the nested state dict."""
-        keys = {".".join(key_path): key_path for key_path in key_paths}
-        (directory / "step-9/.metadata").write_bytes(pickle.dumps(keys, protocol=4))
-
-    optimizer = [("param_groups", "0", "lr"), *(("state", name, "exp_avg") for name in MODEL)]
-    for key_paths in [[(name,) for name in MODEL], [*optimizer, *(("model", name) for name in MODEL)]]:
-        save_metadata(key_paths)
-        expect_refused_submit(cluster, directory, "step-9/.metadata is newer")
-    save_metadata(optimizer)
-    cluster.run_round({1: directory, 2: directory})
-
-
-def save_beside_later_distcp(directory, model, key_paths):
+def save_beside_later_distcp(directory, model, key_paths, metadata_name=".metadata"):
+    """PyTorch's metadata has the flattened keys, and then the path of each in the nested state dict."""
     save_in_order(directory, {"model.safetensors": model})
-    os.utime(directory / "model.safetensors", (1, 1))
-    (directory / "step-9").mkdir()
+    (directory / "step-9").mkdir(exist_ok=True)
     (directory / "step-9/__0_0.distcp").touch()
     keys = {".".join(key_path): key_path for key_path in key_paths}
-    (directory / "step-9/.metadata").write_bytes(pickle.dumps(keys, protocol=4))
+    metadata = {"state_dict_metadata": dict.fromkeys(keys), "planner_data": keys}
+    (directory / "step-9" / metadata_name).write_bytes(pickle.dumps(metadata, protocol=4))
+
+
+@pytest.mark.parametrize("metadata_name", [".metadata", "__0.metadata"])
+def test_later_distcp_save_of_the_model_is_refused(start_cluster, tmp_path, metadata_name):
+    cluster, directory = publish_model(start_cluster, tmp_path, MODEL), tmp_path / "site"
+    optimizer = [("param_groups", "0", "max_norm"), *(("state", name, "exp_avg") for name in MODEL)]
+    flat, nested = [(name,) for name in MODEL], [("model", name) for name in MODEL]
+    for key_paths in [flat, optimizer + nested, optimizer + flat]:
+        save_beside_later_distcp(directory, MODEL, key_paths, metadata_name)
+        expect_refused_submit(cluster, directory, f"step-9/{metadata_name} is newer")
+    save_beside_later_distcp(directory, MODEL, optimizer, metadata_name)
+    cluster.run_round({1: directory, 2: directory})
 
 
 def test_later_distcp_save_of_one_tensor_is_refused(start_cluster, tmp_path):
@@ -146,6 +148,15 @@ def test_skip_frozen_deletes_no_frozen_tensor_of_its_output(start_cluster, tmp_p
     assert set(load_file(directory / "model.safetensors")) == set(MODEL)
     for _ in range(2):
         cluster.run_command("fetch", tmp_path / "part", "--skip-frozen").expect_success()
+
+
+def test_skip_frozen_deletes_no_frozen_tensor_of_a_directory_that_submit_refuses(start_cluster, tmp_path):
+    cluster, directory = publish_model(start_cluster, tmp_path, MODEL, freeze="embed"), tmp_path / "site"
+    cluster.run_command("fetch", directory).expect_success()
+    for name in ("update.safetensors", "model.safetensors"):
+        save_file({"layer": MODEL["layer"]}, directory / name)
+        cluster.run_command("fetch", directory, "--skip-frozen").expect_error(EXIT_USAGE, "embed")
+        (directory / name).unlink()
 
 
 def test_waiting_fetch_completes_a_directory_of_frozen_tensors(start_cluster, tmp_path):
@@ -173,6 +184,18 @@ def test_earlier_saves_and_training_state_are_ignored(start_cluster, tmp_path):
     save_in_order(directory, files | {"model.safetensors": trained} | state)
     round_number = cluster.run_round({1: directory, 2: directory})
     assert np.load(cluster.fetch_round(round_number)).tolist() == (2 * VECTOR).tolist()
+
+
+def test_search_for_later_saves_ends_in_a_deep_data_set(start_cluster, tmp_path):
+    cluster, directory = publish_model(start_cluster, tmp_path, MODEL), tmp_path / "site"
+    save_in_order(directory, {"model.safetensors": MODEL})
+    (images := directory / "data/train/images/0").mkdir(parents=True)
+    (directory / "cycle").symlink_to(directory)
+    for index in range(20_001):
+        (images / f"{index}.png").touch()
+    cluster.submit_update(1, directory, cluster.open_round([1], min_sites=1)).expect_success()
+    save_file(MODEL, directory / "data/train/images/model.safetensors")
+    cluster.submit_update(1, directory, cluster.open_round()).expect_error(EXIT_USAGE, "is newer")
 
 
 def test_offered_directory_is_resumed_after_a_later_save(start_cluster, tmp_path):

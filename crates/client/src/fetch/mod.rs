@@ -148,7 +148,7 @@ impl Client {
         let skipped = model.frozen.take_if(|_| should_skip_frozen);
         run_blocking(move || {
             StagedOutput::check_path(&path, &model.build_full_layout())?;
-            skipped.map_or(Ok(()), |frozen| check_skipped_tensors(&path, &frozen.layout))
+            skipped.map_or(Ok(()), |frozen| check_skipped_tensors(&path, &model.layout, &frozen.layout))
         })
         .await
     }
@@ -164,7 +164,7 @@ impl Client {
         let (path, layout, round) = (output.to_owned(), result.layout.clone(), result.round);
         let skipped = result.model.frozen.clone().filter(|_| result.is_skipping_frozen());
         let open_output = move || {
-            skipped.map_or(Ok(()), |frozen| check_skipped_tensors(&path, &frozen.layout))?;
+            skipped.map_or(Ok(()), |frozen| check_skipped_tensors(&path, &layout, &frozen.layout))?;
             StagedOutput::open(&path, &layout, round, content_id)
         };
         let staged = Arc::new(run_blocking(open_output).await?);

@@ -4,7 +4,7 @@
 //! transformers, PEFT and diffusers make. journal/checkpoint-directories.md lists what each library leaves behind.
 
 use std::cell::LazyCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -12,7 +12,8 @@ use shardfold_core::error::{Error, Result};
 use shardfold_core::layout::Layout;
 
 use super::tensor_set::{read_header, read_index};
-use super::{build_file_error, distcp, format_list};
+use super::walk::walk_directories;
+use super::{build_file_error, distcp, format_list, zip_saves};
 
 const TRANSFORMERS_STEM: &str = "model";
 const PEFT_STEM: &str = "adapter_model";
@@ -24,8 +25,6 @@ const PICKLE_EXTENSIONS: [&str; 3] = ["bin", "pt", "pth"];
 const MODEL_CARD_NAME: &str = "README.md";
 const PEFT_CONFIG_NAME: &str = "adapter_config.json";
 const TRAINER_DIRECTORY_PREFIX: &str = "checkpoint-";
-/// The `Trainer` of transformers saves a named adapter to `OUTPUT/checkpoint-N/NAME`. A data set can be much deeper.
-const MAX_SAVE_DEPTH: usize = 3;
 const PEFT_TENSOR_PREFIX: &str = "base_model.model.";
 /// Some adapters also have tensors that belong to no layer of the model.
 const PEFT_TUNER_PREFIX: &str = "base_model.";
@@ -205,12 +204,8 @@ impl CheckpointDirectory {
             && self.get_modified_at(MODEL_CARD_NAME).is_some_and(|started_at| Some(started_at) <= saved_at)
             && self.get_modified_at(PEFT_CONFIG_NAME).is_none_or(|ended_at| Some(ended_at) >= saved_at);
         let tensor_names = LazyCell::new(|| BTreeSet::from_iter(self.read_tensor_names(checkpoint)));
-        let mut unvisited = vec![(self.path.clone(), 0)];
-        while let Some((path, depth)) = unvisited.pop() {
+        for (path, depth) in walk_directories(&self.path) {
             let Ok(directory) = Self::scan(&path) else { continue };
-            if depth < MAX_SAVE_DEPTH {
-                unvisited.extend(list_subdirectories(&path).map(|child| (child, depth + 1)));
-            }
             // That save's further adapters are in subdirectories without a model card.
             let is_further_adapter = is_last_peft_save
                 && depth == 1
@@ -219,7 +214,11 @@ impl CheckpointDirectory {
             if is_further_adapter {
                 continue;
             }
-            let is_later_pickle = |name: &&String| is_pickle_name(name) && directory.get_modified_at(name) > saved_at;
+            let is_later_pickle = |name: &&String| {
+                (is_pickle_name(name) || zip_saves::has_archive_extension(name))
+                    && directory.get_modified_at(name) > saved_at
+                    && (is_pickle_name(name) || zip_saves::has_any_tensor(&path.join(name), &tensor_names))
+            };
             if let Some(name) = directory.file_names.iter().find(is_later_pickle).filter(|_| saved_at.is_some()) {
                 let cause = format!(
                     "{} is newer than the safetensors files; save with safe_serialization=True, or name the \
@@ -228,23 +227,33 @@ impl CheckpointDirectory {
                 );
                 return Err(build_file_error(&self.path, cause));
             }
+            let is_later_metadata = |name: &&String| {
+                distcp::is_metadata_name(name)
+                    && directory.get_modified_at(name) > saved_at
+                    && distcp::has_any_tensor(&path.join(name), &tensor_names)
+            };
             if saved_at.is_some()
                 && directory.file_names.iter().any(|name| name.ends_with(".distcp"))
-                && directory.get_modified_at(distcp::METADATA_NAME) > saved_at
-                && distcp::has_any_tensor(&directory.path, &tensor_names)
+                && let Some(name) = directory.file_names.iter().find(is_later_metadata)
             {
                 let cause = format!(
                     "{} is newer than the safetensors files, and has their tensors in .distcp files; save with \
                      HuggingFaceStorageWriter, or name the .safetensors file or index to send",
-                    directory.path.join(distcp::METADATA_NAME).display()
+                    directory.path.join(name).display()
                 );
                 return Err(build_file_error(&self.path, cause));
             }
-            let is_later_copy = |other: &&Checkpoint| {
-                directory.get_saved_at(other) > saved_at
-                    && directory.read_tensor_names(other).iter().any(|name| tensor_names.contains(name))
+            let is_later_copy = |name: &&String| {
+                name.ends_with(".safetensors")
+                    && !name.starts_with('.')
+                    && directory.get_modified_at(name) > saved_at
+                    && directory
+                        .read_file_tensor_names(name)
+                        .into_iter()
+                        .flatten()
+                        .any(|name| tensor_names.contains(&name))
             };
-            if let Some(name) = directory.iterate_loadable().find(is_later_copy).and_then(Checkpoint::get_entry_name) {
+            if let Some(name) = directory.file_names.iter().find(is_later_copy) {
                 let cause = format!(
                     "{} is newer than the directory's checkpoint, and has its tensors; name the file or index to send",
                     directory.path.join(name).display()
@@ -259,8 +268,13 @@ impl CheckpointDirectory {
         self.path.join(name).metadata().and_then(|status| status.modified()).ok()
     }
 
+    /// A shard that the index does not list belongs to another save.
     fn get_saved_at(&self, checkpoint: &Checkpoint) -> Option<SystemTime> {
-        checkpoint.iterate_file_names().filter_map(|name| self.get_modified_at(name)).max()
+        let listed_names: BTreeSet<_> = checkpoint.weight_map.values().collect();
+        let is_listed = |name: &&String| checkpoint.stem == RANK_FILES_STEM || listed_names.contains(name);
+        let shard_names = checkpoint.shard_names.iter().filter(is_listed);
+        let names = checkpoint.index_name.iter().chain(&checkpoint.single_name).chain(shard_names);
+        names.filter_map(|name| self.get_modified_at(name)).max()
     }
 
     pub fn has_unlisted_shards(&self) -> bool {
@@ -309,12 +323,21 @@ impl CheckpointDirectory {
         replaced.flat_map(Checkpoint::iterate_file_names).cloned().collect()
     }
 
+    /// Returns the names of the tensors in the files that a result of `layout` replaces.
+    pub fn list_replaced_tensors(&self, layout: &Layout) -> Result<BTreeSet<String>> {
+        let (stem, _) = self.select_output(layout)?;
+        let indexed = self.checkpoints.iter().filter(|found| found.stem == stem && !found.is_index_stale);
+        let stored = self.list_replaced_files(&stem).into_iter().filter(|name| name.ends_with(".safetensors"));
+        let stored_names = stored.filter_map(|name| self.read_file_tensor_names(&name)).flatten();
+        Ok(stored_names.chain(indexed.flat_map(|found| found.weight_map.keys().cloned())).collect())
+    }
+
     fn find_replaced(&self, layout: &Layout) -> Result<Option<&Checkpoint>> {
         let is_own = |found: &&Checkpoint| found.single_name.is_some() || !found.has_tagged_index();
         let library: Vec<_> = self.iterate_loadable().filter(is_own).filter(|found| found.has_library_stem()).collect();
         let cause = match *library {
             [] => {
-                let names: std::collections::HashSet<_> = layout.tensors.iter().map(|spec| &spec.name).collect();
+                let names: HashSet<_> = layout.tensors.iter().map(|spec| &spec.name).collect();
                 let has_tensor = |name: &String| names.contains(name);
                 let holders: Vec<_> = self.find_holders(has_tensor).into_iter().filter(is_own).collect();
                 let has_config = self.file_names.iter().any(|name| name.ends_with("config.json"));
@@ -376,11 +399,13 @@ impl CheckpointDirectory {
         self.iterate_loadable().filter(|checkpoint| self.read_tensor_names(checkpoint).iter().any(&is_match)).collect()
     }
 
+    fn read_file_tensor_names(&self, name: &str) -> Option<impl Iterator<Item = String> + use<>> {
+        Some(read_header(&self.path.join(name)).ok()?.1.tensors.into_iter().map(|entry| entry.name))
+    }
+
     /// Returns no names for an unreadable file.
     fn read_tensor_names(&self, checkpoint: &Checkpoint) -> Vec<String> {
-        let read_names = |name: &String| {
-            Some(read_header(&self.path.join(name)).ok()?.1.tensors.into_iter().map(|entry| entry.name))
-        };
+        let read_names = |name: &String| self.read_file_tensor_names(name);
         match checkpoint.single_name.as_ref().and_then(read_names) {
             Some(names) => names.collect(),
             None if checkpoint.stem == RANK_FILES_STEM => checkpoint
@@ -406,14 +431,6 @@ impl CheckpointDirectory {
         }
         build_file_error(&self.path, cause)
     }
-}
-
-/// Follows links, and leaves out hidden names.
-fn list_subdirectories(path: &Path) -> impl Iterator<Item = PathBuf> {
-    let entries = path.read_dir().into_iter().flatten().flatten();
-    let visible = entries.filter(|entry| !entry.file_name().as_encoded_bytes().starts_with(b"."));
-    let candidates = visible.filter(|entry| !entry.file_type().is_ok_and(|kind| kind.is_file()));
-    candidates.map(|entry| entry.path()).filter(|path| path.is_dir())
 }
 
 fn is_adapter<'a>(tensor_names: impl IntoIterator<Item = &'a String>) -> bool {

@@ -1,27 +1,43 @@
 //! Recognizes a save in the default format of `torch.distributed.checkpoint`, which shardfold cannot read.
+//!
+//! Its metadata is a pickle with an object for each chunk of each rank. Unpickling that could exceed the client's memory
+//! bound, so it is searched as a stream.
 
 use std::collections::{BTreeSet, HashSet};
 use std::fs::File;
-use std::io::Read;
+use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 
-/// A pickle that starts with the saved keys. It is written last.
-pub(super) const METADATA_NAME: &str = ".metadata";
-const MAX_READ_BYTES: u64 = 32 << 20;
 /// The opcode that follows each string, from pickle protocol 4 on.
 const MEMOIZE_OPCODE: u8 = 0x94;
-const OPTIMIZER_KEY: &[u8] = b"param_groups";
+const MAX_PART_BYTES: u64 = 1 << 20;
+/// The field after the flattened keys. It has their components, and so the names of an optimizer's parameters.
+const END_OF_KEYS: &[u8] = b"\x0cplanner_data";
 
-/// Returns whether the save in `directory` has one of `tensor_names`, under any prefix.
-pub(super) fn has_any_tensor(directory: &Path, tensor_names: &BTreeSet<String>) -> bool {
-    let (path, mut bytes) = (directory.join(METADATA_NAME), Vec::new());
-    if !path.is_file() || File::open(path).and_then(|file| file.take(MAX_READ_BYTES).read_to_end(&mut bytes)).is_err() {
-        return false;
-    }
-    let mut parts = bytes.split(|&byte| byte == MEMOIZE_OPCODE);
-    // An optimizer's state has each parameter's name as a string of its own, but never at the end of a dotted key.
-    let separator: &[u8] = if parts.clone().any(|part| part.ends_with(OPTIMIZER_KEY)) { b"." } else { b"" };
-    let suffixes: HashSet<_> = tensor_names.iter().map(|name| [separator, name.as_bytes()].concat()).collect();
+/// A save writes `.metadata` last, or `__RANK.metadata` with `use_collectives=False`.
+pub(super) fn is_metadata_name(name: &str) -> bool {
+    name.strip_suffix(".metadata").is_some_and(|stem| stem.is_empty() || stem.starts_with("__"))
+}
+
+/// Returns whether a key in the metadata at `path` is one of `tensor_names`, with or without a dotted prefix.
+pub(super) fn has_any_tensor(path: &Path, tensor_names: &BTreeSet<String>) -> bool {
+    let Some(file) = path.is_file().then(|| File::open(path).ok()).flatten() else { return false };
+    // A string of under 256 bytes follows its length.
+    let list_suffixes = |name: &String| {
+        [Some(b'.'), u8::try_from(name.len()).ok().filter(|&length| length != MEMOIZE_OPCODE)]
+            .map(|previous_byte| [previous_byte.as_slice(), name.as_bytes()].concat())
+    };
+    let suffixes: HashSet<_> = tensor_names.iter().flat_map(list_suffixes).collect();
     let lengths: BTreeSet<_> = suffixes.iter().map(Vec::len).collect();
-    parts.any(|part| lengths.range(..=part.len()).any(|length| suffixes.contains(&part[part.len() - length..])))
+    let mut reader = BufReader::new(file);
+    std::iter::from_fn(|| read_part(&mut reader))
+        .take_while(|part| !part.ends_with(END_OF_KEYS))
+        .any(|part| lengths.range(..=part.len()).any(|length| suffixes.contains(&part[part.len() - length..])))
+}
+
+/// Returns the bytes before the next `MEMOIZE_OPCODE`.
+fn read_part(reader: &mut impl BufRead) -> Option<Vec<u8>> {
+    let mut part = Vec::new();
+    reader.take(MAX_PART_BYTES).read_until(MEMOIZE_OPCODE, &mut part).ok()?;
+    (part.pop()? == MEMOIZE_OPCODE).then_some(part)
 }

@@ -17,6 +17,8 @@ mod tensor_set;
 #[cfg(test)]
 mod tests;
 mod ties;
+mod walk;
+mod zip_saves;
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -46,10 +48,15 @@ pub(crate) fn check_latest_save(path: &Path) -> Result<()> {
     checkpoint::CheckpointDirectory::scan(path)?.check_later_saves()
 }
 
-/// Fails if the checkpoint at `path` has one of the `skipped` tensors, which replacing it would delete.
-pub(crate) fn check_skipped_tensors(path: &Path, skipped: &Layout) -> Result<()> {
-    let Ok(stored) = TensorSet::open(path) else { return Ok(()) };
-    let Some(tensor) = skipped.tensors.iter().find(|tensor| stored.find_tensor(&tensor.name).is_some()) else {
+/// Fails if writing `layout` to `path` would delete one of the `skipped` tensors.
+pub(crate) fn check_skipped_tensors(path: &Path, layout: &Layout, skipped: &Layout) -> Result<()> {
+    let replaced_names = if path.is_dir() {
+        checkpoint::CheckpointDirectory::scan(path)?.list_replaced_tensors(layout)?
+    } else {
+        let Ok(stored) = TensorSet::open(path) else { return Ok(()) };
+        stored.tensors.into_iter().map(|tensor| tensor.spec.name).collect()
+    };
+    let Some(tensor) = skipped.tensors.iter().find(|tensor| replaced_names.contains(&tensor.name)) else {
         return Ok(());
     };
     let cause = format!(
