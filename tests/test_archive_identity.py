@@ -70,18 +70,19 @@ def test_object_that_appears_during_the_upload_is_not_replaced(
     assert_same_tensors(load(store.read_object(key)), {"weight": 2 * VECTOR})
 
 
-def test_store_without_conditional_writes_gets_the_object(publish_model, store, proxy):
+@pytest.mark.parametrize(("status", "code"), [(501, "NotImplemented"), (400, "InvalidRequest")])
+def test_store_without_conditional_writes_gets_the_object(publish_model, store, proxy, status, code):
     def refuse_condition(request):
         if "If-None-Match" in request.headers:
-            request.send_failure(501, "NotImplemented")
+            request.send_failure(status, code)
         else:
             request.send_reply(*request.forward_request())
 
     cluster = publish_model({"weight": VECTOR})
     cluster.environment["AWS_ENDPOINT_URL_S3"] = proxy.endpoint
     proxy.faults["completion"] = [refuse_condition] * 1000
-    cluster.run_command("archive", f"s3://{BUCKET}/unconditional.safetensors").expect_success()
-    assert_same_tensors(load(store.read_object("unconditional.safetensors")), {"weight": VECTOR})
+    cluster.run_command("archive", f"s3://{BUCKET}/{code}.safetensors").expect_success()
+    assert_same_tensors(load(store.read_object(f"{code}.safetensors")), {"weight": VECTOR})
 
 
 def test_model_of_many_small_slices_is_archived(publish_model, store):

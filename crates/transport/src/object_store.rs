@@ -61,9 +61,11 @@ fn build_status_error(status: hyper::StatusCode, text: &str) -> Error {
     Error::new(code, format!("the object store answered {status} {text:.QUOTED_CHARACTER_COUNT$}").trim_end())
 }
 
-/// Returns whether `error` is from the status with which a store refuses a header that it does not support.
-pub fn is_not_implemented(error: &Error) -> bool {
-    error.message.contains(&format!("answered {}", hyper::StatusCode::NOT_IMPLEMENTED))
+/// Returns whether `error` is from a status with which stores refuse a header that they do not support.
+pub fn may_be_unsupported_header(error: &Error) -> bool {
+    let has_status = |status: hyper::StatusCode| error.message.contains(&format!("answered {status}"));
+    has_status(hyper::StatusCode::NOT_IMPLEMENTED)
+        || has_status(hyper::StatusCode::BAD_REQUEST) && !error.code.is_retryable()
 }
 
 /// The message has no URL, because a presigned one is a secret.

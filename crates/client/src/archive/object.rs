@@ -8,7 +8,9 @@ use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::protocol::archive::ArchiveDestination;
 use shardfold_transport::apply_jitter;
-use shardfold_transport::object_store::{CHECKSUM_HEADER, Method, StoreClient, StoreResponse, is_not_implemented};
+use shardfold_transport::object_store::{
+    CHECKSUM_HEADER, Method, StoreClient, StoreResponse, may_be_unsupported_header,
+};
 
 use super::credentials::CredentialSource;
 use super::state_file::build_state_name;
@@ -266,7 +268,7 @@ impl StoredObject {
             // Some stores refuse the condition, and some ignore it.
             if !should_overwrite {
                 match send_completion(&[("if-none-match", "*")]).await {
-                    Err(error) if is_not_implemented(&error) => {}
+                    Err(error) if may_be_unsupported_header(&error) => {}
                     outcome => return outcome,
                 }
             }
