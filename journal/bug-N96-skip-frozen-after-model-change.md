@@ -10,5 +10,5 @@
 
 **Test.** `test_skip_frozen_loads_the_frozen_tensors_of_a_later_model` in python/tests/test_site_loop_start.py, which fails with 0.4.0.
 
-**Cost.** Each change of the model downloads them once, also if they are unchanged. A site that has only some, or has them in a narrower
-dtype, then gets `LayoutMismatchError`.
+**Cost.** Each change of the model downloads them once, also if they are unchanged. A site that has only some then gets
+`LayoutMismatchError`. A narrower dtype is [N123](bug-N123-narrower-frozen-dtype.md).

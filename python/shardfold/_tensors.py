@@ -4,6 +4,7 @@ Neither library is imported to recognize a value: a caller that holds one has im
 """
 
 import ctypes
+import itertools
 import json
 import math
 import os
@@ -129,6 +130,34 @@ def find_shared_groups(tensors: Mapping[str, Any]) -> list[list[str]]:
     return [group for group in groups if len(group) > 1]
 
 
+def has_common_element(first: Any, second: Any) -> bool:
+    """Returns whether two tensors of one shared group certainly overlap. Interleaved views need not."""
+    (_, start, end, outer), (_, inner_start, _, _) = sorted(
+        ((*locate_memory(tensor), tensor) for tensor in (first, second)), key=lambda span: span[1]
+    )
+    if start == 0:  # The device reports no addresses.
+        return identify_memory(first) == identify_memory(second)
+    return start == inner_start or (inner_start < end and end - start == outer.nbytes)
+
+
+def check_skipped_memory(tensors: Mapping[str, Any], model: ModelDescription) -> None:
+    """Fails if writing an updated tensor of `model` would change a frozen one."""
+    frozen_names = {spec["name"] for spec in model["frozen"]}
+    updated_names = {spec["name"] for spec in model["tensors"]}
+    for group in find_shared_groups(tensors):
+        frozen, updated = (
+            [name for name in group if model["tied"].get(name, name) in names]
+            for names in (frozen_names, updated_names)
+        )
+        for frozen_name, name in itertools.product(frozen, updated):
+            if has_common_element(tensors[frozen_name], tensors[name]):
+                message = (
+                    f"the tensors {[frozen_name, name]} share memory, but only the first is frozen, so "
+                    "skip_frozen cannot keep it; untie them, or publish the model with both or neither frozen"
+                )
+                raise LayoutMismatchError(message, "layout_mismatch")
+
+
 def view_bytes(buffer: Any) -> memoryview:
     """The caller keeps the contiguous `buffer` allocated. Neither library exports BF16 as a Python buffer."""
     address = buffer.data_ptr() if is_instance(buffer, "torch", "Tensor") else buffer.ctypes.data
@@ -190,6 +219,8 @@ class HostTensors:
         self._buffers: dict[str, torch.Tensor] = {}
         self.views = {name: self._build_view(name, tensor) for name, tensor in name_tensors(tensors).items()}
         self.shared_groups = find_shared_groups(name_tensors(tensors)) if is_target else []
+        if skip_frozen and self.shared_groups and describe_model:
+            check_skipped_memory(name_tensors(tensors), describe_model())
         if any(map(is_on_device, self._torch_tensors.values())):
             self._stage_device_tensors(describe_model() if describe_model else None, skip_frozen)
         self.native = _native.TensorSet(list(self.views.items()), self._owners, mapped_path)

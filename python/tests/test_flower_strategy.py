@@ -145,6 +145,25 @@ def test_run_without_a_recorded_order_takes_that_of_the_replies(cluster):
     assert cluster.connect_operator().get_round(2)["offered"] == []
 
 
+def test_run_without_a_record_takes_an_undeclared_tie_from_the_replies(cluster):
+    class TiedGrid(LocalGrid):
+        def train_model(self, message, context):
+            """Loads the arrays by position, as `load_state_dict(strict=False)` does."""
+            embedding, layer = np.zeros((2, 2, 3), np.float32)
+            state = {"layer": layer, "embedding": embedding, "head": embedding, "norm": layer.copy()}
+            arrays = message.content["arrays"].to_numpy_ndarrays()
+            for target, values in zip(state.values(), arrays, strict=False):
+                target[...] = values
+            message.content["arrays"] = build_record({name: array + 1 for name, array in state.items()})
+            return super().train_model(message, context)
+
+    values = {"layer": 10, "embedding": 20, "norm": 30}
+    arrays = {name: np.full((2, 3), value, np.float32) for name, value in values.items()}
+    cluster.connect_operator().publish(arrays, new_layout=True)
+    result = TiedGrid(cluster, lambda _: {}).run_strategy({}, 2)
+    assert list(result.items()) == [("layer", 12), ("embedding", 22), ("head", 22), ("norm", 32)]
+
+
 def test_run_whose_order_is_neither_recorded_nor_replied_needs_array_names(cluster):
     def increment_first_array(arrays):
         name = next(iter(arrays))

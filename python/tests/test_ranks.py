@@ -156,6 +156,31 @@ def test_fsdp2_sites_train_from_and_load_the_mean(start_ranks):
         torch.testing.assert_close(output, network(torch.arange(37)))
 
 
+def evaluate_around_a_load(client, has_loop):
+    """Returns the output of the first forward pass after the load into an earlier `state_dict()`."""
+    network = fully_shard(build_network(9))
+    state = network.state_dict()
+    with torch.no_grad():
+        network(torch.arange(37))
+    if not has_loop:
+        client.fetch_into(state)
+        return network(torch.arange(37)).detach()
+    with shardfold.SiteLoop(client, state) as loop:
+        next(iter(loop))
+        return network(torch.arange(37)).detach()
+
+
+@pytest.mark.parametrize("has_loop", [False, True])
+def test_fsdp2_module_uses_the_round_in_its_captured_state_dict(start_ranks, has_loop):
+    network = build_network(0)
+    with shardfold.LocalCluster(network.state_dict(), [1, 2], coordinators=1) as cluster:
+        operator = cluster.connect_operator()
+        operator.open_round(base=operator.publish(network.state_dict())["round"])
+        outputs = wait_for_results(start_ranks(2, evaluate_around_a_load, cluster.connect_site(1), has_loop))
+    for output in outputs:
+        torch.testing.assert_close(output, network(torch.arange(37)))
+
+
 def run_fsdp_site_loop(client, state_directory, is_interrupted):
     """Returns the bases. Each iteration runs the group's collectives while the transfers go on."""
     network, bases = build_network(9), []

@@ -160,6 +160,57 @@ def test_skip_frozen_loads_the_frozen_tensors_of_a_later_model(operator, client)
         assert train_from(publish_model(operator, build_tensors(4, 8), freeze="body")) == {"head": 4}
 
 
+def test_restarted_skip_frozen_loop_loads_replaced_frozen_tensors(operator, client, tmp_path):
+    def build_tensors(value):
+        return {"body": np.full(4, value, np.float32), "head": np.full(4, value, np.float32)}
+
+    def start_loop():
+        with shardfold.SiteLoop(client, build_tensors(7), skip_frozen=True, state_directory=tmp_path) as loop:
+            round = open_round(operator, base)
+            next(iter(loop))
+            loop.submit()
+        operator.wait_for_round(round)
+        return loop.model["body"][0]
+
+    base = publish_model(operator, build_tensors(1), freeze="body")
+    assert [start_loop(), start_loop()] == [7, 7]
+    base = publish_model(operator, build_tensors(2), freeze="body")
+    assert [start_loop(), start_loop()] == [2, 2]
+    (tmp_path / "rank-0-of-1/first-origin").unlink()
+    assert start_loop() == 7
+
+
+def test_skip_frozen_refuses_a_frozen_tensor_in_the_memory_of_an_updated_one(operator, client):
+    base = publish_model(operator, {"body": torch.ones(4), "head": torch.full([4], 2.0)}, freeze="body")
+    tied = dict.fromkeys(["body", "head"], torch.ones(4))
+    with pytest.raises(shardfold.LayoutMismatchError, match="only the first is frozen"):
+        client.fetch_into(tied, skip_frozen=True)
+    open_round(operator, base)
+    with (
+        pytest.raises(shardfold.LayoutMismatchError, match="only the first is frozen"),
+        shardfold.SiteLoop(client, tied, skip_frozen=True) as loop,
+    ):
+        next(iter(loop))
+    assert tied["body"].tolist() == [1] * 4
+    columns = torch.zeros(4, 2)
+    client.fetch_into({"body": columns[:, 0], "head": columns[:, 1]}, skip_frozen=True)
+    assert columns.tolist() == [[0, 2]] * 4
+
+
+def test_skip_frozen_keeps_a_narrower_dtype_after_a_new_slice_count(operator, client):
+    published = {"body": torch.rand(4096), "head": torch.rand(4096)}
+    model = {"body": published["body"].bfloat16(), "head": torch.zeros(4096)}
+    base = publish_model(operator, published, freeze="body")
+    with shardfold.SiteLoop(client, model, skip_frozen=True) as loop:
+        for slice_count in (3, 5):
+            round = open_round(operator, base)
+            assert next(iter(loop)) == base
+            assert_same_tensors(model, {**published, "body": published["body"].bfloat16()})
+            loop.submit()
+            operator.wait_for_round(round)
+            base = operator.publish(published, slices=slice_count)["round"]
+
+
 @pytest.mark.parametrize("option", ["freeze", "copy"])
 def test_float32_site_loads_16_bit_tensors_that_are_not_averaged(operator, client, option):
     published = {"head": torch.ones(4).bfloat16(), option: torch.rand(4).bfloat16()}

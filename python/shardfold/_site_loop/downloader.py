@@ -14,6 +14,7 @@ from shardfold._site_loop.copies import (
 )
 from shardfold._site_loop.model import LocalModel, copy_values, describe_tensor
 from shardfold._site_loop.worker import Worker
+from shardfold._tensors import check_skipped_memory
 from shardfold.errors import RefusedError
 from shardfold.views import ModelDescription
 
@@ -42,13 +43,15 @@ class Downloader:
         worker: Worker,
         tied: Mapping[str, str],
         skip_frozen: bool,
+        first_origin: int | None,
         options: dict[str, Any],
         on_change: Callable[[], None],
     ) -> None:
         self._worker = worker
         self._tied = tied
         self._skip_frozen = skip_frozen
-        self._first_origin: int | None = None
+        self.first_origin = first_origin
+        """The origin of the model whose frozen tensors the site has loaded itself."""
         self._is_resized = False
         self._options = options
         self._on_change = on_change
@@ -104,25 +107,31 @@ class Downloader:
         result, local_description = result.add_ties(copies), separate_copies(description, copies)
         model = LocalModel(shards, local_description, self._tied)
         specs = append_copies(json.loads(result.encode_tensor_specs()), copies)
-        buffers = model.allocate_buffers(specs, has_frozen)
+        buffers = model.allocate_buffers(specs, has_frozen, may_round_frozen=self._skip_frozen)
         # What a download overwrites is its reference.
         for name, values in previous.tensors.items() if previous else ():
             if name in buffers and describe_tensor(name, values) == describe_tensor(name, buffers[name]):
                 copy_values(buffers[name], values)
+
+        def check_frozen_tensors() -> None:
+            model.check_frozen_shapes()
+            if self._skip_frozen:
+                check_skipped_memory(shards, description)
+
         with client._start_collective(buffers, group) as collective:
             if collective:
-                collective.exchange.gather_results("the check of frozen tensors", model.check_frozen_shapes)
+                collective.exchange.gather_results("the check of frozen tensors", check_frozen_tensors)
             else:
-                model.check_frozen_shapes()
+                check_frozen_tensors()
             client._write_result(result, buffers, collective, **self._options)
         opened_at_ms = client.get_round(result.round)["opened_at_ms"]
         return Base(result.round, opened_at_ms, description, buffers, local_description)
 
     def _may_skip_frozen(self, shards: Shards, description: ModelDescription) -> bool:
         """The site has loaded the frozen tensors itself only for the model with which the loop started."""
-        if self._first_origin is None:
-            self._first_origin = description["origin"]
-        if not self._skip_frozen or (description["origin"] == self._first_origin and not self._is_resized):
+        if self.first_origin is None:
+            self.first_origin = description["origin"]
+        if not self._skip_frozen or (description["origin"] == self.first_origin and not self._is_resized):
             return self._skip_frozen
         has_frozen = LocalModel(shards, description, self._tied).has_frozen_tensors
         with self._worker.client._start_collective(shards, self._worker.group) as collective:

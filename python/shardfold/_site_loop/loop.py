@@ -37,6 +37,7 @@ from shardfold._site_loop.worker import (
     Worker,
     logger,
 )
+from shardfold._state_dicts import reshard_fsdp2_modules
 from shardfold._tensors import FilePath, Tensors, is_instance
 from shardfold._ties import check_ties
 from shardfold.client import Client
@@ -129,14 +130,17 @@ class SiteLoop:
         options, on_change = self._transfer_options, self._waiter.cancellation.set
         with ExitStack() as cleanup:
             worker = Worker(self._client, self._group, f"{loop_id}/upload")
-            self._uploader = Uploader(worker, self._open_store(cleanup), self._last_round, options, on_change)
+            self._store = self._open_store(cleanup)
+            self._uploader = Uploader(worker, self._store, self._last_round, options, on_change)
             cleanup.callback(self._uploader.close)
             for update in self._uploader.restore_updates():
                 logger.info("Resuming the update that was trained from round %d", update.header.base)
                 self._uploads.append((update, self._uploader.start_upload(update, is_saved=True)))
             self._serial = max((update.header.serial for update, _ in self._uploads), default=0)
             worker = Worker(self._client, self._group, f"{loop_id}/download")
-            self._downloader = Downloader(worker, self._tied, self._skip_frozen, options, on_change)
+            self._downloader = Downloader(
+                worker, self._tied, self._skip_frozen, self._read_first_origin(), options, on_change
+            )
             cleanup.callback(self._downloader.close)
             self._start_download()
             self._cleanup = cleanup.pop_all()
@@ -243,6 +247,19 @@ class SiteLoop:
 
         self._worker.run_on_all_ranks("the opening of state_directory", open_directory)
         return stores[0] if stores else None
+
+    def _read_first_origin(self) -> int | None:
+        """A restarted program loads the frozen tensors that it loaded at its first start."""
+        if not self._skip_frozen:
+            return None
+        read_origins = self._store.read_first_origins if self._store else list
+        return min(
+            chain(*self._worker.run_on_all_ranks("the read of the origin", read_origins)), default=None
+        )
+
+    def _save_first_origin(self) -> None:
+        if self._store and (origin := self._downloader.first_origin) is not None:
+            self._store.save_first_origin(origin)
 
     def _wait_for_action(self) -> Action:
         """Runs on rank 0, so that all ranks act alike. Raises `TimeoutError` to be called again."""
@@ -386,6 +403,8 @@ class SiteLoop:
             return self._start_download() if self._base else self._reload_model()
         if self._base is None:
             self._check_ties(base.description)
+            if self._skip_frozen:
+                self._worker.run_on_all_ranks("the save of the origin", self._save_first_origin)
         if self._base is None or self._base.description["origin"] != base.description["origin"]:
             flags = self._worker.run_on_all_ranks(
                 "the model check", lambda: self._detect_temporary_tensors(base)
@@ -418,6 +437,7 @@ class SiteLoop:
     def _load_values(self, base: Base, values: Mapping[str, Any], deltas: list[Shards]) -> LocalModel:
         """Returns the model's tensors after the load."""
         tensors = list_model_tensors(self.model)
+        reshard_fsdp2_modules(tensors)
         model = LocalModel(select_shards(tensors), base.local_description, self._tied)
         model.load_values(values, deltas)
         if not self._has_temporary_tensors:

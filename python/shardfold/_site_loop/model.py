@@ -123,7 +123,9 @@ class LocalModel:
             if name in shards.parts
         }
 
-    def allocate_buffers(self, result_specs: Sequence[TensorSpec], has_frozen: bool) -> Shards:
+    def allocate_buffers(
+        self, result_specs: Sequence[TensorSpec], has_frozen: bool, may_round_frozen: bool
+    ) -> Shards:
         """Returns a download's target. It has the local names and shapes, so the download checks them."""
         dtypes = {spec["name"]: spec["dtype"] for spec in result_specs}
         buffers = {}
@@ -132,7 +134,12 @@ class LocalModel:
                 spec = self._local_specs[name].copy()
                 model_dtype = self._get_spec(stored_name)["dtype"]
                 is_wider = spec["dtype"] in ("F32", "F64") and model_dtype in ("F16", "BF16", "F32")
-                if is_wider or spec["dtype"] == model_dtype:
+                is_rounded = (
+                    may_round_frozen
+                    and stored_name in self.frozen_names
+                    and {spec["dtype"], model_dtype} <= set(FLOAT_DTYPES)
+                )
+                if is_wider or is_rounded or spec["dtype"] == model_dtype:
                     spec["dtype"] = dtypes.get(stored_name, spec["dtype"])
                 buffers[stored_name] = allocate_buffer(spec, is_torch_tensor(self._shards[name]))
         return Shards(buffers, self.parts)

@@ -16,6 +16,9 @@ from shardfold._tensors import compute_checksum, view_bytes
 from shardfold.errors import InvalidInputError
 from shardfold.views import UpdateKind
 
+# Under `skip_frozen`, this file has the `origin` of the model with which the site's first loop started.
+ORIGIN_NAME = "first-origin"
+
 
 @dataclass
 class UpdateHeader:
@@ -120,6 +123,14 @@ class UpdateStore:
         self._replace_file(f"{update.header.serial}.tensors", [line, *map(view_bytes, tensors.values())])
         self._tensor_checksums[update.header.serial] = [zlib.crc32(line), compute_checksum(tensors.values())]
         self.save_header(update.header)
+
+    def read_first_origins(self) -> list[int]:
+        """Also reads those of the other ranks, because a restart can have another number of ranks."""
+        with self._convert_errors():
+            return [int(path.read_bytes()) for path in self.directory.parent.glob(f"rank-*/{ORIGIN_NAME}")]
+
+    def save_first_origin(self, origin: int) -> None:
+        self._replace_file(ORIGIN_NAME, [f"{origin}\n".encode()])
 
     def list_serials(self) -> list[int]:
         return sorted(int(path.stem) for path in self.directory.glob("*.json") if path.stem.isdecimal())

@@ -24,7 +24,7 @@ from shardfold._exchange import Exchange
 from shardfold._progress import PollCallback, ProgressOption, build_timeout_check, report_progress
 from shardfold._ranks import Collective, RankArguments
 from shardfold._sharding import find_group
-from shardfold._state_dicts import check_fsdp1_copies, check_storages, watch_storages
+from shardfold._state_dicts import check_fsdp1_copies, check_storages, reshard_fsdp2_modules, watch_storages
 from shardfold._tensors import (
     PICKLE_SUFFIXES,
     FilePath,
@@ -364,6 +364,7 @@ class Client:
         the model's metadata does. With DTensors or a `group`, the call is collective, as in `submit`.
         """
         check_fsdp1_copies(target)
+        reshard_fsdp2_modules(target)
         tied, names = dict(sorted((tied or {}).items())), list(name_tensors(target))
         with self._start_collective(target, group) as collective:
             if collective:

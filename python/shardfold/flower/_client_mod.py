@@ -11,10 +11,12 @@ from shardfold.flower._records import (
     OUTAGE_TIMEOUT,
     RECORD_KEY,
     fetch_record,
+    find_stored_names,
     has_evident_order,
     list_widened_names,
     view_record,
 )
+from shardfold.views import ModelDescription
 
 PROFILE_KEY = "shardfold-profile"
 
@@ -29,6 +31,22 @@ def _get_weight(content: RecordDict, weight_key: str) -> int:
 def _connect_after_training(client: Client) -> Client:
     """A node that cannot reach the cluster fails before it trains. Any other waits out an outage."""
     return Client(client.profile, connect_timeout=OUTAGE_TIMEOUT)
+
+
+def _report_order(
+    record: ArrayRecord, stored_names: dict[str, str], model: ModelDescription
+) -> ConfigRecord | None:
+    """Returns the order and the undeclared ties of a reply, or None if the presumed ones are evidently right.
+
+    Flower's own strategies send the arrays in the replies' order, and apps read them by position.
+    """
+    replied = find_stored_names(record, model, stored_names)
+    replied = {name: stored_name for name, stored_name in replied.items() if stored_name in stored_names}
+    is_echo = list(replied) == [name for name in stored_names if name in record]
+    if is_echo and has_evident_order(stored_names):
+        return None
+    ordered = replied | stored_names
+    return ConfigRecord({"names": list(ordered), "stored-names": list(ordered.values()), "is-echo": is_echo})
 
 
 def offload_arrays(
@@ -54,7 +72,8 @@ def offload_arrays(
 
         stored_names = dict(zip(settings["names"], settings["stored-names"], strict=True))
         base_record = fetch_record(client, settings["base"], stored_names)
-        widened_names = list_widened_names(base_record, client.describe_model(settings["base"]))
+        model = client.describe_model(settings["base"])
+        widened_names = list_widened_names(base_record, model)
         message.content[settings["arrays-key"]] = base_record
         reply = call_next(message, context)
         if "round" not in settings or reply.has_error():
@@ -65,12 +84,8 @@ def offload_arrays(
             raise build_argument_error(f"the reply has the ArrayRecords {list(records)}; expected one")
         [(key, record)] = records.items()
         weight = _get_weight(reply.content, settings["weight-key"])
-        ordered_names = [name for name in dict.fromkeys([*record, *stored_names]) if name in stored_names]
-        replied_names = [name for name in record if name in stored_names]
-        is_echo = replied_names == [name for name in stored_names if name in record]
-        if settings.get("is-order-presumed") and not (is_echo and has_evident_order(stored_names)):
-            # Flower's own strategies send the arrays in the replies' order, and apps read them by position.
-            reply.content[RECORD_KEY] = ConfigRecord({"names": ordered_names, "is-echo": is_echo})
+        if settings.get("is-order-presumed") and (report := _report_order(record, stored_names, model)):
+            reply.content[RECORD_KEY] = report
         elif weight != 0:
             update = view_record(record, stored_names, settings["declared-names"])
             update |= {name: update[name].astype("float16") for name in update.keys() & widened_names}

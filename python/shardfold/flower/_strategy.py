@@ -164,14 +164,16 @@ class ShardfoldFedAvg(FedAvg):
 
     def _adopt_order(self, reports: list[Mapping[str, Any]]) -> None:
         """A reply in the order of its message shows nothing: the app may read by position and copy names."""
-        names = next((report["names"] for report in reports if not report.get("is-echo")), None)
-        if names is None:
+        report = next((report for report in reports if not report.get("is-echo")), None)
+        if report is None:
             self._round_cleanup.close()
             raise build_argument_error(
                 "initial_arrays is empty, the cluster's model records no order of the arrays, and the nodes' "
                 "replies show none; pass array_names= to the strategy, with the names in the app's order"
             )
-        self._reorder_names(names)
+        # A node of release 0.4.0 reports no ties.
+        self._stored_names |= dict(zip(report["names"], report.get("stored-names", ()), strict=False))
+        self._reorder_names(report["names"])
 
     def _publish_arrays(self, stored: Mapping[str, Any], model: ModelDescription) -> int:
         """Also records the order of the arrays, if a resumed run would otherwise not know it."""
