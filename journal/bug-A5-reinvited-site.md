@@ -12,3 +12,12 @@ reported certificate, is exempt.
 **Test.** `test_only_a_site_without_any_key_is_exempt_from_renewal`, which fails on 0.3.0.
 
 **Cost.** For an invitation from before the upgrade, only a reported certificate is known.
+
+## Two unlisted profiles that `ca retire` refuses
+
+Both were reproduced on 0.5.0, and neither is a bug: the site keeps a credential that works, and the other fails with `unauthorized`.
+
+| Profile | Why `ca status` cannot list it | The site continues with |
+|---|---|---|
+| An unused copy of one that has renewed | The cluster sees the same requests whether or not the copy exists | The renewed file |
+| One that was never used, of a site that 0.3.0 invited again | 0.3.0 stored the same state as for a site without a key | Its open token. Once that expires, the site is listed |

@@ -12,7 +12,7 @@ site in both, and then a download would not outlast an outage of the coordinator
 without a revocation exited 5, where it had succeeded. A longer lease only moves both outcomes, so it was undone.
 
 The site gets only rounds that the aggregator had before the cut, which it was allowed to read then. A later round needs an assignment, and that has the
-revocation. An upload cannot be accepted without the leader.
+revocation. An upload cannot be accepted without the leader. By the code, the same holds for `ca retire`: a node learns of it from the leader.
 
 `test_revocation_ends_a_download_from_aggregators_without_a_leader` is the expected failure.
 

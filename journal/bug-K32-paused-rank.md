@@ -26,3 +26,13 @@ raise, as in any atomic commit, so no timeout gives agreement. The call has comp
 **Test.** `test_ranks_agree_on_the_outcome_after_a_pause_of_rank_0` in python/tests/test_ranks.py, which fails with 0.4.0.
 
 **Cost.** One round trip after a pause.
+
+## The last replies (open: impossible)
+
+Take a rank that has sent its last message and then hears nothing. In one run, rank 0 stopped before it had written its share into that rank's tensors,
+so the rank must raise within its timeout. In another, rank 0 has succeeded, and its replies are delayed. The rank sees the same in both. A further
+acknowledgement only moves this to the new last message. The group's store is no arbiter either: without `torchrun`'s agent, it runs in rank 0.
+
+A link that fails after the rank's last message has the same effect as the pause, and the test uses that: a proxy withholds rank 0's replies.
+`agree_on_the_outcome_without_the_last_replies_of_rank_0` in crates/client/tests/ranks.rs is the expected failure. A `fetch_into` that raises
+restores its target, a `submit` is in the round once, and the site loop agrees before it goes on.
