@@ -40,7 +40,7 @@ A snapshot cannot be told from its disk, so the rule for a restart is now safe f
 
 ## Cost
 
-- While only one of three or more domains works, changes take effect but exit 5, and `node add` must follow the removal of lost aggregators.
+- While only one of three or more domains works, changes take effect but exit 5.
 - A cluster with two domains, one of them down, needs `recover --skip-silent --trust-disks` after a restart of most coordinators. So does one
   with two domains down after a restart of only two of three. An aggregator on an empty disk counts as down. Until then not even committed rounds are served,
   which gives up two promises of 0.4.0 for such clusters: that a restart tolerates one silent domain, and that a round stays readable after the loss of one
@@ -50,10 +50,37 @@ A snapshot cannot be told from its disk, so the rule for a restart is now safe f
 - One more election when two coordinators restart beside a running one. One more write of the head in each round that is followed by an idle
   second, and one of `boot-ids` for each start of a peer.
 
-## What remains
+## Removals
 
-- The last domain must be able to remove the others, or the cluster could not be repaired. A snapshot from before that removal still counts
-  the removed aggregators, if someone starts them again. `test_snapshots_keep_a_change_that_followed_the_removal_of_an_aggregator` is an expected failure.
-- A change that release 0.4.0 confirmed may be in one domain only.
-- Coordinators that resume a snapshot of their memory have the state of paused ones, which continue with two domains down. Only a write quorum of most
-  aggregators would expose them, and the cluster would then stop whenever half are down. No test can stage this on one machine.
+The first fix let one stored copy confirm a removal, so that the last domain could repair the cluster. C then removed A and confirmed changes alone, and
+snapshots from before the removal resumed on the reports of A and B. An expected failure, written by a model, showed it.
+
+A removed aggregator now counts in the write quorum until the entry `ConfirmRemoval`, which the leader logs once such a quorum has stored the removal. No second
+removal starts before that, so an aggregator that can confirm the first always remains unrevoked. A recovery keeps the lost log's unconfirmed removals.
+
+**Why that is enough.** Take the first confirmation of a version beyond the snapshot. No added aggregator has a head yet, and no removal since the snapshot is
+confirmed, so the write quorum is one of the snapshot's aggregators. It is two domains, or all but one domain. The reports cover all but one domain, and two
+domains. So they intersect.
+
+**Test.** `test_one_of_three_failure_domains_confirms_no_removal`, which exits 0 from `node remove` without the fix, and `recovered_removal_stays_unconfirmed`.
+`test_one_of_two_failure_domains_confirms_changes_after_a_confirmed_removal` guards the other side.
+
+**Cost.** After the loss of all domains but one of three or more, the operator starts a lost aggregator on an empty disk before any repair. One more entry for each
+removal, from feature version 5.
+
+**Not built.** Draining first, and ignoring a draining aggregator's report, needs no new entry. But each forced removal would make all aggregators verify their
+sums, and an abandoned one would weaken every later restart.
+
+## What remains, and why no rule removes it
+
+Each case has two histories that leave every running machine the same state. A promise requires service in the first, and the second has lost a change.
+
+| Service is promised | A change is lost |
+|---|---|
+| A power cut destroys C. A and B restart | B stops. A starts on an empty disk and confirms a change with C. C stops, and the coordinators and A return to their earlier disks |
+| The coordinators pause while C and D fail. A and B go on | A and B are cut off, and C and D confirm a change and stop. The coordinators resume their earlier memory |
+| A power cut destroys C | Under release 0.4.0, C alone confirms a change and stops. The coordinators return to their snapshots |
+
+The first is the expected failure `test_snapshots_keep_a_change_when_a_replaced_disk_returns`. To refuse it, a restart must wait for every aggregator, or an
+aggregator on an empty disk must never confirm a change, so that two lost disks of three would end the cluster. To refuse the second, a leader must stop whenever two
+domains are down, however many work. Clocks do not help, because a pause can last as long as the lost history. No test can stage it on one machine.

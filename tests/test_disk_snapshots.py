@@ -43,7 +43,35 @@ def test_one_of_three_failure_domains_confirms_no_change(start_cluster, workload
     wait_for_warning(cluster, "suspended")
 
 
-def test_last_failure_domain_serves_confirmed_rounds_and_is_repaired_by_removals(start_cluster, workload):
+def test_one_of_three_failure_domains_confirms_no_removal(start_cluster, workload):
+    """Snapshots from before the removal continue on the reports of the other two."""
+    cluster = start_cluster(workload.model_path, workload.sites, aggregators=3)
+    snapshots = save_coordinators(cluster)
+    cluster.kill_nodes("aggregator-0", "aggregator-1")
+    removal = cluster.run_command("node", "remove", "aggregator-0", force=True, leader_timeout="8s")
+    removal.expect_error(EXIT_UNAVAILABLE, "empty disk")
+    cluster.kill_nodes(cluster.get_leader())
+    cluster.run_command("site", "revoke", 1, leader_timeout="8s").expect_error(EXIT_UNAVAILABLE)
+    cluster.start_nodes("aggregator-1")
+    cluster.run_command("site", "revoke", 1).expect_success()
+
+    cluster.kill_nodes("aggregator-2")
+    restore_block_snapshots(cluster, snapshots)
+    cluster.spawn_nodes(["aggregator-0"])
+    wait_for_warning(cluster, "suspended")
+
+
+def test_one_of_two_failure_domains_confirms_changes_after_a_confirmed_removal(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, aggregators=3)
+    cluster.kill_nodes("aggregator-0")
+    cluster.run_command("node", "remove", "aggregator-0").expect_success()
+    # The removal of an aggregator is checked only once the earlier one is logged as confirmed.
+    cluster.run_command("node", "remove", "aggregator-1").expect_error(EXIT_REFUSED, "2 failure domains")
+    cluster.kill_nodes("aggregator-1", cluster.get_leader())
+    cluster.run_command("site", "revoke", 1).expect_success()
+
+
+def test_last_failure_domain_serves_confirmed_rounds_and_is_repaired(start_cluster, workload):
     cluster = start_cluster(workload.model_path, workload.sites, aggregators=4, slices=1)
     round_number = workload.run_round(cluster)
     survivor = next(cluster.directory.glob("nodes/*/data/sums/*final*")).parents[2].name
@@ -52,9 +80,16 @@ def test_last_failure_domain_serves_confirmed_rounds_and_is_repaired_by_removals
     cluster.kill_nodes(*lost_nodes, cluster.get_leader())
     workload.check_output(cluster.fetch_round(round_number, site=1))
 
-    for node in lost_nodes[:2]:
-        cluster.run_command("node", "remove", node, force=True).expect_success()
+    cluster.run_command("node", "remove", lost_nodes[0], force=True, leader_timeout="3s").expect_error(
+        EXIT_UNAVAILABLE
+    )
+    removal = cluster.run_command("node", "remove", lost_nodes[1], force=True, leader_timeout="3s")
+    removal.expect_error(EXIT_UNAVAILABLE, f"the removal of {lost_nodes[0]} is unconfirmed")
+    cluster.wipe_disk(lost_nodes[1])
+    cluster.start_nodes(lost_nodes[1])
     cluster.run_command("node", "add", cluster.directory).expect_success()
+    for node in lost_nodes:
+        cluster.run_command("node", "remove", node, force=True).expect_success()
     assert workload.run_round(cluster) == round_number + 1
 
 

@@ -177,12 +177,14 @@ def test_aggregators_that_reach_only_followers_commit(start_cluster, workload, b
 
 
 def test_concurrent_removals_keep_the_last_copy(start_cluster, workload):
-    cluster = start_cluster(workload.model_path, workload.sites, aggregators=4, slices=1)
+    cluster = start_cluster(workload.model_path, workload.sites, FAILPOINTS_BINARY, aggregators=4, slices=1)
     round_number = workload.run_round(cluster)
     holders = [path.parents[2].name for path in cluster.directory.glob("nodes/*/data/sums/*final*")]
     others = sorted(set(cluster.list_nodes("aggregator")) - set(holders))
-    # Without the others, no repair can follow the first removal.
+    # The others confirm the first removal, but finish no repair.
     cluster.kill_nodes(*others)
+    cluster.start_nodes(*others, failpoints="aggregator-before-copy-seal=pause")
+    cluster.wait_until_healthy()
     # Both requests wait for a follower, and are then checked together.
     followers = list_followers(cluster)
     for node in followers:

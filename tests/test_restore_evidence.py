@@ -8,7 +8,7 @@ import pytest
 
 from tests.support.cluster import Cluster
 from tests.support.command import EXIT_REFUSED, EXIT_UNAVAILABLE, wait_until
-from tests.support.disks import restore_disk
+from tests.support.disks import restore_disk, save_disk
 from tests.support.recovery import (
     fail_metadata_writes,
     recover_after_all_reports,
@@ -35,8 +35,11 @@ def test_restored_coordinators_wait_for_the_only_aggregator_that_knows_an_added_
     cluster = start_cluster(workload.model_path, workload.sites, aggregators=3)
     backup_path, snapshots = create_backup(cluster), save_coordinators(cluster)
     stale_nodes = cluster.list_nodes("aggregator")[:2]
-    cluster.kill_nodes(*stale_nodes)
+    stale_disk = save_disk(cluster, stale_nodes[1])
+    cluster.kill_nodes(stale_nodes[0])
     cluster.run_command("node", "remove", stale_nodes[0], force=True).expect_success()
+    # The other one must run until here, because one of three failure domains confirms no removal.
+    restore_disk(cluster, stale_nodes[1], stale_disk)
     cluster.run_command("node", "add", cluster.directory).expect_success()
     workload.run_round(cluster)
     cluster.kill_nodes(*cluster.list_nodes())

@@ -1,5 +1,6 @@
 """What a restore of the coordinators can still lose."""
 
+from tests.support.disks import restore_disk, save_disk
 from tests.support.known_bugs import check_promise, known_bug
 from tests.support.recovery import (
     LostPeriod,
@@ -10,14 +11,16 @@ from tests.support.recovery import (
 )
 
 
-@known_bug("K25", "a snapshot from before a removal lets the removed aggregator confirm it")
-def test_snapshots_keep_a_change_that_followed_the_removal_of_an_aggregator(start_cluster, workload):
+@known_bug("K25", "the earlier disk of a replaced aggregator confirms snapshots")
+def test_snapshots_keep_a_change_when_a_replaced_disk_returns(start_cluster, workload):
     cluster = start_cluster(workload.model_path, workload.sites, aggregators=3)
-    snapshots = save_coordinators(cluster)
-    cluster.kill_nodes("aggregator-0", "aggregator-1")
-    cluster.run_command("node", "remove", "aggregator-0", force=True).expect_success()
+    snapshots, earlier_disk = save_coordinators(cluster), save_disk(cluster, "aggregator-0")
+    cluster.kill_nodes("aggregator-1")
+    cluster.wipe_disk("aggregator-0")
+    cluster.start_nodes("aggregator-0")
     cluster.run_command("site", "revoke", 1).expect_success()
     cluster.kill_nodes("aggregator-2")
+    restore_disk(cluster, "aggregator-0", earlier_disk)
     restore_block_snapshots(cluster, snapshots)
     cluster.start_nodes("aggregator-0", "aggregator-1")
     result = cluster.run_command("round", "list", site=1)

@@ -25,15 +25,14 @@ const STORE_TIMEOUT: Duration = Duration::from_millis(500);
 /// because each repetition of a change may be another entry, which slow disks would never catch up with.
 const OUTAGE_DURATION: Duration = Duration::from_secs(5);
 const UNCONFIRMED_MESSAGE: &str = "the last changes are in effect but unconfirmed, because too few failure domains have \
-     stored them; start the aggregators, or `node remove` the lost ones. If all are lost, start one on an empty disk";
+     stored them; start aggregators until two domains run. For a lost one, start its config.toml on an empty disk, on any \
+     machine";
 
 #[derive(Default)]
 struct StoredHeads {
     timeline: TimelineId,
     /// Each aggregator's head. One of an earlier timeline has version 0.
     heads: HashMap<NodeName, (Version, RoundId)>,
-    /// The latest version that any aggregator has stored.
-    latest_version: Version,
     /// The latest version that a write quorum has stored.
     quorum_version: Version,
     confirmed_version: Version,
@@ -131,7 +130,6 @@ impl Confirmations {
                 *heads = StoredHeads { timeline, ..Default::default() };
             }
             heads.heads.insert(node.into(), (version, round));
-            heads.latest_version = heads.latest_version.max(version);
             let known_round = heads.last_ended_round.max(head.last_confirmed_round);
             let is_quorum = |has_stored: &dyn Fn(&NodeSpec) -> bool| state.is_write_quorum(has_stored);
             heads.last_ended_round = heads.find_stored_value((known_round, round), |head| head.1, is_quorum);
@@ -154,14 +152,6 @@ impl Confirmations {
         if heads.timeline == timeline { heads.last_ended_round } else { RoundId::default() }
     }
 
-    /// A cluster that has lost all failure domains but one regains a write quorum only by removals.
-    fn is_stored_removal(&self, head: Position, request: &Request) -> bool {
-        let heads = self.0.borrow();
-        matches!(request, Request::RemoveNode { .. })
-            && heads.timeline == head.timeline
-            && heads.latest_version >= head.version
-    }
-
     /// Returns `response`, which was built before `head` was read, or else a retryable error.
     pub async fn confirm_response(
         &self,
@@ -179,9 +169,7 @@ impl Confirmations {
         while reveals_outcome(request, &response)
             && let Err(stalled_at) = self.wait_until_stored(head).await
         {
-            if needs_no_later_change(request, &response, self.get_last_ended_round(head.timeline))
-                || self.is_stored_removal(head, request)
-            {
+            if needs_no_later_change(request, &response, self.get_last_ended_round(head.timeline)) {
                 break;
             }
             if stalled_at.elapsed() > OUTAGE_DURATION || !is_leading() {

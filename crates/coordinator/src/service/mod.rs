@@ -9,6 +9,7 @@ mod leadership;
 mod mirrors;
 mod record_holders;
 mod recovery;
+mod removals;
 mod restore_check;
 mod server;
 
@@ -48,7 +49,7 @@ pub struct Service {
     leadership: RwLock<Option<Arc<Leadership>>>,
     restore_check: RwLock<Option<Arc<RestoreCheck>>>,
     mirrors: Mirrors,
-    /// Held from the check of a coordinator's removal until it is applied, so that two do not count on each other's vote.
+    /// Held from the check of a removal until it is applied, so that two do not count on each other's node.
     removal_lock: tokio::sync::Mutex<()>,
     connections: ConnectionTable,
     pub keys: Keys,
@@ -130,6 +131,7 @@ impl Service {
             tokio::select! {
                 () = leadership.run_until_lost(&self.connections) => {}
                 () = RestoreCheck::wait_for_suspension(&raft_node) => {}
+                never = removals::confirm_removals(&raft_node, &self.mirrors.confirmations) => match never {},
             }
             *self.leadership.write() = None;
         }
@@ -192,11 +194,7 @@ impl Service {
             return response;
         }
         let _removal_guard = match (identity, request) {
-            (Some(Identity::Operator { .. }), Request::RemoveNode { node, .. })
-                if self.get_raft_node().storage.machine.has_member(node) =>
-            {
-                Some(self.removal_lock.lock().await)
-            }
+            (Some(Identity::Operator { .. }), Request::RemoveNode { .. }) => Some(self.removal_lock.lock().await),
             _ => None,
         };
         if let Err(error) = self.check_request(identity, request).await {
@@ -285,6 +283,9 @@ impl Service {
                 Ok(())
             }
             (Some(Identity::Operator { .. }), Request::RemoveNode { node, force }, Some(raft)) => {
+                if !raft_node.storage.machine.has_member(node) {
+                    removals::check_earlier_removal(&raft_node.storage.machine.read_state())?;
+                }
                 if !force {
                     self.mirrors.record_holders.check_copies(&raft_node.storage.machine.read_state(), Some(node))?;
                 }

@@ -62,6 +62,10 @@ pub enum Command {
         #[serde(default)]
         checked_at: Option<Version>,
     },
+    /// Records that a write quorum has stored the removal of this aggregator.
+    ConfirmRemoval {
+        node: NodeName,
+    },
     Register {
         node: NodeName,
         disk: DiskId,

@@ -47,6 +47,7 @@ impl Command {
         fail::fail_point!("next-release", matches!(self, Self::SetMaxWeight { .. }), |_| FeatureVersion(6));
         match self {
             Self::ChangeRound { change: RoundChange::MarkStateMissing, .. } => FeatureVersion::V4,
+            Self::ConfirmRemoval { .. } => FeatureVersion::V5,
             _ => FeatureVersion::default(),
         }
     }

@@ -259,6 +259,7 @@ impl ClusterState {
             Command::AddNode(spec) => self.add_node(spec)?,
             Command::DrainNode { node } => self.drain_node(&node)?,
             Command::RemoveNode { node, checked_at } => self.remove_node(&node, checked_at)?,
+            Command::ConfirmRemoval { node } => _ = self.timelines.unconfirmed_removals.remove(&node),
             Command::RaiseFeatureVersion(raised) => self.raise_feature_version(raised)?,
             Command::MoveSlices(moves) => self.move_slices(moves),
             Command::ChangeRound { round, change } => self.change_round(round, change)?,

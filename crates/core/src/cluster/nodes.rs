@@ -125,7 +125,10 @@ impl ClusterState {
             return Err(Error::new(ErrorCode::Overloaded, message));
         }
         self.check_remaining_nodes(self.get_node(name)?)?;
-        self.nodes.remove(name);
+        let removed = self.nodes.remove(name).filter(|node| node.registration.is_some());
+        if let Some(node) = removed.filter(|_| self.has_feature_version(FeatureVersion::V5)) {
+            self.timelines.unconfirmed_removals.insert(name.into(), node.spec);
+        }
         self.resolve_skipped_aggregator(name);
         self.revocations.removed_nodes.insert(name.into());
         (self.nodes_changed_at, self.revocations_changed_at) = (self.version, self.version);

@@ -38,10 +38,17 @@ impl ClusterState {
 
     /// Returns whether the aggregators that `has_stored` a change confirm it: they are in two failure domains, or all
     /// others are in one. The latter adds only a whole domain of a cluster that has two.
+    ///
+    /// A snapshot from before a removal counts the removed aggregator's report, so this counts it among the others too.
     pub fn is_write_quorum(&self, has_stored: impl Fn(&NodeSpec) -> bool) -> bool {
+        let members = self.iterate_registered_aggregators().chain(self.timelines.unconfirmed_removals.values());
         has_independent_pair(self.iterate_nodes().filter(|spec| has_stored(spec)))
-            || self.iterate_nodes().any(&has_stored)
-                && !has_independent_pair(self.iterate_registered_aggregators().filter(|spec| !has_stored(spec)))
+            || self.iterate_nodes().any(&has_stored) && !has_independent_pair(members.filter(|spec| !has_stored(spec)))
+    }
+
+    /// Returns an aggregator for which `Command::ConfirmRemoval` is due once a write quorum has stored the head.
+    pub fn find_unconfirmed_removal(&self) -> Option<&NodeName> {
+        self.timelines.unconfirmed_removals.keys().next()
     }
 }
 

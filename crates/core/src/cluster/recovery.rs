@@ -367,6 +367,7 @@ impl ClusterState {
 
     fn merge_timelines(&mut self, head: &MetadataHead, other: &Timelines) {
         self.timelines.action_gaps_at_ms.extend(&other.action_gaps_at_ms);
+        self.timelines.unconfirmed_removals.extend(other.unconfirmed_removals.clone());
         self.timelines.skipped_log.merge_rounds(&other.skipped_log);
         self.timelines.deferred_removals.extend(other.deferred_removals.iter().cloned());
         let last_ended_round = RoundId(head.rounds.committed.max().unwrap_or_default());

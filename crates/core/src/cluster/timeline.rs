@@ -18,6 +18,7 @@ use crate::model::Model;
 use crate::protocol::archive::ArchiveChange;
 use crate::protocol::metadata::{MetadataHead, Position, PositionReport};
 use crate::protocol::records::ActionRecord;
+use crate::settings::NodeSpec;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum TimelineCommand {
@@ -69,6 +70,9 @@ pub(crate) struct Timelines {
     /// The aggregators that a lost log removed, and that a merge has only drained.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub(super) deferred_removals: BTreeSet<NodeName>,
+    /// The removed aggregators that still count in `ClusterState::is_write_quorum`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(super) unconfirmed_removals: BTreeMap<NodeName, NodeSpec>,
     /// See `MetadataHead::opened_rounds`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) opened_rounds: Option<RoundSet>,
