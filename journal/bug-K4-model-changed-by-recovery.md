@@ -12,11 +12,19 @@ count, unless several different ones have it. A round that still disagrees with 
 From feature version 5, `status` also names each kept round of those releases that precedes a merge of diverged logs and fits several different models
 (`test_status_names_a_round_whose_model_a_merge_may_have_changed`).
 
-**What remains.** Such a round is not repaired, and the warning also names correct ones. A manifest has only digests. The round is wrong only if it is of the
-restored log and the model change of the lost one, and 0.2.0 stored neither fact: both logs use the same round numbers and incarnations, and the merge
-overwrote the end of their common timeline. A guess would give correct rounds a wrong model.
+**What remains.** Such a round is not repaired, and the warning also names correct ones. Nothing that 0.2.0 kept names its model:
 
-**Test.** `test_state_that_crashed_every_leader_runs_again` now fetches and verifies the round, which fails on 0.3.0. No test covers the
-ambiguous case.
+| Source | Why it does not decide |
+|---|---|
+| The manifest, the sum's name and the offers | Their digests cover only values. In the fixture `0.2.0-renamed`, three rounds of two models have one `result_digest` and equal offers. The offer's layout ID was checked, and not logged |
+| The sums' files | Renamed tensors have the same bytes |
+| The actions | They show that the restored log opened the round between two recoveries, and omit what each imported. If the first imported the model change, the round is right, and if the second did, it is wrong |
+| The timelines | The second recovery overwrote the end of the common one |
+| The log | Its entries do decide, but only until the next snapshot, and each upgrade takes one. A repair from them was not built |
+
+A guess would give correct rounds a wrong model.
+
+**Test.** `test_state_that_crashed_every_leader_runs_again` now fetches and verifies the round, which fails on 0.3.0. The ambiguous case is the
+expected failure `test_upgrade_repairs_a_wrong_model_with_the_same_slice_count`.
 
 **Cost.** A cluster that was ever recovered reads those rounds once during its upgrade.

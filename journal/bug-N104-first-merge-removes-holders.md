@@ -14,3 +14,7 @@
 
 **A regression of the first fix.** It also deferred a removal that both lost logs had, which an independent test, by a model, found. The entry now names the further
 logs' nodes. `test_aggregator_that_both_lost_logs_removed_stays_removed` in tests/test_merges.py shows it.
+
+**A later merge drained an aggregator that `node add` had kept.** A review by a model suspected it, and a unit test showed it: the other log still listed the deferred
+removal. A merge now forgets one if either log has added that aggregator again since they diverged
+(`merge_does_not_drain_an_aggregator_that_either_log_has_added_again`).

@@ -10,6 +10,6 @@
 version. A missing one stops the coordinator. That check cannot see the loss of only some rounds of one eviction; reading such a round stops the
 coordinator that inherited it.
 
-**Test.** `action_that_a_damaged_index_page_hides_is_still_listed` in coordinator/src/storage/history.rs. The scan's check has no test.
+**Test.** `action_that_a_damaged_index_page_hides_is_still_listed` in coordinator/src/storage/history.rs. `scan_for_a_backup_fails_if_a_damaged_page_hides_a_row` covers the scan.
 
 **Cost.** About 4 bytes of memory for each action.

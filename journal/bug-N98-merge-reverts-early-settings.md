@@ -8,9 +8,17 @@
 
 **Fix.** If the lost log has every entry that the restored one applied before that version, a setting without a record in either takes the lost log's value.
 
-**Test.** `merge_keeps_changes_from_before_feature_version_4` in `crates/core/src/cluster/setting_changes.rs`.
+If both logs served before that version, the records of their actions say which changed a setting last. The leader adds those changes to the configuration in
+the `Recover` entry, so the entry's effect is unchanged.
+
+**Test.** `merge_keeps_changes_from_before_feature_version_4` and `merge_keeps_the_later_changes_if_both_logs_served_before_feature_version_4`, in
+`crates/core/src/cluster/merge_tests.rs`.
 
 **Cost.** The merge is gated on feature version 5.
 
-**What remains.** If the restored coordinators also served before feature version 4, nothing says which log changed a setting, and theirs stays.
-`merge_keeps_changes_if_both_logs_served_before_feature_version_4` is an expected failure.
+**What failed.** The first fix took each whole site from the lost log, with its outdated count of consecutive drops. The restored count now stays
+(`merge_keeps_the_drop_counts_of_the_restored_log`). The second also took actions beyond the lost log's stored head, whose values its configuration
+lacks. The simulator's `--restores` showed that.
+
+**What remains.** The aggregators of 0.2.0 stored no actions, and the restored log does not keep the values from before its own changes. If both logs served under
+that release, the restored value stays. `merge_keeps_changes_if_both_logs_served_without_records` is an expected failure.

@@ -8,6 +8,6 @@
 
 **Fix.** A recovery cancels that repair if the lost log has recorded a change of the retention.
 
-**Test.** `recovered_retention_needs_no_repair` in `crates/core/src/cluster/setting_changes.rs`.
+**Test.** `recovered_retention_needs_no_repair` in `crates/core/src/cluster/merge_tests.rs`.
 
 **Cost.** None.

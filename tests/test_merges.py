@@ -128,6 +128,20 @@ def test_incremental_exports_miss_no_record_around_a_skip(cluster, workload):
     assert cursors["rounds"] == exported["rounds"][-1]["round"]
 
 
+def test_export_gets_the_actions_of_a_restored_diverged_log(cluster, workload):
+    period = LostPeriod(cluster)
+    cluster.run_command("site", "revoke", 4).expect_success()
+    later_snapshots = save_coordinators(cluster)
+    period.restore_without_current_nodes()
+    cluster.run_command("model", "publish", workload.model_path).expect_success()
+    *exported, summary = cluster.run_command("audit", "actions").lines
+    restore_coordinators(cluster, later_snapshots)
+    period.recover_with_current_nodes()
+    exported += cluster.run_command("audit", "actions", after=summary["after"]).lines[:-1]
+    for actions in (exported, cluster.run_command("audit", "actions").lines[:-1]):
+        assert [action["action"] for action in actions].count("revoke_site") == 1
+
+
 def test_no_other_aggregator_is_removed_while_some_are_skipped(cluster):
     with lose_changes(cluster) as period:
         cluster.run_command("site", "revoke", 4).expect_success()
@@ -136,6 +150,16 @@ def test_no_other_aggregator_is_removed_while_some_are_skipped(cluster):
     period.recover_with_current_nodes()
     cluster.wait_until_healthy()
     cluster.run_command("node", "remove", node).expect_success()
+
+
+def test_drain_names_the_skipped_aggregators_as_its_reason_to_wait(cluster):
+    with lose_changes(cluster) as period:
+        cluster.run_command("site", "revoke", 4).expect_success()
+    node = period.stale_nodes[0]
+    drain = cluster.start_command("node", "drain", node, "--wait")
+    wait_until(drain.get_lines, "warning")
+    period.recover_with_current_nodes()
+    assert "--skip-silent" in drain.wait_for_exit().lines[0]["warning"]
 
 
 def test_rollback_that_a_lost_commit_replaces_is_reported_as_aborted(start_cluster, workload):

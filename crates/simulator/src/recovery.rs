@@ -78,6 +78,13 @@ pub(crate) fn recover_state(
             recovery.discarded_rounds = discarded.keys().copied().collect();
             outcome.discarded_rounds.extend(discarded);
         }
+        if let Some((head, configuration)) = &mut recovery.source {
+            let diverged = state.list_diverged_actions(configuration);
+            state.infer_setting_changes(head, configuration, &diverged);
+            for command in state.plan_action_moves(&diverged, head) {
+                apply_command(state, now_ms, command).expect("the move applies");
+            }
+        }
         apply_command(state, now_ms, TimelineCommand::Recover(Box::new(recovery))).expect("the recovery applies");
     }
     Some(outcome)
@@ -100,8 +107,8 @@ fn import_records(
         discarded_rounds.extend(imported.err().map(|error| (id, error)));
     }
     for action in head.actions.indexes.iter().flat_map(|index| stored.load_action_page(index)) {
-        if state.is_action_lost(&action) {
-            apply_command(state, now_ms, TimelineCommand::ImportAction(Box::new(action))).expect("the action applies");
+        if let Some(command) = state.build_action_import(action, Version::default()) {
+            apply_command(state, now_ms, command).expect("the action applies");
         }
     }
     discarded_rounds

@@ -13,6 +13,7 @@ use shardfold_core::protocol::metadata::{MetadataHead, MetadataPart, RecoveryOpt
 use shardfold_core::protocol::records::ActionRecord;
 
 use super::aggregator_calls::{is_reachable, read_part};
+use super::history_reader::HistoryReader;
 use super::restore_check::{format_silent_names, propose_command, propose_command_as};
 use crate::clock::get_wall_time;
 use crate::consensus::{Continuity, RaftNode};
@@ -104,10 +105,12 @@ pub async fn recover_state(
             let spared = collect_spared_rounds(&lost_logs[index..]);
             recovery.discarded_rounds = import_rounds(&mut sources, latest, configuration, spared, options).await?;
             // An export may have reached any version of a further log, which lacks these actions.
-            let further =
-                lost_logs[index + 1..].iter().map(|(head, _)| head.actions.last_version.max(head.position.version));
+            let further = lost_logs[index + 1..].iter().map(|(head, _)| head.get_export_limit());
             let min_version = further.max().map_or(Version::default(), |version| Version(version.0 + 1));
             recovery.has_action_gap |= !import_actions(&mut sources, latest, min_version).await?;
+        }
+        if let Some((latest, configuration)) = &mut recovery.source {
+            merge_diverged_actions(&raft_node, latest, configuration).await?;
         }
         let command = Command::Timeline(TimelineCommand::Recover(Box::new(recovery)));
         propose_command_as(&raft_node, Some(caller.clone()), command).await?;
@@ -199,6 +202,7 @@ async fn import_rounds(
 async fn import_actions(sources: &mut Sources<'_>, latest: &MetadataHead, min_version: Version) -> Result<bool> {
     let (raft_node, mut is_complete) = (sources.raft_node, latest.actions.is_complete);
     let [_, surplus_pages] = &latest.surplus_records;
+    let last_version = raft_node.storage.machine.read_state().get_last_action_version();
     for index in &latest.actions.indexes | surplus_pages {
         let page: Result<Vec<ActionRecord>> = sources
             .read_part(MetadataPart::Actions(index), |head| {
@@ -207,14 +211,36 @@ async fn import_actions(sources: &mut Sources<'_>, latest: &MetadataHead, min_ve
             .await?;
         is_complete &= page.is_ok();
         for action in page.unwrap_or_default() {
-            is_complete |= action.entry.is_some_and(|entry| raft_node.storage.machine.read_state().has_reached(entry));
-            if raft_node.storage.machine.read_state().is_action_lost(&action) {
-                let action = ActionRecord { version: action.version.max(min_version), ..action };
-                propose_command(raft_node, TimelineCommand::ImportAction(Box::new(action))).await?;
+            let command = {
+                let state = raft_node.storage.machine.read_state();
+                // The lost log may have moved a known action behind unreadable ones.
+                is_complete |=
+                    action.version <= last_version && action.entry.is_some_and(|entry| state.has_reached(entry));
+                state.build_action_import(action, min_version)
+            };
+            if let Some(command) = command {
+                propose_command(raft_node, command).await?;
             }
         }
         // No index says which pages followed one this old.
         is_complete &= latest.actions.indexes.contains(index);
     }
     Ok(is_complete)
+}
+
+/// Follows `import_actions`. Adds to `configuration` the changes that only the lost log's actions record.
+async fn merge_diverged_actions(
+    raft_node: &RaftNode,
+    latest: &MetadataHead,
+    configuration: &mut Configuration,
+) -> Result<()> {
+    let (machine, other) = (&raft_node.storage.machine, configuration.clone());
+    let diverged =
+        HistoryReader::default().read_records(machine, move |state| state.list_diverged_actions(&other)).await;
+    machine.read_state().infer_setting_changes(latest, configuration, &diverged);
+    let moves = machine.read_state().plan_action_moves(&diverged, latest);
+    for command in moves {
+        propose_command(raft_node, command).await?;
+    }
+    Ok(())
 }

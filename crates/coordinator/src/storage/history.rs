@@ -191,29 +191,32 @@ impl HistoryFile {
 
     /// Returns the next written rows after the key `after`: about `max_bytes` at most, and none at the end. It blocks.
     pub fn read_rows(&self, after: RowKey, max_bytes: usize) -> Vec<HistoryRow> {
+        exit_on_error(self.scan_rows(after, max_bytes))
+    }
+
+    fn scan_rows(&self, after: RowKey, max_bytes: usize) -> Result<Vec<HistoryRow>, redb::Error> {
         let expected = list_later_versions(&self.row_versions.lock().all, after.0, MAX_BATCH_ROW_COUNT);
-        self.run_read(|transaction| {
-            let (mut rows, mut byte_count, mut last_version) = (Vec::new(), 0, u64::MAX);
-            let (table, index) = (transaction.open_table(ROW_TABLE)?, transaction.open_table(INDEX_TABLE)?);
-            for entry in table.range((Bound::Excluded((after.0.0, after.1.0)), Bound::Unbounded))? {
-                let (key, parts) = entry?;
-                let row = build_row(key.value(), parts.value());
-                // A follower or a backup must not inherit damage.
-                index.get((row.key.1.0, row.key.0.0))?.ok_or_else(|| build_key_error(key.value()))?;
-                row.verify_parts();
-                byte_count += row.parts.iter().map(|part| part.len()).sum::<usize>();
-                rows.push(row);
-                if byte_count >= max_bytes || rows.len() == MAX_BATCH_ROW_COUNT {
-                    last_version = key.value().0;
-                    break;
-                }
+        let transaction = self.database.begin_read()?;
+        let (mut rows, mut byte_count, mut last_version) = (Vec::new(), 0, u64::MAX);
+        let (table, index) = (transaction.open_table(ROW_TABLE)?, transaction.open_table(INDEX_TABLE)?);
+        for entry in table.range((Bound::Excluded((after.0.0, after.1.0)), Bound::Unbounded))? {
+            let (key, parts) = entry?;
+            let row = build_row(key.value(), parts.value());
+            // A follower or a backup must not inherit damage.
+            index.get((row.key.1.0, row.key.0.0))?.ok_or_else(|| build_key_error(key.value()))?;
+            row.verify_parts();
+            byte_count += row.parts.iter().map(|part| part.len()).sum::<usize>();
+            rows.push(row);
+            if byte_count >= max_bytes || rows.len() == MAX_BATCH_ROW_COUNT {
+                last_version = key.value().0;
+                break;
             }
-            let is_hidden = |&version: &u64| version <= last_version && rows.iter().all(|row| row.key.0.0 != version);
-            match expected.into_iter().find(is_hidden) {
-                Some(version) => Err(redb::Error::Corrupted(format!("the rows of version={version} are missing"))),
-                None => Ok(rows),
-            }
-        })
+        }
+        let is_hidden = |&version: &u64| version <= last_version && rows.iter().all(|row| row.key.0.0 != version);
+        match expected.into_iter().find(is_hidden) {
+            Some(version) => Err(redb::Error::Corrupted(format!("the rows of version={version} are missing"))),
+            None => Ok(rows),
+        }
     }
 
     /// Stores consecutive rows of another coordinator's `read_rows`, after all earlier ones. It blocks.
@@ -375,19 +378,36 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn action_that_a_damaged_index_page_hides_is_still_listed() {
-        let directory = tempfile::tempdir().unwrap();
-        let file = HistoryFile::open_file(&directory.path().join("history.redb")).unwrap();
+    fn write_actions(directory: &Path) -> HistoryFile {
+        let file = HistoryFile::open_file(&directory.join("history.redb")).unwrap();
         for version in (1..=3).map(Version) {
             let action = Command::SetSchedule(None).build_action(version, 0, Identity::FIRST_OPERATOR).unwrap();
             file.append_action(version, action);
         }
         file.flush_buffer(Version(3));
+        file
+    }
+
+    #[test]
+    fn action_that_a_damaged_index_page_hides_is_still_listed() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = write_actions(directory.path());
         let transaction = file.database.begin_write().unwrap();
         transaction.open_table(INDEX_TABLE).unwrap().remove((ACTION_ROUND.0, 2)).unwrap();
         transaction.commit().unwrap();
         let versions: Vec<_> = file.list_actions(Version(0), 10).iter().map(|action| action.version.0).collect();
         assert_eq!(versions, [1, 2, 3]);
+    }
+
+    #[test]
+    fn scan_for_a_backup_fails_if_a_damaged_page_hides_a_row() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = write_actions(directory.path());
+        let scan_rows = || file.scan_rows(RowKey::default(), usize::MAX);
+        assert_eq!(scan_rows().unwrap().len(), 3);
+        let transaction = file.database.begin_write().unwrap();
+        transaction.open_table(ROW_TABLE).unwrap().remove((2, ACTION_ROUND.0)).unwrap();
+        transaction.commit().unwrap();
+        assert!(scan_rows().unwrap_err().to_string().contains("version=2 are missing"));
     }
 }

@@ -8,11 +8,12 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use super::{ClusterState, Command};
+use super::{ClusterState, Command, Configuration, TimelineCommand};
 use crate::identity::Identity;
 use crate::ids::{RoundId, TimelineId, UnixMillis, Version};
 use crate::protocol::archive::ArchiveChange;
-use crate::protocol::metadata::{ActionPages, MIRRORED_RECORD_COUNT, PAGE_VERSION_COUNT};
+use crate::protocol::control::MAX_PAGE_LENGTH;
+use crate::protocol::metadata::{ActionPages, MIRRORED_RECORD_COUNT, MetadataHead, PAGE_VERSION_COUNT};
 use crate::protocol::records::{ActionRecord, RecordGaps};
 
 /// Parameters that are secret, internal, or as large as a model's list of tensors or a recovered state.
@@ -69,6 +70,23 @@ pub(super) struct ActionIndex {
     pub pages: ActionPages,
     /// The last entry of each lost timeline whose action was imported.
     imported: BTreeMap<TimelineId, Version>,
+    /// The current version of each moved action, by its entry. The history also has it under its earlier versions.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    moved: BTreeMap<TimelineId, BTreeMap<Version, Version>>,
+}
+
+impl ActionIndex {
+    fn is_superseded(&self, action: &ActionRecord) -> bool {
+        let current = action.entry.and_then(|entry| self.moved.get(&entry.timeline)?.get(&entry.version));
+        current.is_some_and(|&version| version > action.version)
+    }
+}
+
+impl MetadataHead {
+    /// Returns the highest cursor that an export of this head's log can have.
+    pub fn get_export_limit(&self) -> Version {
+        self.actions.last_version.max(self.position.version)
+    }
 }
 
 impl ClusterState {
@@ -93,7 +111,7 @@ impl ClusterState {
     }
 
     /// Returns whether `action` is of an entry that this log lacks, and is not imported yet.
-    pub fn is_action_lost(&self, action: &ActionRecord) -> bool {
+    fn is_action_lost(&self, action: &ActionRecord) -> bool {
         action.entry.is_some_and(|entry| {
             !self.has_reached(entry) && self.actions.imported.get(&entry.timeline) < Some(&entry.version)
         })
@@ -106,8 +124,70 @@ impl ClusterState {
         }
     }
 
-    /// Returns the first `limit` actions whose version is above `after`.
-    pub fn list_actions(&self, after: Version, limit: usize) -> Vec<ActionRecord> {
+    pub fn get_last_action_version(&self) -> Version {
+        self.actions.pages.last_version
+    }
+
+    /// Returns the entry that adds `action` of a lost log at `min_version` or above, unless this log needs none.
+    pub fn build_action_import(&self, action: ActionRecord, min_version: Version) -> Option<TimelineCommand> {
+        let build_command = match action.entry? {
+            _ if self.is_action_lost(&action) => TimelineCommand::ImportAction,
+            // The lost log has moved it.
+            _ if action.version > self.get_last_action_version() => TimelineCommand::MoveAction,
+            _ => return None,
+        };
+        Some(build_command(Box::new(ActionRecord { version: action.version.max(min_version), ..action })))
+    }
+
+    pub(super) fn move_action(&mut self, action: ActionRecord) {
+        if let Some(entry) = action.entry.filter(|_| action.version > self.get_last_action_version()) {
+            self.actions.moved.entry(entry.timeline).or_default().insert(entry.version, action.version);
+            self.append_action(action);
+        }
+    }
+
+    /// Returns the actions that only this log or only that of `other` has applied. Those of `other` must be imported.
+    /// It reads the whole history.
+    pub fn list_diverged_actions(&self, other: &Configuration) -> Vec<ActionRecord> {
+        let (mut diverged, mut after) = (Vec::new(), Version::default());
+        loop {
+            let page = self.list_actions(after, MAX_PAGE_LENGTH);
+            let Some(last) = page.last() else { return diverged };
+            after = last.version;
+            diverged.extend(page.into_iter().filter(|action| {
+                action.entry.is_some_and(|entry| self.has_reached(entry) != other.has_reached(entry))
+            }));
+        }
+    }
+
+    /// Returns the entries that move this log's own actions among `diverged` above the cursor of any export that has
+    /// followed the lost log. They keep their order.
+    pub fn plan_action_moves(&self, diverged: &[ActionRecord], head: &MetadataHead) -> Vec<TimelineCommand> {
+        let own = diverged.iter().filter(|action| action.entry.is_some_and(|entry| self.has_reached(entry)));
+        if own.clone().all(|action| action.version > head.get_export_limit()) {
+            return Vec::new();
+        }
+        let versions = self.get_last_action_version().max(head.get_export_limit()).0 + 1..;
+        let moved =
+            own.zip(versions).map(|(action, version)| ActionRecord { version: Version(version), ..action.clone() });
+        moved.map(|action| TimelineCommand::MoveAction(Box::new(action))).collect()
+    }
+
+    /// Returns up to `limit` of the first actions whose version is above `after`, and none only at the end.
+    pub fn list_actions(&self, mut after: Version, limit: usize) -> Vec<ActionRecord> {
+        loop {
+            let mut actions = self.list_stored_actions(after, limit);
+            let Some(last) = actions.last() else { return actions };
+            after = last.version;
+            actions.retain(|action| !self.actions.is_superseded(action));
+            if !actions.is_empty() {
+                return actions;
+            }
+        }
+    }
+
+    /// Like `list_actions`, with the earlier versions of moved actions. An import needs those for the entries' order.
+    fn list_stored_actions(&self, after: Version, limit: usize) -> Vec<ActionRecord> {
         let (mut low, mut high) = (0, self.version.0);
         while low < high {
             let middle = low.midpoint(high);
@@ -124,7 +204,7 @@ impl ClusterState {
         let mut actions = self
             .history
             .find_recent_actions(after)
-            .unwrap_or_else(|| self.list_actions(after, PAGE_VERSION_COUNT as usize));
+            .unwrap_or_else(|| self.list_stored_actions(after, PAGE_VERSION_COUNT as usize));
         actions.retain(|action| action.version.0 / PAGE_VERSION_COUNT == index);
         actions
     }

@@ -17,6 +17,8 @@ mod lifecycle;
 mod lineage;
 mod lost_retention;
 mod lost_revocations;
+#[cfg(test)]
+pub(crate) mod merge_tests;
 mod model_repair;
 mod models;
 mod nodes;

@@ -223,6 +223,9 @@ impl ClusterState {
         let mut revocations = LostRevocations::default();
         if let Some((head, mut configuration)) = source {
             let position = Position { timeline, version: self.version };
+            if has_forked && self.has_feature_version(FeatureVersion::V5) {
+                self.cancel_deferred_removals(&mut configuration);
+            }
             let keys = if is_v4 { self.merge_setting_changes(&configuration, position) } else { BTreeSet::new() };
             let lost_settings = if has_forked { LostSettings::Listed(keys) } else { LostSettings::All };
             self.timelines.fork_count = self.timelines.fork_count.max(head.fork_count) + u64::from(has_forked);
@@ -232,9 +235,8 @@ impl ClusterState {
                     revocations = self.find_lost_revocations(&configuration);
                 }
                 self.merge_models(&configuration.models, &head.rounds.committed);
-                // An export may have reached any version of the lost log.
                 let last_version = &mut self.actions.pages.last_version;
-                *last_version = head.actions.last_version.max(head.position.version).max(*last_version);
+                *last_version = head.get_export_limit().max(*last_version);
             } else {
                 self.merge_unnamed_models(&configuration.models);
             }
@@ -349,6 +351,17 @@ impl ClusterState {
         self.timelines.deferred_removals.extend(deferred);
     }
 
+    /// Forgets each removal that one log has deferred, if the other has added the aggregator again since they diverged.
+    fn cancel_deferred_removals(&mut self, other: &mut Configuration) {
+        let is_added = |name: &str, nodes: &BTreeMap<NodeName, Node>, adding: &Timelines, deferring: &Timelines| {
+            nodes.get(name).is_some_and(|node| !node.is_draining)
+                && adding.has_own_change(Setting::Drain(name), deferring)
+        };
+        let (own, lost) = (self.timelines.clone(), other.timelines.clone());
+        self.timelines.deferred_removals.retain(|name| !is_added(name, &other.nodes, &lost, &own));
+        other.timelines.deferred_removals.retain(|name| !is_added(name, &self.nodes, &own, &lost));
+    }
+
     /// Drains the aggregators of `defer_removals` that a merged log has, and revokes the others.
     fn settle_deferred_removals(&mut self) {
         self.timelines.deferred_removals.retain(|name| {
@@ -415,6 +428,12 @@ impl ClusterState {
             {
                 lost.merge_value(Setting::MaxWeight(id), &mut own.max_weight, site.max_weight);
                 site.max_weight = own.max_weight;
+            }
+            // The count in a configuration is only as recent as its last change, whereas this log has run rounds since.
+            if let Some(own) =
+                self.sites.get(&id).filter(|_| has_forked && self.has_feature_version(FeatureVersion::V5))
+            {
+                site.consecutive_drop_count = own.consecutive_drop_count;
             }
             if order.is_gt() || order.is_eq() && (is_changed || is_readmitted) || !self.sites.contains_key(&id) {
                 self.sites.insert(id, site);

@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 use super::timeline::Timelines;
 use super::{ClusterState, Command, Configuration, FeatureVersion};
 use crate::ids::{SiteId, UnixMillis, Version};
 use crate::protocol::access::AccessChange;
-use crate::protocol::metadata::Position;
+use crate::protocol::metadata::{MetadataHead, Position};
+use crate::protocol::records::ActionRecord;
 use crate::statistics::Statistic;
 
 #[derive(Clone, Copy)]
@@ -70,6 +72,35 @@ impl Command {
     }
 }
 
+impl ActionRecord {
+    /// Returns `Command::list_setting_keys` of its entry, without the retention. A record omits too much to be decoded.
+    fn list_setting_keys(&self) -> Vec<String> {
+        let parameters = &self.parameters;
+        let parse_site = |value: &Value| value["site"].as_u64().map(SiteId);
+        let settings = match self.action.as_str() {
+            "set_settings" if !parameters["site_timeout_ms"].is_null() => vec![Setting::SiteTimeout],
+            "set_update_limit" => {
+                Vec::from_iter(Statistic::deserialize(&parameters["statistic"]).map(Setting::UpdateLimit))
+            }
+            "set_schedule" => vec![Setting::Schedule],
+            "set_gateway" => vec![Setting::Gateway],
+            "add_cache" | "remove_cache" => vec![Setting::Caches],
+            "add_sites" => {
+                let sites = parameters.as_array().into_iter().flatten();
+                let limited = sites.clone().filter(|new| !new["max_weight"].is_null());
+                let limits = limited.filter_map(parse_site).map(Setting::MaxWeight);
+                sites.filter_map(parse_site).map(Setting::Admission).chain(limits).collect()
+            }
+            "enroll" => Vec::from_iter(parse_site(parameters).map(Setting::Admission)),
+            "set_max_weight" => Vec::from_iter(parse_site(parameters).map(Setting::MaxWeight)),
+            "add_node" => Vec::from_iter(parameters["name"].as_str().map(Setting::Drain)),
+            "drain_node" => Vec::from_iter(parameters["node"].as_str().map(Setting::Drain)),
+            _ => Vec::new(),
+        };
+        settings.into_iter().map(Setting::build_key).collect()
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct SettingChange {
     entry: Position,
@@ -108,6 +139,14 @@ fn overrides_retention(first: &Timelines, second: &Timelines) -> bool {
         && replaced.is_none_or(|replaced| first.has_reached(replaced.entry, Version(u64::MAX)))
 }
 
+impl Timelines {
+    /// Returns whether this log has changed `setting` since it diverged from `other`.
+    pub(super) fn has_own_change(&self, setting: Setting, other: &Self) -> bool {
+        let change = self.setting_changes.get(&setting.build_key());
+        change.is_some_and(|change| !other.has_reached(change.entry, Version(u64::MAX)))
+    }
+}
+
 impl Configuration {
     /// Returns whether release 0.4.0 or a later one has set `keep_rounds` in this log.
     pub(super) fn has_retention_change(&self) -> bool {
@@ -134,6 +173,27 @@ impl ClusterState {
         let recording = self.collect_lineage_timelines();
         let mut ends = self.timelines.ends.iter().filter(|(timeline, _)| !recording.contains(timeline));
         ends.all(|(&timeline, end)| other.has_reached(Position { timeline, version: end.version }))
+    }
+
+    /// Makes the lost log's configuration `other` name the changes from before feature version 4 that a merge must
+    /// take from it, and none that this log has overridden then. `diverged` is the result of `list_diverged_actions`.
+    pub fn infer_setting_changes(&self, head: &MetadataHead, other: &mut Configuration, diverged: &[ActionRecord]) {
+        let (mut own_changes, mut lost_changes) = (SettingChanges::new(), other.timelines.setting_changes.clone());
+        for action in diverged.iter().filter(|action| action.error.is_none()) {
+            // A page can be later than the head and the configuration that it is stored with.
+            let is_stored = |entry: &Position| {
+                self.has_reached(*entry) || other.timelines.has_reached(*entry, head.position.version)
+            };
+            let Some(entry) = action.entry.filter(is_stored) else { continue };
+            let (changes, recorded) = match self.has_reached(entry) {
+                true => (&mut own_changes, &self.timelines.setting_changes),
+                false => (&mut lost_changes, &other.timelines.setting_changes),
+            };
+            let keys = action.list_setting_keys().into_iter().filter(|key| !recorded.contains_key(key));
+            changes.extend(keys.map(|key| (key, SettingChange { entry, time_ms: action.time_ms })));
+        }
+        lost_changes.retain(|key, lost| own_changes.get(key).is_none_or(|own| lost.time_ms > own.time_ms));
+        other.timelines.setting_changes = lost_changes;
     }
 
     pub(super) fn record_setting_changes(&mut self, keys: Vec<String>) {
@@ -183,72 +243,36 @@ impl ClusterState {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::cluster::TimelineCommand;
-    use crate::cluster::tests::{Fixture, get_name};
-    use crate::ids::TimelineId;
-    use crate::protocol::metadata::PositionReport;
+    use crate::cluster::tests::Fixture;
+    use crate::digest::Digest;
+    use crate::identity::Identity;
+    use crate::protocol::control::{Invitation, NewSite};
 
-    fn copy_fixture(fixture: &Fixture) -> Fixture {
-        Fixture { state: fixture.state.clone(), now_ms: fixture.now_ms }
-    }
-
-    fn set_site_timeout(fixture: &mut Fixture, timeout_ms: u64) {
-        fixture.commit(Command::SetSettings { site_timeout_ms: Some(timeout_ms), keep_rounds: None });
-    }
-
-    fn skip_aggregator(restored: &mut Fixture) {
-        let recovery = restored.state.build_recovery(TimelineId(10), &[], &[get_name(0)].into(), restored.now_ms);
-        restored.commit(Command::Timeline(TimelineCommand::Recover(recovery.into())));
-    }
-
-    fn merge_log(restored: &mut Fixture, lost: &Fixture) {
-        let head = lost.state.build_metadata_head(String::new());
-        let report = PositionReport { stored: Some(head.clone()), ..Default::default() }.into();
-        restored.commit(Command::Timeline(TimelineCommand::Suspend { node: get_name(0), report }));
-        let logs = [(head, lost.state.build_configuration())];
-        let mut recovery = restored.state.build_recovery(TimelineId(11), &logs, &BTreeSet::new(), restored.now_ms);
-        recovery.feature_version = FeatureVersion::V5;
-        restored.commit(Command::Timeline(TimelineCommand::Recover(recovery.into())));
-    }
-
-    /// Returns the site timeout and the sites' `max_weight` after the merge.
-    fn merge_early_changes(has_own_change: bool) -> (u64, [Option<u64>; 2]) {
-        let mut lost = Fixture::new(2, 2, 2);
-        lost.state.feature_version = FeatureVersion::BASELINE;
-        let mut restored = copy_fixture(&lost);
-        set_site_timeout(&mut lost, 21_000);
-        lost.commit(Command::SetMaxWeight { site: SiteId(1), max_weight: Some(9) });
-        if has_own_change {
-            restored.commit(Command::Timeline(TimelineCommand::Begin(TimelineId(9))));
-            set_site_timeout(&mut restored, 22_000);
+    #[test]
+    fn action_names_the_settings_of_its_command() {
+        let (site, hash) = (SiteId(1), Digest::default());
+        let invitation = Some(Invitation { secret_hash: hash, valid_for_ms: 1 });
+        let spec = Fixture::new(1, 2, 1).state.iterate_nodes().next().unwrap().clone();
+        let change_access = |change| Command::ChangeAccess { caller: Identity::FIRST_OPERATOR, change };
+        for command in [
+            Command::SetSettings { site_timeout_ms: Some(1), keep_rounds: None },
+            Command::SetUpdateLimit { statistic: Statistic::MaxMagnitude, limit: None },
+            Command::SetSchedule(None),
+            change_access(AccessChange::SetGateway { address: None }),
+            change_access(AccessChange::AddCache { url: String::new() }),
+            change_access(AccessChange::RemoveCache { url: String::new() }),
+            Command::AddSites(vec![
+                NewSite { site, name: None, max_weight: None, invitation },
+                NewSite { site: SiteId(2), name: None, max_weight: Some(1), invitation: None },
+            ]),
+            Command::Enroll { site, secret_hash: hash, request_hash: hash },
+            Command::SetMaxWeight { site, max_weight: None },
+            Command::DrainNode { node: spec.name.clone() },
+            Command::AddNode(spec),
+        ] {
+            let action = command.build_action(Version(1), 0, Identity::FIRST_OPERATOR).unwrap();
+            assert!(!action.list_setting_keys().is_empty(), "{action:?}");
+            assert_eq!(action.list_setting_keys(), command.list_setting_keys());
         }
-        skip_aggregator(&mut restored);
-        restored.commit(Command::SetMaxWeight { site: SiteId(2), max_weight: Some(7) });
-        merge_log(&mut restored, &lost);
-        (restored.state.settings.site_timeout_ms, [1, 2].map(|site| restored.state.sites[&SiteId(site)].max_weight))
-    }
-
-    #[test]
-    fn merge_keeps_changes_from_before_feature_version_4() {
-        assert_eq!(merge_early_changes(false), (21_000, [Some(9), Some(7)]));
-        assert_eq!(merge_early_changes(true).0, 22_000);
-        assert_eq!(merge_early_changes(true).1[1], Some(7));
-    }
-
-    /// An expected failure.
-    #[test]
-    #[should_panic(expected = "known bug N98")]
-    fn merge_keeps_changes_if_both_logs_served_before_feature_version_4() {
-        assert_eq!(merge_early_changes(true).1, [Some(9), Some(7)], "known bug N98");
-    }
-
-    #[test]
-    fn recovered_retention_needs_no_repair() {
-        let mut lost = Fixture::new(2, 2, 2);
-        lost.state.may_keep_all_rounds = true;
-        let mut restored = copy_fixture(&lost);
-        lost.commit(Command::SetSettings { site_timeout_ms: None, keep_rounds: Some(Some(3)) });
-        merge_log(&mut restored, &lost);
-        assert_eq!((restored.state.settings.keep_rounds, restored.state.plan_retention_repair()), (Some(3), None));
     }
 }

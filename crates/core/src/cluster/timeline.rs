@@ -37,6 +37,8 @@ pub enum TimelineCommand {
         definition: Option<Model>,
     },
     ImportAction(Box<ActionRecord>),
+    /// Gives an action of this log a higher version. See `ClusterState::plan_action_moves`.
+    MoveAction(Box<ActionRecord>),
     /// Merges one lost log, and ends the suspension unless another follows.
     Recover(Box<Recovery>),
 }
@@ -218,6 +220,7 @@ impl ClusterState {
             (TimelineCommand::ImportRound(round), Some(_)) => self.import_unnamed_round(round)?,
             (TimelineCommand::ImportRecord { round, definition }, Some(_)) => self.import_round(round, definition)?,
             (TimelineCommand::ImportAction(action), Some(_)) => self.import_action(*action),
+            (TimelineCommand::MoveAction(action), Some(_)) => self.move_action(*action),
             (TimelineCommand::Recover(recovery), Some(suspension)) => {
                 let has_further_log = recovery.further_commits.is_some();
                 self.apply_recovery(*recovery);

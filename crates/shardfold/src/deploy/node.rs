@@ -71,6 +71,11 @@ pub async fn run_node_command(command: NodeCommand, context: &Context) -> Result
             let client = context.create_client()?;
             client.drain_node(name.clone()).await?;
             let mut state = fetch_node_state(&client, &name).await?;
+            if wait && state != NodeState::Drained && client.get_record_gaps().await?.last_skipped_round.is_some() {
+                let warning = "only a skipped aggregator becomes drained until those of `recover --skip-silent` are \
+                               started or removed; `status` names them";
+                context.output.print_event(&json!({"warning": warning}), format!("warning: {warning}"));
+            }
             while wait && state != NodeState::Drained {
                 tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
                 state = fetch_node_state(&client, &name).await?;

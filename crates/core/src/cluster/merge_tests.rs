@@ -1,0 +1,207 @@
+//! Merges of two logs that have diverged.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use super::tests::{Fixture, get_name};
+use super::{Command, FeatureVersion, History, MemoryHistory, TimelineCommand};
+use crate::identity::Identity;
+use crate::ids::{RoundId, SiteId, TimelineId, Version};
+use crate::protocol::metadata::PositionReport;
+
+pub(crate) fn copy_fixture(fixture: &Fixture) -> Fixture {
+    let mut state = fixture.state.clone();
+    state.history = History(Arc::new(MemoryHistory::default()));
+    for (version, action) in (1..).zip(fixture.state.list_actions(Version(0), usize::MAX)) {
+        state.history.append_action(Version(version), action);
+    }
+    for id in fixture.state.collect_recorded_rounds().into_iter().map(RoundId) {
+        fixture
+            .state
+            .history
+            .load_round(id)
+            .into_iter()
+            .for_each(|round| state.history.append_round(Version(0), round));
+    }
+    Fixture { state, now_ms: fixture.now_ms }
+}
+
+fn choose_timeline(fixture: &Fixture) -> TimelineId {
+    TimelineId(fixture.now_ms << 16 | fixture.state.version.0)
+}
+
+fn commit_timeline(fixture: &mut Fixture, command: TimelineCommand) {
+    fixture.commit(Command::Timeline(command));
+}
+
+/// Commits an operator's `command` at `time_ms`, with its record.
+fn commit_action(fixture: &mut Fixture, time_ms: u64, command: Command) {
+    let action = command.build_action(Version(fixture.state.version.0 + 1), time_ms, Identity::FIRST_OPERATOR);
+    fixture.commit(command);
+    fixture.state.record_action(action.unwrap());
+}
+
+fn set_site_timeout(timeout_ms: u64) -> Command {
+    Command::SetSettings { site_timeout_ms: Some(timeout_ms), keep_rounds: None }
+}
+
+fn set_max_weight(site: u64, max_weight: u64) -> Command {
+    Command::SetMaxWeight { site: SiteId(site), max_weight: Some(max_weight) }
+}
+
+pub(crate) fn skip_aggregator(restored: &mut Fixture) {
+    let recovery =
+        restored.state.build_recovery(choose_timeline(restored), &[], &[get_name(0)].into(), restored.now_ms);
+    commit_timeline(restored, TimelineCommand::Recover(recovery.into()));
+}
+
+pub(crate) fn merge_log(restored: &mut Fixture, lost: &Fixture) {
+    let (head, mut configuration) = (lost.state.build_metadata_head(String::new()), lost.state.build_configuration());
+    let report = PositionReport { stored: Some(head.clone()), ..Default::default() }.into();
+    commit_timeline(restored, TimelineCommand::Suspend { node: get_name(0), report });
+    for id in restored.state.list_lost_rounds(&head, &configuration).into_iter().map(RoundId) {
+        let round = Arc::unwrap_or_clone(lost.state.load_round(id).unwrap());
+        // Both logs may have used the number.
+        if let Ok(Some(command)) = restored.state.build_import(&head, &configuration, round) {
+            let _ = restored.apply(Command::Timeline(command));
+        }
+    }
+    for action in head.actions.indexes.iter().flat_map(|index| lost.state.load_action_page(index)) {
+        if let Some(command) = restored.state.build_action_import(action, Version(0)) {
+            commit_timeline(restored, command);
+        }
+    }
+    let diverged = restored.state.list_diverged_actions(&configuration);
+    restored.state.infer_setting_changes(&head, &mut configuration, &diverged);
+    for command in restored.state.plan_action_moves(&diverged, &head) {
+        commit_timeline(restored, command);
+    }
+    let timeline = choose_timeline(restored);
+    let recovery = restored.state.build_recovery(timeline, &[(head, configuration)], &BTreeSet::new(), restored.now_ms);
+    commit_timeline(restored, TimelineCommand::Recover(recovery.into()));
+}
+
+/// Returns two logs of release 0.3.0 that have one origin.
+fn build_early_logs() -> [Fixture; 2] {
+    let mut lost = Fixture::new(3, 2, 2);
+    lost.state.feature_version = FeatureVersion::BASELINE;
+    [copy_fixture(&lost), lost]
+}
+
+fn list_max_weights(fixture: &Fixture) -> Vec<Option<u64>> {
+    fixture.state.sites.values().map(|site| site.max_weight).collect()
+}
+
+/// Returns the site timeout and the sites' `max_weight` after a merge of logs without records of actions.
+fn merge_unrecorded_changes(has_own_change: bool) -> (u64, Vec<Option<u64>>) {
+    let [mut restored, mut lost] = build_early_logs();
+    lost.commit(set_site_timeout(21_000));
+    lost.commit(set_max_weight(1, 9));
+    if has_own_change {
+        commit_timeline(&mut restored, TimelineCommand::Begin(TimelineId(9)));
+        restored.commit(set_site_timeout(22_000));
+    }
+    skip_aggregator(&mut restored);
+    restored.commit(set_max_weight(2, 7));
+    merge_log(&mut restored, &lost);
+    (restored.state.settings.site_timeout_ms, list_max_weights(&restored))
+}
+
+#[test]
+fn merge_keeps_changes_from_before_feature_version_4() {
+    assert_eq!(merge_unrecorded_changes(false), (21_000, vec![Some(9), Some(7), None]));
+    assert_eq!(merge_unrecorded_changes(true).0, 22_000);
+    assert_eq!(merge_unrecorded_changes(true).1[1], Some(7));
+}
+
+#[test]
+fn merge_keeps_the_later_changes_if_both_logs_served_before_feature_version_4() {
+    let [mut restored, mut lost] = build_early_logs();
+    commit_timeline(&mut restored, TimelineCommand::Begin(TimelineId(9)));
+    commit_action(&mut lost, 1, set_site_timeout(21_000));
+    commit_action(&mut lost, 2, set_max_weight(1, 9));
+    commit_action(&mut restored, 3, set_site_timeout(22_000));
+    commit_action(&mut restored, 4, set_max_weight(2, 7));
+    commit_action(&mut restored, 5, set_max_weight(3, 5));
+    commit_action(&mut lost, 6, set_max_weight(3, 6));
+    merge_log(&mut restored, &lost);
+    assert_eq!(restored.state.settings.site_timeout_ms, 22_000);
+    assert_eq!(list_max_weights(&restored), [Some(9), Some(7), Some(6)]);
+}
+
+/// An expected failure. The aggregators of release 0.2.0 store no actions.
+#[test]
+#[should_panic(expected = "known bug N98")]
+fn merge_keeps_changes_if_both_logs_served_without_records() {
+    assert_eq!(merge_unrecorded_changes(true).1, [Some(9), Some(7), None], "known bug N98");
+}
+
+#[test]
+fn recovered_retention_needs_no_repair() {
+    let mut lost = Fixture::new(2, 2, 2);
+    lost.state.may_keep_all_rounds = true;
+    let mut restored = copy_fixture(&lost);
+    lost.commit(Command::SetSettings { site_timeout_ms: None, keep_rounds: Some(Some(3)) });
+    merge_log(&mut restored, &lost);
+    assert_eq!((restored.state.settings.keep_rounds, restored.state.plan_retention_repair()), (Some(3), None));
+}
+
+#[test]
+fn merge_keeps_the_drop_counts_of_the_restored_log() {
+    let mut lost = Fixture::new(1, 2, 2);
+    let mut restored = copy_fixture(&lost);
+    lost.commit(set_site_timeout(21_000));
+    skip_aggregator(&mut restored);
+    restored.state.sites.get_mut(&SiteId(1)).unwrap().consecutive_drop_count = 2;
+    merge_log(&mut restored, &lost);
+    assert_eq!(restored.state.sites[&SiteId(1)].consecutive_drop_count, 2);
+}
+
+#[test]
+fn moved_action_stays_above_the_cursor_after_a_second_restore() {
+    let mut origin = Fixture::new(1, 2, 2);
+    let (mut earlier, mut exported) = (copy_fixture(&origin), copy_fixture(&origin));
+    commit_action(&mut origin, 1, set_max_weight(1, 9));
+    let mut backup = copy_fixture(&origin);
+    skip_aggregator(&mut exported);
+    commit_action(&mut exported, 2, set_site_timeout(21_000));
+    let cursor = exported.state.get_last_action_version();
+    merge_log(&mut origin, &exported);
+    merge_log(&mut backup, &origin);
+    merge_log(&mut earlier, &origin);
+    for merged in [origin, backup, earlier] {
+        let list_times =
+            |after| Vec::from_iter(merged.state.list_actions(after, 10).iter().map(|action| action.time_ms));
+        assert_eq!((list_times(cursor), list_times(Version(0))), (vec![1], vec![2, 1]));
+    }
+}
+
+#[test]
+fn merge_does_not_drain_an_aggregator_that_either_log_has_added_again() {
+    for (has_forked, is_added_in_lost_log) in [(false, true), (true, true), (true, false)] {
+        let (mut lost, name) = (Fixture::new(1, 4, 2), get_name(3));
+        lost.state.timelines.deferred_removals.insert(name.clone());
+        lost.state.nodes.get_mut(&name).unwrap().is_draining = true;
+        let (mut restored, addition) = (copy_fixture(&lost), Command::AddNode(lost.state.nodes[&name].spec.clone()));
+        lost.commit(set_site_timeout(21_000));
+        if has_forked {
+            skip_aggregator(&mut restored);
+        }
+        if is_added_in_lost_log { &mut lost } else { &mut restored }.commit(addition);
+        merge_log(&mut restored, &lost);
+        assert!(!restored.state.nodes[&name].is_draining, "{has_forked} {is_added_in_lost_log}");
+        assert_eq!(restored.state.iterate_deferred_removals().count(), 0);
+    }
+}
+
+#[test]
+fn recovered_removal_stays_unconfirmed() {
+    let mut lost = Fixture::new(1, 5, 2);
+    let mut restored = copy_fixture(&lost);
+    lost.commit(Command::RemoveNode { node: get_name(4), checked_at: None });
+    merge_log(&mut restored, &lost);
+    let is_first_domain_enough = |fixture: &Fixture| fixture.state.is_write_quorum(|spec| spec.failure_domain == "0");
+    assert!(!is_first_domain_enough(&restored));
+    restored.commit(Command::ConfirmRemoval { node: get_name(4) });
+    assert!(is_first_domain_enough(&restored));
+}
