@@ -71,7 +71,7 @@ pub(super) fn iterate_digests(acceptance: &Acceptance) -> impl Iterator<Item = (
 pub(super) fn find_kept_digest(state: &ClusterState, key: SumKey) -> Option<Digest> {
     let manifest =
         state.rounds.get(&key.name.round)?.get_manifest()?.iterate_sums().find(|sum| sum.name == key.name)?;
-    Some(manifest.slices[key.slice.0 as usize].digest)
+    Some(manifest.slices.get(key.slice.0 as usize)?.digest)
 }
 
 impl Aggregators {
@@ -337,7 +337,11 @@ impl Leader {
             replication.repair_keys.extend(iterate_digests(manifest).map(|(key, _)| key));
             replication.last_checked_round = replication.last_checked_round.max(round.shape.round);
         }
-        let is_live = |key: &&SumKey| state.get_live_round().is_some_and(|round| round.shape.round == key.name.round);
+        // A lost log may have used the round's number with more slices.
+        let is_live = |key: &&SumKey| {
+            state.get_live_round().is_some_and(|round| round.shape.round == key.name.round)
+                && (key.slice.0 as usize) < state.shards.len()
+        };
         if replication.pending_keys.first().filter(is_live).is_none() {
             replication.pending_keys.clear();
         }

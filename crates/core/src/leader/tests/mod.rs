@@ -5,6 +5,7 @@ mod capacity;
 mod copies;
 mod deadline;
 mod placement;
+mod random_requests;
 mod requests;
 mod rounds;
 mod sites;
