@@ -44,6 +44,8 @@ pub struct Config {
     pub may_lose_all_copies: bool,
     /// Faulted rounds take stale deltas, and the operator limits magnitudes.
     pub has_update_rules: bool,
+    /// The operator limits norms during the faults, and some sites understate theirs.
+    pub has_norm_limit: bool,
     /// Adds slow links, hung disks, overloads, clock steps, and replaced, cloned and restored nodes.
     pub has_extended_faults: bool,
     /// Adds optimizer rounds, rollbacks, model changes and revocations.
@@ -96,6 +98,7 @@ impl Default for Config {
             disk_error_probability: 0.0,
             may_lose_all_copies: false,
             has_update_rules: false,
+            has_norm_limit: false,
             has_extended_faults: false,
             has_training: false,
             history_round_count: 0,
@@ -172,6 +175,7 @@ impl Config {
             disk_error_probability: choose_value(random, &[0.0, 0.0, 0.002]),
             may_lose_all_copies: random.random_bool(0.15),
             has_update_rules: seed / 10_000 % 2 == 1,
+            has_norm_limit: seed / 20_000 % 2 == 1,
             has_training: seed / 2000 % 2 == 1,
             ..defaults
         };

@@ -16,6 +16,7 @@ mod faults;
 mod fold;
 mod ingress;
 mod membership;
+mod norm_limit;
 mod operator;
 pub mod oracle;
 pub mod predict;
@@ -54,6 +55,7 @@ pub struct Statistics {
     pub rejected_acceptance_count: u64,
     pub late_offer_count: u64,
     pub stale_offer_count: u64,
+    pub norm_drop_count: u64,
     pub drop_count: u64,
     pub slice_move_count: u64,
     pub rebased_row_count: u64,
@@ -92,6 +94,7 @@ impl std::iter::Sum for Statistics {
             rejected_acceptance_count: total.rejected_acceptance_count + run.rejected_acceptance_count,
             late_offer_count: total.late_offer_count + run.late_offer_count,
             stale_offer_count: total.stale_offer_count + run.stale_offer_count,
+            norm_drop_count: total.norm_drop_count + run.norm_drop_count,
             drop_count: total.drop_count + run.drop_count,
             slice_move_count: total.slice_move_count + run.slice_move_count,
             rebased_row_count: total.rebased_row_count + run.rebased_row_count,
@@ -199,6 +202,7 @@ impl Simulation {
         }
         self.schedule_random_fault();
         self.toggle_update_limit();
+        self.toggle_norm_limit();
         self.run_for(self.config.fault_duration);
         self.is_faulty = false;
         self.run_for(faults::MAX_FAULT_DURATION);

@@ -15,7 +15,6 @@ use crate::checker::build_round_geometry;
 use crate::config::{get_aggregator_name, get_site_index};
 use crate::events::{MILLISECOND, Process, SECOND};
 use crate::faults::MAX_FAULT_DURATION;
-use crate::oracle::Update;
 use crate::site::Submission;
 
 impl Simulation {
@@ -104,11 +103,11 @@ impl Simulation {
         for &site in &round.invited {
             let index = get_site_index(site);
             let has_nan = self.draw_fault(0.01);
-            let mut update = Update::generate(&geometry, &mut self.random, has_nan);
+            let (mut update, is_norm_understated) = self.draw_update(&geometry, has_nan);
             let (base, update) = (self.draw_declaration(round, site, &mut update), Rc::new(update));
             let corruption_probability = if self.draw_fault(0.04) { 0.05 } else { 0.0 };
             self.history.record_update(id, site, update.clone());
-            if has_nan || corruption_probability > 0.0 {
+            if has_nan || is_norm_understated || corruption_probability > 0.0 {
                 self.history.permit_site_drop(site);
             }
             if self.config.has_extended_faults && self.draw_fault(0.25 / round.invited.len() as f64) {

@@ -83,8 +83,13 @@ impl Update {
 
     /// Magnitudes and weights vary widely, so that any other order of addition changes the result.
     pub fn generate(geometry: &Geometry, random: &mut impl Rng, has_nan: bool) -> Self {
+        Self::generate_scaled(geometry, random, has_nan, 1.0)
+    }
+
+    /// No magnitude exceeds 2048 times `scale`.
+    pub(crate) fn generate_scaled(geometry: &Geometry, random: &mut impl Rng, has_nan: bool, scale: f32) -> Self {
         let draw_value = |lane_type| {
-            let value = random.random_range(-1.0..1.0f32) * (1 << random.random_range(0..12)) as f32;
+            let value = scale * random.random_range(-1.0..1.0f32) * (1 << random.random_range(0..12)) as f32;
             if lane_type == LaneType::Byte { f32::from(random.random::<u8>()) } else { value }
         };
         let mut values: Vec<_> = iterate_lane_types(geometry, 0..geometry.lane_count).map(draw_value).collect();
@@ -105,6 +110,16 @@ impl Update {
 
     pub(crate) fn from_generator(geometry: &Geometry, generator: ValueGenerator, weight: u64) -> Self {
         Self::new(geometry, Values::Generated(generator), weight)
+    }
+
+    /// Returns the norm of the averaged values, whatever the offer says.
+    pub(crate) fn compute_norm(&self, geometry: &Geometry) -> f32 {
+        let (lanes, mut square_sum) = (0..geometry.lane_count, 0.0);
+        for (lane_type, &value) in iterate_lane_types(geometry, lanes.clone()).zip(&*self.values.get_values(lanes)) {
+            square_sum +=
+                if lane_type == LaneType::Byte { 0.0 } else { f64::from(round_value(lane_type, value)).powi(2) };
+        }
+        square_sum.sqrt() as f32
     }
 
     pub fn get_block(&self, geometry: &Geometry, slice: SliceIndex, block: u32) -> Vec<u8> {
