@@ -12,6 +12,8 @@ against them only while another site's pongs are prompt. Without such a site the
 
 **Open.** A policer or a fair queue delays no pong. The aggregators then observe exactly what they do when a site with a slow uplink offers after the others have sent, and that
 site must not get the overtime. No passive rule is right in both cases. The probe that could tell them apart [stopped the fold](deadlines.md), and was removed.
+Another probe was considered and not built: an idle site sends padding. To show spare capacity it must outlast a policer's burst and a distant site's slow start, both unknown, and each
+probe that falls short gives a slow site the whole overtime.
 
 **Rejected.** Counting a delay as the site's own only if others were faster at the same time. Slow sites download last and so offer last, and would cost most rounds their overtime.
 
@@ -20,4 +22,4 @@ The expected failure for a policer is in tests/known_issues/test_slow_links.py.
 
 **Cost.** A field in the reports. A slow site gets the overtime if it begins to send only after all others are accepted.
 
-**Related.** [N112](bug-N112-slower-uplink-at-max-ingress.md) drops a healthy site while many are awaited, so this fix does not apply to it.
+**Related.** [N114](bug-N114-slow-reason-without-overtime.md) has the same limit.

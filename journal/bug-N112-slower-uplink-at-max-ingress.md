@@ -1,11 +1,11 @@
-# N112: a site with a slower uplink is dropped as slow while the aggregators are at `max_ingress`
+# N112: a site with a slower uplink was dropped as slow while the aggregators were at `max_ingress`
 
-**Open. Found by** simulator seed 16569. No run on real processes has shown it, and none has tried to.
+**Found by** simulator seed 16569. No run on real processes has shown it, and none has tried to.
 
 **Symptom.** Three healthy sites got `dropped_slow` in the overtime. Their uplinks carry 300 bytes/s, and the median site's 900. An update takes them 2.9 s, and their allowance was 5.8 s.
 Both aggregators had full links, with 53 sites.
 
-**Cause,** as read from `--trace 16569` and the code. No experiment has confirmed it. On aggregator 0, these sites had all sent 448 bytes:
+**Cause,** as read from `--trace 16569` and the code. On aggregator 0, these sites had all sent 448 bytes:
 
 | Uplink, bytes/s | `wait_ms` | `peak_silent_ms` |
 |---|---|---|
@@ -20,7 +20,9 @@ The first dropped site had sent 1,206 bytes to both aggregators, which takes its
    so it rises as the queue drains. The clocks of the last sites in the queue then run.
 3. The median comes from clocks that were mostly stopped: other sites had `wait_ms` 0 after over a second of waiting. The ratio reached 4.7, above `CONTENDED_SLOW_FACTOR`.
 
-**No fix was tried.** The rule in 2 is also what drops a slow site under `max_ingress`, so a change needs the seeds and the process tests of slow sites. Candidates: average the number of senders
-over the same time as the rate, or take the median from clocks that include the throttled time.
+**Fix.** The mean in 2 divides by the mean number of senders over the same time as the rate, if that is higher than the present number. A site below half of
+that mean still has a running clock, and is still compared as in 3. That is what drops a slow site under `max_ingress`.
 
-**Test.** `keep_a_site_with_a_slower_uplink_at_max_ingress` in crates/simulator/tests/seeds.rs, an expected failure. Any change to the simulator's event order can make the seed pass without a fix.
+**Tests.** `stop_the_clock_of_the_last_site_in_the_queue_of_a_throttled_aggregator`, and the seed, as `keep_a_site_with_a_slower_uplink_at_max_ingress`.
+
+**Cost.** After many senders finish, a slow site's clock can stay stopped for some seconds longer, while the aggregator is still at its limit.

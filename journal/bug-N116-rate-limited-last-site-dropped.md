@@ -1,17 +1,24 @@
-# N116: a rate-limited last site is dropped when one aggregator loses its large packets
+# N116: a rate-limited last site was dropped when one aggregator lost its large packets
 
-**Found by** an independent test of the fixes, by a model. It is open: a gap in the fix for N61. 0.4.0 drops the site too (2 of 2 runs).
+**Found by** an independent test of the fixes, by a model. It was a gap in the fix for N61. 0.4.0 drops the site too (2 of 2 runs).
 
-**Symptom.** One of two aggregators lost packets above 4,000 bytes while only one site uploaded, with `--max-rate 1000kB/s`. In 5 of 17 runs no aggregator was
-excluded, the site was `dropped_unreachable`, and the round aborted. With a link shaped by `tc` instead, 0 of 12 runs dropped it.
+**Symptom.** One aggregator lost packets above 4,000 bytes while only one site uploaded, with `--max-rate 1000kB/s`. The site got `dropped_unreachable` or
+`dropped_slow`, and the round aborted: in 5 of 17 runs with two aggregators, and in 6 of 6 when slices returned to the lossy one after its exclusion.
 
-**Cause, from one trace and from reading; unproven.** The site reconnects, and a pong is acknowledged before any payload. That clears `has_reconnected`
-(crates/client/src/submit/connection.rs), so the site reports the aggregator as unreachable but not as stalled. The leader then leaves the stall that it saw
-itself out of `lossy_aggregators` (crates/core/src/leader/leases/reachability.rs).
+| Cause | Fix |
+|---|---|
+| The site called a path lossy only after it had replaced the connection. That takes 5 s or more, and twice as long each time | Pings that keep arriving during the stall show the same, because TCP stops them once the site's acknowledgements are lost |
+| A new connection counted as working until its first retransmission timeout, which a rate limit delays. That also erased the evidence of the reconnection | A stall lasts until a full segment is acknowledged, or the connection has no payload left to send |
+| After one exclusion, the leader took any further loss for one on another path (N103), also at the same aggregator | It stores which aggregators were excluded |
+| While the site sent to the other aggregators, the stalled path's rate of zero predicted an overrun. Behind a gateway nothing prevented that, because the leader finds a stall only once the site has nothing else to send | A path that has been silent for half of the site timeout predicts nothing |
 
-**Failed attempt.** The drop was first read as a regression of the fix for N103: a second loss at the same aggregator counted as a loss on another path.
-Storing the excluded aggregator's index was tried and undone, because that was not the cause. No fix of the cause above was tried.
+The second cause comes from one trace and from reading. The first two were changed together, and not tested singly.
 
-**Test.** tests/known_issues/test_lost_packets.py, an expected failure marked as a race. It has four aggregators, and kills one so that slices return to the
-lossy one after its exclusion. All 6 runs dropped the site, in 87 to 115 s: 2 with the stored index and 4 without. Two gave `dropped_unreachable`. Four gave
-`dropped_slow`, which may be a second mechanism and was not investigated. A test of the two-aggregator case passed 8 of 8 runs, and was not kept.
+**Failed attempt.** The third fix alone was tried earlier and undone: the site was still dropped, for the other causes.
+
+**Tests.** In tests/test_lost_packets.py: `test_slices_leave_an_aggregator_that_loses_the_large_packets_of_a_rate_limited_last_site`, with and without a gateway, and
+`test_rate_limited_last_site_survives_the_return_of_slices_to_a_lossy_aggregator`. In core: `exclude_for_one_site_only_the_first_aggregator_that_loses_its_payloads` and
+`predict_no_overrun_from_a_stalled_path_while_the_site_sends_to_another_aggregator`.
+
+**Cost.** It needs the new client. A site whose own path to one aggregator loses large packets excludes it each time that slices return there.
+A site so slow that most aggregators get no byte from it for half of the site timeout is dropped at its allowance, and not earlier.

@@ -32,11 +32,11 @@ def list_aggregator_ports(cluster):
     return [port for node in cluster.list_nodes("aggregator") for port in cluster.get_listen_ports(node)]
 
 
-def submit_last_site_after_slowdown(cluster, workload, slow_down):
+def submit_last_site_after_slowdown(cluster, workload, slow_down, max_overtime="5m"):
     """Calls `slow_down` with each aggregator port once the others have sent. The last site needs 30 s."""
     *sites, last_site = workload.sites
     opened_at = time.monotonic()
-    round_number = cluster.open_round(cutoff="10s", deadline="10s", max_overtime="5m", pass_size=1)
+    round_number = cluster.open_round(cutoff="10s", deadline="10s", max_overtime=max_overtime, pass_size=1)
     for submit in workload.start_submits(cluster, round_number, sites).values():
         submit.wait_for_bytes_sent(workload.update_bytes)
     time.sleep(0.5)

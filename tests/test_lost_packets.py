@@ -27,6 +27,11 @@ def find_active_stripe_port(cluster, node, old_ports):
     return port
 
 
+def get_public_port(cluster, name):
+    (node,) = (node for node in cluster.get_status()["nodes"] if node["name"] == name)
+    return int(node["public_address"].rpartition(":")[2])
+
+
 def count_received_bytes(cluster):
     return sum(
         node["resources"]["received_bytes"] for node in cluster.get_status()["nodes"] if node["resources"]
@@ -107,6 +112,53 @@ def test_slices_leave_an_aggregator_that_loses_the_large_packets_of_the_last_sit
     cluster.network.drop_large_packets(node, cluster.get_listen_ports(node), "receive", 8500)
     submits[4] = workload.start_submit(cluster, 4, round_number)
     workload.check_commit(cluster, round_number, submits)
+
+
+@pytest.mark.parametrize("has_gateway", [False, True])
+def test_slices_leave_an_aggregator_that_loses_the_large_packets_of_a_rate_limited_last_site(
+    start_cluster,
+    start_server,  # noqa: F811
+    tmp_path,
+    has_gateway,
+):
+    workload = Workload(tmp_path / "updates", [1, 2], element_count=10_000_003)
+    options = {"aggregators": 2, "coordinators": 1, "slices": 8, "site_timeout": "10s"}
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, **options)
+    cluster.network.set_mtu(9000)
+    # Copies use the private port, and must arrive for the commit.
+    public_port = get_public_port(cluster, "aggregator-0")
+    if has_gateway:
+        start_gateway(cluster, start_server, "haproxy")
+        cluster.run_command("gateway", "set", "127.0.0.1").expect_success()
+    round_number = cluster.open_round(pass_size=1, cutoff="2m", deadline="3m")
+    submits = workload.start_submits(cluster, round_number, [1])
+    wait_until(lambda: count_received_bytes(cluster) >= workload.update_bytes, "upload of site 1")
+    submits[2] = workload.start_submit(cluster, 2, round_number, max_rate="1MB/s")
+    submits[2].wait_for_bytes_sent(2_000_000)
+    cluster.network.drop_large_packets("unused", [public_port], "receive", 8500)
+    workload.check_commit(cluster, round_number, submits)
+
+
+def test_rate_limited_last_site_survives_the_return_of_slices_to_a_lossy_aggregator(start_cluster, tmp_path):
+    """Site 2 uploads 104 MB at 1 MB/s, so it meets the loss again after aggregator-0's first exclusion."""
+    workload = Workload(tmp_path / "updates", [1, 2], element_count=26_000_003)
+    options = {"aggregators": 4, "coordinators": 1, "slices": 8, "site_timeout": "10s"}
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, **options)
+    cluster.network.set_mtu(9000)
+    round_number = cluster.open_round(pass_size=1)
+    workload.start_submit(cluster, 1, round_number)
+    wait_until(lambda: count_received_bytes(cluster) >= workload.update_bytes, "upload of site 1")
+    submit = workload.start_submit(cluster, 2, round_number, max_rate="1MB/s")
+    submit.wait_for_bytes_sent(4_000_000)
+    cluster.network.drop_large_link_packets("site-2", cluster.get_listen_ports("aggregator-0"), 4000)
+
+    def has_exclusion_ended():
+        return any("no longer excluded" in line for line in read_coordinator_logs(cluster))
+
+    wait_until(lambda: has_exclusion_ended() or not submit.is_running(), "end of the exclusion", bool, 180)
+    # The failover assigns slices to aggregator-0 again.
+    cluster.kill_nodes("aggregator-1")
+    assert list_failures([submit], 120) == []
 
 
 @pytest.mark.parametrize(("site_count", "slice_count"), [(3, 32), (3, 1), (40, 32)])

@@ -116,6 +116,8 @@ pub struct LeaseTable {
     max_payload_bytes: u64,
     reconnection_time: Duration,
     total_rate: RecentRate,
+    /// The mean number of senders over the time of `total_rate`. Its `bytes` are the senders' seconds.
+    recent_sender_count: RecentRate,
     leases: BTreeMap<SiteId, Lease>,
     demands: Vec<Demand>,
 }
@@ -154,8 +156,11 @@ impl LeaseTable {
         self.now += tick.elapsed;
         self.received_at = if tick.ingress_bytes > 0 { Some(self.now) } else { self.received_at };
         self.total_rate.advance_time(tick.elapsed);
-        let sender_count = demands.iter().filter(|demand| demand.is_sender()).count();
-        let mean_rate = self.total_rate.compute_rate(0) / sender_count as f64;
+        let sender_count = demands.iter().filter(|demand| demand.is_sender()).count() as f64;
+        self.recent_sender_count.bytes += sender_count * tick.elapsed.as_secs_f64();
+        self.recent_sender_count.advance_time(tick.elapsed);
+        // The last senders in a draining queue have shared the recent bytes with those before them.
+        let mean_rate = self.total_rate.compute_rate(0) / sender_count.max(self.recent_sender_count.compute_rate(0));
         let awaited_count = demands.iter().filter(|demand| demand.is_awaited).count();
         for demand in &demands {
             let lease = self.leases.entry(demand.site).or_default();
@@ -376,6 +381,18 @@ mod tests {
         run_for(&mut table, 20_000, &[Some(1), Some(100), Some(100)], LeaseTick { is_throttled: true, ..TICK });
         let waits = table.build_report().waits;
         assert!(matches!(waits[..], [SiteWait { site: SiteId(0), wait_ms: 19_500.., .. }]), "{waits:?}");
+    }
+
+    #[test]
+    fn stop_the_clock_of_the_last_site_in_the_queue_of_a_throttled_aggregator() {
+        let (mut table, tick) = (LeaseTable::default(), LeaseTick { is_throttled: true, ..TICK });
+        for _ in 0..50 {
+            run_for(&mut table, 200, &[vec![Some(0)], vec![Some(100); 8]].concat(), tick);
+            run_for(&mut table, 150, &[vec![Some(0)], vec![None; 8]].concat(), tick);
+            run_for(&mut table, 50, &[vec![Some(400)], vec![None; 8]].concat(), tick);
+        }
+        let wait_time = table.leases[&SiteId(0)].wait_time;
+        assert!(wait_time < Duration::from_millis(400), "the clock ran for {wait_time:?}, beyond the first block");
     }
 
     #[test]

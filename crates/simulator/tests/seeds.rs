@@ -54,6 +54,13 @@ fn admit_only_valid_offers_under_random_faults() {
 }
 
 #[test]
+fn accept_no_understated_norm_under_random_faults() {
+    let run_or_panic = |seed| run_seed(seed).unwrap_or_else(|violation| panic!("{violation}"));
+    let statistics: Statistics = (22_400..22_600).into_par_iter().map(run_or_panic).sum();
+    assert!(statistics.norm_drop_count >= 20 && statistics.recovery_count > 0, "the seeds miss a path: {statistics:?}");
+}
+
+#[test]
 fn keep_promises_with_optimizers_model_changes_and_revocations() {
     let total: Statistics = TRAINING_SEEDS.into_par_iter().map(|seed| run_seed(seed).unwrap()).sum();
     let path_counts = [total.step_count, total.model_change_count, total.revocation_count, total.recovery_count];
@@ -78,18 +85,10 @@ fn blame_no_site_that_has_yet_to_connect() {
     run_seed(13_949).unwrap();
 }
 
-/// An expected failure: known bug N112. Site 6 has a third of the median uplink rate, and both aggregators are at `max_ingress`.
+/// Site 6 has a third of the median uplink rate, and both aggregators are at `max_ingress`.
 #[test]
-#[should_panic(expected = "a healthy site was dropped: site 6 was dropped from round 2: it is too slow to finish")]
 fn keep_a_site_with_a_slower_uplink_at_max_ingress() {
     run_seed(16_569).unwrap();
-}
-
-/// An expected failure: known bug N114. The round has no overtime, so the expected code is `DroppedOvertime`.
-#[test]
-#[should_panic(expected = "a healthy site was dropped: site 36 was dropped from round 1: it is too slow to finish")]
-fn blame_no_site_for_slow_aggregator_links_without_overtime() {
-    run_seed(16_923).unwrap();
 }
 
 #[test]

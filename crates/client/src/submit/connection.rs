@@ -51,8 +51,10 @@ pub(super) struct Liveness {
     is_queued: AtomicBool,
     /// The site's bytes do not arrive, so the aggregator's messages and handshakes do not show that it is reachable.
     is_send_stalled: AtomicBool,
-    /// A connection has been opened during that stall, so small packets pass in both directions.
-    has_reconnected: AtomicBool,
+    /// The ping intervals since the last message, also during that stall.
+    message_tick_count: AtomicI32,
+    /// The connection has a request for a payload that it has yet to write.
+    is_payload_pending: AtomicBool,
 }
 
 fn count_ticks(duration: Duration) -> i32 {
@@ -61,7 +63,9 @@ fn count_ticks(duration: Duration) -> i32 {
 
 impl Liveness {
     pub fn record_tick(&self) {
-        self.silent_tick_count.fetch_add(i32::from(!self.is_queued.load(Ordering::Relaxed)), Ordering::Relaxed);
+        let tick_count = i32::from(!self.is_queued.load(Ordering::Relaxed));
+        self.silent_tick_count.fetch_add(tick_count, Ordering::Relaxed);
+        self.message_tick_count.fetch_add(tick_count, Ordering::Relaxed);
     }
 
     pub fn get_path_tick_count(&self) -> i32 {
@@ -78,12 +82,15 @@ impl Liveness {
         self.has_answered.load(Ordering::Relaxed).then_some(true)
     }
 
+    /// Call it only for an unreachable aggregator. TCP delivers no further ping once the site's acknowledgements are
+    /// lost, so a recent one shows that small packets pass in both directions.
     pub fn are_only_payloads_lost(&self) -> bool {
-        self.is_send_stalled.load(Ordering::Relaxed) && self.has_reconnected.load(Ordering::Relaxed)
+        self.is_send_stalled.load(Ordering::Relaxed)
+            && self.message_tick_count.load(Ordering::Relaxed) <= count_ticks(LATE_PING_TIME)
     }
 
     fn record_connection(&self) {
-        self.has_reconnected.store(self.is_send_stalled.load(Ordering::Relaxed), Ordering::Relaxed);
+        self.is_payload_pending.store(false, Ordering::Relaxed);
         self.record_message();
     }
 
@@ -94,6 +101,7 @@ impl Liveness {
     }
 
     fn record_message(&self) {
+        self.message_tick_count.store(0, Ordering::Relaxed);
         if !self.is_send_stalled.load(Ordering::Relaxed) {
             self.record_answer(Duration::ZERO);
         }
@@ -106,16 +114,23 @@ impl Liveness {
         Ok(path_timeout)
     }
 
-    /// `acknowledged_bytes` is the count of `socket` at its previous ping. The first ping precedes all credit, so it shows nothing.
+    /// `acknowledged_bytes` is the count of `socket` at its first ping, or at its last one without a stall. The first
+    /// ping precedes all credit, so it shows nothing.
     fn record_ping(&self, socket: &TcpStream, acknowledged_bytes: &mut Option<u64>) -> io::Result<()> {
         let info = read_tcp_info(socket)?;
         let Some(previous_bytes) = acknowledged_bytes.replace(info.tcpi_bytes_acked) else { return Ok(()) };
+        let segment_bytes = u64::from(info.tcpi_snd_mss);
+        let written_bytes = info.tcpi_bytes_sent - info.tcpi_bytes_retrans + u64::from(info.tcpi_notsent_bytes);
+        let has_backlog =
+            self.is_payload_pending.load(Ordering::Relaxed) || written_bytes >= info.tcpi_bytes_acked + segment_bytes;
+        // Under a rate limit, a new connection can take seconds to reach its first retransmission timeout.
+        let is_unresolved = has_backlog && self.is_send_stalled.load(Ordering::Relaxed);
         // Small replies pass a path that loses every full segment.
         let is_stalled =
-            info.tcpi_retransmits > 0 && info.tcpi_bytes_acked < previous_bytes + u64::from(info.tcpi_snd_mss);
+            (info.tcpi_retransmits > 0 || is_unresolved) && info.tcpi_bytes_acked < previous_bytes + segment_bytes;
         self.is_send_stalled.store(is_stalled, Ordering::Relaxed);
-        self.has_reconnected.fetch_and(is_stalled, Ordering::Relaxed);
         if is_stalled {
+            *acknowledged_bytes = Some(previous_bytes);
             self.record_path_timeout(socket)?;
         }
         Ok(())
@@ -186,7 +201,7 @@ async fn serve_connection(
     tokio::pin!(reading);
     tokio::select! {
         result = &mut reading => result,
-        result = handle_commands(session, limiter, &mut writer, receiver) => match result {
+        result = handle_commands(session, limiter, &mut writer, receiver, liveness) => match result {
             // A write fails when the aggregator has closed the connection, and its reason may still be unread.
             // It also fails at the TLS key's record limit, and the aggregator's pings then keep `reading` alive.
             Err(Disconnect::Network(error)) => timeout(CLOSE_REASON_TIMEOUT, reading).await.unwrap_or(Err(error.into())),
@@ -222,6 +237,9 @@ async fn read_commands(
         if command == UploadCommand::Ping {
             liveness.record_ping(reader.get_socket(), &mut acknowledged_bytes)?;
         }
+        if matches!(command, UploadCommand::Pull { .. } | UploadCommand::PullLanes { .. }) {
+            liveness.is_payload_pending.store(true, Ordering::Relaxed);
+        }
         liveness.record_message();
         if let UploadCommand::Close(error) = command {
             return Err(Disconnect::Refused(error));
@@ -238,6 +256,7 @@ async fn handle_commands(
     limiter: &RateLimiter,
     writer: &mut FrameWriter,
     mut commands: mpsc::UnboundedReceiver<UploadCommand>,
+    liveness: &Liveness,
 ) -> ConnectionResult<Infallible> {
     let geometry = &session.update.geometry;
     let (mut compression, mut encoder) = (UploadCompression::default(), UploadEncoder::default());
@@ -282,6 +301,7 @@ async fn handle_commands(
         }
         if commands.is_empty() {
             sender.flush_replies().await?;
+            liveness.is_payload_pending.fetch_and(!commands.is_empty(), Ordering::Relaxed);
         }
     }
     Err(io::Error::from(io::ErrorKind::UnexpectedEof).into())

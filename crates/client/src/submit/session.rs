@@ -287,10 +287,12 @@ impl Session {
         for (endpoint, target) in targets.lock().iter() {
             match target.liveness.is_reachable(path_tick_count) {
                 Some(true) => report.reachable_count += 1,
-                Some(false) => report.unreachable.push(endpoint.node.clone()),
+                Some(false) => {
+                    report.unreachable.push(endpoint.node.clone());
+                    report.stalled.extend(target.liveness.are_only_payloads_lost().then(|| endpoint.node.clone()));
+                }
                 None => {}
             }
-            report.stalled.extend(target.liveness.are_only_payloads_lost().then(|| endpoint.node.clone()));
         }
         if let Some(group) = &self.client.ranks {
             group.merge_reports(&mut report);

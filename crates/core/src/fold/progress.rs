@@ -8,7 +8,7 @@ use super::sites::Request;
 use super::snapshot::Snapshot;
 use super::{Context, Load, Slices, TICK_INTERVAL};
 use crate::ids::{SiteId, SliceIndex};
-use crate::lease::{Demand, LeaseTable, LeaseTick};
+use crate::lease::{Demand, LeaseTable, LeaseTick, REPLY_TIMEOUT};
 use crate::protocol::report::{PassProgress, RoundProgress, TimeBreakdown};
 
 /// A longer gap between ticks means that the aggregator itself was paused or starved, which is charged to no site.
@@ -28,6 +28,7 @@ pub(super) struct ProgressMeter {
     /// Resent minus new bytes since the last tick.
     resend_balance: i64,
     times: TimeBreakdown,
+    paused_time: Duration,
 }
 
 impl ProgressMeter {
@@ -55,7 +56,9 @@ impl ProgressMeter {
         Scheduler { meter, .. }: &Scheduler,
         load: Load,
     ) {
-        let elapsed = (context.now - std::mem::replace(&mut self.ticked_at, context.now)).min(MAX_COUNTED_TICK);
+        let gap = context.now - std::mem::replace(&mut self.ticked_at, context.now);
+        let elapsed = gap.min(MAX_COUNTED_TICK);
+        self.paused_time += gap.min(REPLY_TIMEOUT) - elapsed;
         let (demands, limit) = (list_demands(context, snapshot), context.limits.max_ingress);
         let assumed_capacity = limit.map_or(MIN_ASSUMED_CAPACITY, |limit| MIN_ASSUMED_CAPACITY.min(limit as f64));
         let is_busy = meter.rate >= BUSY_FRACTION * meter.peak_rate.max(assumed_capacity);
@@ -118,6 +121,7 @@ impl ProgressMeter {
             leases: self.leases.build_report(),
             faults: context.sites.states.iter().filter_map(|state| Some((state.id, state.fault.clone()?))).collect(),
             times: self.times,
+            paused_ms: self.paused_time.as_millis() as u64,
             received_bytes: self.received_bytes,
             resent_bytes: self.resent_bytes,
             masked_bytes: self.masked_bytes,

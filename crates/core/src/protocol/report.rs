@@ -127,6 +127,10 @@ pub struct RoundProgress {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub square_sums: Vec<(SiteId, f64)>,
     pub times: TimeBreakdown,
+    /// The time that `times` lacks because the aggregator did not run. Each pause counts for at most one sample of its
+    /// rate, so that a single long one does not make it look slow.
+    #[serde(default)]
+    pub paused_ms: u64,
     /// Payload bytes received in this round.
     pub received_bytes: u64,
     /// The part of `received_bytes` that had been received before.
@@ -219,7 +223,7 @@ pub struct SiteReport {
     pub bytes_sent: u64,
     /// The targets that have sent nothing for a few ping intervals, or to which connecting keeps failing.
     pub unreachable: Vec<NodeName>,
-    /// The targets that accept new connections, but acknowledge no full segment.
+    /// Those of them whose pings still arrive, but that acknowledge no full segment.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub stalled: Vec<NodeName>,
     /// How many targets answer.

@@ -48,7 +48,8 @@ impl RateMeter {
             self.is_idle = busy_ms == 0;
         }
         if self.is_saturated {
-            self.incomplete_sample.duration_ms += busy_ms;
+            let paused_ms = if self.is_idle { 0 } else { progress.paused_ms.saturating_sub(previous.paused_ms) };
+            self.incomplete_sample.duration_ms += busy_ms + paused_ms;
             self.incomplete_sample.byte_count += progress.received_bytes.saturating_sub(previous.received_bytes);
         }
         if u128::from(self.incomplete_sample.duration_ms) >= REPLY_TIMEOUT.as_millis() {

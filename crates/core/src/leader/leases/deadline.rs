@@ -59,6 +59,11 @@ impl SiteWait {
 }
 
 impl Observation<'_> {
+    /// Returns whether the aggregator has sites that it does not wait for, and the pongs of all of them are delayed.
+    fn is_link_queued(&self) -> bool {
+        self.report.is_link_suspect && self.report.responsive_count > self.report.awaited_count
+    }
+
     /// Returns whether the aggregator serves several sites, and receives far more than this one's rate for each awaited one.
     fn is_below_fair_share(&self) -> bool {
         let equal_rate = self.wait.recent_rate.saturating_mul(u64::from(self.report.awaited_count));
@@ -151,7 +156,9 @@ impl Review<'_> {
             let is_clearly_slow =
                 |wait: &SiteWait| wait.wait_ms > wait.scale_median_ms(CONTENDED_SLOW_FACTOR) + tolerance_ms;
             // A site that was not found slow at the end of its allowance is not blamed after an overtime.
-            let slow_wait = find_majority(observations, is_clearly_slow).filter(|_| record.is_slow);
+            let is_blamed =
+                record.is_confirmed_slow || record.is_slow && !observations.iter().any(Observation::is_link_queued);
+            let slow_wait = find_majority(observations, is_clearly_slow).filter(|_| is_blamed);
             let slow_cause = slow_wait.filter(|_| overtime_ms == 0 && !is_delay_common).map(describe_slow_site);
             return Some(Violation::Definite(slow_cause.unwrap_or_else(|| {
                 let cause = format!(
@@ -192,7 +199,11 @@ impl Review<'_> {
                 && wait.is_recent_rate_low()
                 && wait.predict_wait_ms(get_pause_ms(wait)) > limit_ms
         };
-        let wait = find_majority(observations, |wait| wait.is_connected && !record.is_suspect() && will_overrun(wait))?;
+        // A stalled path has no rate to extrapolate. The site timeout decides between the site and the aggregator.
+        let is_sending = |wait: &SiteWait| {
+            wait.is_connected && !record.is_suspect() && wait.silent_ms < self.limits.get_stall_timeout_ms()
+        };
+        let wait = find_majority(observations, |wait| is_sending(wait) && will_overrun(wait))?;
         Some(Violation::Provisional(describe_slow_site(wait)))
     }
 }

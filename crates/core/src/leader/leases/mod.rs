@@ -60,8 +60,8 @@ struct SiteRecord {
     unreachable_since: BTreeMap<AggregatorIndex, u64>,
     /// Those of them with which it does exchange small messages.
     lossy_aggregators: BTreeSet<AggregatorIndex>,
-    /// One of those has been excluded in this round.
-    has_caused_exclusion: bool,
+    /// The aggregators that have been excluded in this round while they were among those.
+    excluded_aggregators: BTreeSet<AggregatorIndex>,
     /// It has reached an aggregator since the last of those failures began, so they are not due to its own network.
     has_reached_other: bool,
     /// The aggregators that have long waited for it on an open connection, while it has sent nothing further.

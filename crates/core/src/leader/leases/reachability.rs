@@ -17,7 +17,8 @@ impl SiteRecord {
         let mut failed: BTreeSet<_> = find_indexes(&report.unreachable);
         let stalled = self.stalled_aggregators.iter().copied().filter(|_| report.is_ready_to_send);
         let stalled: Vec<_> = stalled.filter(|&index| failed.insert(index)).collect();
-        self.has_caused_exclusion |= self.lossy_aggregators.iter().any(|&index| aggregators[index].is_excluded());
+        let excluded = self.lossy_aggregators.iter().filter(|&&index| aggregators[index].is_excluded());
+        self.excluded_aggregators.extend(excluded);
         self.lossy_aggregators = find_indexes(&report.stalled);
         self.lossy_aggregators.extend(&stalled);
         let has_new_failure = failed.iter().any(|index| !self.unreachable_since.contains_key(index));
@@ -78,7 +79,7 @@ fn collect_path_failures(
             if !record.lossy_aggregators.contains(&index) {
                 continue;
             }
-            if record.has_caused_exclusion || record.lossy_aggregators.len() > 1 {
+            if record.lossy_aggregators.union(&record.excluded_aggregators).any(|&other| other != index) {
                 failures.repeated_loss_count += 1;
             } else if aggregators[index].delivered_at < *since {
                 failures.loss_age_ms = failures.loss_age_ms.max(Some(age_ms));

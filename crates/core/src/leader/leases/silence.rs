@@ -23,6 +23,11 @@ impl Limits {
     pub(in crate::leader) fn get_timeout_ms(&self) -> u64 {
         self.site_timeout_ms.max(MIN_PRESENT_TIMEOUT_MS)
     }
+
+    /// The other half of the timeout is for the heartbeats that tell a failed aggregator from a failed site.
+    pub(super) fn get_stall_timeout_ms(&self) -> u64 {
+        self.get_timeout_ms() / 2
+    }
 }
 
 impl SiteRecord {
@@ -94,11 +99,10 @@ impl Review<'_> {
         if (is_explained || report.is_congested) && record.is_present(self.limits, now) { 0 } else { silent_ms }
     }
 
-    /// The other half of the timeout is for the heartbeats that tell a failed aggregator from a failed site.
     fn is_path_stalled(&self, record: &SiteRecord, &Observation { aggregator, report, wait }: &Observation) -> bool {
         let started_at = record.progressed_at.max(self.aggregators[aggregator].responsive_since);
         let silent_ms = wait.silent_ms.min(self.clock.get_now() - started_at);
-        wait.is_connected && !report.is_congested && silent_ms >= self.limits.get_timeout_ms() / 2
+        wait.is_connected && !report.is_congested && silent_ms >= self.limits.get_stall_timeout_ms()
     }
 
     fn is_site_responsive(&self, site: SiteId) -> bool {

@@ -9,7 +9,7 @@ use super::shares::{Shares, find_minimum};
 use crate::cluster::Round;
 use crate::geometry::get_length;
 use crate::ids::SliceIndex;
-use crate::leader::aggregators::{Aggregator, Aggregators, MIN_MEASUREMENT_MS, NOISE_FRACTION, Rates};
+use crate::leader::aggregators::{Aggregator, Aggregators, MIN_MEASUREMENT_MS, NOISE_FRACTION, RateMeter, Rates};
 use crate::leader::live::LiveState;
 use crate::protocol::report::RoundProgress;
 
@@ -50,6 +50,14 @@ impl Backlog {
     }
 }
 
+/// An owner that has finished too soon for a measurement has at least its mean rate.
+fn compute_typical_rate(meter: &RateMeter, progress: &RoundProgress, duration_ms: Option<u64>) -> Option<f64> {
+    let busy_ms = progress.times.get_busy_ms();
+    let has_finished = progress.remaining_bytes == 0 && progress.received_bytes > 0 && busy_ms > 0;
+    let mean_rate = has_finished.then(|| 1000.0 * progress.received_bytes as f64 / busy_ms as f64);
+    meter.compute_rates(duration_ms).map(|rates| rates.typical).or(mean_rate)
+}
+
 pub(super) struct LoadShedding {
     pub moves: Moves,
     pub gain_seconds: f64,
@@ -79,10 +87,10 @@ pub(super) fn plan_load_shedding(
     // Until most sites have offered, the rates follow the offers and the downloads.
     (is_any_unused || lagging.peek().is_some() && undecided_count <= NOISE_FRACTION * site_count).then_some(())?;
     let site_seconds =
-        aggregators.compute_median(|meter, p| Some(p.share_bytes as f64 / meter.compute_rates(None)?.typical))?;
+        aggregators.compute_median(|meter, p| Some(p.share_bytes as f64 / compute_typical_rate(meter, p, None)?))?;
     let measured_ms =
         if is_any_unused { 0 } else { (1000.0 * MEASURED_ROUND_FRACTION * site_count * site_seconds) as u64 };
-    let median_rate = aggregators.compute_median(|meter, _| Some(meter.compute_rates(Some(measured_ms))?.typical))?;
+    let median_rate = aggregators.compute_median(|meter, p| compute_typical_rate(meter, p, Some(measured_ms)))?;
     let is_slow = |rates: Rates| rates.peak < (1.0 - NOISE_FRACTION) * median_rate;
     (is_any_unused || lagging.any(|(meter, _)| meter.compute_rates(Some(measured_ms)).is_some_and(is_slow)))
         .then_some(())?;

@@ -224,6 +224,29 @@ fn blame_a_site_that_is_slow_at_one_aggregator_only_if_others_are_faster_there()
 }
 
 #[test]
+fn predict_no_overrun_from_a_stalled_path_while_the_site_sends_to_another_aggregator() {
+    for (silent_ms, expected) in [(0, vec![(2, SLOW_DROP)]), (40_000, vec![])] {
+        let mut harness = Harness::new(8, 2, 2);
+        harness.start_round(None);
+        let (site, remaining_bytes) = (SiteId(2), SHARE_BYTES);
+        let wait = SiteWait { site, is_connected: true, wait_ms: 40_000, median_ms: 100, ..SiteWait::default() };
+        let waits = [
+            SiteWait { silent_ms, sent_bytes: 1000, remaining_bytes, ..wait },
+            SiteWait { sent_bytes: SHARE_BYTES, remaining_bytes, ..wait },
+        ];
+        for (Script { progress, .. }, wait) in harness.scripts.iter_mut().zip(waits) {
+            let leases = &mut progress.leases;
+            (leases.expected_count, leases.responsive_count, leases.awaited_count) = (8, 8, 1);
+            leases.waits = vec![wait];
+        }
+        harness.run_scripted(5, |harness, bytes_sent| {
+            (1..=8).for_each(|site| _ = harness.poll_site(site, SiteReport { bytes_sent, ..SiteReport::default() }))
+        });
+        assert_eq!(harness.list_drops(), expected);
+    }
+}
+
+#[test]
 fn give_the_last_sites_the_overtime_while_the_other_sites_pongs_are_queued() {
     for (pong_delay_ms, upload_seconds, expected) in
         [(0, 280, Some(SLOW_DROP)), (100, 280, None), (100, 2000, Some(OVERTIME_DROP))]
@@ -236,6 +259,18 @@ fn give_the_last_sites_the_overtime_while_the_other_sites_pongs_are_queued() {
             uploads.harness.list_drops(),
             Vec::from_iter(expected.into_iter().flat_map(|code| [(7, code), (8, code)]))
         );
+    }
+}
+
+#[test]
+fn blame_the_last_site_without_overtime_unless_the_other_sites_pongs_are_queued() {
+    for (pong_delay_ms, expected) in [(0, SLOW_DROP), (100, OVERTIME_DROP)] {
+        let mut uploads = Uploads::with_overtime(0);
+        uploads.harness.fixture.offer_updates(1..=8);
+        uploads.run_for(20, |site, _| if site < 8 { Activity::Sending(10) } else { Activity::WithoutCredit });
+        uploads.pong_delay = Duration::from_millis(pong_delay_ms);
+        uploads.run_for(380, |_, _| Activity::Sending(280));
+        assert_eq!(uploads.harness.list_drops(), [(8, expected)]);
     }
 }
 

@@ -266,6 +266,22 @@ fn move_slices_from_degraded_aggregators_and_keep_the_shares_for_the_next_round_
 }
 
 #[test]
+fn move_slices_from_a_mostly_paused_aggregator_although_the_others_finished_at_once() {
+    let mut harness = start_timed_round([1.0; 4]);
+    for Script { progress, .. } in &mut harness.scripts[1..] {
+        (progress.received_bytes, progress.remaining_bytes) = (2 * progress.share_bytes, 0);
+        progress.times.network_ms = 2000;
+    }
+    harness.run_scripted(8, |harness, elapsed_ms| {
+        let progress = &mut harness.scripts[0].progress;
+        progress.received_bytes += progress.share_bytes / 50;
+        progress.times.site_ms += 100;
+        progress.paused_ms = elapsed_ms * 9 / 10;
+    });
+    assert_eq!(harness.count_slices()[0], 0);
+}
+
+#[test]
 fn keep_the_slices_of_a_slowed_aggregator_until_it_is_far_behind() {
     let mut harness = start_timed_round([1.0; 4]);
     advance_timed_round(&mut harness, 29);

@@ -357,6 +357,29 @@ fn drop_a_site_whose_payloads_are_lost_only_while_those_of_others_arrive() {
 }
 
 #[test]
+fn exclude_for_one_site_only_the_first_aggregator_that_loses_its_payloads() {
+    for (second_index, expected) in [(1, vec![]), (2, vec![(2, ErrorCode::DroppedUnreachable)])] {
+        let mut harness = start_harness();
+        let lose_payloads = |harness: &mut Harness, index: usize| {
+            harness.run_scripted(35, |harness, elapsed_ms| {
+                harness.send_heartbeats([1, 3]);
+                harness
+                    .poll_site(2, SiteReport { stalled: vec![get_name(index)], ..build_unreachable_report(&[index]) });
+                harness.set_silence(index, &[2], elapsed_ms);
+            });
+            harness.set_silence(index, &[], 0);
+        };
+        lose_payloads(&mut harness, 1);
+        harness.run_scripted(65, |harness, _| harness.send_heartbeats(1..=3));
+        harness.call(&Identity::FIRST_OPERATOR, Request::DrainNode { node: get_name(0) });
+        harness.run_for(REPORT_INTERVAL_MS);
+        assert!(harness.count_slices()[1] > 0);
+        lose_payloads(&mut harness, second_index);
+        assert_eq!((harness.count_slices()[second_index] == 0, harness.list_drops()), (expected.is_empty(), expected));
+    }
+}
+
+#[test]
 fn move_site_range_with_the_first_needed_site_and_wake_only_affected_sites() {
     let mut harness = Harness::new(200, 2, 2);
     harness.start_round(None);
