@@ -51,10 +51,11 @@ def test_object_with_another_header_is_not_the_round(
         assert_same_tensors(load(store.read_object(key)), model)
 
 
-@pytest.mark.parametrize("trigger", ["part", "completion"])
+@pytest.mark.parametrize("trigger", ["creation", "completion"])
 def test_object_that_appears_during_the_upload_is_not_replaced(
     publish_model, store, proxy, tmp_path, trigger
 ):
+    """A withheld part would keep its aggregator's upload permit, which the other command needs."""
     cluster, key = publish_model({"weight": VECTOR}), f"best-{trigger}.safetensors"
     save_file({"weight": 2 * VECTOR}, path := tmp_path / "changed.safetensors")
     cluster.run_command("model", "publish", path).expect_success()

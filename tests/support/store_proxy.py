@@ -13,14 +13,14 @@ from urllib.parse import urlsplit
 class StoreProxy(ThreadingHTTPServer):
     """Like a bucket with Object Lock, it refuses a part without a checksum.
 
-    `faults` has, for "part" and "completion", the functions that answer the next such requests.
+    `faults` has, for "creation", "part" and "completion", the functions that answer the next such requests.
     """
 
     def __init__(self, store_endpoint):
         super().__init__(("127.0.0.1", 0), _Request)
         self.store_address = urlsplit(store_endpoint).netloc
         self.endpoint = f"http://127.0.0.1:{self.server_port}"
-        self.faults = {"part": [], "completion": []}
+        self.faults = {"creation": [], "part": [], "completion": []}
         self.is_down = False
         self.removed_headers = {"transfer-encoding"}
         self.expired_key = None
@@ -36,6 +36,7 @@ class _Request(BaseHTTPRequestHandler):
     def answer_request(self):
         self.body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         kind = {"PUT": "part", "POST": "completion"}.get(self.command) if "uploadId=" in self.path else None
+        kind = kind or ("creation" if self.command == "POST" else None)
         checksum = base64.b64encode(hashlib.md5(self.body).digest()).decode()
         with contextlib.suppress(ConnectionError):
             if self.server.is_down:
@@ -47,7 +48,7 @@ class _Request(BaseHTTPRequestHandler):
             elif faults := self.server.faults.get(kind):
                 faults.pop(0)(self)
             else:
-                self.server.upload_count += self.command == "POST" and kind is None
+                self.server.upload_count += kind == "creation"
                 self.send_reply(*self.forward_request())
 
     do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = answer_request  # noqa: N815
