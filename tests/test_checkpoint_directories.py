@@ -176,6 +176,43 @@ def test_fetch_beside_a_pickled_variant_is_refused(cluster, tmp_path, name):
     cluster.run_command("fetch", tmp_path).expect_success()
 
 
+@pytest.mark.parametrize(
+    ("loaded_name", "other_name"),
+    [
+        ("pytorch_model.bin", "update.safetensors"),
+        ("pytorch_model-00001-of-00002.bin", "model.fp16.safetensors"),
+        ("pytorch_model.fp16.bin", "model.safetensors"),
+    ],
+)
+def test_fetch_is_refused_if_a_library_would_load_a_pickle_instead(
+    cluster, tmp_path, loaded_name, other_name
+):
+    save_in_order(tmp_path, {other_name: MODEL})
+    for name in ("config.json", loaded_name):
+        (tmp_path / name).touch()
+    cluster.run_command("fetch", tmp_path).expect_error(EXIT_USAGE, loaded_name)
+    (tmp_path / loaded_name).rename(tmp_path / "training_args.bin")
+    cluster.run_command("fetch", tmp_path).expect_success()
+
+
+@pytest.mark.parametrize("output_name", ["", "adapter_model.safetensors"])
+def test_adapter_that_is_saved_after_an_unchanged_fetch_is_refused(start_cluster, tmp_path, output_name):
+    adapter, directory = {"base_model.model.lora_A.weight": VECTOR}, tmp_path / "site"
+    cluster = publish_model(start_cluster, tmp_path, adapter)
+    directory.mkdir()
+    save_file(adapter, directory / "adapter_model.safetensors")
+    cluster.run_command("fetch", directory).expect_success()
+    for seconds, name in enumerate(["README.md", "adapter_model.safetensors", "adapter_config.json"], 1):
+        (directory / name).touch()
+        os.utime(directory / name, (seconds, seconds))
+    assert cluster.run_command("fetch", directory / output_name).expect_success()["bytes_received"] == 0
+    (directory / "trained").mkdir()
+    save_file(adapter, path := directory / "trained/adapter_model.safetensors")
+    os.utime(path, (2**32, 2**32))
+    result = cluster.submit_update(1, directory, cluster.open_round([1], min_sites=1))
+    result.expect_error(EXIT_USAGE, "trained/adapter_model.safetensors is newer")
+
+
 def test_earlier_saves_and_training_state_are_ignored(start_cluster, tmp_path):
     cluster, directory = publish_model(start_cluster, tmp_path, MODEL), tmp_path / "site"
     trained = {name: 2 * tensor for name, tensor in MODEL.items()}

@@ -1,6 +1,7 @@
 """Update and output files: each supported kind works, and each defect is named before any upload."""
 
 import json
+import os
 import pickle
 import struct
 import zipfile
@@ -151,8 +152,9 @@ def test_any_checkpoint_split_gives_the_same_bits(start_cluster, tmp_path):
     models = {site: generate_model(site) for site in range(1, 5)}
     paths = save_models(tmp_path, {1: models[1]})
     paths |= {site: save_checkpoint(tmp_path / f"split-{site}", models[site], site) for site in (2, 3, 4)}
-    # The index decides: a file that it does not list is ignored.
+    # The index decides: an earlier file that it does not list is ignored.
     save_file(models[1], paths[3] / "model-00001-of-00001.safetensors")
+    os.utime(paths[3] / "model-00001-of-00001.safetensors", (1, 1))
     cluster = start_cluster(paths[4], paths)
     round_number = cluster.run_round(paths)
     expected = compute_model_mean(models, dict.fromkeys(models, 1))

@@ -10,7 +10,7 @@ use shardfold_core::ids::SliceIndex;
 use shardfold_core::layout::Layout;
 use shardfold_core::protocol::view::Download;
 
-use crate::files::{FLAT_TENSOR_NAME, TensorSet, has_unlisted_shards, is_flat_file};
+use crate::files::{FLAT_TENSOR_NAME, TensorSet, is_flat_file, needs_replacement};
 use crate::parallel::map_parallel;
 use crate::source::{RangeSink, RangeSource, Update};
 
@@ -37,7 +37,7 @@ pub(super) fn has_layout(path: &Path, layout: &Layout) -> bool {
     if is_flat_file(path) {
         return layout.tensors.iter().all(|tensor| tensor.dtype == stored.tensors[0].dtype);
     }
-    stored.compute_id() == layout.compute_id() && stored.metadata == layout.metadata && !has_unlisted_shards(path)
+    stored.compute_id() == layout.compute_id() && stored.metadata == layout.metadata && !needs_replacement(path)
 }
 
 /// Local bytes in the layout of a result.

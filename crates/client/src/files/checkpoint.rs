@@ -23,6 +23,7 @@ const RANK_FILES_STEM: &str = "shard-*-model";
 const PICKLE_STEMS: [&str; 4] = ["pytorch_model", TRANSFORMERS_STEM, PEFT_STEM, DIFFUSERS_STEM];
 const PICKLE_EXTENSIONS: [&str; 3] = ["bin", "pt", "pth"];
 const MODEL_CARD_NAME: &str = "README.md";
+pub(super) const PEFT_WEIGHTS_NAME: &str = "adapter_model.safetensors";
 const PEFT_CONFIG_NAME: &str = "adapter_config.json";
 const TRAINER_DIRECTORY_PREFIX: &str = "checkpoint-";
 const PEFT_TENSOR_PREFIX: &str = "base_model.model.";
@@ -199,10 +200,7 @@ impl CheckpointDirectory {
     pub fn check_later_saves(&self) -> Result<()> {
         let Ok(checkpoint) = self.select_checkpoint() else { return Ok(()) };
         let saved_at = self.get_saved_at(checkpoint);
-        // PEFT saves the model card, and then the weights and the configuration of each adapter. `fetch` writes only weights.
-        let is_last_peft_save = checkpoint.stem == PEFT_STEM
-            && self.get_modified_at(MODEL_CARD_NAME).is_some_and(|started_at| Some(started_at) <= saved_at)
-            && self.get_modified_at(PEFT_CONFIG_NAME).is_none_or(|ended_at| Some(ended_at) >= saved_at);
+        let is_last_peft_save = checkpoint.stem == PEFT_STEM && self.is_last_peft_save();
         let tensor_names = LazyCell::new(|| BTreeSet::from_iter(self.read_tensor_names(checkpoint)));
         for (path, depth) in walk_directories(&self.path) {
             let Ok(directory) = Self::scan(&path) else { continue };
@@ -264,6 +262,13 @@ impl CheckpointDirectory {
         Ok(())
     }
 
+    /// PEFT saves the model card, and then the weights and the configuration of each adapter. `fetch` writes only weights.
+    pub fn is_last_peft_save(&self) -> bool {
+        let saved_at = self.get_modified_at(PEFT_WEIGHTS_NAME);
+        self.get_modified_at(MODEL_CARD_NAME).is_some_and(|started_at| Some(started_at) <= saved_at)
+            && self.get_modified_at(PEFT_CONFIG_NAME).is_none_or(|ended_at| Some(ended_at) >= saved_at)
+    }
+
     fn get_modified_at(&self, name: &str) -> Option<SystemTime> {
         self.path.join(name).metadata().and_then(|status| status.modified()).ok()
     }
@@ -290,18 +295,18 @@ impl CheckpointDirectory {
         let absent = Checkpoint::default();
         let (stem, current) = match self.find_replaced(layout)? {
             Some(checkpoint) => (checkpoint.stem.as_str(), checkpoint),
-            None if let Some(name) = self.file_names.iter().find(|name| is_pickled_variant(name)) => {
-                let cause = format!(
-                    "a library that loads the variant {name} would ignore the result; name the .safetensors file to \
-                     write, or move that file"
-                );
-                return Err(build_file_error(&self.path, cause));
-            }
             None => {
                 let stem = self.infer_stem(is_adapter);
                 (stem, self.checkpoints.iter().find(|checkpoint| checkpoint.stem == stem).unwrap_or(&absent))
             }
         };
+        if let Some(name) = self.file_names.iter().find(|name| is_loaded_instead(name, stem)) {
+            let cause = format!(
+                "a library that loads {name} would ignore the result in {stem}.safetensors; name the .safetensors file \
+                 to write, or move that file"
+            );
+            return Err(build_file_error(&self.path, cause));
+        }
         let has_own_shards = current.is_sharded() && !current.has_tagged_index();
         // PEFT loads no index. For the others, an index is the form after which any kind of save leaves one checkpoint.
         let names = if stem == PEFT_STEM || (current.single_name.is_some() && !has_own_shards) {
@@ -472,10 +477,20 @@ fn is_pickle_name(name: &str) -> bool {
     parts.next().is_some_and(|stem| PICKLE_STEMS.contains(&stem)) && parts.any(|part| PICKLE_EXTENSIONS.contains(&part))
 }
 
-/// Matches `pytorch_model.fp16.bin`, and the shards of such a checkpoint.
-fn is_pickled_variant(name: &str) -> bool {
-    let rest = ["pytorch_model", DIFFUSERS_STEM].into_iter().find_map(|stem| name.strip_prefix(stem));
-    rest.and_then(|rest| rest.strip_suffix(".bin")).is_some_and(|rest| rest.contains('.'))
+/// Returns whether `name` is a library's `.bin` file or shard over which it does not prefer the safetensors of `stem`.
+fn is_loaded_instead(name: &str, stem: &str) -> bool {
+    let Some(name) = name.strip_suffix(".bin") else { return false };
+    let file_name = format!("{name}.safetensors");
+    let name = parse_shard_name(&file_name).unwrap_or(name);
+    let split_variant = |name| str::split_once(name, '.').unwrap_or((name, ""));
+    let ((pickle_base, pickle_variant), (base, variant)) = (split_variant(name), split_variant(stem));
+    // Older releases of transformers put the variant after the shard's number.
+    let pickle_base = pickle_base.split('-').next().unwrap_or_default();
+    // An adapter is loaded on top of a whole model.
+    let is_same_kind = (pickle_base == PEFT_STEM) == (base == PEFT_STEM);
+    let has_library_base = [TRANSFORMERS_STEM, DIFFUSERS_STEM, PEFT_STEM].contains(&base);
+    ["pytorch_model", DIFFUSERS_STEM, PEFT_STEM].contains(&pickle_base)
+        && (!has_library_base || is_same_kind && variant != pickle_variant)
 }
 
 /// Returns `model.fp16` for `model.safetensors.index.fp16.json`.

@@ -67,9 +67,15 @@ pub(crate) fn check_skipped_tensors(path: &Path, layout: &Layout, skipped: &Layo
     Err(build_file_error(path, cause))
 }
 
-/// Returns whether `path` is a directory whose checkpoint has shards that its index does not list.
-pub(crate) fn has_unlisted_shards(path: &Path) -> bool {
-    checkpoint::CheckpointDirectory::scan(path).is_ok_and(|directory| directory.has_unlisted_shards())
+/// Returns whether a fetch must replace the output `path` even if it has the result's values.
+///
+/// That deletes the shards which its index does not list. It also ends a save of PEFT, so that `check_latest_save` takes no
+/// later adapter for a part of it.
+pub(crate) fn needs_replacement(path: &Path) -> bool {
+    let is_adapter_file = path.ends_with(checkpoint::PEFT_WEIGHTS_NAME);
+    let directory = if is_adapter_file { &path.with_file_name(".") } else { path };
+    checkpoint::CheckpointDirectory::scan(directory)
+        .is_ok_and(|directory| directory.has_unlisted_shards() || directory.is_last_peft_save())
 }
 
 pub(crate) fn is_flat_file(path: &Path) -> bool {
