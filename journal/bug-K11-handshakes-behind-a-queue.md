@@ -12,12 +12,15 @@ reports a target as unreachable.
 **Failed attempts.** With only that, the offer arrived after 143 s. The probe that ends a relay discarded its connection to the leader, so the next call was redirected and dialed again. And a
 pipelined request was not relayed, so it was repeated. Both are fixed.
 
-**Still open.** In six traces each of two builds, the offer arrived after 76 s if the site's first completed dial reached the leader (2 runs), and otherwise not within 140 s.
-The site's early timeouts at the leader make it ask a follower to relay. That one request makes the leader hand over, and the site loses its connection in the change, so
-it dials twice more. A probe that also asks whether its peer leads did not help, and was undone: the relayed call itself is redirected during the handover.
-The next thing to try is to discard a timeout that was shorter than the measured round trip, and to hand over only after several relayed requests.
+**Second cause.** The offer then arrived after 76 s if the site's first completed dial reached the leader, and otherwise not within 140 s. The site's early
+timeouts at the leader made it ask a follower to relay. That one request made the leader hand over after 1 s, and the site lost its connection in the change.
+A probe that also asks whether its peer leads did not help, and was undone.
 
-**Test.** `test_site_offers_through_an_uplink_with_a_queue_of_11_seconds` in tests/known_issues/test_link_queues.py is an expected failure again, with its limits unchanged.
-It failed a full run after it had been taken for fixed.
+**Second fix.** Before it asks for the leadership, a follower waits four more round trips of that client's connection, and the leader counts a completed handshake as a contact.
+The client's own probe of the leader arrives in that time. Early timeouts still lead to a relay, which by calculation is faster than another dial.
+Beyond a gateway or a proxy, the follower sees only the last hop's round trip, so such a site can still move the leadership.
+
+**Tests.** In tests/test_link_queues.py: `test_first_dial_that_times_out_in_the_uplink_queue_moves_no_leadership`, and
+`test_site_offers_through_an_uplink_with_a_queue_of_11_seconds` with its limits unchanged. That took 104 to 110 s with its setup in six runs.
 
 **Cost.** One more socket for each address that times out, for up to 60 s. The offer still takes about nine round trips.

@@ -93,6 +93,62 @@ def test_probes_do_not_fill_a_slow_link_between_the_coordinators(cluster, worklo
         workload.run_round(cluster)
 
 
+def drop_large_packets_of_leader_dials(cluster):
+    """With 64 slices, the log entry that accepts a sum exceeds the packet limit of 4,000 bytes."""
+    leader = cluster.get_leader()
+    cluster.network.set_mtu(9000)
+    for follower in set(cluster.list_nodes("coordinator")) - {leader}:
+        cluster.network.drop_large_link_packets(leader, cluster.get_listen_ports(follower), 4000)
+
+
+def test_leader_whose_outgoing_connections_lose_large_packets_hands_over(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, slices=64)
+    cluster.wait_until_healthy()
+    round_number = cluster.open_round()
+    drop_large_packets_of_leader_dials(cluster)
+    assert (
+        list_failures(workload.start_submits(cluster, round_number).values(), COMMAND_TIMEOUT_SECONDS) == []
+    )
+
+
+def test_offer_behind_an_entry_that_cannot_be_replicated_is_not_late(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, slices=64)
+    cluster.wait_until_healthy()
+    drop_large_packets_of_leader_dials(cluster)
+    opened_at = time.monotonic()
+    round_number = cluster.open_round([1, 2], cutoff="6s", pass_size=1)
+    submits = workload.start_submits(cluster, round_number, [1])
+    time.sleep(max(0, opened_at + 3 - time.monotonic()))
+    submits |= workload.start_submits(cluster, round_number, [2])
+    if time.monotonic() > opened_at + 4:
+        pytest.skip("the submit started less than 2 s before the cutoff")
+    workload.check_commit(cluster, round_number, submits)
+
+
+def test_leader_that_drops_new_connections_at_the_cutoff_makes_no_waiting_site_late(cluster, workload):
+    ports, opened_at = cluster.get_listen_ports(cluster.get_leader()), time.monotonic()
+    round_number = cluster.open_round([1, 2], cutoff="9s")
+    submits = workload.start_submits(cluster, round_number, [1])
+    cluster.wait_for_offers(round_number, [1])
+    time.sleep(max(0, opened_at + 4 - time.monotonic()))
+    cluster.network.drop_new_connections(ports)
+    submits |= workload.start_submits(cluster, round_number, [2])
+    if time.monotonic() > opened_at + 5.5:
+        pytest.skip("the fault began less than 3.5 s before the cutoff")
+    workload.check_commit(cluster, round_number, submits)
+
+
+def test_coordinators_on_a_slow_link_elect_a_leader_after_an_outage(cluster):
+    coordinators = cluster.list_nodes("coordinator")
+    ports = [port for node in coordinators for port in cluster.get_listen_ports(node)]
+    cluster.network.limit_shared_link(coordinators, ports, 0.25)
+    for node in coordinators:
+        cluster.network.cut_link(node, ports)
+    time.sleep(10)
+    cluster.network.heal_partitions()
+    cluster.run_command("round", "open", leader_timeout="90s").expect_success()
+
+
 def test_sites_are_served_when_most_cannot_reach_the_leader(cluster, workload):
     round_number = cluster.open_round()
     workload.start_submit(cluster, 1, round_number)

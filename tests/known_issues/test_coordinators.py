@@ -1,7 +1,5 @@
 """Coordinators that are unreachable, that restart, or whose disks are old or hang."""
 
-import time
-
 import pytest
 
 from tests.support.command import EXIT_UNAVAILABLE
@@ -56,19 +54,3 @@ def test_round_is_readable_after_a_restart_with_one_of_two_failure_domains(start
     with check_promise():
         assert result.exit_code == 0
     workload.check_output(output_path)
-
-
-@known_bug("N118", "handshakes fill the coordinators' slow link after an outage", is_race=True)
-def test_coordinators_on_a_slow_link_elect_a_leader_after_an_outage(start_cluster, workload):
-    cluster = start_cluster(workload.model_path, workload.sites, isolated=True)
-    coordinators = cluster.list_nodes("coordinator")
-    ports = [port for node in coordinators for port in cluster.get_listen_ports(node)]
-    cluster.network.limit_shared_link(coordinators, ports, 0.5)
-    for node in coordinators:
-        cluster.network.cut_link(node, ports)
-    time.sleep(10)
-    cluster.network.heal_partitions()
-    result = cluster.run_command("round", "open", leader_timeout="40s")
-    assert result.exit_code in (0, EXIT_UNAVAILABLE), result
-    with check_promise():
-        assert result.exit_code == 0

@@ -170,7 +170,7 @@ pub(crate) struct Dialer {
     configs: Arc<RwLock<ClientConfigs>>,
     proxy_settings: Option<Arc<ProxySettings>>,
     pub uses_private_addresses: bool,
-    class: TrafficClass,
+    pub class: TrafficClass,
     handshake_timer: Arc<HandshakeTimer>,
     /// By host.
     lowest_round_trips: Arc<Mutex<HashMap<String, Duration>>>,
@@ -210,6 +210,31 @@ impl Dialer {
         expected: ExpectedPeer,
         reply_timeout: Duration,
     ) -> io::Result<Connection> {
+        let socket = self.open_socket(address, reply_timeout).await?;
+        self.start_session(socket, address, expected, reply_timeout).await
+    }
+
+    /// The first step of `connect_with_timeout`: the TCP handshake, or a proxy's tunnel.
+    pub async fn open_socket(&self, address: &str, reply_timeout: Duration) -> io::Result<TcpStream> {
+        let address = split_address(address).1;
+        let (proxy, target) = (self.find_proxy(address)?, address.to_owned());
+        let connecting = async move {
+            match proxy {
+                Some(proxy) => Box::pin(proxy.open_tunnel(&target)).await,
+                None => connect_socket(&target).await,
+            }
+        };
+        self.handshake_timer.run_handshake(address, reply_timeout, connecting).await
+    }
+
+    /// The second step of `connect_with_timeout`: the TLS handshake.
+    pub async fn start_session(
+        &self,
+        mut socket: TcpStream,
+        address: &str,
+        expected: ExpectedPeer,
+        reply_timeout: Duration,
+    ) -> io::Result<Connection> {
         let (config, expected_identity) = match (expected, self.configs.read()) {
             (ExpectedPeer::AnyCoordinator, configs) => (configs.coordinator.clone(), None),
             (ExpectedPeer::Coordinator(name), configs) => {
@@ -218,19 +243,10 @@ impl Dialer {
             (ExpectedPeer::Aggregator(name), configs) => (configs.aggregator.clone(), Some(Identity::Aggregator(name))),
         };
         let (server_name, address) = split_address(address);
-        let proxy = self.find_proxy(address)?;
-        let is_relayed = server_name.is_some() || proxy.is_some();
+        let is_relayed = server_name.is_some() || self.find_proxy(address)?.is_some();
         // rustls sends no server name for an IP address.
         let server_name =
             server_name.map_or(Ok(Ipv4Addr::UNSPECIFIED.into()), ServerName::try_from).map_err(io::Error::other)?;
-        let target = address.to_owned();
-        let connecting = async move {
-            match proxy {
-                Some(proxy) => Box::pin(proxy.open_tunnel(&target)).await,
-                None => connect_socket(&target).await,
-            }
-        };
-        let mut socket = self.handshake_timer.run_handshake(address, reply_timeout, connecting).await?;
         let protocols = vec![PROTOCOL_NAME.into(), self.class.get_alpn_name().into()];
         let session = ClientConnection::new_with_alpn(config, server_name, protocols).map_err(convert_tls_error)?;
         let (mut session, mut hello) = (Box::new(rustls::Connection::from(session)), Vec::new());

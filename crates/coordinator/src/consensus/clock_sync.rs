@@ -37,6 +37,7 @@ impl RaftNode {
                     }
                     sleep(SYNC_INTERVAL).await;
                 }
+                self.peers.wait_before_redial().await;
             }
             sleep(SYNC_INTERVAL).await;
         }

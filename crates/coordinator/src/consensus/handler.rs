@@ -68,7 +68,7 @@ impl PeerSession {
                 );
                 *raft_node.leader_address.lock() = caller_address;
                 let is_ignored = raft_node.reachability.lock().is_ignored(&self.peer, Instant::now());
-                ensure!(!is_ignored, "{} cannot connect to {}. Check its firewall.", raft_node.name, self.peer);
+                ensure!(!is_ignored, "{} cannot connect to {}. Check its firewall and MTU.", raft_node.name, self.peer);
                 let response = self.handle_raft_request(raft_node, target, *request).await?;
                 if is_state_confirmed && matches!(response, PeerResponse::Appended(Ok(_))) {
                     raft_node.confirm_log().await;
@@ -97,6 +97,9 @@ impl PeerSession {
                 Ok(PeerResponse::Report { report, members, continuity: Some(raft_node.get_own_continuity()) })
             }
             PeerRequest::GetClock => Ok(PeerResponse::Clock(raft_node.clock.get_reading())),
+            PeerRequest::Ping if raft_node.is_lossy(&self.peer) && frame.len() < PROBE_PADDING_BYTES => {
+                bail!("the connections from {} to {} lose large packets.", raft_node.name, self.peer)
+            }
             PeerRequest::Ping => Ok(PeerResponse::Pong),
             PeerRequest::Handover { raft_id, kind, redirected_for } => {
                 self.check_revocation(raft_node)?;

@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shardfold_core::identity::Identity;
+use shardfold_transport::read_round_trip;
+use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -20,8 +22,12 @@ use crate::types::RaftId;
 const MIN_REDIRECT_GAP: Duration = Duration::from_secs(2);
 /// Longer than a client waits for a silent address in its first attempts.
 const MAX_REDIRECT_GAP: Duration = Duration::from_secs(15);
-/// The time that the second redirected client gets to reach the leader.
-const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(1);
+/// The time that a redirected or relayed client gets to reach the leader, beside `ARRIVAL_ROUND_TRIP_COUNT`.
+const MIN_ARRIVAL_TIMEOUT: Duration = Duration::from_secs(1);
+/// One more than the redirect and the handshakes take. The client's earlier timeouts may be shorter than its round trip.
+const ARRIVAL_ROUND_TRIP_COUNT: u32 = 4;
+/// A client can inflate its round trip.
+const MAX_ARRIVAL_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The identities that dial public addresses.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -40,7 +46,21 @@ impl ClientKind {
     }
 }
 
-/// When this coordinator last had a request from each kind of client, or became the leader if that is later.
+/// A client that this follower has redirected, or whose request it has relayed.
+#[derive(Clone, Copy)]
+struct ForwardedClient {
+    kind: ClientKind,
+    arrival_timeout: Duration,
+}
+
+impl ForwardedClient {
+    fn new(kind: ClientKind, socket: &TcpStream) -> Self {
+        let path_time = read_round_trip(socket).unwrap_or_default() * ARRIVAL_ROUND_TRIP_COUNT;
+        Self { kind, arrival_timeout: MAX_ARRIVAL_TIMEOUT.min(MIN_ARRIVAL_TIMEOUT + path_time) }
+    }
+}
+
+/// When this coordinator last had a connection or a request from each kind of client, or became the leader if that is later.
 struct Contacts {
     site_at: Instant,
     operator_at: Instant,
@@ -64,17 +84,18 @@ impl Contacts {
 pub struct ClientTraffic {
     contacts: Mutex<Contacts>,
     /// Changes with each redirect to a known leader.
-    redirects: watch::Sender<ClientKind>,
+    redirects: watch::Sender<ForwardedClient>,
     /// Changes with each request that is relayed to the leader.
-    relays: watch::Sender<ClientKind>,
+    relays: watch::Sender<ForwardedClient>,
 }
 
 impl Default for ClientTraffic {
     fn default() -> Self {
+        let client = ForwardedClient { kind: ClientKind::Site, arrival_timeout: MIN_ARRIVAL_TIMEOUT };
         Self {
             contacts: Mutex::new(Contacts::new(Instant::now())),
-            redirects: watch::Sender::new(ClientKind::Site),
-            relays: watch::Sender::new(ClientKind::Site),
+            redirects: watch::Sender::new(client),
+            relays: watch::Sender::new(client),
         }
     }
 }
@@ -84,19 +105,19 @@ impl ClientTraffic {
         *self.contacts.lock() = Contacts::new(Instant::now());
     }
 
-    pub fn record_request(&self, kind: ClientKind) {
+    pub fn record_contact(&self, kind: ClientKind) {
         match kind {
             ClientKind::Site => self.contacts.lock().site_at = Instant::now(),
             ClientKind::Operator => self.contacts.lock().operator_at = Instant::now(),
         }
     }
 
-    pub fn record_relay(&self, kind: ClientKind) {
-        self.relays.send_replace(kind);
+    pub fn record_relay(&self, kind: ClientKind, socket: &TcpStream) {
+        self.relays.send_replace(ForwardedClient::new(kind, socket));
     }
 
-    pub fn record_redirect(&self, kind: ClientKind) {
-        self.redirects.send_replace(kind);
+    pub fn record_redirect(&self, kind: ClientKind, socket: &TcpStream) {
+        self.redirects.send_replace(ForwardedClient::new(kind, socket));
     }
 }
 
@@ -115,19 +136,20 @@ impl RaftNode {
             if timeout(MAX_REDIRECT_GAP, redirects.changed()).await.is_err() {
                 continue;
             }
-            let kind = *redirects.borrow();
-            sleep(ARRIVAL_TIMEOUT).await;
+            let ForwardedClient { kind, arrival_timeout } = *redirects.borrow();
+            sleep(arrival_timeout).await;
             self.request_handover(kind, started_at.elapsed()).await;
         }
     }
 
     /// A client asks for a relay only after a timeout at the leader, and may then finish without another redirect.
+    /// It also dials the leader again at once, and that connection counts as a contact.
     async fn follow_relays(&self) {
         let mut relays = self.client_traffic.relays.subscribe();
         while relays.changed().await.is_ok() {
-            let kind = *relays.borrow();
-            sleep(ARRIVAL_TIMEOUT).await;
-            self.request_handover(kind, MIN_REDIRECT_GAP + ARRIVAL_TIMEOUT).await;
+            let ForwardedClient { kind, arrival_timeout } = *relays.borrow();
+            sleep(arrival_timeout).await;
+            self.request_handover(kind, MIN_REDIRECT_GAP + arrival_timeout).await;
         }
     }
 

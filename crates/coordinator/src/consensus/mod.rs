@@ -14,6 +14,7 @@ mod reachability;
 mod relay;
 mod startup;
 
+use std::collections::BTreeSet;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -59,6 +60,7 @@ pub struct RaftNode {
     /// The address of the last leader that this coordinator knows. Its own files may not list that one.
     leader_address: Mutex<Option<String>>,
     reachability: Mutex<reachability::Reachability>,
+    lossy_voters: Mutex<BTreeSet<NodeName>>,
     relay_pool: relay::RelayPool,
 }
 
@@ -78,6 +80,7 @@ impl RaftNode {
             is_disk_hung: AtomicBool::new(false),
             leader_address: Mutex::default(),
             reachability: Mutex::default(),
+            lossy_voters: Mutex::default(),
             relay_pool: Default::default(),
         }
     }

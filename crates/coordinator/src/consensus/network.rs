@@ -1,7 +1,9 @@
 //! openraft's network, over the calls between coordinators.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
@@ -11,18 +13,36 @@ use openraft::raft::{
 };
 use openraft::{AnyError, RaftNetworkFactory, RaftNetworkV2};
 use shardfold_core::ids::RoundId;
+use tokio::sync::Mutex;
+use tokio::time::timeout;
 
 use super::peer::{PeerClient, PeerRequest, PeerResponse, Peers, RaftRequest};
 use crate::storage::Storage;
 use crate::types::{Member, RaftId, Snapshot, Types, Vote};
 
 const SNAPSHOT_CHUNK_BYTES: usize = 1 << 20;
+/// Longer than the time between two campaigns. A connection from an earlier election may be dead.
+const MAX_VOTE_IDLE_TIME: Duration = Duration::from_secs(2);
 
 type CallResult<T> = Result<T, RPCError<Types>>;
 
+/// The client for the votes of one peer, and the time of its last response.
+///
+/// openraft creates a client for each request and never cancels one. A handshake for each would fill a slow link, on
+/// which no response then arrives before the next campaign.
+type VoteClient = Arc<Mutex<Option<(PeerClient, Instant)>>>;
+
 pub struct Network {
-    pub peers: Arc<Peers>,
-    pub storage: Storage,
+    peers: Arc<Peers>,
+    storage: Storage,
+    /// By address.
+    vote_clients: HashMap<String, VoteClient>,
+}
+
+impl Network {
+    pub fn new(peers: Arc<Peers>, storage: Storage) -> Self {
+        Self { peers, storage, vote_clients: HashMap::new() }
+    }
 }
 
 impl RaftNetworkFactory<Types> for Network {
@@ -30,7 +50,8 @@ impl RaftNetworkFactory<Types> for Network {
 
     async fn new_client(&mut self, target: RaftId, member: &Member) -> RaftClient {
         let client = PeerClient::new(self.peers.clone(), member.address.clone());
-        RaftClient { target, name: member.name.clone(), client, storage: self.storage.clone() }
+        let vote_client = self.vote_clients.entry(member.address.clone()).or_default().clone();
+        RaftClient { target, name: member.name.clone(), client, vote_client, storage: self.storage.clone() }
     }
 }
 
@@ -38,17 +59,25 @@ pub struct RaftClient {
     target: RaftId,
     name: String,
     client: PeerClient,
+    vote_client: VoteClient,
     storage: Storage,
+}
+
+/// Evaluates to the payload of the expected `PeerResponse` variant.
+macro_rules! expect_response {
+    ($response:expr, $pattern:pat => $payload:expr) => {
+        match $response {
+            $pattern => $payload,
+            PeerResponse::Refused(reason) => return Err(build_unreachable(reason).into()),
+            _ => return Err(build_unreachable("the response does not match the request").into()),
+        }
+    };
 }
 
 /// Sends a `RaftRequest`, and evaluates to the payload of the expected `PeerResponse` variant.
 macro_rules! call_raft {
     ($client:expr, $option:expr, $request:expr, $pattern:pat => $payload:expr) => {
-        match $client.send_request($request, &$option).await? {
-            $pattern => $payload,
-            PeerResponse::Refused(reason) => return Err(build_unreachable(reason).into()),
-            _ => return Err(build_unreachable("the response does not match the request").into()),
-        }
+        expect_response!($client.send_request($request, &$option).await?, $pattern => $payload)
     };
 }
 
@@ -69,6 +98,23 @@ impl RaftClient {
             after = last.key;
             call_raft!(self, option, RaftRequest::HistoryRows(rows), PeerResponse::HistoryStored(_) => ());
         }
+    }
+
+    /// Sends a vote or a pre-vote once the previous one has ended, and on its connection.
+    async fn request_vote(&mut self, request: RaftRequest, option: RPCOption) -> CallResult<VoteResponse<Types>> {
+        let locking = timeout(option.hard_ttl(), self.vote_client.clone().lock_owned());
+        let mut shared = locking.await.map_err(|_| build_unreachable("an earlier vote request has no response"))?;
+        if let Some((client, _)) = shared.take().filter(|(_, used_at)| used_at.elapsed() < MAX_VOTE_IDLE_TIME) {
+            self.client = client;
+        }
+        let result = self.send_request(request, &option).await;
+        if result.is_err() {
+            self.client.peers.wait_before_redial().await;
+        }
+        let response = result?;
+        let unconnected = PeerClient::new(self.client.peers.clone(), self.client.address.clone());
+        *shared = Some((std::mem::replace(&mut self.client, unconnected), Instant::now()));
+        Ok(expect_response!(response, PeerResponse::Voted(response) => response))
     }
 
     /// A snapshot's `soft_ttl` is above the timeout of a call, so its chunks stay on one connection.
@@ -114,11 +160,11 @@ impl RaftNetworkV2<Types> for RaftClient {
     }
 
     async fn vote(&mut self, request: VoteRequest<Types>, option: RPCOption) -> CallResult<VoteResponse<Types>> {
-        Ok(call_raft!(self, option, RaftRequest::Vote(request), PeerResponse::Voted(response) => response))
+        self.request_vote(RaftRequest::Vote(request), option).await
     }
 
     async fn pre_vote(&mut self, request: VoteRequest<Types>, option: RPCOption) -> CallResult<VoteResponse<Types>> {
-        Ok(call_raft!(self, option, RaftRequest::PreVote(request), PeerResponse::Voted(response) => response))
+        self.request_vote(RaftRequest::PreVote(request), option).await
     }
 
     async fn transfer_leader(

@@ -22,7 +22,9 @@ use shardfold_core::identity::Identity;
 use shardfold_core::ids::{NodeName, Version};
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::view::NodeState;
-use shardfold_transport::{ExpectedPeer, FrameReader, FrameWriter, MAX_CONTROL_MESSAGE_BYTES, TlsContext};
+use shardfold_transport::{
+    ExpectedPeer, FrameReader, FrameWriter, MAX_CONTROL_MESSAGE_BYTES, TlsContext, apply_jitter,
+};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
@@ -37,6 +39,9 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_BYTES_PER_SECOND: f64 = 250e3;
 /// More than a jumbo frame, and less than TCP's initial window.
 pub(super) const PROBE_PADDING_BYTES: usize = 10_000;
+/// The pause after a failed call is up to this many round trips of the last TCP handshake.
+const BACKOFF_ROUND_TRIP_COUNT: u32 = 6;
+const MAX_BACKOFF: Duration = Duration::from_secs(15);
 /// A peer is down once its last reply is this old.
 const REPLY_LIFETIME: Duration = Duration::from_millis(2500);
 
@@ -194,6 +199,13 @@ impl Peers {
             replies: Mutex::default(),
             logged_refusals: Mutex::default(),
         }
+    }
+
+    /// Follows a failed call that is repeated on a new connection. Handshakes that time out in the queue of a slow link
+    /// would otherwise keep it full. A partition does not raise the round trip, so its end is noticed as soon.
+    pub(super) async fn wait_before_redial(&self) {
+        let delay = MAX_BACKOFF.min(self.tls.get_dial_round_trip() * BACKOFF_ROUND_TRIP_COUNT);
+        tokio::time::sleep(apply_jitter(delay)).await;
     }
 
     /// Logs each reason once.

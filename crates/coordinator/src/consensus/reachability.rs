@@ -3,20 +3,24 @@
 //! Raft needs only the leader's outgoing connections, so it would keep a leader that no site or aggregator can reach.
 //! Each coordinator therefore dials the other voters, and ignores one that it cannot dial if a majority remains.
 //!
+//! Log entries travel on the connections that the leader dials. If those lose large packets, the leader refuses that
+//! voter's pings, so that the same rule replaces it.
+//!
 //! A leader that reaches a minority also sends it no entries, which would keep it from voting in a majority of the others.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use openraft::LogIdOptionExt;
 use shardfold_core::ids::NodeName;
 use shardfold_core::protocol::view::NodeState;
 use shardfold_transport::apply_jitter;
 
-use super::peer::{PeerClient, PeerRequest};
+use super::peer::{PeerClient, PeerRequest, PeerResponse};
 use super::{RaftNode, get_metrics};
 use crate::types::{Member, Raft};
 
@@ -25,8 +29,12 @@ const PING_INTERVAL: Duration = Duration::from_millis(250);
 const REACHABLE_AGE: Duration = Duration::from_secs(1);
 const UNREACHABLE_AGE: Duration = Duration::from_secs(2);
 const CONNECTION_PROBE_INTERVAL: Duration = Duration::from_secs(2);
-/// Padded probes must not fill a slow link, so they are rare and go only to the leader.
+/// A voter that does not lead is probed in one of this many intervals. Handshakes are most of the idle traffic.
+const FOLLOWER_PROBE_PERIOD: u32 = 4;
+/// Padded probes must not fill a slow link, so they are rare and go only to the leader, or from it to a stalled voter.
 const PADDED_PROBE_INTERVAL: Duration = Duration::from_secs(12);
+/// A voter is stalled if it lacks entries, and acknowledges none for this long.
+const REPLICATION_STALL_TIME: Duration = Duration::from_secs(1);
 /// After this many failed probes in a row, only a ping on a new connection counts. After as many padded ones, none does.
 const MAX_CONNECTION_FAILURE_COUNT: u32 = 2;
 
@@ -66,7 +74,7 @@ impl RaftNode {
                 _ = interval.tick() => {
                     for Member { name, address } in self.update_voters(raft) {
                         if pinged_names.insert(name.clone()) {
-                            pings.push(self.ping_voter(name, address));
+                            pings.push(self.ping_voter(raft, name, address));
                         }
                     }
                     self.update_minority(raft);
@@ -96,34 +104,57 @@ impl RaftNode {
     }
 
     /// Returns `name` once it is no longer a voter.
-    async fn ping_voter(&self, name: NodeName, address: String) -> NodeName {
-        let (failure_count, is_lossy) = (AtomicU32::new(0), AtomicBool::new(false));
+    async fn ping_voter(&self, raft: &Raft, name: NodeName, address: String) -> NodeName {
+        let failure_count = AtomicU32::new(0);
         tokio::select! {
-            name = self.send_pings(name, &address, &failure_count, &is_lossy) => name,
-            never = self.probe_large_packets(&address, &is_lossy) => match never {},
+            () = self.send_pings(&name, &address, &failure_count) => {}
+            never = self.probe_large_packets(raft, &name, &address) => match never {},
             never = self.probe_connections(&address, &failure_count) => match never {},
         }
+        self.lossy_voters.lock().remove(&name);
+        name
     }
 
     /// Counts the consecutive failures of new connections. A stateful firewall spares established ones.
     async fn probe_connections(&self, address: &str, failure_count: &AtomicU32) -> Infallible {
+        let mut interval_index = rand::random_range(0..FOLLOWER_PROBE_PERIOD);
         loop {
-            let has_failed = failure_count.load(Ordering::Relaxed) > 0;
-            tokio::time::sleep(if has_failed { PING_INTERVAL } else { CONNECTION_PROBE_INTERVAL }).await;
-            match PeerClient::new(self.peers.clone(), address.into()).call_peer(&PeerRequest::Ping).await {
-                Ok(_) => failure_count.store(0, Ordering::Relaxed),
-                Err(_) => _ = failure_count.fetch_add(1, Ordering::Relaxed),
+            tokio::time::sleep(CONNECTION_PROBE_INTERVAL).await;
+            interval_index = (interval_index + 1) % FOLLOWER_PROBE_PERIOD;
+            if interval_index != 0 && !self.is_leader_address(address) {
+                continue;
+            }
+            // At the limit the pings dial, and the first that succeeds resets the count.
+            while failure_count.load(Ordering::Relaxed) < MAX_CONNECTION_FAILURE_COUNT {
+                if PeerClient::new(self.peers.clone(), address.into()).call_peer(&PeerRequest::Ping).await.is_ok() {
+                    failure_count.store(0, Ordering::Relaxed);
+                    break;
+                }
+                failure_count.fetch_add(1, Ordering::Relaxed);
+                tokio::time::sleep(PING_INTERVAL).await;
+                self.peers.wait_before_redial().await;
             }
         }
     }
 
-    /// Sets `is_lossy` while the voter answers small messages and no large ones, which a small MTU causes.
-    async fn probe_large_packets(&self, address: &str, is_lossy: &AtomicBool) -> Infallible {
+    fn is_leader_address(&self, address: &str) -> bool {
+        self.find_remote_leader().is_some_and(|leader| leader.address == address)
+    }
+
+    /// Returns whether the voter `name` answers small messages and no large ones, which a small MTU causes.
+    pub(super) fn is_lossy(&self, name: &str) -> bool {
+        self.lossy_voters.lock().contains(name)
+    }
+
+    async fn probe_large_packets(&self, raft: &Raft, name: &NodeName, address: &str) -> Infallible {
         loop {
             tokio::time::sleep(apply_jitter(PADDED_PROBE_INTERVAL)).await;
-            let is_leader = self.find_remote_leader().is_some_and(|leader| leader.address == address);
-            if is_leader || is_lossy.load(Ordering::Relaxed) {
-                is_lossy.store(self.are_large_packets_lost(address).await, Ordering::Relaxed);
+            let is_probe_needed =
+                self.is_leader_address(address) || self.is_lossy(name) || is_replication_stalled(raft, name).await;
+            if !is_probe_needed || !self.are_large_packets_lost(address).await {
+                self.lossy_voters.lock().remove(name);
+            } else if self.lossy_voters.lock().insert(name.clone()) {
+                tracing::warn!("the connections to {name} at {address} lose large packets. Check the MTU of the path.");
             }
         }
     }
@@ -141,27 +172,44 @@ impl RaftNode {
         true
     }
 
-    async fn send_pings(
-        &self,
-        name: NodeName,
-        address: &str,
-        failure_count: &AtomicU32,
-        is_lossy: &AtomicBool,
-    ) -> NodeName {
+    /// Returns once `name` is no longer a voter.
+    async fn send_pings(&self, name: &str, address: &str, failure_count: &AtomicU32) {
         let mut client = PeerClient::new(self.peers.clone(), address.into());
         loop {
-            if failure_count.load(Ordering::Relaxed) >= MAX_CONNECTION_FAILURE_COUNT {
+            let is_probe = failure_count.load(Ordering::Relaxed) >= MAX_CONNECTION_FAILURE_COUNT;
+            if is_probe {
                 client = PeerClient::new(self.peers.clone(), address.into());
             }
-            let has_answered = client.call_with_hedging(&PeerRequest::Ping, PING_INTERVAL).await.is_ok();
-            match self.reachability.lock().0.get_mut(&name) {
-                None => return name,
-                Some(answered_at) if has_answered && !is_lossy.load(Ordering::Relaxed) => *answered_at = Instant::now(),
+            let result = client.call_with_hedging(&PeerRequest::Ping, PING_INTERVAL).await;
+            if is_probe && result.is_ok() {
+                failure_count.store(0, Ordering::Relaxed);
+            }
+            let has_answered = matches!(result, Ok((_, PeerResponse::Pong))) && !self.is_lossy(name);
+            match self.reachability.lock().0.get_mut(name) {
+                None => return,
+                Some(answered_at) if has_answered => *answered_at = Instant::now(),
                 Some(_) => {}
+            }
+            if result.is_err() {
+                self.peers.wait_before_redial().await;
             }
             tokio::time::sleep(PING_INTERVAL).await;
         }
     }
+}
+
+/// Returns `false` at once unless this coordinator leads and the voter `name` lacks entries.
+async fn is_replication_stalled(raft: &Raft, name: &str) -> bool {
+    let find_missing_index = || {
+        let metrics = get_metrics(raft);
+        let is_voter = |raft_id| metrics.membership_config.get_node(&raft_id).is_some_and(|member| member.name == name);
+        let raft_id = metrics.membership_config.voter_ids().find(|&raft_id| is_voter(raft_id))?;
+        let next_index = metrics.replication.as_ref()?.get(&raft_id)?.next_index();
+        (Some(next_index) <= metrics.last_log_index).then_some(next_index)
+    };
+    let Some(index) = find_missing_index() else { return false };
+    tokio::time::sleep(REPLICATION_STALL_TIME).await;
+    find_missing_index() == Some(index)
 }
 
 #[cfg(test)]

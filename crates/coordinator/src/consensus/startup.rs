@@ -29,7 +29,7 @@ impl RaftNode {
         let ballot = floor.ballot.max(floor.last_log.map(|position| position.ballot).unwrap_or_default());
         log.raise_vote(Vote::new(ballot.term, ballot.raft_id)).await?;
         let (raft_id, config) = (log.get_raft_id(), Arc::new(build_config().validate()?));
-        let network = Network { peers: self.peers.clone(), storage: self.storage.clone() };
+        let network = Network::new(self.peers.clone(), self.storage.clone());
         let raft = Raft::new(raft_id, config, network, log, machine).await?;
         tracing::info!(raft_id, term = floor.ballot.term, "Raft started");
         Ok(&self.running.get_or_init(|| (raft, floor)).0)

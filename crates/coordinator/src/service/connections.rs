@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use shardfold_core::identity::Identity;
@@ -29,6 +30,7 @@ struct Pools {
     members: HashMap<Pool, BTreeMap<u64, CancellationToken>>,
     last_serial: u64,
     displaced_site_count: u64,
+    last_admitted_at: Option<Instant>,
 }
 
 #[derive(Clone)]
@@ -84,6 +86,11 @@ impl ConnectionTable {
         self.pools.lock().members.contains_key(&Pool::Identity(identity))
     }
 
+    /// Returns the time since any peer last completed a handshake.
+    pub fn get_last_admission_age(&self) -> Option<Duration> {
+        self.pools.lock().last_admitted_at.map(|admitted_at| admitted_at.elapsed())
+    }
+
     /// Adds a connection to `pool`. `closed` is cancelled when newer connections displace it.
     pub fn admit_connection(&self, pool: Pool, closed: &CancellationToken) -> PoolEntry {
         let limit = match &pool {
@@ -94,6 +101,7 @@ impl ConnectionTable {
         };
         let mut pools = self.pools.lock();
         pools.last_serial += 1;
+        pools.last_admitted_at = Some(Instant::now());
         let serial = pools.last_serial;
         if pool == Pool::AllSites && pools.members.get(&pool).is_some_and(|members| members.len() >= limit) {
             pools.displaced_site_count += 1;

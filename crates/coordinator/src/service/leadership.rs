@@ -40,6 +40,12 @@ struct Decisions {
     topics: HashMap<Topic, watch::Sender<()>>,
 }
 
+struct Confirmation {
+    interval_ms: Range<UnixMillis>,
+    /// When the last new connection was accepted. `None` without other voters, whose probes dial regularly.
+    accepted_at_ms: Option<UnixMillis>,
+}
+
 pub struct Leadership {
     raft_node: Arc<RaftNode>,
     raft: Raft,
@@ -54,8 +60,8 @@ pub struct Leadership {
     boot_offset_ms: u64,
     /// When a quorum last confirmed the leadership, on the cluster clock.
     confirmed_at_ms: AtomicU64,
-    /// The start and end of each confirmation that `decisions` lacks. Reads must not wait for that lock.
-    confirmations: parking_lot::Mutex<Vec<Range<UnixMillis>>>,
+    /// The confirmations that `decisions` lacks. Reads must not wait for that lock.
+    confirmations: parking_lot::Mutex<Vec<Confirmation>>,
     tick_needed: Notify,
     /// The reads that wait for the next confirmation.
     reads: parking_lot::Mutex<Vec<oneshot::Sender<()>>>,
@@ -123,7 +129,7 @@ impl Leadership {
         let ticks = tokio::spawn(async move { leadership.ended.run_until_cancelled(leadership.run_ticks()).await });
         tokio::select! {
             result = ticks => drop(result.inspect_err(|error| tracing::error!("the leader failed: {error}"))),
-            () = self.confirm_reads() => {}
+            () = self.confirm_reads(connections) => {}
             () = self.prefetch_needed_rounds() => {}
             () = self.wait_for_clock_step() => tracing::info!("restarting the leadership to follow the wall clock"),
             () = self.maintain_membership(connections) => {}
@@ -238,8 +244,11 @@ impl Leadership {
         let mut decisions = self.decisions.lock();
         let state = self.raft_node.storage.machine.read_state();
         let confirmations = std::mem::take(&mut *self.confirmations.lock());
-        for interval_ms in confirmations {
+        for Confirmation { interval_ms, accepted_at_ms } in confirmations {
             decisions.leader.record_confirmation(&state, interval_ms, self.get_time());
+            if let Some(accepted_at_ms) = accepted_at_ms {
+                decisions.leader.record_last_connection(&state, accepted_at_ms);
+            }
         }
         let result = update(&mut decisions, &state, self.get_time());
         if decisions.leader.is_tick_needed(&state) {
@@ -294,7 +303,16 @@ impl Leadership {
     async fn run_ticks(&self) {
         let mut proposals = FuturesUnordered::new();
         let mut finished = Vec::new();
+        let mut applied_index = None;
         loop {
+            // Heartbeats can pass where entries do not, and no site is served while its offer waits behind one.
+            let (last_index, previous_index) = {
+                let receiver = self.raft.metrics();
+                let metrics = receiver.borrow_watched();
+                let index = metrics.last_applied.map(|log_id| log_id.index);
+                (metrics.last_log_index, std::mem::replace(&mut applied_index, index))
+            };
+            let is_log_stalled = applied_index == previous_index && applied_index < last_index;
             let tick = |decisions: &mut Decisions, state: &ClusterState, now_ms| {
                 let started_at = Instant::now();
                 finished.drain(..).for_each(|proposal| decisions.leader.finish_proposal(proposal));
@@ -303,7 +321,7 @@ impl Leadership {
                     self.read_added.notify_one();
                 }
                 // An outage that is not logged yet must remain visible to a successor.
-                if !decisions.leader.is_resuming() {
+                if !decisions.leader.is_resuming() && !is_log_stalled {
                     self.raft_node.clock.record_service(self.confirmed_at_ms.load(Ordering::Relaxed));
                 }
                 actions.changed_topics.iter().for_each(|topic| drop(decisions.topics.remove(topic)));
@@ -358,7 +376,7 @@ impl Leadership {
     }
 
     /// Confirms the leadership once for all the reads that arrived before. Returns when it cannot.
-    async fn confirm_reads(&self) {
+    async fn confirm_reads(&self, connections: &ConnectionTable) {
         let mut receiver = self.raft.server_metrics();
         loop {
             tokio::select! {
@@ -380,7 +398,10 @@ impl Leadership {
                 sleep(RETRY_DELAY).await;
             }
             self.confirmed_at_ms.store(self.raft_node.clock.get_reading().now_ms, Ordering::Relaxed);
-            self.confirmations.lock().push(started_at_ms..self.get_time());
+            let (now_ms, has_peers) = (self.get_time(), self.raft.voter_ids().count() > 1);
+            let admission_age = connections.get_last_admission_age().filter(|_| has_peers);
+            let accepted_at_ms = admission_age.map(|age| now_ms.saturating_sub(age.as_millis() as u64));
+            self.confirmations.lock().push(Confirmation { interval_ms: started_at_ms..now_ms, accepted_at_ms });
             reads.into_iter().for_each(|read| _ = read.send(()));
         }
     }

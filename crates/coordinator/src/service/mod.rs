@@ -305,10 +305,11 @@ impl Service {
         request: &Request,
         attempt: Attempt,
         poll_ms: u64,
+        socket: &tokio::net::TcpStream,
         relay_client: &mut Option<Box<PeerClient>>,
     ) -> Response {
         let kind = identity.and_then(ClientKind::from_identity);
-        kind.inspect(|&kind| self.raft_node.read().client_traffic.record_request(kind));
+        kind.inspect(|&kind| self.raft_node.read().client_traffic.record_contact(kind));
         let response = match request {
             Request::Relay { leader, request } => {
                 Box::pin(self.relay_request(identity, leader, request, attempt, relay_client)).await
@@ -320,8 +321,8 @@ impl Service {
             && identity.is_some_and(|identity| !self.is_revoked(identity))
         {
             match request {
-                Request::Relay { .. } => self.raft_node.read().client_traffic.record_relay(kind),
-                _ => self.raft_node.read().client_traffic.record_redirect(kind),
+                Request::Relay { .. } => self.raft_node.read().client_traffic.record_relay(kind, socket),
+                _ => self.raft_node.read().client_traffic.record_redirect(kind, socket),
             }
         }
         response

@@ -23,7 +23,7 @@ use tokio_util::sync::CancellationToken;
 use super::Service;
 use super::connections::Pool;
 use crate::clock::get_boot_time;
-use crate::consensus::PeerSession;
+use crate::consensus::{ClientKind, PeerSession};
 
 const MAX_ENROLLMENT_BYTES: usize = 16 << 10;
 /// A heartbeat that lists 1,024 unreachable aggregators fits.
@@ -95,6 +95,9 @@ async fn serve_socket(
         let _enrollment_pool = table.admit_connection(Pool::Unauthenticated, closed);
         return serve_requests(connection, service, accepted_at_ms, MAX_ENROLLMENT_BYTES, ENROLLMENT_TIMEOUT).await;
     };
+    if let Some(kind) = ClientKind::from_identity(&identity) {
+        service.get_raft_node().client_traffic.record_contact(kind);
+    }
     let _own_pool = table.admit_connection(Pool::Identity(identity.clone()), closed);
     let (_site_pool, max_bytes) = match identity {
         Identity::Coordinator(name) => {
@@ -134,7 +137,14 @@ async fn serve_requests(
                 match check_hello(service, identity.as_ref(), &reader) {
                     Ok(()) => {
                         service
-                            .handle_remote_request(identity.as_ref(), request, attempt, poll_ms, &mut relay_client)
+                            .handle_remote_request(
+                                identity.as_ref(),
+                                request,
+                                attempt,
+                                poll_ms,
+                                reader.get_socket(),
+                                &mut relay_client,
+                            )
                             .await
                     }
                     Err(error) => Response::Error(error),

@@ -12,6 +12,9 @@ use crate::protocol::view::RoundState;
 
 /// A confirmation across the cutoff that takes this much longer than twice the previous one is an outage.
 const MAX_CONFIRMATION_DELAY_MS: u64 = 250;
+/// The other voters dial the leader every 2 s, so this long without a new connection means that sites cannot connect
+/// either. They replace such a leader before the end of the range, if they can.
+const BLOCKED_LISTENER_MS: Range<u64> = 3000..20_000;
 
 fn find_closing_time(state: &ClusterState) -> Option<UnixMillis> {
     state.get_live_round().filter(|round| round.state == RoundState::Open).map(Round::get_closing_time)
@@ -57,6 +60,22 @@ impl Leader {
             && state.get_live_round().is_some_and(is_affected)
         {
             self.record_stall(state, now_ms.saturating_sub(start));
+        }
+    }
+
+    /// Records when the leader last accepted a connection. Call it after `record_confirmation`, if there are other voters.
+    ///
+    /// A quorum confirms a leader whose host drops new connections until its peers notice. A round that is due to close
+    /// meanwhile stays open for the sites that wait. Only a gap that began before the cutoff counts, so it does close.
+    pub fn record_last_connection(&mut self, state: &ClusterState, accepted_at_ms: UnixMillis) {
+        let now_ms = self.clock.get_wall_time();
+        let gap_ms = now_ms.saturating_sub(accepted_at_ms);
+        if BLOCKED_LISTENER_MS.contains(&gap_ms)
+            && !self.is_resuming()
+            && find_closing_time(state).is_some_and(|time_ms| time_ms <= now_ms + MAX_CONFIRMATION_DELAY_MS)
+            && state.get_live_round().is_some_and(|round| accepted_at_ms < round.cutoff_at_ms)
+        {
+            self.record_stall(state, gap_ms);
         }
     }
 

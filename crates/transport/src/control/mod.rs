@@ -1,5 +1,6 @@
 //! Calls to the coordinators: finds the leader, reuses connections and retries.
 
+mod dialing;
 mod silence;
 
 use std::borrow::Cow;
@@ -47,6 +48,27 @@ const PROTOCOL_REFUSAL: &str =
     concat!("the cluster shares no protocol with shardfold ", env!("CARGO_PKG_VERSION"), "; upgrade the older side");
 
 type Channel = (FrameReader, FrameWriter);
+
+/// The timeouts of one attempt.
+struct AttemptTimer {
+    silence_timeout: Duration,
+    /// The call has time for further attempts, and none has timed out at this address.
+    may_abandon_dial: bool,
+    /// The wait beyond `silence_timeout` while no other coordinator confirmed the leadership.
+    unconfirmed_time: Duration,
+    max_unconfirmed_time: Duration,
+}
+
+impl AttemptTimer {
+    fn new(silence_timeout: Duration) -> Self {
+        Self {
+            silence_timeout,
+            may_abandon_dial: false,
+            unconfirmed_time: Duration::ZERO,
+            max_unconfirmed_time: Duration::MAX,
+        }
+    }
+}
 
 /// Clones share the connections and the knowledge of the leader.
 #[derive(Clone)]
@@ -157,7 +179,7 @@ impl ControlClient {
     ///
     /// Connection failures, redirects and the errors `Unavailable` and `Overloaded` are retried. After `retry_for`
     /// the next failure ends the call with `Unavailable`. Any other `Response::Error` is returned as `Err`. The wait after
-    /// a busy reply does not count toward `retry_for`.
+    /// a busy reply does not count toward `retry_for`, nor that for a leader that another coordinator confirms.
     /// A status without a leader is returned only after every coordinator was asked, and merges their answers.
     pub async fn call(&self, request: &Request, retry_for: Duration) -> Result<Response> {
         Ok(self.call_pipelined(|| Cow::Borrowed(request), None, retry_for).await?.0)
@@ -182,6 +204,10 @@ impl ControlClient {
         let mut leaderless_statuses = Vec::new();
         // The endpoint in the last `NotLeader`, until the next timeout.
         let mut named_leader: Option<Option<usize>> = None;
+        // These callers repeat a failed call at once, so ending an attempt early would only add a handshake.
+        let is_repeated = self.dialer.uses_private_addresses
+            || retry_for.is_zero()
+            || matches!(*build_request(), Request::PollSite { .. });
         let tagger = RequestTagger::default();
         let build_request = || tagger.tag_request(build_request());
         loop {
@@ -193,9 +219,16 @@ impl ControlClient {
             };
             let failure = failures.entry(index).or_default();
             let timeout = INITIAL_SILENCE_TIMEOUT * (1 << failure.timeout_count.min(MAX_TIMEOUT_DOUBLINGS));
+            let max_time = if is_repeated { Duration::MAX } else { remaining_time.saturating_sub(delay) };
+            let timeout = timeout.min(max_time).max(INITIAL_SILENCE_TIMEOUT);
             // Only the leader is worth a long wait. A site that spent it on a stopped coordinator would miss its heartbeats.
             let is_denied = named_leader.is_some_and(|leader| leader != Some(index));
             let timeout = if is_denied { INITIAL_SILENCE_TIMEOUT } else { timeout.max(adaptive_timeout) };
+            let mut timer = AttemptTimer {
+                may_abandon_dial: failure.timeout_count == 0 && remaining_time > timeout,
+                max_unconfirmed_time: max_time.saturating_sub(timeout),
+                ..AttemptTimer::new(timeout)
+            };
             let mut leader_index = None;
             failure.refusal = None;
             let attempted_at = Instant::now();
@@ -205,7 +238,8 @@ impl ControlClient {
             let next_request = next_request.map(|request| wrap_in_relay(Cow::Borrowed(request), &relayed_leader));
             let next_request = next_request.as_deref();
             let channel = failure.channel.take().or(channel);
-            let result = self.attempt_call(&address, channel, &build_attempt, next_request, timeout).await;
+            let result = self.attempt_call(&address, channel, &build_attempt, next_request, &mut timer).await;
+            let late_time = if result.is_err() && !is_repeated { timer.unconfirmed_time } else { Duration::ZERO };
             let is_busy = result.as_ref().is_err_and(|error| get_retry_delay(error).is_some());
             self.state.lock().endpoints[index].is_unreachable = result.is_err() && !is_busy;
             failure.busy_count += u32::from(is_busy);
@@ -215,7 +249,7 @@ impl ControlClient {
                     self.state.lock().has_response = true;
                     self.state.lock().endpoints[index].relays_clients = !is_release_0_3_0(&channel.0);
                     if next_request.is_some() {
-                        next_response = self.read_response(&address, &mut channel.0, timeout).await.ok();
+                        next_response = self.read_response(&address, &mut channel.0, &mut timer).await.ok();
                     }
                     failure.channel = Some(channel).filter(|_| next_request.is_some() == next_response.is_some());
                     Ok(response)
@@ -277,9 +311,9 @@ impl ControlClient {
                 return Err(build_call_error(code, summary, failures));
             }
             let is_untried = !failures.contains_key(&next_index);
-            // Time beyond the backoff and the attempt's timeout is a pause of this process, not an outage.
+            // Time beyond the backoff and the attempt's timeouts is a pause of this process, not an outage.
             let elapsed = std::mem::replace(&mut counted_until, Instant::now()).elapsed();
-            remaining_time = remaining_time.saturating_sub(elapsed.min(delay + timeout));
+            remaining_time = remaining_time.saturating_sub(elapsed.min(delay + timeout + late_time));
             let is_out_of_time = remaining_time.is_zero() && !(is_untried && leader_index == Some(next_index));
             // A redirect to a coordinator that has answered means that it is elected and does not serve.
             if (is_out_of_time || failures.len() == endpoint_count || leader_index.is_some() && !is_untried)
@@ -304,14 +338,16 @@ impl ControlClient {
 
     /// Sends `request` once to the coordinator at `address`, and returns its response unchanged.
     pub async fn call_address(&self, address: &str, request: &Request) -> io::Result<Response> {
-        Ok(self.attempt_call(address, None, &|| Cow::Borrowed(request), None, INITIAL_SILENCE_TIMEOUT).await?.0)
+        let timer = &mut AttemptTimer::new(INITIAL_SILENCE_TIMEOUT);
+        Ok(self.attempt_call(address, None, &|| Cow::Borrowed(request), None, timer).await?.0)
     }
 
     /// Like `call_address`, and sends nothing unless the peer proves that it is `node`.
     pub async fn call_coordinator(&self, node: &NodeSpec, request: &Request) -> io::Result<Response> {
         let address = self.get_address(node);
         let connection = self.dialer.connect(address, ExpectedPeer::Coordinator(node.name.clone())).await?;
-        Ok(self.exchange_messages(address, connection.split(), request, None, MAX_ADAPTIVE_TIMEOUT).await?.0)
+        let timer = &mut AttemptTimer::new(MAX_ADAPTIVE_TIMEOUT);
+        Ok(self.exchange_messages(address, connection.split(), request, None, timer).await?.0)
     }
 
     fn can_relay(&self, follower_index: usize) -> bool {
@@ -337,18 +373,17 @@ impl ControlClient {
         idle_channel: Option<Channel>,
         build_request: &impl Fn() -> Cow<'a, Request>,
         next_request: Option<&Request>,
-        timeout: Duration,
+        timer: &mut AttemptTimer,
     ) -> io::Result<(Response, Channel)> {
         if let Some(channel) = idle_channel {
-            match self.exchange_messages(address, channel, &build_request(), next_request, timeout).await {
+            match self.exchange_messages(address, channel, &build_request(), next_request, timer).await {
                 // The coordinator may have closed the idle connection, which says nothing about its health.
                 Err(error) if error.kind() != io::ErrorKind::TimedOut => {}
                 result => return result,
             }
         }
-        let connection =
-            Box::pin(self.dialer.connect_with_timeout(address, ExpectedPeer::AnyCoordinator, timeout)).await?;
-        self.exchange_messages(address, connection.split(), &build_request(), next_request, timeout).await
+        let connection = Box::pin(self.connect_coordinator(address, timer)).await?;
+        self.exchange_messages(address, connection.split(), &build_request(), next_request, timer).await
     }
 
     /// Leaves the response to `next_request` unread.
@@ -358,21 +393,21 @@ impl ControlClient {
         mut channel: Channel,
         request: &Request,
         next_request: Option<&Request>,
-        timeout: Duration,
+        timer: &mut AttemptTimer,
     ) -> io::Result<(Response, Channel)> {
         // A coordinator of release 0.3.0 refuses a tag, and its hello arrives only with its first response.
         loop {
             let sent = if is_release_0_3_0(&channel.0) { request.split_tag().1 } else { request };
             std::iter::once(sent).chain(next_request).try_for_each(|request| channel.1.queue_message(request))?;
-            run_with_timeout(timeout, "the request", channel.1.flush()).await?;
-            let response = self.read_response(address, &mut channel.0, timeout).await?;
+            run_with_timeout(timer.silence_timeout, "the request", channel.1.flush()).await?;
+            let response = self.read_response(address, &mut channel.0, timer).await?;
             if !matches!(sent, Request::Tagged { .. }) || !is_release_0_3_0(&channel.0) || next_request.is_some() {
                 return Ok((response, channel));
             }
         }
     }
 
-    /// `timeout` applies to each fragment of the response, so that a large one can cross a slow link.
+    /// The silence timeout applies to each fragment of the response, so that a large one can cross a slow link.
     ///
     /// Boxed, so that the large decoder of `Response` is compiled once, not into each calling crate.
     #[inline(never)]
@@ -380,12 +415,12 @@ impl ControlClient {
         &'a self,
         address: &'a str,
         reader: &'a mut FrameReader,
-        timeout: Duration,
+        timer: &'a mut AttemptTimer,
     ) -> BoxFuture<'a, io::Result<Response>> {
-        let timeout = timeout + self.state.lock().added_poll_time;
+        let timeout = timer.silence_timeout + self.state.lock().added_poll_time;
         Box::pin(async move {
             loop {
-                match self.read_fragment(address, reader, timeout).await? {
+                match self.read_fragment(address, reader, timeout, timer).await? {
                     None => {}
                     Some(Response::PollTime(poll_ms)) => {
                         self.state.lock().added_poll_time = Duration::from_millis(poll_ms.saturating_sub(LONG_POLL_MS));

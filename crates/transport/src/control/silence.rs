@@ -4,13 +4,14 @@
 //! leader's kernel acknowledges TCP keepalive probes, and no other coordinator denies the leadership.
 
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use shardfold_core::protocol::control::{Request, Response};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Channel, ControlClient, INITIAL_SILENCE_TIMEOUT, MAX_CONTROL_MESSAGE_BYTES};
+use super::{AttemptTimer, Channel, ControlClient, INITIAL_SILENCE_TIMEOUT, MAX_CONTROL_MESSAGE_BYTES};
 use crate::tls::{KEEPALIVE, run_with_timeout};
 use crate::{Backoff, ExpectedPeer, FrameReader, read_tcp_info, scale_timeout};
 
@@ -29,21 +30,28 @@ impl ControlClient {
         address: &str,
         reader: &mut FrameReader,
         silence_timeout: Duration,
+        timer: &mut AttemptTimer,
     ) -> io::Result<Option<Response>> {
         let reading = reader.read_fragment(MAX_CONTROL_MESSAGE_BYTES);
         if let Ok(result) = timeout(silence_timeout - PROBE_TIMEOUT, reading).await {
             return result;
         }
         SockRef::from(reader.get_socket()).set_tcp_keepalive(&PROBING_KEEPALIVE)?;
-        let result = Box::pin(self.read_late_fragment(address, reader)).await;
+        let result = Box::pin(self.read_late_fragment(address, reader, timer)).await;
         SockRef::from(reader.get_socket()).set_tcp_keepalive(&KEEPALIVE)?;
         result
     }
 
-    async fn read_late_fragment(&self, address: &str, reader: &mut FrameReader) -> io::Result<Option<Response>> {
+    async fn read_late_fragment(
+        &self,
+        address: &str,
+        reader: &mut FrameReader,
+        timer: &mut AttemptTimer,
+    ) -> io::Result<Option<Response>> {
+        let is_confirmed = AtomicBool::new(false);
         let mut denial = std::pin::pin!(async {
             sleep(PROBE_TIMEOUT).await;
-            self.wait_for_denial(address).await
+            self.wait_for_denial(address, &is_confirmed).await
         });
         let started_at = Instant::now();
         let cause = loop {
@@ -61,12 +69,21 @@ impl ControlClient {
             if started_at.elapsed() > scale_timeout(reader.get_socket(), MAX_SILENCE)? {
                 break "its host is reachable";
             }
+            if is_confirmed.load(Ordering::Relaxed) {
+                continue;
+            }
+            let is_overdue = started_at.elapsed() > scale_timeout(reader.get_socket(), Duration::ZERO)?;
+            if is_overdue && timer.unconfirmed_time >= timer.max_unconfirmed_time {
+                break "no other coordinator confirms that it leads";
+            }
+            // Counted in steps, so that a pause of this process costs one at most.
+            timer.unconfirmed_time += PROBE_TIMEOUT;
         };
         Err(io::Error::new(io::ErrorKind::TimedOut, format!("the response timed out, and {cause}")))
     }
 
-    /// Returns once another coordinator answers without naming `address` as the leader.
-    async fn wait_for_denial(&self, address: &str) {
+    /// Returns once another coordinator answers without naming `address` as the leader. `is_confirmed` is set while one names it.
+    async fn wait_for_denial(&self, address: &str, is_confirmed: &AtomicBool) {
         let mut others = self.get_coordinator_addresses();
         others.retain(|other| other != address);
         let mut backoff = QUERY_BACKOFF;
@@ -76,13 +93,17 @@ impl ControlClient {
                     self.dialer.connect_with_timeout(other, ExpectedPeer::AnyCoordinator, INITIAL_SILENCE_TIMEOUT);
                 let mut channel = connecting.await?.split();
                 while self.query_leader(&mut channel).await?.as_deref() == Some(address) {
+                    is_confirmed.store(true, Ordering::Relaxed);
                     sleep(backoff.take_delay()).await;
                 }
                 Ok(())
             };
             match query_until_denial.await {
                 Ok(()) => return,
-                Err(error) => sleep(backoff.take_delay_after(&error)).await,
+                Err(error) => {
+                    is_confirmed.store(false, Ordering::Relaxed);
+                    sleep(backoff.take_delay_after(&error)).await;
+                }
             }
         }
         std::future::pending().await

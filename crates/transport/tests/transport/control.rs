@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use shardfold_core::error::{Error, ErrorCode};
+use shardfold_core::ids::RoundId;
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::view::ClusterStatus;
 use shardfold_core::settings::{NodeRole, NodeSpec};
@@ -60,6 +61,22 @@ async fn skip_a_silent_leader_that_a_follower_still_names() {
     let leader = start_coordinator(&authority, Response::Done);
     let client = ControlClient::new(build_context(&authority, SITE), vec![silent, follower, leader]);
     assert_eq!(client.call(&Request::GetDirectory, RETRY_TIMEOUT).await, Ok(Response::Done));
+}
+
+#[tokio::test]
+async fn abandon_a_dial_before_its_timeout_if_another_coordinator_answers() {
+    let authority = CertificateAuthority::generate().unwrap();
+    // A listener whose backlog is full drops every SYN.
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let listener = socket.listen(0).unwrap();
+    let blocked = listener.local_addr().unwrap();
+    let _queued = tokio::net::TcpStream::connect(blocked).await.unwrap();
+    let addresses = vec![blocked.to_string(), start_coordinator(&authority, Response::Done)];
+    let client = ControlClient::new(build_context(&authority, SITE), addresses);
+    let started_at = std::time::Instant::now();
+    assert_eq!(client.call(&Request::GetDirectory, RETRY_TIMEOUT).await, Ok(Response::Done));
+    assert!(started_at.elapsed() < Duration::from_secs(2), "{:?}", started_at.elapsed());
 }
 
 #[tokio::test]
@@ -163,16 +180,37 @@ async fn wait_for_a_late_response_only_while_no_other_coordinator_leads() {
     assert_eq!(responses, (Ok(Response::Pending), Ok(Response::Done)));
 }
 
-/// An expected failure. The first attempt times out after more than `retry_for`, so no second one may follow.
+/// The first attempt takes all of `retry_for`, so no second one may follow.
 #[tokio::test]
-#[should_panic(expected = "known bug N113")]
 async fn count_the_whole_wait_for_a_late_response() {
     let authority = CertificateAuthority::generate().unwrap();
     let stopped_leader = start_slow_leader(&authority, RETRY_TIMEOUT);
     let client = ControlClient::new(build_context(&authority, SITE), vec![stopped_leader]);
     let error = client.call(&Request::GetDirectory, Duration::from_secs(3)).await.unwrap_err();
     assert_eq!(error.code, ErrorCode::Unavailable);
-    assert!(error.message.contains("the response timed out"), "known bug N113: {error}");
+    assert!(error.message.contains("the response timed out, and no other coordinator confirms"), "{error}");
+}
+
+#[tokio::test]
+async fn wait_beyond_the_timeout_for_a_confirmed_leader_or_a_heartbeat() {
+    let authority = CertificateAuthority::generate().unwrap();
+    let call = async |addresses, request| {
+        let client = ControlClient::new(build_context(&authority, SITE), addresses);
+        client.call(&request, Duration::from_secs(5)).await
+    };
+    let [confirmed, single] = [(); 2].map(|()| start_slow_leader(&authority, Duration::from_secs(8)));
+    let tls = build_context(&authority, Identity::Coordinator("c".into()));
+    let ((listener, follower), redirect) = (bind_loopback(), build_redirect(&confirmed, &confirmed));
+    tokio::spawn(async move {
+        let (mut reader, mut writer) = tls.accept(listener.accept().await?.0).await?.split();
+        while reader.read_message::<Request>(1000).await.is_ok() {
+            writer.send_message(&redirect).await?;
+        }
+        io::Result::Ok(())
+    });
+    let heartbeat = Request::PollSite { round: RoundId(1), known_serial: 0, report: Default::default() };
+    let responses = tokio::join!(call(vec![confirmed, follower], Request::GetDirectory), call(vec![single], heartbeat));
+    assert_eq!(responses, (Ok(Response::Pending), Ok(Response::Pending)));
 }
 
 #[tokio::test]

@@ -320,6 +320,25 @@ fn extend_the_allowance_in_proportion_to_resends() {
 }
 
 #[test]
+fn gap_in_new_connections_postpones_the_closing_for_a_bounded_time() {
+    for (gap_at_cutoff_ms, is_outage) in [(2000, false), (4000, true)] {
+        let mut harness = Harness::new(2, 2, 2);
+        harness.fixture.open_round(crate::protocol::control::RoundOptions { cutoff_ms: 5100, ..build_options(None) });
+        harness.fixture.offer_updates([1]);
+        let accepted_at_ms = harness.fixture.get_round().cutoff_at_ms - gap_at_cutoff_ms;
+        for _ in 0..200 {
+            harness.run_for(200);
+            let Fixture { state, now_ms } = &harness.fixture;
+            harness.leader.record_confirmation(state, *now_ms..*now_ms, *now_ms);
+            harness.leader.record_last_connection(state, accepted_at_ms);
+        }
+        let round = harness.fixture.get_round();
+        assert_ne!(round.state, crate::protocol::view::RoundState::Open);
+        assert_eq!(round.outage_ms >= gap_at_cutoff_ms, is_outage, "outage_ms={}", round.outage_ms);
+    }
+}
+
+#[test]
 fn steady_latency_between_coordinators_is_no_outage() {
     let mut harness = Harness::new(2, 2, 2);
     harness.fixture.open_round(crate::protocol::control::RoundOptions { cutoff_ms: 2100, ..build_options(None) });
