@@ -5,6 +5,15 @@ use std::collections::HashSet;
 use crate::chain::{SumKind, SumName};
 use crate::ids::{RoundId, RoundSet};
 use crate::protocol::assignment::Assignment;
+use crate::protocol::metadata::MetadataHead;
+
+/// The rounds that coordinators would keep if they were restored now, by the head that this aggregator has stored.
+#[derive(Clone, Debug, Default, PartialEq)]
+struct RestorableRounds {
+    kept: RoundSet,
+    /// Another aggregator's head may keep any later round.
+    last_ended: RoundId,
+}
 
 /// What the applied assignments say must stay. Before the first one, everything does.
 #[derive(Clone, Debug, Default)]
@@ -16,12 +25,16 @@ pub struct Retention {
     /// The rounds of `hot_results` and `cold_results`.
     listed_rounds: RoundSet,
     live_names: HashSet<SumName>,
+    live_round: Option<RoundId>,
+    /// `None` before `apply_head`.
+    restorable: Option<RestorableRounds>,
 }
 
 impl Retention {
     /// `live_names` comes from the fold engine that has applied the same `assignment`.
     pub fn apply_assignment(&mut self, assignment: &Assignment, live_names: HashSet<SumName>) {
         self.last_round = assignment.last_round;
+        self.live_round = assignment.round.as_ref().map(|round| round.shape.round);
         if let Some(kept) = &assignment.kept_results {
             self.kept_rounds.clone_from(&kept.rounds);
             self.hot_results = kept.hot_results.iter().copied().collect();
@@ -30,6 +43,26 @@ impl Retention {
         self.listed_rounds = self.hot_results.iter().chain(&self.cold_results).map(|name| name.round.0).collect();
         self.live_names = live_names;
         self.live_names.extend(assignment.step.iter().flat_map(|order| &order.outputs));
+    }
+
+    /// Allows the deletion of the results that `head` does not keep. Returns whether that changes anything.
+    pub fn apply_head(&mut self, head: &MetadataHead) -> bool {
+        let rounds = RestorableRounds { kept: head.rounds.kept.clone(), last_ended: head.get_last_ended_round() };
+        self.restorable.replace(rounds) != self.restorable
+    }
+
+    /// Returns whether only the assignments have given up the result of `round`. A restore would undo that.
+    fn is_deletion_unstored(&self, round: RoundId) -> bool {
+        let is_restorable = |rounds: &RestorableRounds| round > rounds.last_ended || rounds.kept.contains(round.0);
+        !self.kept_rounds.contains(round.0)
+            && self.live_round != Some(round)
+            && self.restorable.as_ref().is_some_and(is_restorable)
+    }
+
+    /// Returns whether `name` is a result that is kept, or that a restore of the coordinators might keep.
+    pub fn is_restorable_result(&self, name: &SumName) -> bool {
+        self.is_kept_result(name)
+            || name.kind != SumKind::Partial && name.round <= self.last_round && self.is_deletion_unstored(name.round)
     }
 
     /// Returns the kept rounds whose sums the leader expects in the reports.
@@ -59,12 +92,13 @@ impl Retention {
     }
 
     pub fn is_garbage(&self, name: &SumName) -> bool {
-        name.round <= self.last_round && !self.is_kept_result(name) && !self.live_names.contains(name)
+        name.round <= self.last_round && !self.is_restorable_result(name) && !self.live_names.contains(name)
     }
 
     /// Returns the oldest of `rounds` whose sums are all garbage.
     pub fn find_garbage_round(&self, rounds: RoundSet) -> Option<RoundId> {
-        let round = RoundId((rounds - &self.kept_rounds).min()?);
+        let round =
+            (rounds - &self.kept_rounds).iter().map(RoundId).find(|&round| !self.is_deletion_unstored(round))?;
         (round <= self.last_round && self.live_names.iter().all(|name| name.round != round)).then_some(round)
     }
 }
@@ -73,6 +107,7 @@ impl Retention {
 mod tests {
     use super::*;
     use crate::protocol::assignment::KeptResults;
+    use crate::protocol::metadata::RoundSets;
 
     #[test]
     fn collect_only_what_the_applied_assignments_prove_unreachable() {
@@ -107,6 +142,16 @@ mod tests {
                     .map(|name| retention.is_garbage(&name)),
                 [false, true, true, false, false, false]
             );
+        }
+
+        for (last_round, kept_rounds, is_expected) in [(1, [1, 1], false), (3, [2, 3], false), (3, [1, 3], true)] {
+            let rounds = RoundSets { kept: kept_rounds.into(), ..Default::default() };
+            let last_round = RoundId(last_round);
+            let head = MetadataHead { last_round, has_last_round_ended: true, rounds, ..Default::default() };
+            assert!(retention.apply_head(&head) && !retention.apply_head(&head));
+            assert_eq!(retention.is_garbage(&deleted), is_expected);
+            assert_eq!(retention.find_garbage_round([1, 2].into()), is_expected.then_some(deleted.round));
+            assert!(retention.is_garbage(&SumName { kind: SumKind::Partial, ..deleted }));
         }
     }
 }

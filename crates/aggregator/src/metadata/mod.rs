@@ -70,6 +70,7 @@ pub async fn mirror_metadata(node: Arc<Node>, timelines: watch::Sender<TimelineI
     };
     (mirror.head, mirror.records) =
         mirror.run_blocking(MetadataFiles::open_directory).await.context("cannot read metadata/")?;
+    allow_deletions(&mirror.node, &mirror.head.clone().unwrap_or_default());
     loop {
         mirror.scrub_files().await;
         let (node, request) = (mirror.node.clone(), Request::PollMetadata(Box::new(mirror.build_position_report())));
@@ -84,7 +85,12 @@ pub async fn mirror_metadata(node: Arc<Node>, timelines: watch::Sender<TimelineI
         if !is_first_head {
             enter_timeline(&node, &timelines, timeline);
         }
-        let result = mirror.store_head(*head).await;
+        let result = mirror.store_head((*head).clone()).await;
+        // A full disk takes the head only after the deletions. Those cannot lose the latest confirmed round.
+        let is_commit_confirmed = head.rounds.committed.max() <= Some(head.last_confirmed_round.0);
+        if result.as_ref().err().is_none_or(|error| is_commit_confirmed && error.is::<io::Error>()) {
+            allow_deletions(&node, &head);
+        }
         enter_timeline(&node, &timelines, timeline);
         if let Err(error) = &result {
             tracing::warn!("cannot store the metadata: {error:#}");
@@ -93,6 +99,16 @@ pub async fn mirror_metadata(node: Arc<Node>, timelines: watch::Sender<TimelineI
             }
         }
         mirror.has_store_failed = result.is_err_and(|error| mirror.has_store_failed || error.is::<io::Error>());
+    }
+}
+
+/// Deletes the results that neither `head` nor the assignments keep.
+fn allow_deletions(node: &Node, head: &MetadataHead) {
+    let state = &mut *node.state.lock();
+    if state.retention.apply_head(head) {
+        state.index.delete_garbage(|name| state.retention.is_garbage(name));
+        node.assignment_signal.send_replace(());
+        node.report_signal.notify_one();
     }
 }
 

@@ -124,7 +124,7 @@ impl Confirmations {
         }
         let timeline = state.get_head_position().timeline;
         let version = if head.position.timeline == timeline { head.position.version } else { Version::default() };
-        let round = RoundId(head.last_round.0.saturating_sub(u64::from(!head.has_last_round_ended)));
+        let round = head.get_last_ended_round();
         self.0.send_if_modified(|heads| {
             if heads.timeline != timeline {
                 *heads = StoredHeads { timeline, ..Default::default() };

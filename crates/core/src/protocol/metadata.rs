@@ -71,6 +71,10 @@ pub(crate) fn expand_opened_rounds(opened: Option<&RoundSet>, last_round: RoundI
 }
 
 impl MetadataHead {
+    pub fn get_last_ended_round(&self) -> RoundId {
+        RoundId(self.last_round.0.saturating_sub(u64::from(!self.has_last_round_ended)))
+    }
+
     pub fn collect_opened_rounds(&self) -> RoundSet {
         expand_opened_rounds(self.opened_rounds.as_ref(), self.last_round)
     }

@@ -1,0 +1,21 @@
+# N138: Aggregators deleted a result before its expiry was stored
+
+**Found by** an independent test of restores, by a model. With `--keep-rounds 1` and an fsync of 50 ms, the coordinators were lost just after a commit.
+After the restore and a plain `recover`, the new round was aborted, and the confirmed one before it was `data_lost`: no model was left.
+Without a slow disk, an expired round was listed as kept, could be pinned, and had no copy.
+
+**Cause.** An aggregator deleted a result as soon as an assignment no longer kept it. Storing the head that has the commit and the
+expiry takes several further requests to the leader. A restore in between returned to a state that kept the deleted round.
+
+**Fix.** An aggregator deletes a result only once its own stored head has ended the round and does not keep it. A recovery that hears from
+that aggregator then knows of the deletion and of the commit that caused it. Until then the result counts as used space.
+
+A full disk can store no head before it deletes something. So if the disk refuses a head, the deletions go ahead once a write quorum has
+stored the head's latest commit. The latest confirmed round is then safe. If the coordinators are lost in that moment, and no other
+aggregator has the head yet, a round that was expired or deleted can still be listed without that copy.
+
+**Rejected.** Holding the expiry back at the leader until it is confirmed: a new leader does not know the last confirmed set of kept rounds.
+
+**Test.** `tests/test_unconfirmed_deletions.py`, whose first test fails without the fix, and the test in `crates/core/src/collect.rs`.
+
+**Cost.** Space is freed one stored head later. If no aggregator can store the head of a commit, the round before it stays until one can.
