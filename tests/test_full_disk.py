@@ -64,6 +64,18 @@ def test_disk_fills_mid_round(start_cluster, workload, full_count, spool_limit):
     workload.check_output(cluster.fetch_round(round_number))
 
 
+def test_command_fails_if_its_standard_output_is_full(cluster, workload):
+    def run_to_full_device(site, *arguments):
+        command = [BINARY, *map(str, arguments), "--json", "--profile", cluster.get_profile(site)]
+        with open("/dev/full", "w") as device:
+            return subprocess.run(command, stdout=device, stderr=subprocess.PIPE, text=True, timeout=60)
+
+    result = run_to_full_device(None, "site", "list")
+    assert result.returncode == EXIT_USAGE and "standard output" in result.stderr, result
+    round_number = cluster.open_round([1], min_sites=1)
+    assert run_to_full_device(1, "submit", workload.paths[1], "--round", round_number).returncode == 0
+
+
 def test_fetch_names_a_full_output_disk(cluster, workload):
     workload.run_round(cluster)
     output_path = cluster.get_output_path()

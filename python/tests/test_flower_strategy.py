@@ -209,6 +209,23 @@ def test_last_mean_is_published_with_its_noise(cluster):
     np.testing.assert_equal(cluster.connect_site(1).fetch_arrays()[1], result)
 
 
+def test_resumed_run_continues_a_round_that_commits_after_its_start(cluster, monkeypatch):
+    operator, grid = cluster.connect_operator(), LocalGrid(cluster, lambda arrays: {})
+    operator.publish(build_ones("student"))
+    round = operator.open_round([1], min_sites=1)["round"]
+    has_listed_rounds, list_rounds = threading.Event(), shardfold.Operator.list_rounds
+
+    def list_rounds_then_commit(self):
+        summaries = list_rounds(self)
+        if not has_listed_rounds.is_set():
+            has_listed_rounds.set()
+            cluster.connect_site(1).submit({"student": 7 * build_ones("student")["student"]}, round)
+        return summaries
+
+    monkeypatch.setattr(shardfold.Operator, "list_rounds", list_rounds_then_commit)
+    assert grid.run_strategy({}, 1) == {"student": 7}
+
+
 def test_run_resumes_from_the_round_before_a_hidden_mean(cluster):
     operator, arrays = cluster.connect_operator(), build_ones("student", "teacher")
     shardfold.run_command("settings", "set", keep_rounds=1, profile=cluster.operator_profile)

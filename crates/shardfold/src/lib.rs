@@ -111,9 +111,12 @@ pub fn run_command_line(arguments: impl IntoIterator<Item = impl Into<OsString>>
     arguments.insert(0, "shardfold".into());
     bench::expand_workload(CommandLine::command, &mut arguments);
     let is_json = arguments.iter().take_while(|argument| *argument != "--").any(|argument| argument == "--json");
-    let output = Output { is_json };
+    let mut output = Output { is_json };
     let result = match CommandLine::try_parse_from(arguments) {
-        Ok(command_line) => run_until_signal(command_line),
+        // The exit code of `submit` is the outcome of the update.
+        Ok(command_line @ CommandLine { command: Command::Submit(_), .. }) => run_until_signal(command_line),
+        Ok(command_line) => run_until_signal(command_line)
+            .and_then(|()| output::check_stdout().inspect_err(|_| output.is_json = false).map_err(Into::into)),
         Err(error) if is_json && error.use_stderr() => {
             let message = error.render().to_string();
             Err(Error::new(ErrorCode::InvalidArgument, message.trim_start_matches("error: ").trim_end()).into())

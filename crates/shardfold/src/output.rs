@@ -2,16 +2,19 @@
 
 use std::fmt::Display;
 use std::io::Write;
+use std::sync::OnceLock;
 use std::time::{Duration, UNIX_EPOCH};
 
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 use shardfold_config::{format_duration, format_site_list};
-use shardfold_core::error::Error;
+use shardfold_core::error::{Error, ErrorCode};
 use shardfold_core::ids::{SiteId, UnixMillis};
 
 /// The end of the year 9999.
 const LAST_RFC3339_MS: UnixMillis = 253_402_300_799_000;
+
+static STDOUT_ERROR: OnceLock<std::io::Error> = OnceLock::new();
 
 /// A command's error, with the result keys that are known in spite of it.
 pub struct Failure {
@@ -46,7 +49,7 @@ impl Output {
         if self.is_json {
             print_json(value);
         } else {
-            print_line(std::io::stdout(), sanitize_lines(&text.to_string()));
+            print_stdout(sanitize_lines(&text.to_string()));
         }
     }
 
@@ -55,7 +58,7 @@ impl Output {
         if self.is_json {
             print_json(value);
         } else {
-            print_line(std::io::stderr(), sanitize_lines(&text.to_string()));
+            let _ = print_line(std::io::stderr(), sanitize_lines(&text.to_string()));
         }
     }
 
@@ -77,19 +80,35 @@ impl Output {
         } else {
             let hint = if error.code.is_retryable() { ", retryable" } else { "" };
             let text = format!("error ({}{hint}): {}", format_variant(&error.code), error.message);
-            print_line(std::io::stderr(), sanitize_lines(&text));
+            let _ = print_line(std::io::stderr(), sanitize_lines(&text));
         }
     }
 }
 
 pub fn print_json(value: &impl Serialize) {
-    print_line(std::io::stdout(), serde_json::to_string(value).expect("command results have string keys"));
+    print_stdout(serde_json::to_string(value).expect("command results have string keys"));
 }
 
-/// Ignores write errors, so that a closed pipe does not interrupt an upload.
-fn print_line(mut stream: impl Write, mut line: String) {
+/// Leaves a write error to `check_stdout`, so that it interrupts no transfer. A reader may close its pipe early.
+fn print_stdout(line: String) {
+    if let Err(error) = print_line(std::io::stdout(), line)
+        && error.kind() != std::io::ErrorKind::BrokenPipe
+    {
+        let _ = STDOUT_ERROR.set(error);
+    }
+}
+
+/// Fails if a line was lost, as on a full disk.
+pub fn check_stdout() -> Result<(), Error> {
+    STDOUT_ERROR.get().map_or(Ok(()), |error| {
+        let message = format!("the command took effect, but cannot write its standard output: {error}");
+        Err(Error::new(ErrorCode::InvalidFile, message))
+    })
+}
+
+fn print_line(mut stream: impl Write, mut line: String) -> std::io::Result<()> {
     line.push('\n');
-    let _ = stream.write_all(line.as_bytes()).and_then(|()| stream.flush());
+    stream.write_all(line.as_bytes()).and_then(|()| stream.flush())
 }
 
 /// Escapes control characters, so that a user's text cannot drive the terminal or start a line.

@@ -132,6 +132,8 @@ class ShardfoldFedAvg(FedAvg):
                 f"a wrapper changed the result of round {self._base}, and publishing that would discard the "
                 "optimizer's state; use ShardfoldFedAvg, or make the change in the ClientApp"
             )
+        if not arrays:
+            self._wait_for_live_round()
         model = self._waiting_operator.describe_model()
         check_ties(self.tied, arrays or self.tied, model)
         tied = self._declared_ties = model["tied"] | self.tied
@@ -152,6 +154,14 @@ class ShardfoldFedAvg(FedAvg):
             base = self._find_latest_visible_round()
         self._set_base(base, arrays)
         return base
+
+    def _wait_for_live_round(self) -> None:
+        """The round of a killed ServerApp can still commit, and is then the one to continue."""
+        for item in self._waiting_operator.list_rounds():
+            if item["state"] in ("open", "closed") and item["round"] != self._open_round:
+                log(INFO, "Waiting for the end of shardfold round %d", item["round"])
+                with suppress(AbortedError):
+                    self._waiting_operator.wait_for_round(item["round"])
 
     def _reorder_names(self, names: list[str]) -> None:
         if sorted(names) != sorted(self._stored_names):
