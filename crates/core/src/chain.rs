@@ -30,6 +30,10 @@ pub struct Offer {
     /// Later clients measure them from the base, and set this. It is false before feature version 5.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_statistics_from_base: bool,
+    /// The site answers `UploadCommand::ProveContent`, so aggregators check its bytes against the BLAKE3 hash in `digest`
+    /// as well as against the checksums. It is false before feature version 5.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_content_proof: bool,
 }
 
 impl Offer {

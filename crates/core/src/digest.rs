@@ -4,6 +4,11 @@ use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::ids::SliceIndex;
+
+/// A `ContentHashes` with this many fits in a message to an aggregator.
+const MAX_CONTENT_HASH_COUNT: usize = 48;
+
 /// A 256-bit BLAKE3 value. Text formats spell it in hexadecimal.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Digest(pub [u8; 32]);
@@ -66,6 +71,10 @@ impl SliceChecksum {
         Self(u128::from_le_bytes(*mixed.0.first_chunk().expect("a digest has 32 bytes")))
     }
 
+    pub(crate) fn from_tag(tag: u64) -> Self {
+        Self(tag.into())
+    }
+
     pub fn add(&mut self, other: Self) {
         self.0 = self.0.wrapping_add(other.0);
     }
@@ -73,6 +82,11 @@ impl SliceChecksum {
     pub fn to_digest(self) -> Digest {
         Digest::hash_parts(&[b"slice", &self.0.to_le_bytes()])
     }
+}
+
+/// Returns the collision-resistant hash of one block of an update.
+pub fn hash_block(bytes: &[u8]) -> Digest {
+    blake3::hash(bytes).into()
 }
 
 /// The checksum and the collision-resistant hash of one block of an update, or of a slice's leading blocks.
@@ -84,7 +98,7 @@ pub struct InputDigests {
 
 impl InputDigests {
     pub fn from_block(block_index: u32, bytes: &[u8]) -> Self {
-        Self { checksum: SliceChecksum::from_block(block_index, bytes), content_hash: blake3::hash(bytes).into() }
+        Self { checksum: SliceChecksum::from_block(block_index, bytes), content_hash: hash_block(bytes) }
     }
 
     /// A slice starts from the default value and takes its blocks in order.
@@ -104,13 +118,14 @@ pub struct SliceDigests {
     pub content_hash: Digest,
 }
 
-/// The Merkle tree whose root is the digest in an offer. The root's left child covers the slices' checksums, which
-/// aggregators check. Its right child is the BLAKE3 hash of all bytes, so two different updates have different roots.
+/// The Merkle tree whose root is the digest in an offer. The root's left child covers the slices' checksums.
+/// Its right child is the BLAKE3 hash of all bytes, so two different updates have different roots.
 #[derive(Clone, Debug)]
 pub struct DigestTree {
     /// The checksums first, padded with zero digests to a power of two, and the root's left child last.
     levels: Vec<Vec<Digest>>,
     content_hash: Digest,
+    slice_content_hashes: Vec<Digest>,
 }
 
 /// A slice's checksum with the sibling digests that lead to the root.
@@ -120,7 +135,23 @@ pub struct SliceProof {
     pub siblings: Vec<Digest>,
 }
 
-fn hash_children(left: &Digest, right: &Digest) -> Digest {
+/// The content hashes of consecutive slices. Those of all slices chain into the root's right child.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ContentHashes {
+    pub first_slice: SliceIndex,
+    #[serde(with = "serde_with::As::<serde_with::Bytes>")]
+    hashes: Vec<u8>,
+    /// The root's left child.
+    pub checksum_root: Digest,
+}
+
+impl ContentHashes {
+    pub(crate) fn iterate_hashes(&self) -> impl Iterator<Item = Digest> {
+        self.hashes.as_chunks().0.iter().copied().map(Digest)
+    }
+}
+
+pub(crate) fn hash_children(left: &Digest, right: &Digest) -> Digest {
     Digest::hash_parts(&[b"node", &left.0, &right.0])
 }
 
@@ -133,7 +164,8 @@ impl DigestTree {
         let levels = std::iter::successors(Some(leaves), |level| {
             (level.len() > 1).then(|| level.chunks(2).map(|pair| hash_children(&pair[0], &pair[1])).collect())
         });
-        Self { levels: levels.collect(), content_hash }
+        let slice_content_hashes = slices.iter().map(|slice| slice.content_hash).collect();
+        Self { levels: levels.collect(), content_hash, slice_content_hashes }
     }
 
     pub fn get_root(&self) -> Digest {
@@ -143,6 +175,14 @@ impl DigestTree {
     /// Returns the root's left child. The offers that release 0.1.0 stored have only this digest.
     pub fn get_checksum_root(&self) -> Digest {
         self.levels[self.levels.len() - 1][0]
+    }
+
+    pub fn iterate_content_hashes(&self) -> impl Iterator<Item = ContentHashes> {
+        self.slice_content_hashes.chunks(MAX_CONTENT_HASH_COUNT).enumerate().map(|(index, hashes)| ContentHashes {
+            first_slice: SliceIndex((index * MAX_CONTENT_HASH_COUNT) as u32),
+            hashes: hashes.iter().flat_map(|hash| hash.0).collect(),
+            checksum_root: self.get_checksum_root(),
+        })
     }
 
     pub fn build_proof(&self, slice_index: u32) -> SliceProof {

@@ -105,6 +105,8 @@ impl Update {
             .reduce(PartialStatistics::merge_statistics);
         let mut update = Self::new(geometry, Values::Stored(values), random.random_range(4..max_weight));
         update.offer.statistics = statistics.map(Into::into);
+        // The others stand for clients before 0.5.0.
+        update.offer.has_content_proof = !update.offer.weight.is_multiple_of(4);
         update
     }
 

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
 use rand::Rng;
-use shardfold_core::digest::{Digest, SliceChecksum};
-use shardfold_core::fold::RowAddress;
+use shardfold_core::digest::{Digest, SliceChecksum, hash_block};
+use shardfold_core::fold::{BlockDigests, RowAddress};
 use shardfold_core::geometry::{Geometry, RoundKind};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::RoundId;
@@ -211,6 +211,10 @@ impl Simulation {
             Some(UploadCommand::Prove { slice }) => {
                 self.send_to_aggregator(connection, Message::Proof(slice, submission.update.tree.build_proof(slice.0)));
             }
+            Some(UploadCommand::ProveContent) => {
+                let parts = submission.update.tree.iterate_content_hashes().collect();
+                self.send_to_aggregator(connection, Message::ContentHashes(parts));
+            }
             Some(UploadCommand::Pull { slice, first_block, block_count }) => {
                 for block in first_block..first_block + block_count {
                     let row = RowAddress { slice, block };
@@ -222,10 +226,11 @@ impl Simulation {
                 let (row, geometry) = (RowAddress { slice, block }, &submission.geometry);
                 let bytes = self.read_block(&submission, row);
                 let lanes = mask.pack_lanes(geometry, geometry.get_block_lanes(slice, block), &bytes);
-                self.send_to_aggregator(
-                    connection,
-                    Message::Lanes(row, lanes, SliceChecksum::from_block(block, &bytes)),
-                );
+                let digests = BlockDigests {
+                    checksum: SliceChecksum::from_block(block, &bytes),
+                    content_hash: submission.update.offer.has_content_proof.then(|| hash_block(&bytes)),
+                };
+                self.send_to_aggregator(connection, Message::Lanes(row, lanes, digests));
             }
         }
     }

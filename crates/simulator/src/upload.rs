@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use shardfold_core::digest::{SliceChecksum, SliceProof};
-use shardfold_core::fold::{Payload, RowAddress};
+use shardfold_core::digest::{ContentHashes, SliceChecksum, SliceProof};
+use shardfold_core::fold::{BlockDigests, Payload, RowAddress};
 use shardfold_core::ids::{RoundId, SiteId, SliceIndex};
 use shardfold_core::protocol::data::{PING_INTERVAL_MS, UploadCommand};
 
@@ -27,8 +27,9 @@ pub(crate) struct Connection {
 pub(crate) enum Message {
     Connect,
     Proof(SliceIndex, SliceProof),
+    ContentHashes(Vec<ContentHashes>),
     Block(RowAddress, Vec<u8>),
-    Lanes(RowAddress, Vec<u8>, SliceChecksum),
+    Lanes(RowAddress, Vec<u8>, BlockDigests),
     Pong,
     Disconnect,
 }
@@ -81,8 +82,12 @@ impl Simulation {
     pub(crate) fn transmit_message(&mut self, connection: Connection, message: Message) {
         let Connection { site, aggregator, .. } = connection;
         let (source, destination) = (Process::Site(site), Process::Aggregator(aggregator));
-        // A pong with a latency of its own would delay the blocks behind it.
-        let latency = if matches!(message, Message::Pong) { 0 } else { self.draw_path_latency(source, destination) };
+        // With a latency of its own, such a message would delay the blocks behind it.
+        let latency = if matches!(message, Message::Pong | Message::ContentHashes(_)) {
+            0
+        } else {
+            self.draw_path_latency(source, destination)
+        };
         self.send_with_latency(source, destination, latency, move |simulation| {
             if matches!(message, Message::Connect) {
                 simulation.reserve_cpu_time(aggregator, simulation.get_scaled_costs().handshake);
@@ -95,13 +100,13 @@ impl Simulation {
 
     /// `None` resets the connection.
     fn send_to_site(&mut self, connection: Connection, command: Option<UploadCommand>) {
-        self.send_in_order(
-            Process::Aggregator(connection.aggregator),
-            Process::Site(connection.site),
-            move |simulation| {
-                simulation.receive_command(connection, command);
-            },
-        );
+        let (source, destination) = (Process::Aggregator(connection.aggregator), Process::Site(connection.site));
+        let shares_next_packet = command == Some(UploadCommand::ProveContent);
+        let deliver = move |simulation: &mut Self| simulation.receive_command(connection, command);
+        match shares_next_packet {
+            true => self.send_with_latency(source, destination, 0, deliver),
+            false => self.send_in_order(source, destination, deliver),
+        }
     }
 
     pub(crate) fn send_upload_command(&mut self, index: usize, round: RoundId, site: SiteId, command: UploadCommand) {
@@ -173,16 +178,19 @@ impl Simulation {
         let pool = self.aggregators[index].memory.buffer_pool.clone();
         let Some(fold) = self.get_fold(index, round) else { return self.send_to_site(connection, None) };
         match message {
-            Message::Pong if !is_current => return,
+            Message::Pong | Message::ContentHashes(_) if !is_current => return,
             _ if !is_current => return self.send_to_site(connection, None),
             Message::Proof(slice, proof) => fold.engine.handle_proof(site, slice, &proof),
+            Message::ContentHashes(parts) => {
+                return parts.iter().for_each(|part| fold.engine.handle_content_hashes(site, part));
+            }
             Message::Block(row, bytes) => {
                 let payload = Payload::Block(Buffer::new(&pool, &bytes), SliceChecksum::from_block(row.block, &bytes));
                 assert!(fold.engine.handle_payload(site, row, payload, now), "site={site} {row:?}");
             }
-            Message::Lanes(row, bytes, checksum) => {
+            Message::Lanes(row, bytes, digests) => {
                 assert!(
-                    fold.engine.handle_payload(site, row, Payload::Lanes(bytes, checksum), now),
+                    fold.engine.handle_payload(site, row, Payload::Lanes(bytes, digests), now),
                     "site={site} {row:?}"
                 );
             }

@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use shardfold_core::chain::{Group, Member, RoundShape, SumKey, SumKind};
-use shardfold_core::digest::SliceChecksum;
+use shardfold_core::digest::{SliceChecksum, hash_block};
 use shardfold_core::fold::{
-    Action, BlockBuffer, Carryover, ContentHasher, Limits, Load, Location, LogAddress, Payload, RoundFold, RowAddress,
-    Source, TICK_INTERVAL, TaskId,
+    Action, BlockBuffer, BlockDigests, Carryover, ContentHasher, Limits, Load, Location, LogAddress, Payload,
+    RoundFold, RowAddress, Source, TICK_INTERVAL, TaskId,
 };
 use shardfold_core::geometry::{Geometry, RoundKind};
 use shardfold_core::ids::{RoundId, SiteId, SliceIndex, Version};
@@ -31,6 +31,8 @@ const BLOCK_BYTES: usize = 16;
 #[derive(Clone, Copy, PartialEq)]
 enum Corruption {
     Upload,
+    /// The uploaded block has the checksum of the offered one.
+    CollidingUpload,
     UpstreamRead,
     SpoolRead,
     SummaryRead,
@@ -38,6 +40,8 @@ enum Corruption {
     MaskedResend,
     /// A resent lane differs from the block whose checksum the site reports.
     PackedLanes,
+    /// The same for one bit of each reply's packed lanes, from a client that has a content proof.
+    PackedBit(usize),
 }
 
 struct Driver {
@@ -60,12 +64,15 @@ fn create_buffer(bytes: &[u8]) -> Buffer {
 }
 
 impl Driver {
+    /// The checksums alone must detect an accident, because clients before 0.5.0 have no content proof.
     fn new(spool_policy: SpoolPolicy, corruption: Option<Corruption>) -> Self {
+        let has_content_proof = matches!(corruption, Some(Corruption::CollidingUpload | Corruption::PackedBit(_)));
         let config =
             Config { tensors: vec![(LaneType::F32, 8)], slice_count: 1, block_lane_count: 4, ..Config::default() };
         let geometry = Arc::new(Geometry::new(&config.build_genesis().vector, RoundKind::Average));
         let mut random = rand_pcg::Pcg64Mcg::seed_from_u64(0);
-        let updates = [(); 2].map(|()| Update::generate(&geometry, &mut random, false));
+        let mut updates = [(); 2].map(|()| Update::generate(&geometry, &mut random, false));
+        updates.iter_mut().for_each(|update| update.offer.has_content_proof = has_content_proof);
         let groups = [0, 1].map(|site| Group { last_site: SiteId(site), is_checkpoint: site == 1, is_barrier: false });
         let shape = RoundShape {
             round: RoundId(1),
@@ -134,10 +141,15 @@ impl Driver {
             Action::Send { site, command: UploadCommand::Prove { slice } } => {
                 self.engine.handle_proof(site, slice, &self.updates[site.0 as usize].tree.build_proof(slice.0));
             }
+            Action::Send { site, command: UploadCommand::ProveContent } => {
+                let parts = self.updates[site.0 as usize].tree.iterate_content_hashes();
+                parts.for_each(|part| self.engine.handle_content_hashes(site, &part));
+            }
             Action::Send { site, command: UploadCommand::Pull { slice, first_block, block_count } } => {
                 for block in first_block..first_block + block_count {
                     let bytes = self.updates[site.0 as usize].get_block(&geometry, slice, block).to_vec();
                     let (buffer, checksum) = self.read_block(Corruption::Upload, block, bytes);
+                    let (buffer, _) = self.read_block(Corruption::CollidingUpload, block, buffer.get_bytes().to_vec());
                     assert!(self.engine.handle_payload(
                         site,
                         RowAddress { slice, block },
@@ -155,11 +167,19 @@ impl Driver {
                 {
                     lanes[3] ^= 0x80;
                 }
+                if let Some(Corruption::PackedBit(bit)) = self.corruption
+                    && let Some(byte) = lanes.get_mut(bit / 8)
+                {
+                    *byte ^= 1 << (bit % 8);
+                }
                 self.masked_reply_count += 1;
                 assert!(self.engine.handle_payload(
                     site,
                     RowAddress { slice, block },
-                    Payload::Lanes(lanes, checksum),
+                    Payload::Lanes(
+                        lanes,
+                        BlockDigests { checksum, content_hash: Some(hash_block(buffer.get_bytes())) }
+                    ),
                     self.now
                 ));
             }
@@ -207,6 +227,11 @@ impl Driver {
         self.sums.iter().find(|(key, _)| key.name.kind == SumKind::Final).map(|(_, bytes)| bytes)
     }
 
+    fn assert_no_other_result(&self) {
+        let expected = compute_result(self.engine.get_geometry(), SLICE, &self.updates.each_ref());
+        assert!(self.get_result().is_none_or(|result| *result == expected), "another result was sealed");
+    }
+
     #[track_caller]
     fn assert_recovered(&self) {
         let expected = compute_result(self.engine.get_geometry(), SLICE, &self.updates.each_ref());
@@ -218,10 +243,15 @@ impl Driver {
 
 #[test]
 fn seal_nothing_that_contains_bytes_other_than_the_offered_ones() {
-    let mut driver = Driver::new(SpoolPolicy::None, Some(Corruption::Upload));
-    driver.run_groups(2);
-    assert!(driver.sums.is_empty());
-    assert_eq!(driver.engine.build_progress().faults.iter().map(|(site, _)| *site).collect::<Vec<_>>(), [SiteId(0)]);
+    for corruption in [Corruption::Upload, Corruption::CollidingUpload] {
+        let mut driver = Driver::new(SpoolPolicy::None, Some(corruption));
+        driver.run_groups(2);
+        assert!(driver.sums.is_empty());
+        assert_eq!(
+            driver.engine.build_progress().faults.iter().map(|(site, _)| *site).collect::<Vec<_>>(),
+            [SiteId(0)]
+        );
+    }
 }
 
 #[test]
@@ -287,4 +317,30 @@ fn use_no_summary_that_differs_from_the_resent_blocks() {
     for corruption in [Corruption::Upload, Corruption::SummaryRead, Corruption::MaskedResend, Corruption::PackedLanes] {
         run_rebased_round(Some(corruption)).assert_recovered();
     }
+}
+
+/// The site then resends the offered lanes, with the offered digests.
+#[test]
+fn use_no_summary_of_a_block_that_only_has_the_offered_checksum() {
+    let driver = run_rebased_round(Some(Corruption::CollidingUpload));
+    driver.assert_recovered();
+    let progress = driver.engine.build_progress();
+    assert!(progress.resent_bytes > progress.masked_bytes, "no whole block was resent");
+}
+
+/// Known issue K16.
+#[test]
+#[should_panic(expected = "another result was sealed")]
+fn seal_no_colliding_block_of_a_client_without_a_content_proof() {
+    let mut driver = Driver::new(SpoolPolicy::None, None);
+    driver.corruption = Some(Corruption::CollidingUpload);
+    driver.run_groups(2);
+    driver.assert_no_other_result();
+}
+
+/// Known issue K16. The summary holds a lane's rounded sum, which does not identify its terms.
+#[test]
+#[should_panic(expected = "another result was sealed")]
+fn seal_no_resent_lane_that_differs_in_one_bit() {
+    (0..8 * BLOCK_BYTES).for_each(|bit| run_rebased_round(Some(Corruption::PackedBit(bit))).assert_no_other_result());
 }

@@ -268,6 +268,7 @@ impl Upload<'_> {
                     }
                 }
                 Reply::Proof(slice, proof) => fold.handle_proof(self.site, slice, &proof),
+                Reply::ContentHashes(part) => fold.handle_content_hashes(self.site, &part),
                 Reply::Pong => {
                     let sent_at = self.unanswered_pings.lock().pop_front();
                     let sent_at = sent_at.ok_or_else(|| build_protocol_error("a pong answers no ping".into()))?;

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use shardfold_codec::Codec;
-use shardfold_core::digest::{SliceChecksum, SliceProof};
-use shardfold_core::fold::{Payload, RowAddress};
+use shardfold_core::digest::{ContentHashes, SliceChecksum, SliceProof};
+use shardfold_core::fold::{BlockDigests, Payload, RowAddress};
 use shardfold_core::geometry::{Geometry, get_length};
 use shardfold_core::ids::SliceIndex;
 use shardfold_core::protocol::data::UploadReply;
@@ -21,6 +21,7 @@ pub enum Reply {
     /// The codec with the checksum of its reference, the encoded bytes, and the block's length.
     Encoded(RowAddress, (Codec, Option<u64>), Buffer, usize),
     Proof(SliceIndex, SliceProof),
+    ContentHashes(ContentHashes),
     Pong,
 }
 
@@ -32,7 +33,7 @@ enum PartialPayload {
         encoding: Option<((Codec, Option<u64>), usize)>,
         buffer: Option<Buffer>,
     },
-    Lanes(RowAddress, Vec<u8>, SliceChecksum),
+    Lanes(RowAddress, Vec<u8>, BlockDigests),
 }
 
 pub struct ReplyParser<'a> {
@@ -113,13 +114,18 @@ impl<'a> ReplyParser<'a> {
             UploadReply::EncodedBlock { slice, block, codec, length, reference } => {
                 (slice, block, 1, Some(((codec, reference), self.check_length(slice, block, length)?)))
             }
-            UploadReply::Lanes { slice, block, length, checksum } => {
+            UploadReply::Lanes { slice, block, length, checksum, content_hash } => {
                 self.take_credit(1)?;
                 let lanes = vec![0; self.check_length(slice, block, length)?];
-                return Ok(Some(PartialPayload::Lanes(RowAddress { slice, block }, lanes, checksum)));
+                let digests = BlockDigests { checksum, content_hash };
+                return Ok(Some(PartialPayload::Lanes(RowAddress { slice, block }, lanes, digests)));
             }
             UploadReply::Proof { slice, proof } => {
                 replies.push(Reply::Proof(slice, proof));
+                return Ok(None);
+            }
+            UploadReply::ContentHashes(part) => {
+                replies.push(Reply::ContentHashes(part));
                 return Ok(None);
             }
             UploadReply::Pong => {
@@ -159,8 +165,8 @@ impl<'a> ReplyParser<'a> {
         }
         self.filled_count = 0;
         match partial {
-            PartialPayload::Lanes(row, lanes, checksum) => {
-                replies.push(Reply::Payload(row, Payload::Lanes(lanes, checksum)));
+            PartialPayload::Lanes(row, lanes, digests) => {
+                replies.push(Reply::Payload(row, Payload::Lanes(lanes, digests)));
                 Ok(None)
             }
             PartialPayload::Blocks { slice, mut blocks, encoding, buffer } => {
@@ -214,7 +220,7 @@ mod tests {
     }
 
     fn build_lanes(length: u32) -> UploadReply {
-        UploadReply::Lanes { slice: SLICE, block: 0, length, checksum: SliceChecksum::default() }
+        UploadReply::Lanes { slice: SLICE, block: 0, length, checksum: SliceChecksum::default(), content_hash: None }
     }
 
     #[test]

@@ -288,6 +288,7 @@ async fn handle_commands(
                 let proof = session.update.tree.build_proof(slice.0);
                 sender.writer.queue_message(&UploadReply::Proof { slice, proof })?;
             }
+            UploadCommand::ProveContent => sender.send_content_hashes().await?,
             UploadCommand::SetCompression(chosen) => compression = chosen,
             UploadCommand::SetReference(round) => encoder.set_reference(session.get_reference().await, round),
             UploadCommand::Ping => {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Instant;
 
 use shardfold_codec::{Codec, Format};
-use shardfold_core::digest::SliceChecksum;
+use shardfold_core::digest::{SliceChecksum, hash_block};
 use shardfold_core::error::Error;
 use shardfold_core::geometry::get_length;
 use shardfold_core::ids::SliceIndex;
@@ -25,6 +25,8 @@ pub(super) const CHUNK_BYTES: u64 = 128 << 10;
 const WRITE_BYTES: usize = CHUNK_BYTES as usize + 1024;
 /// A larger payload is written from its own buffer, because its copy would cost more than its system call.
 const MAX_QUEUED_BYTES: usize = 64 << 10;
+/// A `ContentHashes` message has under 2 KiB.
+const MAX_QUEUED_HASH_MESSAGE_COUNT: usize = MAX_QUEUED_BYTES / 2048;
 
 /// Why a connection ended.
 pub(super) enum Disconnect {
@@ -156,14 +158,25 @@ impl<'a> PayloadSender<'a> {
         Ok(())
     }
 
-    /// The checksum covers the same read as the lanes, so the aggregator notices an update that changed since its offer.
+    pub async fn send_content_hashes(&mut self) -> io::Result<()> {
+        for (index, part) in self.session.update.tree.iterate_content_hashes().enumerate() {
+            if index % MAX_QUEUED_HASH_MESSAGE_COUNT == MAX_QUEUED_HASH_MESSAGE_COUNT - 1 {
+                self.flush_replies().await?;
+            }
+            self.writer.queue_message(&UploadReply::ContentHashes(part))?;
+        }
+        Ok(())
+    }
+
+    /// The digests cover the same read as the lanes, so the aggregator notices an update that changed since its offer.
     pub async fn send_lanes(&mut self, slice: SliceIndex, block: u32, mask: &LaneMask) -> ConnectionResult<()> {
         let geometry = &self.session.update.geometry;
         let lanes = geometry.get_block_lanes(slice, block);
         let buffer = self.read_range(geometry.get_input_range(lanes.clone())).await?;
         let (checksum, packed) = (SliceChecksum::from_block(block, &buffer), mask.pack_lanes(geometry, lanes, &buffer));
+        let content_hash = Some(hash_block(&buffer));
         drop(buffer);
-        let reply = UploadReply::Lanes { slice, block, length: packed.len() as u32, checksum };
+        let reply = UploadReply::Lanes { slice, block, length: packed.len() as u32, checksum, content_hash };
         self.send_reply(&reply, &packed, packed.len()).await
     }
 

@@ -75,8 +75,8 @@ impl PreparedUpdate {
         let statistics = scans.iter().map(|scan| scan.statistics).reduce(PartialStatistics::merge_statistics);
         #[cfg(feature = "failpoints")]
         let statistics = fail::eval("client-understate-magnitude", |_| PartialStatistics::default()).or(statistics);
-        let offer =
-            Offer { weight, digest: tree.get_root(), statistics: statistics.map(Into::into), ..Offer::default() };
+        let (digest, statistics) = (tree.get_root(), statistics.map(Into::into));
+        let offer = Offer { weight, digest, statistics, has_content_proof: true, ..Offer::default() };
         Self { source, geometry, tree, layout_id, offer }
     }
 }

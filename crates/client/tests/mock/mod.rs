@@ -305,7 +305,10 @@ impl MockCluster {
                             return Ok(());
                         }
                     }
-                    UploadReply::Pong | UploadReply::Lanes { .. } | UploadReply::EncodedBlock { .. } => {}
+                    UploadReply::Pong
+                    | UploadReply::ContentHashes(_)
+                    | UploadReply::Lanes { .. }
+                    | UploadReply::EncodedBlock { .. } => {}
                 }
             }
         };

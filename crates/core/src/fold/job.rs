@@ -12,7 +12,7 @@ use super::rows::Row;
 use super::sites::{LaneRequest, SiteState};
 use super::slice::Contribution;
 use crate::arithmetic::{InvalidLane, Weighting, add_updates, validate_update, write_mean};
-use crate::digest::SliceChecksum;
+use crate::digest::{Digest, SliceChecksum, hash_block};
 use crate::geometry::{Geometry, get_length};
 use crate::ids::SiteId;
 use crate::rebase::{MaskedSummary, rebase_summaries, summarize_inputs};
@@ -34,12 +34,21 @@ pub enum Source<B> {
     Stored(Location, usize),
 }
 
+/// The digests of one block of one site.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct BlockDigests {
+    pub checksum: SliceChecksum,
+    /// Counts only for an offer that has a content proof.
+    pub content_hash: Option<Digest>,
+}
+
 /// One block of one site.
 #[derive(Clone, Debug)]
 pub struct Input<B> {
     pub arrived_at: Duration,
     pub(super) site: SiteId,
     weighting: Weighting,
+    has_content_proof: bool,
     source: Source<B>,
     /// That of a block that has not been on the disk.
     pub checksum: Option<SliceChecksum>,
@@ -98,6 +107,8 @@ pub(super) struct Summary<B> {
     pub buffers: [(B, usize); 2],
     /// Of both buffers and of the inputs.
     pub checksum: SliceChecksum,
+    /// Of the inputs whose offers have a content proof.
+    pub content_hashes: Vec<(SiteId, Digest)>,
     /// An estimate of the fraction of the lanes that its rebase will mask.
     pub masked_fraction: Option<f64>,
 }
@@ -153,7 +164,8 @@ impl<B: BlockBuffer> Source<B> {
 
 impl<B> Input<B> {
     pub(super) fn new(state: &SiteState, source: Source<B>, checksum: Option<SliceChecksum>, now: Duration) -> Self {
-        Self { arrived_at: now, site: state.id, weighting: state.offer.get_weighting(), source, checksum }
+        let (weighting, has_content_proof) = (state.offer.get_weighting(), state.offer.has_content_proof);
+        Self { arrived_at: now, site: state.id, weighting, has_content_proof, source, checksum }
     }
 
     pub(super) fn get_log_address(&self) -> Option<LogAddress> {
@@ -178,8 +190,12 @@ impl<B: BlockBuffer> Input<B> {
         self.source.get_bytes().ok_or_else(build_error)
     }
 
-    fn compute_checksum(&self, block: u32) -> SliceChecksum {
-        self.checksum.unwrap_or_else(|| SliceChecksum::from_block(block, self.source.get_bytes().unwrap_or_default()))
+    fn compute_digests(&self, block: u32) -> BlockDigests {
+        let bytes = self.source.get_bytes().unwrap_or_default();
+        BlockDigests {
+            checksum: self.checksum.unwrap_or_else(|| SliceChecksum::from_block(block, bytes)),
+            content_hash: self.has_content_proof.then(|| hash_block(bytes)),
+        }
     }
 }
 
@@ -226,13 +242,13 @@ impl<B: BlockBuffer> FoldJob<B> {
     /// `allocate` returns a buffer of the given length with any content.
     pub fn execute(mut self, geometry: &Geometry, allocate: impl Fn(usize) -> B) -> FoldOutcome<B> {
         let lanes = geometry.get_block_lanes(self.address.slice, self.address.block);
-        let checksums: Vec<_> = self.inputs.iter().map(|input| input.compute_checksum(self.address.block)).collect();
+        let digests: Vec<_> = self.inputs.iter().map(|input| input.compute_digests(self.address.block)).collect();
         let summary = self.summarized_segment.take().map(|segment| {
-            let summary = self.compute_summary(geometry, lanes.clone(), &segment, &checksums, &allocate);
+            let summary = self.compute_summary(geometry, lanes.clone(), &segment, &digests, &allocate);
             (segment, summary)
         });
         let step = self.step.take().map(|(task, totals, operation)| {
-            (task, self.compute_step(geometry, lanes, (totals, operation), &checksums, &allocate))
+            (task, self.compute_step(geometry, lanes, (totals, operation), &digests, &allocate))
         });
         let [memory, _] = self.reservations;
         FoldOutcome { row: self.row, address: self.address, summary, step, memory }
@@ -247,7 +263,7 @@ impl<B: BlockBuffer> FoldJob<B> {
         geometry: &Geometry,
         lanes: Range<u64>,
         segment: &Segment,
-        input_checksums: &[SliceChecksum],
+        input_digests: &[BlockDigests],
         allocate: impl Fn(usize) -> B,
     ) -> Result<Summary<B>, BadInput> {
         let lane_count = get_length(&lanes);
@@ -282,8 +298,11 @@ impl<B: BlockBuffer> FoldJob<B> {
         };
         result.map_err(|(index, lane)| self.inputs[index].reject_lane(lane))?;
         let mut checksum = self.compute_summary_checksum(words, exponents);
-        input_checksums.iter().for_each(|&other| checksum.add(other));
-        Ok(Summary { buffers, checksum, masked_fraction })
+        input_digests.iter().for_each(|digests| checksum.add(digests.checksum));
+        let content_hashes = (self.inputs.iter().zip(input_digests))
+            .filter_map(|(input, digests)| Some((input.site, digests.content_hash?)))
+            .collect();
+        Ok(Summary { buffers, checksum, content_hashes, masked_fraction })
     }
 
     fn compute_summary_checksum(&self, words: &[u8], exponents: &[u8]) -> SliceChecksum {
@@ -297,7 +316,7 @@ impl<B: BlockBuffer> FoldJob<B> {
         geometry: &Geometry,
         lanes: Range<u64>,
         (totals, operation): (Totals<B>, Operation<B>),
-        input_checksums: &[SliceChecksum],
+        input_digests: &[BlockDigests],
         allocate: impl Fn(usize) -> B,
     ) -> Result<StepOutcome<B>, Failure> {
         let has_lowest_site = matches!(totals, Totals::Zero);
@@ -337,14 +356,14 @@ impl<B: BlockBuffer> FoldJob<B> {
                 record_totals(totals, &segment);
                 let masked_fraction = compute_crossing_fraction(starts, sample_lanes(totals).into_iter());
                 let sum_squares = |bytes| validate_update(geometry, lanes.clone(), bytes, 1).ok();
-                let describe_input = |((input, &checksum), &(bytes, _)): ((&Input<B>, _), _)| Contribution {
+                let describe_input = |((input, &digests), &(bytes, _)): ((&Input<B>, _), _)| Contribution {
                     site: input.site,
-                    checksum,
+                    digests,
                     has_spooled_block: input.checksum.is_none(),
                     square_sum: (self.is_norm_checked.then(|| sum_squares(bytes)).flatten())
                         .map_or(f64::NAN, |statistics| statistics.sum_of_squares),
                 };
-                let inputs = self.inputs.iter().zip(input_checksums).zip(&inputs).map(describe_input).collect();
+                let inputs = self.inputs.iter().zip(input_digests).zip(&inputs).map(describe_input).collect();
                 Detail::Added { segment, inputs, masked_fraction }
             }
             Operation::Rebase(sources) => {

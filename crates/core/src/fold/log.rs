@@ -50,7 +50,7 @@ impl Run {
 struct Entries {
     /// In the order of their rows.
     runs: Vec<Run>,
-    /// For summaries: the sum of their checksums and those of their inputs.
+    /// For summaries: the sum of their checksums, and of the checksums and tags of their inputs.
     checksums: BTreeMap<SliceIndex, SliceChecksum>,
     is_disabled: bool,
 }

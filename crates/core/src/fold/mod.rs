@@ -13,6 +13,7 @@
 mod action;
 mod admission;
 mod content;
+mod content_proof;
 mod drop_history;
 mod estimate;
 mod intake;
@@ -37,10 +38,11 @@ use std::time::Duration;
 
 pub use action::{Action, Location, LogAddress, RowAddress, TaskId, UpstreamBlock};
 pub use content::ContentHasher;
-pub use job::{BlockBuffer, FoldJob, FoldOutcome, Source};
+pub use job::{BlockBuffer, BlockDigests, FoldJob, FoldOutcome, Source};
 pub use memory::Reservation;
 pub use round::{Carryover, Payload, RoundFold};
 
+use self::content_proof::TagKey;
 use self::log::Log;
 use self::memory::Memory;
 use self::passes::Chain;
@@ -101,6 +103,7 @@ struct Context<B> {
     sites: Sites,
     memory: Memory,
     log: Log<B>,
+    tag_key: TagKey,
     /// The content digest of each of this round's sums in the local store.
     sealed: HashMap<SumKey, Digest>,
     /// Stored sums that `sealed` omits, because the norms of their sites are unknown. One may still be accepted meanwhile.

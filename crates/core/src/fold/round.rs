@@ -7,7 +7,7 @@ use std::time::Duration;
 use super::admission::Admission;
 use super::drop_history::DropHistory;
 use super::intake::Intake;
-use super::job::{BlockBuffer, Summary};
+use super::job::{BlockBuffer, BlockDigests, Summary};
 use super::log::{Log, LogKey};
 use super::memory::{Memory, Quota, SUMMARY_BLOCK_COUNT};
 use super::passes::SEGMENT_SITE_COUNT;
@@ -18,7 +18,7 @@ use super::snapshot::{Snapshot, take_snapshot};
 use super::sums::{Sums, reject_input};
 use super::{Action, Context, FoldOutcome, Limits, Load, LogAddress, RowAddress, TaskId};
 use crate::chain::{Members, RoundShape, SumKey, SumName};
-use crate::digest::{Digest, SliceChecksum, SliceProof};
+use crate::digest::{ContentHashes, Digest, SliceChecksum, SliceProof};
 use crate::error::{Error, ErrorCode, Result};
 use crate::geometry::{Geometry, get_length};
 use crate::ids::{RoundId, SiteId, SliceIndex};
@@ -33,8 +33,8 @@ const DEADLOCK_TICK_COUNT: u32 = 20;
 /// What follows a site's `UploadReply`. The checksum is `SliceChecksum::from_block` of the whole block.
 pub enum Payload<B> {
     Block(B, SliceChecksum),
-    /// The site has computed this checksum.
-    Lanes(Vec<u8>, SliceChecksum),
+    /// The site has computed these digests.
+    Lanes(Vec<u8>, BlockDigests),
 }
 
 /// What one round leaves to the next.
@@ -87,6 +87,7 @@ impl<B: Clone> RoundFold<B> {
             limits,
             now,
             memory,
+            tag_key: Default::default(),
             rows: Default::default(),
             chain: Default::default(),
             sites: Default::default(),
@@ -393,6 +394,15 @@ impl<B: Clone> RoundFold<B> {
         }
     }
 
+    pub fn handle_content_hashes(&mut self, site: SiteId, part: &ContentHashes) {
+        let Context { sites, geometry, rows, tag_key, .. } = &mut self.context;
+        if let Some(state) = sites.find_state(site)
+            && !state.content.record_hashes(part, (geometry.slice_count, state.offer.digest), rows, tag_key)
+        {
+            state.fault = Some("the content hashes of the slices are not part of the offered digest".into());
+        }
+    }
+
     /// Returns false unless `payload` answers the site's next request. The caller then closes the connection.
     #[must_use]
     pub fn handle_payload(&mut self, site: SiteId, address: RowAddress, payload: Payload<B>, now: Duration) -> bool
@@ -413,11 +423,12 @@ impl<B: Clone> RoundFold<B> {
                 progress.record_payload(site, length as u64, is_resent);
                 intake.deliver_block(context, &self.admission.grants, (index, row), (buffer, length, checksum));
             }
-            Payload::Lanes(lanes, checksum) => {
+            Payload::Lanes(lanes, mut digests) => {
+                digests.content_hash.take_if(|_| !state.offer.has_content_proof);
                 let Some(task) = state.take_lane_request(address, lanes.len()) else { return false };
                 progress.record_payload(site, lanes.len() as u64, true);
                 progress.masked_bytes += lanes.len() as u64;
-                sums.handle_lanes(context, (task, address.block), site, (lanes, checksum));
+                sums.handle_lanes(context, (task, address.block), site, (lanes, digests));
             }
         }
         true
@@ -434,9 +445,12 @@ impl<B: Clone> RoundFold<B> {
             let (key, log) = (LogKey::Summaries(segment.id), &mut context.log);
             match result {
                 _ if !is_awaited => {}
-                Ok(Summary { buffers, checksum, masked_fraction })
+                Ok(Summary { buffers, mut checksum, content_hashes, masked_fraction })
                     if log.has_space(&context.memory) && log.is_enabled(key) =>
                 {
+                    for (site, hash) in content_hashes {
+                        checksum.add(context.tag_key.compute_block_tag(site, address.block, hash));
+                    }
                     masked_fraction.inspect(|&fraction| sums.mask_model.record_sample(&segment, fraction));
                     task.into_iter()
                         .for_each(|task| task.summary_checksums.entry(segment.id).or_default().add(checksum));

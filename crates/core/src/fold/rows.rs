@@ -1,6 +1,6 @@
 //! Numbers the owned blocks in the order in which every site sends them and every pass sums them.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use super::action::RowAddress;
@@ -12,20 +12,27 @@ pub(super) type Row = u32;
 #[derive(Default)]
 pub(super) struct RowMap {
     slices: Vec<(SliceIndex, Range<Row>)>,
-    distinct_slices: BTreeSet<SliceIndex>,
+    /// The position of each slice in the order of their first assignments.
+    slice_positions: BTreeMap<SliceIndex, usize>,
 }
 
 impl RowMap {
     pub fn append_slice(&mut self, slice: SliceIndex, block_count: u32) -> Range<Row> {
         let start = self.slices.last().map_or(0, |(_, rows)| rows.end);
         self.slices.push((slice, start..start + block_count));
-        self.distinct_slices.insert(slice);
+        let position = self.count_slices();
+        self.slice_positions.entry(slice).or_insert(position);
         start..start + block_count
     }
 
     /// Returns how many different slices have been assigned.
     pub fn count_slices(&self) -> usize {
-        self.distinct_slices.len()
+        self.slice_positions.len()
+    }
+
+    /// Returns an index below `count_slices` that never changes, if the slice has been assigned.
+    pub fn find_slice_position(&self, slice: SliceIndex) -> Option<usize> {
+        self.slice_positions.get(&slice).copied()
     }
 
     /// Returns the address of `row`, and the end of its slice's rows.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::action::{LogAddress, RowAddress, TaskId};
+use super::content_proof::ProvenContent;
 use super::drop_history::DropHistory;
 use super::log::{Log, LogKey};
 use super::memory::{Memory, Reservation};
@@ -18,8 +19,8 @@ use crate::ids::{SiteId, SliceIndex};
 use crate::protocol::data::UploadCommand;
 use crate::rebase::LaneMask;
 
-/// The leading bytes of a slice checksum's digest, as many as the checksum has.
-type DigestPrefix = [u8; 16];
+/// The leading bytes of a slice checksum's digest. They detect accidents, as the checksum does.
+type DigestPrefix = [u8; 8];
 
 fn get_prefix(digest: Digest) -> DigestPrefix {
     *digest.0.first_chunk().expect("a digest has 32 bytes")
@@ -80,6 +81,8 @@ pub(super) struct SiteState {
     pub probe_block_count: u32,
     /// For each requested slice, in ascending order.
     digests: Vec<SliceInput>,
+    /// Empty unless the offer has a content proof.
+    pub content: ProvenContent,
 }
 
 #[derive(Clone)]
@@ -239,6 +242,7 @@ impl Sites {
                 received_count: 0,
                 probe_block_count: drop_history.count_probe_blocks(id),
                 digests: Vec::new(),
+                content: ProvenContent::default(),
             }));
         }
         self.ids = ids;
@@ -261,6 +265,7 @@ impl Sites {
         let state = &mut self.states[index];
         (state.disconnected_at, state.replied_at) = (None, now);
         self.admitted_at = if state.round_trip.is_none() { now } else { self.admitted_at };
+        self.commands.extend(state.content.is_proof_due().then_some((state.id, UploadCommand::ProveContent)));
         let unproven = state.digests.iter().filter(|input| input.digest == DigestPrefix::default());
         self.commands.extend(unproven.map(|&SliceInput { slice, .. }| (state.id, UploadCommand::Prove { slice })));
         self.commands.extend(state.requests.iter().map(|(request, _)| (state.id, build_command(request, map).1)));
@@ -277,6 +282,10 @@ impl Sites {
     pub fn send_request(&mut self, index: usize, request: Request, map: &RowMap, memory: &Memory, now: Duration) {
         let (state, (slice, command)) = (&mut self.states[index], build_command(&request, map));
         let (site, is_connected) = (state.id, state.is_connected());
+        if state.offer.has_content_proof && (state.content.requested_count as usize) < map.count_slices() {
+            state.content.requested_count = map.count_slices() as u32;
+            self.commands.extend(is_connected.then_some((site, UploadCommand::ProveContent)));
+        }
         if let Err(index) = state.find_digest_index(slice) {
             if state.digests.len() == state.digests.capacity() {
                 state.digests.reserve_exact(map.count_slices().saturating_sub(state.digests.len()).max(1));

@@ -11,8 +11,9 @@ use std::sync::Arc;
 
 use super::Context;
 use super::action::{Action, Location, RowAddress, TaskId, UpstreamBlock};
+use super::content_proof::HashChain;
 use super::estimate::RowEstimate;
-use super::job::{BadInput, Failure, Source, Totals};
+use super::job::{BadInput, BlockDigests, Failure, Source, Totals};
 use super::memory::Reservation;
 use super::passes::{Chain, SegmentId};
 use super::rows::Row;
@@ -44,17 +45,27 @@ pub(super) struct Task<B> {
     write_memory: Option<Arc<Reservation>>,
     rows: VecDeque<SumRow<B>>,
     /// In ID order. Emptied once they have passed their check.
-    contributions: Vec<Contribution>,
+    contributions: Vec<SiteTotal>,
     is_sealing: bool,
     /// That of the slice's last row, which bounds how many tasks wait for their seals.
     _permit: Option<Reservation>,
 }
 
-/// What a task or one of its rows has taken from one site.
-#[derive(Debug, Default)]
+/// The `Contribution`s of one site to all of a task's rows so far.
+#[derive(Default)]
+struct SiteTotal {
+    site: SiteId,
+    checksum: SliceChecksum,
+    chain: HashChain,
+    has_spooled_block: bool,
+    square_sum: f64,
+}
+
+/// What a row has taken from one site.
+#[derive(Debug)]
 pub(super) struct Contribution {
     pub site: SiteId,
-    pub checksum: SliceChecksum,
+    pub digests: BlockDigests,
     pub has_spooled_block: bool,
     /// NaN unless every value was measured.
     pub square_sum: f64,
@@ -70,10 +81,15 @@ impl<B: Clone> Task<B> {
         &mut self.rows[(block - self.written_count) as usize]
     }
 
-    pub fn record_input(&mut self, Contribution { site, checksum, has_spooled_block, square_sum }: Contribution) {
+    pub fn record_input(
+        &mut self,
+        block: u32,
+        Contribution { site, digests, has_spooled_block, square_sum }: Contribution,
+    ) {
         let index = self.contributions.binary_search_by_key(&site, |contribution| contribution.site);
         let contribution = &mut self.contributions[index.expect("the site is in the task's pass")];
-        contribution.checksum.add(checksum);
+        contribution.checksum.add(digests.checksum);
+        digests.content_hash.into_iter().for_each(|hash| contribution.chain.insert_block(block, hash));
         contribution.has_spooled_block |= has_spooled_block;
         contribution.square_sum += square_sum;
     }
@@ -174,11 +190,7 @@ impl<B: Clone> SliceFold<B> {
                 upstream: pass.upstream,
                 write_memory: None,
                 rows: VecDeque::new(),
-                contributions: pass
-                    .sites
-                    .iter()
-                    .map(|&(site, _)| Contribution { site, ..Default::default() })
-                    .collect(),
+                contributions: pass.sites.iter().map(|&(site, _)| SiteTotal { site, ..Default::default() }).collect(),
                 is_sealing: false,
                 _permit: None,
             }
@@ -217,9 +229,13 @@ impl<B: Clone> SliceFold<B> {
         {
             return Err(Failure::Summary);
         }
-        for Contribution { site, checksum, has_spooled_block, square_sum } in std::mem::take(&mut task.contributions) {
+        for SiteTotal { site, checksum, chain, has_spooled_block, square_sum } in
+            std::mem::take(&mut task.contributions)
+        {
             let state = context.sites.find_state(site).expect("a task's sites are pending");
-            if !state.has_proven_digest(slice, checksum.to_digest()) {
+            let is_content_valid = !state.offer.has_content_proof
+                || state.content.has_hash(slice, chain.content_hash, &context.rows, &context.tag_key);
+            if !is_content_valid || !state.has_proven_digest(slice, checksum.to_digest()) {
                 let cause = format!("the bytes of slice {slice} do not match the offered digest");
                 return Err(Failure::Input(BadInput { site, cause, is_spooled: has_spooled_block }));
             }

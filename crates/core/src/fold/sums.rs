@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use super::action::{Action, TaskId};
 use super::estimate::MaskModel;
-use super::job::{BadInput, Detail, Failure, StepOutcome};
+use super::job::{BadInput, BlockDigests, Detail, Failure, StepOutcome};
 use super::log::LogKey;
 use super::memory::Reservation;
 use super::slice::{Contribution, SliceFold, Task};
 use super::sum_row::{MaskedLanes, Step};
 use super::{Context, MAX_BATCH_COUNT, Slices};
 use crate::chain::{Pass, SumKey};
-use crate::digest::{Digest, SliceChecksum};
+use crate::digest::Digest;
 use crate::geometry::get_length;
 use crate::ids::{SiteId, SliceIndex};
 
@@ -126,12 +126,17 @@ impl<B: Clone> Sums<B> {
         context: &mut Context<B>,
         (id, block): (TaskId, u32),
         site: SiteId,
-        (lanes, checksum): (Vec<u8>, SliceChecksum),
+        (lanes, digests): (Vec<u8>, BlockDigests),
     ) {
         let Some(task) = self.find_task(id) else { return };
-        task.record_input(Contribution { site, checksum, has_spooled_block: false, square_sum: f64::NAN });
+        task.record_input(block, Contribution { site, digests, has_spooled_block: false, square_sum: f64::NAN });
         let (segment, is_complete) = task.get_row(block).insert_lanes(site, lanes);
-        task.summary_checksums.entry(segment).or_default().add(checksum);
+        let checksum = task.summary_checksums.entry(segment).or_default();
+        checksum.add(digests.checksum);
+        digests
+            .content_hash
+            .into_iter()
+            .for_each(|hash| checksum.add(context.tag_key.compute_block_tag(site, block, hash)));
         if is_complete {
             self.advance_row(context, id, block);
         }
@@ -155,7 +160,7 @@ impl<B: Clone> Sums<B> {
         drop(memory);
         match detail {
             Detail::Added { segment, inputs, masked_fraction } => {
-                inputs.into_iter().for_each(|input| task.record_input(input));
+                inputs.into_iter().for_each(|input| task.record_input(block, input));
                 self.mask_model.record_sample(&segment, masked_fraction);
             }
             Detail::Rebased(summaries) => {

@@ -8,7 +8,7 @@ use shardfold_codec::Codec;
 use super::download::DownloadRequest;
 use super::metadata::MetadataPart;
 use crate::chain::SumKey;
-use crate::digest::{SliceChecksum, SliceProof};
+use crate::digest::{ContentHashes, Digest, SliceChecksum, SliceProof};
 use crate::error::Error;
 use crate::ids::{RoundId, SiteId, SliceIndex};
 use crate::rebase::LaneMask;
@@ -68,6 +68,8 @@ pub enum UploadCommand {
     PullLanes { slice: SliceIndex, block: u32, mask: Arc<LaneMask> },
     /// The site sends a `Proof`.
     Prove { slice: SliceIndex },
+    /// The site sends the `ContentHashes` of all slices, in order. Only for an offer with `has_content_proof`.
+    ProveContent,
     /// Applies to the blocks of later commands, and has no answer.
     SetCompression(UploadCompression),
     /// Encoded blocks of later commands may be differences from this round's result. It has no answer.
@@ -114,10 +116,14 @@ pub enum UploadReply {
         block: u32,
         length: u32,
         checksum: SliceChecksum,
+        /// `hash_block` of the same bytes. Clients before 0.5.0 send none.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        content_hash: Option<Digest>,
     },
     Proof {
         slice: SliceIndex,
         proof: SliceProof,
     },
+    ContentHashes(ContentHashes),
     Pong,
 }

@@ -16,7 +16,7 @@ use crate::pooled_buffer::PooledBuffer;
 pub struct MaskedSummary {
     pub mask: Arc<LaneMask>,
     exponents: Vec<u8>,
-    word_hash: u128,
+    word_hash: blake3::Hash,
     /// The lanes that are rebased once an earlier summary's masked lanes have been added.
     deferred: Vec<(u32, LaneSummary)>,
 }
@@ -31,8 +31,9 @@ struct PendingLane {
     error: f64,
 }
 
-fn hash_words(words: &[u32]) -> u128 {
-    twox_hash::XxHash3_128::oneshot(bytemuck::cast_slice(words))
+/// A site influences the words, so their hash must resist collisions.
+fn hash_words(words: &[u32]) -> blake3::Hash {
+    blake3::hash(bytemuck::cast_slice(words))
 }
 
 /// Adds consecutive summaries, each given as words, exponents and its count of inputs, to the lanes of `totals` that no
