@@ -103,7 +103,7 @@ pub async fn load_sums(node: &Arc<Node>) -> anyhow::Result<UnverifiedSums> {
         }
     }
     let state = &mut *node.state.lock();
-    state.has_unreadable_sum |= node.directory.cold.has_unreadable_path();
+    state.has_unreadable_sum |= node.directory.has_unreadable_sums || node.directory.cold.has_unreadable_path();
     state.index.cold.verification_id = Some(0);
     Ok(UnverifiedSums::new(node, state, unverified))
 }

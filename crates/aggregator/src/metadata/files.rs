@@ -12,7 +12,7 @@ use shardfold_core::protocol::metadata::{MetadataHead, MetadataPart};
 use tempfile::{NamedTempFile, TempPath};
 
 use crate::buffer::PAGE_BYTES;
-use crate::store::{DataDirectory, is_read_failure};
+use crate::store::{DataDirectory, is_unreadable};
 
 const HEAD_FILE: &str = "head";
 const ROUND_PREFIX: &str = "round-";
@@ -29,7 +29,7 @@ pub struct MetadataFiles {
 
 impl MetadataFiles {
     pub fn new(directory: &Arc<DataDirectory>) -> Self {
-        Self { path: get_metadata_path(directory), directory: directory.clone() }
+        Self { path: directory.metadata_path.clone(), directory: directory.clone() }
     }
 
     /// Returns the head, unless it is missing or damaged, and the rounds and the pages of actions that have a file.
@@ -123,19 +123,10 @@ impl MetadataFiles {
     }
 }
 
-fn get_metadata_path(directory: &DataDirectory) -> PathBuf {
-    directory.sums_path.with_file_name("metadata")
-}
-
 /// Returns 0 without a readable head.
 pub fn read_retired_ca_count(directory: &DataDirectory) -> u32 {
-    let bytes = fs::read(resolve_path(&get_metadata_path(directory), HEAD_FILE)).unwrap_or_default();
+    let bytes = fs::read(resolve_path(&directory.metadata_path, HEAD_FILE)).unwrap_or_default();
     decode_head(&bytes).map_or(0, |head| head.retired_ca_count)
-}
-
-/// Wrong permissions are the operator's to correct.
-fn is_unreadable(error: &io::Error) -> bool {
-    is_read_failure(error) && error.kind() != io::ErrorKind::PermissionDenied
 }
 
 /// A spare file is the newer one, even if the original is readable again.

@@ -17,7 +17,7 @@ use shardfold_core::ids::{RoundId, RoundSet};
 use shardfold_core::protocol::assignment::HeldSum;
 
 use super::index::{Location, StoredSum};
-use super::is_read_failure;
+use super::{is_read_failure, is_unreadable};
 
 const ROUNDS_PER_DIRECTORY: u64 = 1000;
 /// With this many unreadable files the disk is failing, and no cold file counts as a copy until the next start.
@@ -61,7 +61,15 @@ impl ColdStore {
     pub(super) fn open(path: PathBuf) -> io::Result<Self> {
         let list_numbers = |directory: &Path| list_entries(directory, |name| name.parse::<u64>().ok());
         let (mut rounds, mut unreadable_paths) = (RoundSet::new(), HashSet::new());
-        for (_, directory) in list_numbers(&path)? {
+        let directories = match list_numbers(&path) {
+            Err(error) if is_unreadable(&error) => {
+                tracing::warn!(?path, %error, "skipping an unreadable directory");
+                unreadable_paths.insert(path.clone());
+                Vec::new()
+            }
+            directories => directories?,
+        };
+        for (_, directory) in directories {
             match list_numbers(&directory) {
                 Err(error) if is_read_failure(&error) => {
                     tracing::warn!(?directory, %error, "skipping an unreadable directory");
@@ -133,7 +141,7 @@ impl ColdStore {
         unreadable.len() < MAX_UNREADABLE_COUNT && unreadable.insert(self.get_round_path(round))
     }
 
-    /// A result stays in `sums/` if its round's directory, or that directory's parent, was unreadable.
+    /// A result stays in `sums/` if its round's directory, or one above it, was unreadable.
     pub fn can_store_round(&self, round: RoundId) -> bool {
         let unreadable = self.unreadable_paths.lock();
         !self.get_round_path(round).ancestors().any(|path| unreadable.contains(path))

@@ -13,7 +13,7 @@ use shardfold_core::digest::Digest;
 use shardfold_core::ids::DiskId;
 
 use super::cold::ColdStore;
-use super::is_read_failure;
+use super::is_unreadable;
 use super::record::{decode_record, encode_record};
 use super::work_file::{delete_file, list_own_files, open_direct};
 use crate::buffer::PAGE_BYTES;
@@ -31,8 +31,14 @@ struct DiskRecord {
 pub struct DataDirectory {
     pub disk: DiskId,
     pub file_system_id: Digest,
+    /// Where new sums go.
     pub sums_path: PathBuf,
+    /// The readable ones of `sums/` and `spare-sums/`. Either may have the last copy of a sum.
+    readable_sums_paths: Vec<PathBuf>,
+    /// One of them may hold sums that cannot be listed.
+    pub has_unreadable_sums: bool,
     pub work_path: PathBuf,
+    pub metadata_path: PathBuf,
     pub cold: Arc<ColdStore>,
     /// The bytes in `work/`.
     pub(super) work_bytes: AtomicU64,
@@ -45,6 +51,33 @@ pub struct DataDirectory {
     root: File,
 }
 
+/// Returns the readable or missing ones of the directories `name` and `spare-{name}`, in that order. Fails without any.
+fn list_usable_directories(root: &Path, name: &str) -> io::Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    for (index, path) in [root.join(name), root.join(format!("spare-{name}"))].into_iter().enumerate() {
+        match fs::read_dir(&path).and_then(|mut entries| entries.try_for_each(|entry| entry.map(drop))) {
+            // A directory with a corrupt inode can be neither renamed nor deleted.
+            Err(error) if is_unreadable(&error) && (index == 0 || !paths.is_empty()) => {
+                tracing::warn!(?path, %error, "skipping an unreadable directory")
+            }
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => paths.push(path),
+        }
+    }
+    Ok(paths)
+}
+
+/// A spare directory with any file is the newer one, even if the original is readable again. The original's head would
+/// then deny changes that this aggregator has confirmed, so an unreadable spare directory is an error.
+fn choose_metadata_path(root: &Path) -> io::Result<PathBuf> {
+    let spare_path = root.join("spare-metadata");
+    match fs::read_dir(&spare_path).map(|mut entries| entries.next().is_some()) {
+        Ok(true) => Ok(spare_path),
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        _ => Ok(list_usable_directories(root, "metadata")?.remove(0)),
+    }
+}
+
 impl DataDirectory {
     pub fn open(path: &Path, ca_certificate: &str) -> anyhow::Result<Self> {
         let cluster = Digest::hash_parts(&[ca_certificate.split_whitespace().collect::<String>().as_bytes()]);
@@ -52,14 +85,13 @@ impl DataDirectory {
     }
 
     fn prepare_directory(path: &Path, cluster: Digest) -> anyhow::Result<Self> {
-        let (sums_path, work_path, mut record_path) = (path.join("sums"), path.join("work"), path.join("disk"));
-        fs::create_dir_all(&sums_path)?;
+        let mut record_path = path.join("disk");
+        fs::create_dir_all(path)?;
         let root = File::open(path)?;
         root.try_lock().context("another aggregator is using it")?;
         let mut stored_page = fs::read(&record_path);
         if let Err(error) = &stored_page
-            && is_read_failure(error)
-            && error.kind() != io::ErrorKind::PermissionDenied
+            && is_unreadable(error)
         {
             // A file with a corrupt inode cannot be replaced.
             tracing::warn!(?record_path, %error, "using spare-disk instead of an unreadable record");
@@ -84,8 +116,15 @@ impl DataDirectory {
             shardfold_config::write_private_file(&record_path, &page)?;
             File::open(path.join(".."))?.sync_all()?;
         }
-        fs::create_dir_all(&work_path)?;
-        list_own_files(&work_path)?.try_for_each(|path| path.map(|path| delete_file(&path)))?;
+        let (mut sums_paths, work_paths) =
+            (list_usable_directories(path, "sums")?, list_usable_directories(path, "work")?);
+        let (sums_path, work_path, has_unreadable_sums) =
+            (sums_paths[0].clone(), work_paths[0].clone(), sums_paths.len() < 2);
+        [&sums_path, &work_path].into_iter().try_for_each(fs::create_dir_all)?;
+        sums_paths.retain(|path| path.exists());
+        for work_path in work_paths.iter().filter(|path| path.exists()) {
+            list_own_files(work_path)?.try_for_each(|path| path.map(|path| delete_file(&path)))?;
+        }
         root.sync_all()?;
         open_direct(File::options().read(true), &record_path).context("its file system does not support direct I/O")?;
         let cold = Arc::new(ColdStore::open(path.join("cold"))?);
@@ -94,7 +133,10 @@ impl DataDirectory {
             disk,
             file_system_id: Digest::hash_parts(&[boot_id.as_bytes(), &root.metadata()?.dev().to_le_bytes()]),
             sums_path,
+            readable_sums_paths: sums_paths,
+            has_unreadable_sums,
             work_path,
+            metadata_path: choose_metadata_path(path)?,
             cold,
             work_bytes: AtomicU64::new(0),
             charged_bytes: Arc::default(),
@@ -105,7 +147,8 @@ impl DataDirectory {
     }
 
     pub fn list_sum_files(&self) -> io::Result<impl Iterator<Item = io::Result<PathBuf>> + use<>> {
-        list_own_files(&self.sums_path)
+        let listings = self.readable_sums_paths.iter().map(|path| list_own_files(path));
+        Ok(listings.collect::<io::Result<Vec<_>>>()?.into_iter().flatten())
     }
 
     /// Returns what `disk_limit` leaves for `work/` and `sums/`.

@@ -1,8 +1,9 @@
 //! The data directory.
 //!
-//! `disk` names the directory (`spare-disk` if that is unreadable),
+//! `disk` names the directory,
 //! `sums/` has the sealed and synced sums, `cold/` those of old rounds, and `work/` all
 //! that a restart discards: unsealed sums, sums of passes that are not checkpoints, and the spool.
+//! If `disk`, `sums/`, `work/` or `metadata/` is unreadable, its successor has the prefix `spare-`.
 
 mod charge;
 mod cold;
@@ -18,6 +19,6 @@ mod work_file;
 pub use charge::DiskLimitError;
 pub use directory::DataDirectory;
 pub use index::{StoredSum, SumIndex};
-pub use read_error::{is_damage, is_read_failure};
+pub use read_error::{is_damage, is_read_failure, is_unreadable};
 pub use sum_file::{SumReader, SumWriter, write_probe};
 pub use work_file::{WorkFile, delete_file, read_pages};

@@ -9,6 +9,11 @@ pub fn is_damage(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
 }
 
+/// Returns whether a spare file or directory must replace the one that failed. Wrong permissions are the operator's to correct.
+pub fn is_unreadable(error: &io::Error) -> bool {
+    is_read_failure(error) && error.kind() != io::ErrorKind::PermissionDenied
+}
+
 /// Returns whether the file system refuses a file that may be intact. File systems differ in the codes for that (`EIO`,
 /// `EBADMSG`, `EUCLEAN`, `ESTALE`), so every code counts that is not for a shortage of this process or machine.
 pub fn is_read_failure(error: &io::Error) -> bool {
