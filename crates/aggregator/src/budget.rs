@@ -43,7 +43,7 @@ const STEP_BYTES: u64 = (STEP_LANE_COUNT * StepBuffers::MAX_BYTES_PER_LANE) as u
 const HEAP_BYTES: u64 = 3 * MIB;
 /// The mapped pages of the program and its libraries.
 const CODE_BYTES: u64 = 25 * MIB;
-/// The part of them that `MIN_MEMORY_LIMIT` can spare. They are clean, so the kernel reclaims the rest under a limit.
+/// The part of them that `MIN_MEMORY_LIMIT` can spare. The readers give up the rest once the measured memory requires it.
 const MIN_CODE_BYTES: u64 = 13 * MIB;
 /// The stacks, TLS buffers and allocator arenas of one worker and one upload thread.
 const THREAD_BYTES: u64 = MIB;
@@ -67,6 +67,9 @@ const TRANSIT_PERCENT: u64 = 72;
 
 /// The memory limit divided by this is for metadata, which grows with the rounds that a larger machine takes on.
 const METADATA_DIVISOR: u64 = 50;
+
+/// The memory limit divided by this stays free, for what the process allocates between two measurements.
+const GROWTH_DIVISOR: u64 = 32;
 
 static HOST_BYTES: AtomicU64 = AtomicU64::new(0);
 
@@ -127,14 +130,36 @@ pub fn choose_thread_count(config: &AggregatorConfig) -> usize {
     config.thread_count.unwrap_or(core_count.min((config.memory_limit / 64_000_000).max(2) as usize)).max(1)
 }
 
-/// Returns how many blocks a round gives up for its sites and for `slice_count` owned and replicated slices. Pooled
-/// buffers are never freed, so a block yields only its socket memory.
-pub fn count_displaced_blocks(memory_limit: u64, block_bytes: usize, slice_count: usize, size: RoundSize) -> usize {
-    let slice_bytes = compute_round_memory_bytes(slice_count.min(compute_slice_limit(memory_limit, size)), size);
-    (slice_bytes.saturating_sub(memory_limit / METADATA_DIVISOR) as usize).div_ceil(block_bytes * 5 / 4)
+/// Returns the memory of `block_count` blocks in a socket, with a quarter of packet overhead.
+fn compute_socket_bytes(block_count: usize, block_bytes: usize) -> usize {
+    block_count * block_bytes * 5 / 4
+}
+
+/// Returns `limits` without the memory of a round's sites and of `slice_count` owned and replicated slices. That comes
+/// from up to half of the credit, and then from up to half of the buffers.
+pub fn reduce_limits(limits: Limits, memory_limit: u64, slice_count: usize, size: RoundSize) -> Limits {
+    let Limits { memory_block_count, transit_block_count, heap_bytes_per_block: block_bytes, .. } = limits;
+    let round_bytes = compute_round_memory_bytes(slice_count.min(compute_slice_limit(memory_limit, size)), size);
+    let missing_bytes = round_bytes.saturating_sub(memory_limit / METADATA_DIVISOR) as usize;
+    let credit_count = missing_bytes.div_ceil(compute_socket_bytes(1, block_bytes)).min(transit_block_count / 2);
+    let buffer_count =
+        missing_bytes.saturating_sub(compute_socket_bytes(credit_count, block_bytes)).div_ceil(block_bytes);
+    let min_block_count = memory_block_count.div_ceil(2).max(MIN_BLOCK_COUNT as usize);
+    Limits {
+        memory_block_count: memory_block_count.saturating_sub(buffer_count).max(min_block_count),
+        transit_block_count: transit_block_count - credit_count,
+        ..limits
+    }
 }
 
 impl Budget {
+    /// Returns what `memory_limit` leaves beside the resident memory and the sockets of uploads and copies.
+    pub fn compute_unused_bytes(&self, memory_limit: u64, resident_bytes: u64, socket_block_count: usize) -> i64 {
+        let copy_bytes = 2 * (self.copy_count + self.forward_count) as u64 * self.copy_window_bytes;
+        let socket_bytes = compute_socket_bytes(socket_block_count, self.block_bytes) as u64 + copy_bytes;
+        memory_limit as i64 - (resident_bytes + socket_bytes + memory_limit / GROWTH_DIVISOR) as i64
+    }
+
     /// Returns the fold's limits, with an unlimited adaptive spool and no ingress limit.
     pub fn build_limits(&self) -> Limits {
         Limits {
@@ -255,17 +280,27 @@ mod tests {
     }
 
     #[test]
-    fn charge_slices_to_the_blocks() {
-        let (memory_limit, block_bytes) = (256_000_000, 16 << 10);
-        let block_count = Budget::new(memory_limit, 8, block_bytes).unwrap().block_count;
-        let [few_count, most_count] = [128, usize::MAX].map(|count| {
-            count_displaced_blocks(memory_limit, block_bytes, count, RoundSize { site_count: 2, segment_count: 1 })
-        });
-        assert_eq!(few_count, 0);
-        assert!(
-            (block_count / 2..block_count - MIN_BLOCK_COUNT as usize).contains(&most_count),
-            "{most_count} of {block_count}"
-        );
+    fn charge_sites_and_slices_to_the_blocks() {
+        let block_bytes = 16 << 10;
+        let count_bytes = |limits: Limits| {
+            limits.memory_block_count * block_bytes + compute_socket_bytes(limits.transit_block_count, block_bytes)
+        };
+        for (memory_limit, site_count, slice_count) in
+            [(256_000_000, 2, 128), (256_000_000, 2, 4166), (256_000_000, 2000, 749), (64_000_000, 6000, 4)]
+        {
+            let (limits, size) = (
+                Budget::new(memory_limit, 2, block_bytes).unwrap().build_limits(),
+                RoundSize { site_count, segment_count: 1 },
+            );
+            let freed_bytes = count_bytes(limits) - count_bytes(reduce_limits(limits, memory_limit, slice_count, size));
+            let expected =
+                compute_round_memory_bytes(slice_count, size).saturating_sub(memory_limit / METADATA_DIVISOR);
+            assert_eq!(freed_bytes == 0, slice_count == 128);
+            assert!(
+                (expected..expected + 2 * block_bytes as u64).contains(&(freed_bytes as u64)),
+                "freed_bytes={freed_bytes} expected={expected} slice_count={slice_count}"
+            );
+        }
     }
 
     #[test]

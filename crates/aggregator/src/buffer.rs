@@ -1,4 +1,4 @@
-//! Page-aligned buffers that return to a pool, which never shrinks. The callers' budgets bound how many exist.
+//! Page-aligned buffers that return to a pool. The callers' budgets bound how many exist.
 
 use std::sync::Arc;
 
@@ -33,7 +33,7 @@ impl BufferPool {
         Self { capacity, slab_bytes: slab_bytes.max(capacity), free: Box::leak(Box::default()) }
     }
 
-    /// The buffer has the content of its last use.
+    /// The buffer has any content.
     pub fn take_buffer(&self, length: usize) -> Buffer {
         assert!(length <= self.capacity, "length={length} exceeds capacity={}", self.capacity);
         let mut free = self.free.lock();
@@ -43,6 +43,17 @@ impl BufferPool {
             free.extend(slab.chunks_exact_mut(self.capacity));
         }
         Buffer { pages: free.pop().expect("a slab holds at least one buffer"), length, free: self.free }
+    }
+
+    /// Returns the memory of the free buffers to the kernel, except that of the `kept_count` that are taken next.
+    pub fn release_buffers(&self, kept_count: usize) {
+        let mut free = self.free.lock();
+        // On a kernel with larger pages, a buffer can share its page with one that is in use.
+        let is_aligned = self.capacity.is_multiple_of(rustix::param::page_size());
+        for pages in free.iter_mut().rev().skip(kept_count).filter(|_| is_aligned) {
+            // SAFETY: the pages are anonymous and exclusively borrowed, and reading zeros from them later is valid.
+            unsafe { libc::madvise(pages.as_mut_ptr().cast(), pages.len(), libc::MADV_DONTNEED) };
+        }
     }
 }
 

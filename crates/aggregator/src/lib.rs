@@ -72,6 +72,7 @@ async fn run_node(config: AggregatorConfig, config_path: PathBuf) -> anyhow::Res
     tokio::spawn(upload::dispatch::run_ticks(node.clone()));
     node.copies.start_executor(node.clone());
     tokio::spawn(cold::maintain_cold_store(node.clone()));
+    tokio::spawn(resources::run_memory_checks(node.clone()));
     tokio::spawn(disk_probe::run_probes(node.clone()));
     tokio::spawn(step::run_steps(node.clone()));
     tokio::spawn(scrub::run_scrubber(node.clone(), unverified_sums));

@@ -1,12 +1,50 @@
-//! Measures the process's memory, CPU time and disk space.
+//! Measures the process's memory, CPU time and disk space, and keeps its memory within the limit.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
 use procfs::process::{MMPermissions, MMapPath, Process};
 use shardfold_core::protocol::report::{FileSystem, Resources};
 
 use crate::node::{Node, State, Usage};
+
+const MEMORY_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// A trim locks each arena in turn, and its pages are faulted in again on their next use.
+const MIN_TRIM_INTERVAL: Duration = Duration::from_secs(1);
+/// An allocation of the memory limit divided by this is returned to the kernel when it is freed, as is an arena's free end.
+const MMAP_THRESHOLD_DIVISOR: u64 = 512;
+/// glibc refuses a higher threshold.
+const MAX_MMAP_THRESHOLD_BYTES: u64 = 32 << 20;
+
+/// Takes from the readers what the process holds beyond its budget, such as mapped code and the allocator's free pages.
+pub async fn run_memory_checks(node: Arc<Node>) {
+    let mut trimmed_at = Instant::now();
+    loop {
+        tokio::time::sleep(MEMORY_CHECK_INTERVAL).await;
+        // `measure_usage` logs the error.
+        let Ok(statistics) = Process::myself().and_then(|process| process.statm()) else { continue };
+        let block_count = node.state.lock().round.as_ref().map(|round| round.fold.count_max_socket_blocks());
+        let unused_bytes = node.budget.compute_unused_bytes(
+            node.config.memory_limit,
+            statistics.resident * procfs::page_size(),
+            block_count.unwrap_or(node.budget.transit_block_count),
+        );
+        if node.downloads.limit_memory(unused_bytes) && trimmed_at.elapsed() >= MIN_TRIM_INTERVAL {
+            let _ = tokio::task::spawn_blocking(release_free_heap).await;
+            trimmed_at = Instant::now();
+        }
+    }
+}
+
+fn release_free_heap() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: the call takes no pointer.
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
 
 pub fn measure_usage(node: &Node) -> io::Result<()> {
     let status = Process::myself().and_then(|process| process.status()).map_err(io::Error::other)?;
@@ -86,12 +124,18 @@ pub fn release_code_pages() -> io::Result<()> {
 }
 
 /// Gives an arena to each worker and upload thread, and two more to the other threads. By default glibc creates one for
-/// each blocking thread too, and each keeps its freed memory. The call must precede the runtime's threads.
+/// each blocking thread too, and each keeps its freed memory. It also fixes the thresholds above which glibc
+/// unmaps freed memory. Those otherwise rise to twice the largest freed allocation, which each arena then keeps.
+///
+/// The call must precede the runtime's threads.
 #[cfg_attr(not(target_env = "gnu"), expect(unused_variables))]
-pub fn limit_allocator_arenas(thread_count: usize) {
+pub fn limit_allocator_arenas(thread_count: usize, memory_limit: u64) {
+    let threshold_bytes = (memory_limit / MMAP_THRESHOLD_DIVISOR).min(MAX_MMAP_THRESHOLD_BYTES) as i32;
     #[cfg(target_env = "gnu")]
-    // SAFETY: the call takes no pointer.
+    // SAFETY: the calls take no pointer.
     unsafe {
         libc::mallopt(libc::M_ARENA_MAX, 2 * thread_count as i32 + 2);
+        libc::mallopt(libc::M_MMAP_THRESHOLD, threshold_bytes);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 2 * threshold_bytes);
     }
 }

@@ -58,7 +58,7 @@ impl Downloads {
         let socket_bytes = budget.download_bytes - index_bytes - buffer_bytes;
         let queue = SendQueue::start(socket_bytes, egress);
         Self {
-            cache_permits: Semaphore::new(queue.connection_limit / 2),
+            cache_permits: Semaphore::new(queue.get_connection_limit() / 2),
             cache_bytes: AtomicU64::new(0),
             reader_bytes: AtomicU64::new(0),
             queue,
@@ -72,6 +72,11 @@ impl Downloads {
     /// Returns whether the readers are at their connection limit.
     pub fn is_full(&self) -> bool {
         self.queue.is_full()
+    }
+
+    /// Limits the readers' sockets and further connections to `unused_bytes`. Returns whether that is below their budget.
+    pub fn limit_memory(&self, unused_bytes: i64) -> bool {
+        self.queue.resize_pool(unused_bytes)
     }
 
     /// Returns the memory of the readers' sockets.

@@ -31,9 +31,12 @@ const MAX_UNLIMITED_CONNECTION_COUNT: usize = 64;
 /// The pool has space for this many runs, so that it is not spent on the unsent bytes of a few sockets.
 const MIN_POOL_RUN_COUNT: u64 = 128;
 
+/// The pool shrinks to no less than its share of the budget divided by this.
+const MIN_POOL_DIVISOR: u64 = 4;
+
 pub(super) struct SendQueue {
-    pub connection_limit: usize,
-    memory_limit: u64,
+    /// The pool's share of the budget.
+    max_memory_limit: u64,
     /// The configured limit, which copies share.
     egress: RateLimiter,
     state: Mutex<State>,
@@ -43,6 +46,8 @@ pub(super) struct SendQueue {
 
 #[derive(Default)]
 struct State {
+    /// The size of the pool.
+    memory_limit: u64,
     next_serial: u64,
     /// By initial priority and serial. Cancelling the token closes the connection.
     connections: BTreeMap<(Priority, u64), CancellationToken>,
@@ -86,16 +91,27 @@ impl State {
         (priority, self.next_serial)
     }
 
+    /// Connections may take half of the pool.
+    fn get_connection_limit(&self) -> usize {
+        (self.memory_limit / 2 / CONNECTION_BYTES).min(MAX_CONNECTION_COUNT) as usize
+    }
+
+    /// After the pool has shrunk, the connections above its limit still need socket memory to finish.
     fn has_free_memory(&self, memory_limit: u64) -> bool {
-        self.used_bytes + self.connections.len() as u64 * CONNECTION_BYTES < memory_limit
+        let connection_count = self.connections.len().min(self.get_connection_limit());
+        self.used_bytes + connection_count as u64 * CONNECTION_BYTES < memory_limit
+    }
+
+    fn is_full(&self) -> bool {
+        self.connections.len() >= self.get_connection_limit()
     }
 
     fn get_window_bytes(&self) -> u64 {
         self.window.map_or(u64::MAX, |window| window.get_byte_count())
     }
 
-    fn can_grant(&self, memory_limit: u64) -> bool {
-        self.has_free_memory(memory_limit) && self.used_bytes < self.get_window_bytes()
+    fn can_grant(&self) -> bool {
+        self.has_free_memory(self.memory_limit) && self.used_bytes < self.get_window_bytes()
     }
 
     fn record_grant(&mut self, byte_count: u64) {
@@ -105,11 +121,9 @@ impl State {
 }
 
 impl SendQueue {
-    /// Connections may take half of `memory_limit`.
     pub fn start(memory_limit: u64, egress: RateLimiter) -> Arc<Self> {
-        let connection_limit = (memory_limit / 2 / CONNECTION_BYTES).min(MAX_CONNECTION_COUNT) as usize;
-        let (state, dispatch_signal) = Default::default();
-        let queue = Arc::new(Self { connection_limit, memory_limit, egress, state, dispatch_signal });
+        let state = Mutex::new(State { memory_limit, ..State::default() });
+        let queue = Arc::new(Self { max_memory_limit: memory_limit, egress, state, dispatch_signal: Notify::new() });
         tokio::spawn(queue.clone().dispatch_grants());
         if queue.egress.get_rate().is_none() {
             tokio::spawn(queue.clone().adjust_window());
@@ -117,9 +131,24 @@ impl SendQueue {
         queue
     }
 
+    /// Sizes the pool to `unused_bytes` and the memory of the present connections, which is resident and so not part of
+    /// that. Returns whether the pool has less than its share of the budget.
+    pub fn resize_pool(&self, unused_bytes: i64) -> bool {
+        let mut state = self.state.lock();
+        let pool_bytes = (state.connections.len() as u64 * CONNECTION_BYTES).saturating_add_signed(unused_bytes);
+        state.memory_limit = pool_bytes.clamp(self.max_memory_limit / MIN_POOL_DIVISOR, self.max_memory_limit);
+        self.dispatch_signal.notify_one();
+        state.memory_limit < self.max_memory_limit
+    }
+
+    pub fn get_connection_limit(&self) -> usize {
+        self.state.lock().get_connection_limit()
+    }
+
     /// Returns how many blocks one grant may cover.
     pub fn get_max_run_length(&self) -> u32 {
-        let pool_bytes = self.memory_limit.min(self.state.lock().get_window_bytes());
+        let state = self.state.lock();
+        let pool_bytes = state.memory_limit.min(state.get_window_bytes());
         1 << (pool_bytes / MIN_POOL_RUN_COUNT / BLOCK_BYTES as u64).clamp(1, MAX_RUN_BLOCK_COUNT.into()).ilog2()
     }
 
@@ -137,21 +166,22 @@ impl SendQueue {
 
     pub fn is_memory_scarce(&self) -> bool {
         let state = self.state.lock();
-        !state.has_free_memory(self.memory_limit / 2) || state.used_bytes > state.get_window_bytes() / 2
+        !state.has_free_memory(state.memory_limit / 2) || state.used_bytes > state.get_window_bytes() / 2
     }
 
     pub fn is_full(&self) -> bool {
-        self.state.lock().connections.len() >= self.connection_limit
+        self.state.lock().is_full()
     }
 
     pub fn is_out_of_memory(&self) -> bool {
-        !self.state.lock().has_free_memory(self.memory_limit)
+        let state = self.state.lock();
+        !state.has_free_memory(state.memory_limit)
     }
 
     /// Returns `None` at the connection limit, unless a connection with a higher priority value can be displaced.
     pub fn add_connection(&self, priority: Priority, round_trip: Duration) -> Option<Slot<'_>> {
         let mut state = self.state.lock();
-        if state.connections.len() >= self.connection_limit {
+        if state.is_full() {
             state.connections.last_entry().filter(|last| last.key().0 > priority)?.remove().cancel();
         }
         let (key, displacement) = (state.take_key(priority), CancellationToken::new());
@@ -172,7 +202,7 @@ impl SendQueue {
     }
 
     fn grant_first_waiter(&self) -> Option<u64> {
-        let mut state = Some(self.state.lock()).filter(|state| state.can_grant(self.memory_limit))?;
+        let mut state = Some(self.state.lock()).filter(|state| state.can_grant())?;
         let (_, (byte_count, sender)) = state.waiters.pop_first()?;
         state.record_grant(byte_count);
         // A connection that is closing releases the grant with its slot.
@@ -194,7 +224,7 @@ impl SendQueue {
             let has_waited = std::mem::replace(&mut state.has_waited, !state.waiters.is_empty());
             state.window.iter_mut().for_each(|window| window.handle_sample(rate, has_waited));
             let needs_window = state.is_round_live && state.connections.len() > MAX_UNLIMITED_CONNECTION_COUNT;
-            state.window = needs_window.then(|| state.window.unwrap_or(SendWindow::new(self.memory_limit)));
+            state.window = needs_window.then(|| state.window.unwrap_or(SendWindow::new(self.max_memory_limit)));
             if let Some(window) = state.window {
                 tracing::debug!(rate, ?window, state.used_bytes, "measured the downloads");
             }
@@ -206,9 +236,9 @@ impl SendQueue {
 
     fn replace_charge(&self, old_bytes: u64, new_bytes: u64) {
         let mut state = self.state.lock();
-        let was_full = !state.can_grant(self.memory_limit);
+        let was_full = !state.can_grant();
         state.used_bytes = state.used_bytes - old_bytes + new_bytes;
-        if was_full && state.can_grant(self.memory_limit) {
+        if was_full && state.can_grant() {
             self.dispatch_signal.notify_one();
         }
     }
@@ -229,7 +259,7 @@ impl Slot<'_> {
             slot.grant_bytes = byte_count;
             state.round_trip = state.round_trip.max(self.round_trip);
             let is_paced = self.queue.egress.get_rate().is_some();
-            if !is_paced && state.waiters.is_empty() && state.can_grant(self.queue.memory_limit) {
+            if !is_paced && state.waiters.is_empty() && state.can_grant() {
                 return state.record_grant(byte_count);
             }
             state.has_waited = true;
@@ -308,6 +338,18 @@ mod tests {
             assert_eq!(queue.get_used_bytes(), 3 * CONNECTION_BYTES + 110);
         }
         assert_eq!(queue.get_used_bytes(), 0);
+    }
+
+    #[tokio::test]
+    async fn serve_the_present_connections_of_a_shrunken_pool() {
+        let queue = SendQueue::start(16 * CONNECTION_BYTES, RateLimiter::new(None));
+        let slots = [(); 6].map(|()| add_connection(&queue, 1).unwrap());
+        assert!(queue.resize_pool(i64::MIN) && add_connection(&queue, 1).is_none());
+        assert!(slots[0].wait_for_grant(2 * CONNECTION_BYTES).now_or_never().is_some());
+        let mut grant = pin!(slots[1].wait_for_grant(100));
+        assert!((&mut grant).now_or_never().is_none());
+        assert!(!queue.resize_pool(10 * CONNECTION_BYTES as i64) && add_connection(&queue, 1).is_some());
+        grant.await;
     }
 
     #[tokio::test]

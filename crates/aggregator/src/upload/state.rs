@@ -22,7 +22,7 @@ use tokio::sync::{Semaphore, mpsc};
 use super::log_file::LogFile;
 use super::reference::UploadReference;
 use super::threads::UploadThreads;
-use crate::budget::{Budget, DISK_CHUNK_BYTES, count_displaced_blocks};
+use crate::budget::{Budget, DISK_CHUNK_BYTES, reduce_limits};
 use crate::buffer::{Block, BufferPool, PAGE_BYTES};
 use crate::copy::TaskWriter;
 use crate::store::SumIndex;
@@ -158,11 +158,8 @@ impl Uploads {
                 site_count: assigned.changed_members.len() + undecided_count,
                 segment_count: vector.segments.len(),
             };
-            let displaced_count =
-                count_displaced_blocks(self.memory_limit, geometry.get_max_block_bytes(), held_count, size);
-            let transit_count = self.limits.transit_block_count;
-            let limits =
-                Limits { transit_block_count: transit_count - displaced_count.min(transit_count / 2), ..self.limits };
+            let limits = reduce_limits(self.limits, self.memory_limit, held_count, size);
+            self.block_pool.release_buffers(limits.memory_block_count);
             let fold = RoundFold::new(geometry, assigned.shape.clone(), limits, sealed, carryover, self.get_time());
             LiveRound {
                 vector,

@@ -148,6 +148,12 @@ impl<B: Clone> RoundFold<B> {
         connected.map(|state| state.credit.get_block_count()).sum()
     }
 
+    /// Returns how many blocks the sockets can hold once all remaining credit is granted.
+    pub fn count_max_socket_blocks(&self) -> usize {
+        let transit = &self.context.memory.transit;
+        transit.capacity.saturating_sub(transit.get_used_count()) + self.count_requested_blocks()
+    }
+
     pub fn get_carryover(&self) -> Carryover {
         Carryover {
             history: self.scheduler.build_history(),

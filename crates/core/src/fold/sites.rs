@@ -219,11 +219,12 @@ impl Sites {
         let ids: Vec<SiteId> = offers.clone().map(|(site, _)| site).collect();
         let finished: Vec<SiteId> = self.ids.iter().copied().filter(|site| ids.binary_search(site).is_err()).collect();
         finished.iter().for_each(|&site| self.close_connection(site, "the site is accepted or dropped"));
-        let mut previous = std::mem::take(&mut self.states).into_iter().peekable();
-        self.states.reserve_exact(ids.len());
-        for (id, offer) in offers {
-            while previous.next_if(|state| state.id < id).is_some() {}
-            self.states.push(previous.next_if(|state| state.id == id).unwrap_or_else(|| SiteState {
+        // The states are changed in place, because a second vector would take megabytes at each offer.
+        self.states.retain(|state| finished.binary_search(&state.id).is_err());
+        let kept_count = self.states.len();
+        self.states.reserve_exact(ids.len() - kept_count);
+        for (id, offer) in offers.filter(|(id, _)| self.ids.binary_search(id).is_err()) {
+            self.states.push(SiteState {
                 id,
                 offer,
                 disconnected_at: Some(now),
@@ -243,7 +244,10 @@ impl Sites {
                 probe_block_count: drop_history.count_probe_blocks(id),
                 digests: Vec::new(),
                 content: ProvenContent::default(),
-            }));
+            });
+        }
+        if self.states.len() > kept_count {
+            self.states.sort_by_cached_key(|state| state.id);
         }
         self.ids = ids;
         finished

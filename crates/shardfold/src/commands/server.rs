@@ -33,8 +33,9 @@ pub struct AggregatorArguments {
 
 impl AggregatorArguments {
     pub fn configure_runtime(&self, builder: &mut tokio::runtime::Builder) -> Result<()> {
-        let thread_count = shardfold_aggregator::choose_thread_count(&AggregatorConfig::load(&self.config)?);
-        shardfold_aggregator::limit_allocator_arenas(thread_count);
+        let config = AggregatorConfig::load(&self.config)?;
+        let thread_count = shardfold_aggregator::choose_thread_count(&config);
+        shardfold_aggregator::limit_allocator_arenas(thread_count, config.memory_limit);
         builder.max_blocking_threads(shardfold_aggregator::BLOCKING_THREAD_LIMIT).worker_threads(thread_count);
         Ok(())
     }
