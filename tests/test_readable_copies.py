@@ -70,6 +70,7 @@ def test_failed_disk_has_no_copies_until_it_works_again(start_cluster, workload,
         (True, "cold/0/1/*", True),
         (True, "cold/0/1", True),
         (True, "cold/0", True),
+        (True, "cold", True),
     ],
 )
 def test_corrupt_inode_is_repaired(start_cluster, workload, is_cold, pattern, is_restarted):
@@ -166,6 +167,53 @@ def test_aggregator_starts_with_an_unreadable_disk_record(start_cluster, workloa
     cluster.wait_until_healthy()
     cluster.wipe_disk("aggregator-1")
     workload.check_output(cluster.fetch_round(1))
+
+
+def restart_with_unreadable_directory(cluster, name):
+    errors = DiskErrors(cluster, NODE)
+    cluster.kill_nodes(NODE)
+    errors.fail_path(cluster.get_data_directory(NODE) / name, errno.EBADMSG)
+    cluster.start_nodes(NODE)
+    return errors
+
+
+@pytest.mark.parametrize("name", ["metadata", "work", "sums"])
+def test_aggregator_starts_with_an_unreadable_directory(start_cluster, workload, name):
+    cluster = start_cluster_with_round(start_cluster, workload, is_cold=False, aggregators=2)
+    restart_with_unreadable_directory(cluster, name)
+    workload.run_round(cluster)
+    cluster.wait_until_healthy()
+    cluster.wipe_disk("aggregator-1")
+    for round_number in (1, 2):
+        workload.check_output(cluster.fetch_round(round_number))
+
+
+def test_sums_of_both_directories_are_served_once_the_original_is_readable(start_cluster, workload):
+    cluster = start_cluster_with_round(start_cluster, workload, is_cold=False, aggregators=2)
+    cluster.wipe_disk("aggregator-1")
+    errors = restart_with_unreadable_directory(cluster, "sums")
+    cluster.start_nodes("aggregator-1")
+    workload.run_round(cluster)
+    result = cluster.run_command("fetch", cluster.get_output_path(), round=1, leader_timeout="5s")
+    assert result.last_line["error"] == "unavailable"
+    cluster.wipe_disk("aggregator-1")
+    cluster.kill_nodes(NODE)
+    errors.clear_errors()
+    cluster.start_nodes(NODE)
+    for round_number in (1, 2):
+        workload.check_output(cluster.fetch_round(round_number))
+
+
+def test_outdated_metadata_stays_unused_once_it_is_readable(start_cluster, workload):
+    cluster = start_cluster_with_round(start_cluster, workload, is_cold=False, aggregators=2)
+    directory, errors = cluster.get_data_directory(NODE), restart_with_unreadable_directory(cluster, "metadata")
+    wait_until((directory / "spare-metadata/head").exists, "new head")
+    cluster.kill_nodes(NODE)
+    errors.clear_errors()
+    cluster.start_nodes(NODE)
+    workload.run_round(cluster)
+    wait_until((directory / "spare-metadata/round-2").exists, "record of round 2")
+    assert not (directory / "metadata/round-2").exists()
 
 
 @pytest.mark.parametrize("name", ["head", "configuration", "round-1"])

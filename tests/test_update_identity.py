@@ -1,8 +1,9 @@
 """P3: an offer names one update, even when another has the same transfer checksum."""
 
 import numpy as np
+import pytest
 
-from tests.support.command import EXIT_ABORTED, EXIT_REFUSED, wait_until
+from tests.support.command import EXIT_ABORTED, EXIT_REFUSED, FAILPOINTS_BINARY, wait_until
 
 # The first and third 32-bit words of XXH3's default secret, which key one accumulator in two stripes.
 SECRET_WORDS = (0x396CFEB8, 0x2C81017C)
@@ -28,11 +29,38 @@ def test_updates_with_equal_checksums_are_distinguished(start_cluster, tmp_path)
     assert "not the one offered" in message and "site 1" in message
 
 
+@pytest.mark.parametrize("slice_count", [1, 100])
+def test_file_that_changes_without_changing_its_checksum_stays_out_of_the_result(
+    start_cluster, tmp_path, slice_count
+):
+    """The change is in the last slice. The content hashes of 100 slices take several messages."""
+    offered = np.ones(1024 * slice_count, np.float32)
+    offered[-1024:].view(np.uint32)[[0, 16]] = SECRET_WORDS
+    paths = {site: tmp_path / f"update-{site}.npy" for site in (1, 2)}
+    for path in paths.values():
+        np.save(path, offered)
+    cluster = start_cluster(paths[1], [1, 2], slices=slice_count, aggregators=2, coordinators=1)
+    round_number = cluster.open_round(min_sites=1)
+    cluster.kill_nodes(*cluster.list_nodes("aggregator"))
+    submits = {site: cluster.start_submit(site, path, round_number) for site, path in paths.items()}
+    cluster.wait_for_offers(round_number, [1, 2])
+    np.load(paths[1], mmap_mode="r+")[-1024:][[1, 17]] *= -1
+    cluster.start_nodes(*cluster.list_nodes("aggregator"))
+    submits[2].wait_for_exit().expect_success()
+    committed = np.load(cluster.fetch_round(round_number))
+    assert np.flatnonzero(committed != offered).tolist() == []
+    assert submits[1].wait_for_exit().expect_error(EXIT_REFUSED)["error"] == "dropped_bad_data"
+
+
 def test_two_sums_under_one_name_abort_the_round(start_cluster, tmp_path):
+    """The site makes the offer of a client before 0.5.0, whose bytes are checked only by their checksum."""
     update, update_path = np.ones(1024, np.float32), tmp_path / "update.npy"
     update.view(np.uint32)[[0, 16]] = SECRET_WORDS
     np.save(update_path, update)
-    cluster = start_cluster(update_path, [1], slices=1, aggregators=2, coordinators=1)
+    cluster = start_cluster(
+        update_path, [1], slices=1, aggregators=2, coordinators=1, binary=FAILPOINTS_BINARY
+    )
+    cluster.environment["FAILPOINTS"] = "client-omit-content-proof=return"
     round_number = cluster.open_round(min_sites=1)
 
     def wait_for_sum(node):

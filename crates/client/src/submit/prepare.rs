@@ -77,6 +77,8 @@ impl PreparedUpdate {
         let statistics = fail::eval("client-understate-magnitude", |_| PartialStatistics::default()).or(statistics);
         let (digest, statistics) = (tree.get_root(), statistics.map(Into::into));
         let offer = Offer { weight, digest, statistics, has_content_proof: true, ..Offer::default() };
+        #[cfg(feature = "failpoints")]
+        let offer = Offer { has_content_proof: fail::eval("client-omit-content-proof", |_| ()).is_none(), ..offer };
         Self { source, geometry, tree, layout_id, offer }
     }
 }
