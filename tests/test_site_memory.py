@@ -73,17 +73,59 @@ def test_most_dtype_runs_stay_under_the_cap_beside_downloads_and_model_changes(s
     assert max(entry["peak_memory_bytes"] for entry in resources) <= 64_000_000
 
 
+def stop_with_smallest_limit(cluster, *nodes):
+    cluster.kill_nodes(*nodes)
+    for node in nodes:
+        config_path = cluster.get_data_directory(node).with_name("config.toml")
+        config_path.write_text(
+            re.sub(r"(?m)^memory_limit.*", 'memory_limit = "64MB"', config_path.read_text())
+        )
+
+
+def test_step_with_too_many_unstepped_tensors_is_refused(start_cluster, tmp_path):
+    path, options = tmp_path / "model.safetensors", {"optimizer": "adam", "updates": "deltas", "min_sites": 1}
+    save_file({f"{index:06}.running_var": np.ones(1, np.float32) for index in range(25_000)}, path)
+    cluster = start_cluster(path, [1], aggregators=2, coordinators=1, memory_limit="64MB", slices=2)
+    base = cluster.run_command("model", "publish", path).expect_success()["round"]
+    result = cluster.run_command("round", "open", base=base, max_staleness=1, **options)
+    result.expect_error(EXIT_REFUSED, "75000 lane ranges")
+    round_number = cluster.open_round(base=base, **options)
+    cluster.submit_update(1, path, round_number, base=base).expect_success()
+
+
+def test_round_whose_sites_do_not_fit_the_smallest_aggregator_is_refused(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, "1-7000", aggregators=3, coordinators=1, slices=2)
+    stop_with_smallest_limit(cluster, "aggregator-2")
+    cluster.start_nodes("aggregator-2")
+    wait_until(lambda: 64_000_000 in list_memory_limits(cluster), "report of the new limit")
+    cluster.run_command("round", "open").expect_error(EXIT_REFUSED, "aggregator-2 does not hold a round")
+
+
+def list_memory_limits(cluster):
+    nodes = cluster.get_status()["nodes"]
+    return [node["resources"]["memory_limit_bytes"] for node in nodes if node["resources"]]
+
+
+def test_aggregator_joins_no_round_that_exceeds_its_limit(start_cluster, tmp_path):
+    path = write_alternating_tensors(tmp_path / "model.safetensors", 20_000)
+    cluster = start_cluster(path, [1], aggregators=3, coordinators=1, memory_limit="128MB", slices=3)
+    round_number = cluster.open_round(min_sites=1)
+    stop_with_smallest_limit(cluster, "aggregator-2")
+    (start,) = cluster.spawn_nodes(["aggregator-2"])
+    log_path = cluster.get_data_directory("aggregator-2").with_name("log")
+    wait_until(lambda: f"stays down until round {round_number} ends" in log_path.read_text(), "refusal")
+    assert 64_000_000 not in list_memory_limits(cluster)
+    cluster.submit_update(1, path, round_number).expect_success()
+    start.wait_for_exit().expect_success()
+    wait_until(lambda: 64_000_000 in list_memory_limits(cluster), "registration")
+
+
 def test_stored_model_with_too_many_dtype_runs_is_served_and_repaired(start_cluster, workload, tmp_path):
     path = write_alternating_tensors(tmp_path / "stored.safetensors", 40_000)
     cluster = start_cluster(path, [1], aggregators=2, coordinators=1, memory_limit="128MB", slices=8)
     base = cluster.run_command("model", "publish", path).expect_success()["round"]
     aggregators = cluster.list_nodes("aggregator")
-    cluster.kill_nodes(*aggregators)
-    for node in aggregators:
-        config_path = cluster.get_data_directory(node).with_name("config.toml")
-        config_path.write_text(
-            re.sub(r"(?m)^memory_limit.*", 'memory_limit = "64MB"', config_path.read_text())
-        )
+    stop_with_smallest_limit(cluster, *aggregators)
     cluster.wipe_disk("aggregator-1")
     cluster.start_nodes(*aggregators)
     sums_directory = cluster.get_data_directory("aggregator-1") / "sums"

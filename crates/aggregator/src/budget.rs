@@ -290,7 +290,7 @@ mod tests {
         {
             let (limits, size) = (
                 Budget::new(memory_limit, 2, block_bytes).unwrap().build_limits(),
-                RoundSize { site_count, segment_count: 1 },
+                RoundSize { site_count, segment_count: 1, step_range_count: 0 },
             );
             let freed_bytes = count_bytes(limits) - count_bytes(reduce_limits(limits, memory_limit, slice_count, size));
             let expected =

@@ -70,7 +70,8 @@ async fn follow_timeline(node: &Arc<Node>, timeline: Option<TimelineId>) -> Erro
 async fn run_incarnation(node: &Arc<Node>, timeline: TimelineId) -> Result<Infallible> {
     let (disk, boot_id) = (node.directory.disk, rand::random());
     node.state.lock().boot_id = boot_id;
-    let incarnation = match call_leader(&node.control, &Request::Register { disk, boot_id, timeline }).await? {
+    let request = Request::Register { disk, boot_id, timeline, memory_limit_bytes: Some(node.config.memory_limit) };
+    let incarnation = match call_leader(&node.control, &request).await? {
         Response::Registered(incarnation) => incarnation,
         response => return Err(build_response_error(&response)),
     };

@@ -17,6 +17,8 @@ const SITE_MEMORY_BYTES: u64 = 2000;
 const SITE_SLICE_MEMORY_BYTES: u64 = 32;
 /// The memory of a run of tensors with one dtype: in the assignment's frame, in the round's geometries, and in the step's.
 const SEGMENT_MEMORY_BYTES: u64 = 400;
+/// This many of a step's lane ranges take as much memory as a segment: in the frames and steps of two assignments.
+const STEP_RANGES_PER_SEGMENT: usize = 5;
 /// The part of `FIXED_MEMORY_BYTES` that is for sites and segments.
 const FIXED_ROUND_MEMORY_BYTES: u64 = 11_000_000;
 /// The most of that for `count_common_bytes`, which stays allocated beside full block pools and readers' buffers.
@@ -29,11 +31,18 @@ pub struct RoundSize {
     pub site_count: usize,
     /// The length of `VectorSpec::segments`.
     pub segment_count: usize,
+    /// `Step::count_lane_ranges`.
+    pub step_range_count: usize,
 }
 
 impl RoundSize {
+    /// Returns how many segments take as much memory as the segments and the step's ranges together.
+    fn count_segment_equivalents(self) -> usize {
+        self.segment_count + self.step_range_count.div_ceil(STEP_RANGES_PER_SEGMENT)
+    }
+
     fn count_common_bytes(self) -> u64 {
-        self.site_count as u64 * SITE_MEMORY_BYTES + self.segment_count as u64 * SEGMENT_MEMORY_BYTES
+        self.site_count as u64 * SITE_MEMORY_BYTES + self.count_segment_equivalents() as u64 * SEGMENT_MEMORY_BYTES
     }
 
     fn count_excess_common_bytes(self) -> u64 {
@@ -65,25 +74,35 @@ fn compute_segment_limit(memory_limit_bytes: u64) -> usize {
 /// Returns how many slices of a round an aggregator may own and replicate together.
 pub fn compute_slice_limit(memory_limit_bytes: u64, size: RoundSize) -> usize {
     // A stored model above the segment limit opens no round, but its slices must still be placed and repaired.
-    let size = RoundSize { segment_count: size.segment_count.min(compute_segment_limit(memory_limit_bytes)), ..size };
+    let segment_count = size.count_segment_equivalents().min(compute_segment_limit(memory_limit_bytes));
+    let size = RoundSize { segment_count, step_range_count: 0, ..size };
     let available_bytes = compute_available_bytes(memory_limit_bytes);
     let remaining_bytes = (available_bytes + FIXED_ROUND_MEMORY_BYTES).saturating_sub(size.count_common_bytes());
     (available_bytes / SLICE_MEMORY_BYTES).min(remaining_bytes / (SLICE_MEMORY_BYTES + size.count_slice_site_bytes()))
         as usize
 }
 
-/// Fails unless the aggregator holds the model's segments, which it receives even if it has no slice.
-pub fn check_segment_count(spec: &NodeSpec, memory_limit_bytes: u64, segment_count: usize) -> Result<()> {
-    let segment_limit = compute_segment_limit(memory_limit_bytes);
-    if segment_count <= segment_limit {
+/// Fails unless the aggregator `name` holds the round's segments, step and sites, which it receives even if it has no slice.
+pub fn check_round_size(name: &str, memory_limit_bytes: u64, size: RoundSize) -> Result<()> {
+    let RoundSize { site_count, segment_count, step_range_count } = size;
+    let (segment_limit, limit) =
+        (compute_segment_limit(memory_limit_bytes), format!("memory_limit={memory_limit_bytes} of {name}"));
+    let message = if segment_count > segment_limit {
+        format!(
+            "in the order of their names, the model's tensors form {segment_count} runs of one dtype, but {limit} holds at \
+             most {segment_limit}; raise memory_limit, or give adjacent tensors the same dtype"
+        )
+    } else if size.count_segment_equivalents() > segment_limit {
+        format!(
+            "the optimizer's step has {step_range_count} lane ranges, up to 3 for each unstepped tensor, but {limit} holds \
+             at most {}; raise memory_limit, or concatenate those tensors",
+            (segment_limit - segment_count) * STEP_RANGES_PER_SEGMENT
+        )
+    } else if size.count_common_bytes() > compute_available_bytes(memory_limit_bytes) + FIXED_ROUND_MEMORY_BYTES {
+        format!("{limit} does not hold a round of {site_count} sites; invite fewer sites, or raise memory_limit")
+    } else {
         return Ok(());
-    }
-    let message = format!(
-        "in the order of their names, the model's tensors form {segment_count} runs of one dtype, but \
-         memory_limit={memory_limit_bytes} of {} holds at most {segment_limit}; raise memory_limit, or give adjacent \
-         tensors the same dtype",
-        spec.name
-    );
+    };
     Err(Error::new(ErrorCode::Conflict, message))
 }
 
@@ -114,7 +133,7 @@ mod tests {
     fn hold_the_documented_sizes() {
         let sizes = [(64, 2), (64, 1800), (64, 6500), (256, 2), (256, 2000), (256, 10_000), (8000, 1800)];
         let limits = sizes.map(|(megabytes, site_count)| {
-            compute_slice_limit(megabytes * 1_000_000, RoundSize { site_count, segment_count: 1 })
+            compute_slice_limit(megabytes * 1_000_000, RoundSize { site_count, segment_count: 1, step_range_count: 0 })
         });
         assert_eq!(limits, [166, 135, 0, 4166, 749, 123, 28640]);
     }
@@ -122,6 +141,9 @@ mod tests {
     #[test]
     fn place_the_slices_of_a_stored_model_above_the_segment_limit() {
         assert_eq!([64_000_000, 256_000_000].map(compute_segment_limit), [15_000, 135_000]);
-        assert_eq!(compute_slice_limit(64_000_000, RoundSize { site_count: 8, segment_count: 400_000 }), 166);
+        assert_eq!(
+            compute_slice_limit(64_000_000, RoundSize { site_count: 8, segment_count: 400_000, step_range_count: 0 }),
+            166
+        );
     }
 }

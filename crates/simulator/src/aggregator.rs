@@ -119,7 +119,12 @@ impl Simulation {
     fn register_aggregator(&mut self, index: usize) {
         self.aggregators[index].memory.holder = None;
         let disk = self.aggregators[index].disk.id;
-        let request = Request::Register { disk, boot_id: self.random.random(), timeline: Default::default() };
+        let request = Request::Register {
+            disk,
+            boot_id: self.random.random(),
+            timeline: Default::default(),
+            memory_limit_bytes: None,
+        };
         self.call_until_answered(
             Process::Aggregator(index),
             get_identity(index),

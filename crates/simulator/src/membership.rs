@@ -64,8 +64,12 @@ impl Simulation {
             return;
         }
         let (identity, started_at) = (Identity::Aggregator(node.clone()), self.events.now);
-        let request =
-            Request::Register { disk: backup.id, boot_id: self.random.random(), timeline: Default::default() };
+        let request = Request::Register {
+            disk: backup.id,
+            boot_id: self.random.random(),
+            timeline: Default::default(),
+            memory_limit_bytes: None,
+        };
         self.call_leader(Process::Operator, identity.clone(), request, move |simulation, response| {
             let Some(Response::Registered(incarnation)) = response else { return };
             simulation.statistics.clone_count += 1;

@@ -152,11 +152,17 @@ impl Uploads {
             let (vector, geometry) = assignment.geometry.clone().expect("a round's first assignment has its geometry");
             let carryover = self.carryover.lock().clone();
             let sealed = index.iterate_sums().map(|stored| (stored.sum.key, stored.sum.digest));
-            let held_count = (HELD_SLICES_PER_OWNED_SLICE * assigned.slices.len()).min(geometry.slice_count as usize);
+            let held_count = match assigned.slices.len() {
+                // An aggregator that returns during a round gets its slices later.
+                0 => geometry.slice_count as usize,
+                owned_count => (HELD_SLICES_PER_OWNED_SLICE * owned_count).min(geometry.slice_count as usize),
+            };
             let undecided_count: usize = assigned.undecided_groups.iter().map(|&(_, count)| count as usize).sum();
             let size = RoundSize {
                 site_count: assigned.changed_members.len() + undecided_count,
                 segment_count: vector.segments.len(),
+                // The step follows the fold, whose blocks are then in no socket.
+                step_range_count: 0,
             };
             let limits = reduce_limits(self.limits, self.memory_limit, held_count, size);
             self.block_pool.release_buffers(limits.memory_block_count);

@@ -22,7 +22,10 @@ fn refuses_requests_outside_the_role_and_after_revocation() {
     let request_pem = generate_key_request().unwrap().request_pem;
     for (client, request) in [
         (&site, Request::ListSites),
-        (&site, Request::Register { disk: DiskId(1), boot_id: 1, timeline: Default::default() }),
+        (
+            &site,
+            Request::Register { disk: DiskId(1), boot_id: 1, timeline: Default::default(), memory_limit_bytes: None },
+        ),
         (&site, Request::IssueCertificate { identity: Identity::FIRST_OPERATOR, request_pem: request_pem.clone() }),
         (&aggregator, Request::RevokeSite { site: SiteId(1) }),
         (&anonymous, Request::GetDirectory),

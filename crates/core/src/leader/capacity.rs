@@ -15,7 +15,7 @@ use crate::failure_domain::get_failure_domain;
 use crate::ids::SliceIndex;
 use crate::protocol::control::RoundOptions;
 use crate::protocol::report::{FileSystem, SUM_FILE_OVERHEAD_BYTES};
-use crate::slice_memory::{RoundSize, check_segment_count, check_slice_limits, compute_slice_limit};
+use crate::slice_memory::{RoundSize, check_round_size, check_slice_limits, compute_slice_limit};
 
 /// The disk space that one slice takes in one round.
 #[derive(Clone)]
@@ -66,7 +66,11 @@ impl SliceCosts {
         });
         Self {
             input_bytes: step_inputs.iter().flat_map(Acceptance::iterate_names).map(count_input_bytes).sum(),
-            round_size: RoundSize { site_count: round.invited.len(), segment_count: geometry.count_runs() },
+            round_size: RoundSize {
+                site_count: round.invited.len(),
+                segment_count: geometry.count_runs(),
+                step_range_count: round.step.as_ref().map_or(0, |step| step.count_lane_ranges()),
+            },
             step_inputs: step_inputs.map(Arc::new),
             cumulative_bytes: cumulative_bytes.collect(),
             uneven_slice_bytes,
@@ -152,11 +156,7 @@ impl Leader {
         let is_included = |entry: &Aggregator| if can_replicate { entry.can_store() } else { !entry.is_draining };
         let iterate_included = || self.aggregators.iterate_entries().filter(|(_, entry)| is_included(entry));
         for (_, entry) in self.aggregators.iterate_entries().filter(|(_, entry)| entry.is_up()) {
-            check_segment_count(
-                &entry.spec,
-                entry.get_memory_limit().unwrap_or(u64::MAX),
-                costs.round_size.segment_count,
-            )?;
+            check_round_size(&entry.spec.name, entry.get_memory_limit().unwrap_or(u64::MAX), costs.round_size)?;
         }
         check_slice_limits(
             slice_count,
@@ -219,6 +219,15 @@ impl Leader {
 }
 
 impl ClusterState {
+    /// Fails while the live round, whose opening checked only the running aggregators, does not fit in the memory of `node`.
+    pub(super) fn check_registration(&self, node: &str, memory_limit_bytes: Option<u64>) -> Result<()> {
+        let Some((round, memory_limit_bytes)) = self.get_live_round().zip(memory_limit_bytes) else { return Ok(()) };
+        check_round_size(node, memory_limit_bytes, SliceCosts::new(self, round).round_size).map_err(|error| {
+            let message = format!("{node} stays down until round {} ends: {}", round.shape.round, error.message);
+            Error::new(error.code, message)
+        })
+    }
+
     /// Returns the schedule's next round, or else a round of all sites.
     pub(super) fn predict_round(&self) -> Round {
         let round = match &self.schedule {

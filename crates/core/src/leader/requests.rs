@@ -366,8 +366,9 @@ impl Leader {
                 return Err(Error::new(ErrorCode::Unauthorized, format!("{identity} may not make this request")));
             }
 
-            &Request::Register { disk, boot_id, .. } => {
+            &Request::Register { disk, boot_id, memory_limit_bytes, .. } => {
                 let Identity::Aggregator(node) = identity else { unreachable!("only aggregators may register") };
+                state.check_registration(node, memory_limit_bytes)?;
                 propose(Command::Register { node: node.clone(), disk, boot_id })
             }
             Request::Report(report) => {

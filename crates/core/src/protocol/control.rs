@@ -162,7 +162,8 @@ pub enum Request {
     /// Reads a part as of `position` or later. Replies `MetadataChunk`.
     ReadMetadata { part: MetadataPart, position: Position, offset: usize },
     /// `boot_id` is random, and `timeline` is from the last `MetadataHead`. Replies `Registered`.
-    Register { disk: DiskId, boot_id: u64, timeline: TimelineId },
+    /// `Conflict` asks for another attempt. Releases before 0.5.0 send no `memory_limit_bytes`.
+    Register { disk: DiskId, boot_id: u64, timeline: TimelineId, memory_limit_bytes: Option<u64> },
     /// Replies `Reported`. `Conflict` means that a newer incarnation is registered.
     Report(Box<AggregatorReport>),
     /// Aborts the round of `result`, because its step is not finite in `lane`. Replies `Done`.

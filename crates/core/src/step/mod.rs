@@ -115,6 +115,12 @@ impl Step {
         self.running_statistics.iter_mut().for_each(|statistics| statistics.is_held = true);
     }
 
+    /// Returns the total length of its lists of lanes, which every aggregator receives.
+    pub fn count_lane_ranges(&self) -> usize {
+        let statistics_count = self.running_statistics.as_ref().map_or(0, |statistics| statistics.lanes.len());
+        self.unstepped_lanes.len() + self.variance_lanes.len() + statistics_count
+    }
+
     /// Returns the lanes that keep the base's values.
     pub fn get_held_lanes(&self) -> &[Range<u64>] {
         self.running_statistics.as_ref().filter(|statistics| statistics.is_held).map_or(&[], |held| &held.lanes)

@@ -15,7 +15,7 @@ use shardfold_core::identity::Identity;
 use shardfold_core::ids::{NodeName, SiteId};
 use shardfold_core::layout::Layout;
 use shardfold_core::settings::{Genesis, NodeRole, NodeSpec};
-use shardfold_core::slice_memory::{RoundSize, check_segment_count, check_slice_limits, compute_slice_limit};
+use shardfold_core::slice_memory::{RoundSize, check_round_size, check_slice_limits, compute_slice_limit};
 use shardfold_transport::pki::CertificateAuthority;
 use shardfold_transport::renewal::lock_file;
 
@@ -217,11 +217,11 @@ pub fn plan_genesis(options: &ClusterOptions, layout: Layout, sites: &[SiteId], 
     let memory_limit = aggregators.clone().map(|plan| plan.resources.get_memory_limit()).min().unwrap_or_default();
     let genesis =
         options.build_genesis(layout, sites, plans.iter().map(|plan| plan.spec.clone()).collect(), memory_limit)?;
-    let size = RoundSize { site_count: 1, segment_count: genesis.vector.segments.len() };
+    let size = RoundSize { site_count: 1, segment_count: genesis.vector.segments.len(), step_range_count: 0 };
     let mut memory_limits = aggregators.map(|plan| (&plan.spec, plan.resources.get_memory_limit()));
     let slice_limits = memory_limits.clone().map(|(spec, bytes)| (spec, compute_slice_limit(bytes, size)));
     memory_limits
-        .try_for_each(|(spec, bytes)| check_segment_count(spec, bytes, size.segment_count))
+        .try_for_each(|(spec, bytes)| check_round_size(&spec.name, bytes, size))
         .and_then(|()| check_slice_limits(genesis.vector.slice_count as usize, slice_limits))
         .map_err(|error| super::build_argument_error(error.message))?;
     Ok(genesis)

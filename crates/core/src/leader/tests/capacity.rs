@@ -149,7 +149,7 @@ fn count_rounds_until_the_smaller_domain_is_full() {
 #[test]
 fn keep_slices_within_the_memory_limits_when_aggregators_are_lost() {
     const MEMORY_LIMIT_BYTES: u64 = 64_000_000;
-    let size = crate::slice_memory::RoundSize { site_count: 2, segment_count: 1 };
+    let size = crate::slice_memory::RoundSize { site_count: 2, segment_count: 1, step_range_count: 0 };
     let slice_limit = crate::slice_memory::compute_slice_limit(MEMORY_LIMIT_BYTES, size);
     let mut harness = Harness::new(2, 4, 2 * slice_limit as u32);
     harness.scripts.iter_mut().for_each(|script| script.resources.memory_limit_bytes = MEMORY_LIMIT_BYTES);

@@ -23,7 +23,10 @@ fn refuse_requests_of_other_roles() {
         (&site, Request::ListSites),
         (&site, Request::GetStatus),
         (&site, Request::ExplainRound { round: RoundId(1) }),
-        (&site, Request::Register { disk: DiskId(0), boot_id: 1, timeline: Default::default() }),
+        (
+            &site,
+            Request::Register { disk: DiskId(0), boot_id: 1, timeline: Default::default(), memory_limit_bytes: None },
+        ),
         (&site, report.clone()),
         (&aggregator, report),
         (&aggregator, poll),
