@@ -20,5 +20,9 @@ failures, and no fix exists with two copies: only a read shows a flip, and a bit
 **The documented procedures.** Draining, removal and the deletion of surplus copies verify first. Two did not: replacing a disk whose writes fail, and
 reinstalling a machine. A repair reads the surviving copy, but with two failure domains there is none. Both now say to verify the others first, by a drain or by restarts.
 
+**A later review** read each path that gives up or counts a copy, and found nothing to add. A drain ends only after the others have verified and each sum has two copies without
+the node. A removal that leaves one copy needs a verification that was requested by it. Every verification reads with direct I/O, and covers cold rounds and optimizer state. A
+damaged sum starts a verification of its whole disk. The background scrub takes 2% of the disk's time; a faster one would shorten the window but cannot close it.
+
 **Cost.** A drain or such a removal takes as long as the fullest other disk takes to read, and twice that during a round. A new leader repeats it for
 a node that is still draining or drained.

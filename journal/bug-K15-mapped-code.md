@@ -10,10 +10,15 @@
 2,000 sites with 3 MB updates, 200 slices and concurrent downloads peaked at 138 MB, in one run.
 
 **Open.** Below 128 MB the readers cannot spare all of it, and at 64 MB nothing. Taking it from the blocks would leave about 50, and a pass needs 130.
-The kernel can reclaim those pages, but they count in the peaks of [N107](bug-N107-pending-sites-exceed-cap.md) and [N110](bug-N110-admitted-dtype-runs-exceed-cap.md).
-Part of the state of a round with nearly the most sites or slices also rests on the slack of the other budgets ([H20](bug-H20-memory-for-sites.md)).
+The kernel can reclaim those pages, but they count in the peak. Since [N107](bug-N107-pending-sites-exceed-cap.md) the readers' pool follows the measured memory, which
+covers about 6 MB of them. The rest, and the first 4 MB of a round's sites, rely on archives, copies, the step and full pools not all peaking at once.
 
-**Failed attempt.** Unmapping the program's pages at each measurement. The kernel had mapped 18 to 20 MB again by the next one.
+**Failed attempts.**
+
+- Unmapping the program's pages at each measurement. The kernel had mapped 18 to 20 MB again by the next one.
+- Cutting the program's mapping into small ones with alternating `madvise` flags, because the kernel maps around a fault only within one mapping. After two rounds,
+  21.8 MB of files were mapped without it, 15.7 with parts of 16 KiB, 13.5 with 8 KiB and 11.3 with 4 KiB (one run each, without LTO). Only the last is safely within the budget, and its 13,000
+  mappings take an estimated 2.7 MB of kernel memory that cannot be reclaimed. That is worse under an enforced limit.
 
 **Test.** `test_mapped_code_fits_its_part_of_the_budget`, and the expected failure `test_mapped_code_fits_the_smallest_budget`.
 

@@ -22,24 +22,40 @@ Replacing one of the copies in the live round was rejected: an acceptance that i
 
 **Cost.** Such a site can abort a round in which a slice moves, where it could stall it.
 
-## The record names other bytes than were summed (open)
+## Colliding blocks in the result (fixed for clients of 0.5.0)
 
-It needs a site that constructs a collision on purpose, and changes only that site's own terms, within its offered magnitude. The site could have
-offered those values. What it gains is a record and a receipt that name others; `verify` with the offered file fails. docs/security.md states
-this, but it is an exception to the promise of a reference sum.
+**Symptom.** A site offered one file, and sent another with the same XXH3 checksums. The round committed those values, under a record and a receipt that name the offered ones.
 
-Changing the checksum does not close it:
+**Cause.** Aggregators checked only the checksums in the offer's digest, and not its BLAKE3 hash.
 
-| Option | Why it is not enough |
+**Fix.** The digest is unchanged, so receipts, `verify` and stored offers are too. An offer says that its site has a *content proof*, from feature version 5 on. Then:
+
+- The site sends each aggregator the content hashes of all slices, which chain into the digest. The aggregator keeps a keyed 64-bit tag of those of its slices.
+- Each job hashes the blocks that it adds. The task chains the hashes in block order, and is sealed only if the chain has the proven tag.
+- A summary's checksum includes a keyed tag of each input's hash. A masked resend names the block's hash, so a summary counts only if it was made from the offered blocks.
+- The hash that compares resent lanes with their summary is BLAKE3 too.
+
+| Rejected | Why |
 |---|---|
 | XXH3 under a secret key | The offer must commit to the bytes without the key. With it, the site builds a collision |
-| BLAKE3 in the same sum over blocks | A sum of many 128-bit hashes has cheap collisions (the generalized birthday problem), so blocks must be chained in order, and rows finish in any order |
-| A Merkle proof of each slice's BLAKE3 chain | It needs a new offer digest. Clients of 0.3.0 and 0.4.0 must keep working, so a hostile site would run one of them |
-| Any digest of whole blocks | A rebase takes only the masked lanes, with the site's word for the block's digest. Five bytes for 16 sites' values cannot identify them |
+| An unkeyed sum of block hashes | It has cheap collisions (the generalized birthday problem) |
+| A Merkle tree over the slices' hashes | It changes the digest, so earlier `verify` commands would reject new rounds, and an upgraded site would conflict with its own offer |
 
-A complete fix is possible, and was not built. Aggregators would chain each site's BLAKE3 block hashes for each slice, and the leader would join
-the chains into the offer's present content hash before an acceptance. That is 59 MB of reports for 1,800 sites and 1,024 slices, to be stored with the
-sums. Summaries would need the block hashes, and a keyed tag for each lane. BLAKE3 would cost an aggregator about as much CPU time as its TLS
-([measured here](wire-and-digests.md#identity)).
+**Tests.** `test_file_that_changes_without_changing_its_checksum_stays_out_of_the_result`, the `CollidingUpload` cases in crates/simulator/tests/seal_rules.rs, and the unit tests of
+`fold::content_proof`. Three quarters of the sites in the simulator's seeds have a content proof.
 
-**Test.** The expected failure `test_file_that_changes_without_changing_its_checksum_stays_out_of_the_result`.
+**Cost.** Aggregators take 36% more CPU time: 2.61 s (2.56 to 2.70) instead of 1.92 (1.85 to 2.18) for `bench --sites 16 --update-size 128MB --aggregators 2 --no-compression`, in three
+alternating runs on four busy cores with AVX-512. A CPU-bound period grows with it ([K8](bug-K8-period-exceeds-20-minutes.md)), and was not measured again.
+A site also sends each aggregator 32 bytes for each slice of the model, again when that aggregator gets a further slice, and hashes each block that it reads for a mask.
+`plan`'s default `--thread-rate` does not include the hashing. A site that has offered with 0.5.0 cannot resume with an earlier client.
+
+## What is open
+
+Both cases need a site that cheats on purpose, and change only its own terms, within its offered magnitude. It could have offered those values. `verify` with the offered file fails.
+
+| Case | What a fix needs |
+|---|---|
+| An offer without a content proof. Clients of 0.3.0 and 0.4.0 must keep working, and cannot list their slices' hashes | A setting that refuses such offers. Or the leader joins the aggregators' hashes before an acceptance: 59 MB of reports for 1,800 sites and 1,024 slices, to be stored with the sums |
+| A modified client resends other masked lanes with the same summary. Five bytes cannot identify 16 sites' values, and the mask is unknown when the blocks arrive | A keyed tag for each lane: 8 bytes of summary instead of 5, on a disk that is already the limit. `--spool-policy all` and `--max-norm` send no masks |
+
+Neither was built. `seal_no_colliding_block_of_a_client_without_a_content_proof` and `seal_no_resent_lane_that_differs_in_one_bit` are their expected failures.

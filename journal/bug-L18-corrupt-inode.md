@@ -17,5 +17,5 @@ every cold file until a restart. A listing now blames its directory only if the 
 (`test_disk_outage_makes_no_cold_directory_unreadable`), and a disk with that many unreadable paths is `disk_failing`. The same test found that a
 corrupt inode of `disk` still stopped the start. The record then moves to `spare-disk` (`test_aggregator_starts_with_an_unreadable_disk_record`).
 
-**Cost.** None measured. An unreadable file keeps its space until the file system is repaired. An unreadable top-level directory still stops the
-start, with its error.
+**Cost.** None measured. An unreadable file keeps its space until the file system is repaired. [N80](bug-N80-corrupt-metadata-inode.md) covers the top-level
+directories.

@@ -10,15 +10,33 @@
 | 5,000, of which 3,223 offered in time | 1 MB | 16 | 57 MB |
 | 6,000 | 1 MB | 4 | 63 and 60 MB. In the second run and in a third, aggregators reported 67 and 72 MB, which count outstanding credit as socket memory |
 
-**Cause.** The first 11 MB of the sites' state were charged to no budget, and at this limit neither is half of the [mapped code](bug-K15-mapped-code.md).
+**Cause.** The large test was run with heaptrack on one aggregator, and with `/proc/PID/smaps` sampled on the other. It reported 69.5 MB.
 
-**Failed attempts.**
+| Part | MB |
+|---|---|
+| Mapped code, of which [13.6 are in the budget](bug-K15-mapped-code.md) | 22.6 |
+| Block pool, disk chunks and other anonymous mappings | 12 |
+| Live heap at its peak: about 6 for 730 connections, 3.6 for two vectors of the sites' states, 2 for the other state of the sites | 17 |
+| Free pages that glibc's arenas kept | 12, and 21 once the readers had left |
+| Credit and the readers' sockets | 7 |
 
-- Since [N110](bug-N110-admitted-dtype-runs-exceed-cap.md), sites displace blocks from 4 MB on. That stays, but it is not enough: a round gives up only socket
-  memory, and at most half of its credit. The test then reported 66.6 MB, with 3,704 of 6,000 sites accepted (one run on a busy machine).
-- Admitting only what fits means under 3,000 sites at 64 MB. It was withdrawn before a run, because it refuses rounds that stay under the cap, such as the
-  5,000 invited sites of `test_ten_times_the_readers_that_fit_cost_no_fetch_and_no_aggregator`, of which 160 upload.
+So the sites' state is under 1 kB each, and was not the main part. Each offer replaced the vector of states, 1.8 MB. Freeing it raised glibc's thresholds for
+`mmap` and for trimming, after which each of six arenas kept such vectors. The round's charge for its sites was also cut off at half of the credit.
 
-**Open.** A fix should limit the sites that are actually pending, or take their memory from the block pool and the readers.
+**Fix.**
 
-**Test.** `test_most_admitted_sites_stay_under_the_cap_beside_downloads`, an expected failure under `--large`.
+- The states are changed in place, and both thresholds are fixed in proportion to `memory_limit`.
+- What the credit cannot pay comes from up to half of the block buffers, whose pages are returned to the kernel.
+- The resident memory is measured every 200 ms. The readers' pool is what the limit leaves, from a quarter to all of its budget. Below all, the heap is trimmed once a second.
+- An aggregator that starts a round without slices reserves memory for the most that it may get.
+
+**Failed attempts.** Displacing only credit left 66.6 MB. Admitting only what fitted meant under 3,000 sites at 64 MB, and was withdrawn because it refuses rounds that stay
+under the cap, such as 5,000 invited sites of which 160 upload.
+
+**Test.** `test_most_admitted_sites_stay_under_the_cap_beside_downloads`, under `--large`: 56.3 MB with 5,970 sites accepted. `charge_sites_and_slices_to_the_blocks` and
+`serve_the_present_connections_of_a_shrunken_pool` cover the parts.
+
+**Cost.** That round took 118 s instead of 106, in one run each on a busy machine, and with the hashing of [K16](bug-K16-colliding-checksums.md).
+
+**Not covered.** A repair is not charged to its destination's memory. In a cluster of very unequal limits and tens of thousands of slices, a small aggregator could index
+more than it holds. No run has shown that.

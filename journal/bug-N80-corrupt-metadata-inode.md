@@ -12,5 +12,19 @@ records with the outdated head.
 
 **Test.** `test_unreadable_metadata_file_is_stored_again` and `test_status_is_not_healthy_while_the_metadata_cannot_be_stored`.
 
-**Cost.** None measured. An unreadable `metadata/`, `work/` or `sums/` still stops the start with its error, as for [L18](bug-L18-corrupt-inode.md).
-No fix for that was tried. `test_aggregator_starts_with_an_unreadable_directory` in tests/known_issues/test_disk_errors.py is an expected failure.
+**Cost.** None measured.
+
+## Unreadable directories
+
+**Symptom.** An unreadable `metadata/`, `work/`, `sums/` or `cold/` stopped the start, so the disk's other copies were out of service too.
+
+**Fix.** The first three are replaced by a directory with the prefix `spare-`. Without `cold/`, results stay in `sums/`.
+
+- Sums are read from both directories whenever they are readable, since either may hold a last copy. While one is not, the aggregator reports that it may have
+  further sums, so no round counts as lost.
+- `spare-metadata/` stays in use once it has a file. The original's head is then outdated, and would deny confirmed changes in a restart's check. An empty
+  directory has no head, and counts as silent. If the spare directory is unreadable as well, the start fails.
+
+**Test.** `test_aggregator_starts_with_an_unreadable_directory`, the two tests that follow it, and the `cold` case of `test_corrupt_inode_is_repaired`.
+
+**Cost.** The unreadable files keep their space, outside `disk_limit`, until the file system is repaired.

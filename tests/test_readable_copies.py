@@ -206,7 +206,10 @@ def test_sums_of_both_directories_are_served_once_the_original_is_readable(start
 
 def test_outdated_metadata_stays_unused_once_it_is_readable(start_cluster, workload):
     cluster = start_cluster_with_round(start_cluster, workload, is_cold=False, aggregators=2)
-    directory, errors = cluster.get_data_directory(NODE), restart_with_unreadable_directory(cluster, "metadata")
+    directory, errors = (
+        cluster.get_data_directory(NODE),
+        restart_with_unreadable_directory(cluster, "metadata"),
+    )
     wait_until((directory / "spare-metadata/head").exists, "new head")
     cluster.kill_nodes(NODE)
     errors.clear_errors()

@@ -9,6 +9,7 @@ from safetensors.numpy import load_file, save_file
 from tests.support.command import EXIT_REFUSED, wait_until
 from tests.support.memory import MemoryMonitor, read_code_budget
 from tests.support.resources import get_resident_bytes
+from tests.support.workload import Workload
 
 
 @pytest.mark.parametrize(("site_count", "slice_count"), [(1800, 160), (6500, 2)])
@@ -32,6 +33,18 @@ def test_largest_admitted_round_stays_under_the_cap(start_cluster, workload, sit
     print(f"peak_bytes={monitor.peak_bytes}")
     assert bench.expect_success()["verified"]
     assert max(monitor.peak_bytes.values()) <= 64_000_000
+
+
+@pytest.mark.large
+def test_most_admitted_sites_stay_under_the_cap_beside_downloads(start_cluster, tmp_path):
+    model_path = Workload(tmp_path / "updates", [1], element_count=250_000).model_path
+    options = {"aggregators": 2, "coordinators": 1, "memory_limit": "64MB", "slices": 4}
+    cluster = start_cluster(model_path, "1-6000", spool_limit="300MB", **options)
+    sites = {"site_profiles": cluster.directory / "sites", "sites": 6000, "absent_fraction": 0.005}
+    period = {"max_staleness": 2, "training_time": "0s", "cutoff": "60s", "uplink": "500kB/s"}
+    report = cluster.run_command("bench", values="weights", timeout_seconds=600, **sites, **period).last_line
+    assert report["verified"]
+    assert report["aggregator_peak_memory_bytes"] <= 64_000_000
 
 
 def write_alternating_tensors(path, run_count, last_element_count=4):

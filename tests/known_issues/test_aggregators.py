@@ -1,12 +1,9 @@
 """What an aggregator knows of its disk and its memory."""
 
-import pytest
-
 from tests.support.disks import flip_bit
 from tests.support.known_bugs import check_promise, known_bug
 from tests.support.memory import read_code_budget
 from tests.support.resources import get_resident_bytes
-from tests.support.workload import Workload
 
 
 @known_bug("K1", "`status` counts a copy with a flipped bit until the copy is read", is_race=True)
@@ -32,16 +29,3 @@ def test_mapped_code_fits_the_smallest_budget(start_cluster, workload):
     mapped_bytes = get_resident_bytes(cluster.get_pid("aggregator-0"), "RssFile")
     with check_promise():
         assert mapped_bytes <= read_code_budget(cluster, "aggregator-0")
-
-
-@pytest.mark.large
-@known_bug("N107", "the state of thousands of pending sites rests on other budgets' slack", is_race=True)
-def test_most_admitted_sites_stay_under_the_cap_beside_downloads(start_cluster, tmp_path):
-    model_path = Workload(tmp_path / "updates", [1], element_count=250_000).model_path
-    options = {"aggregators": 2, "coordinators": 1, "memory_limit": "64MB", "slices": 4}
-    cluster = start_cluster(model_path, "1-6000", spool_limit="300MB", **options)
-    sites = {"site_profiles": cluster.directory / "sites", "sites": 6000, "absent_fraction": 0.005}
-    period = {"max_staleness": 2, "training_time": "0s", "cutoff": "60s", "uplink": "500kB/s"}
-    report = cluster.run_command("bench", values="weights", timeout_seconds=600, **sites, **period).last_line
-    with check_promise():
-        assert report["aggregator_peak_memory_bytes"] <= 64_000_000
