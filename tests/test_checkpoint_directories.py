@@ -133,6 +133,18 @@ def test_later_distcp_save_of_the_model_is_refused(start_cluster, tmp_path, meta
     cluster.run_round({1: directory, 2: directory})
 
 
+def test_later_distcp_save_has_an_adapter_under_its_live_names(start_cluster, tmp_path):
+    """The byte that precedes a string of 46 bytes in a pickle is a dot."""
+    adapter = {"base_model.model.layer.0.q_proj1.lora_A.weight": VECTOR}
+    [name], directory = adapter, tmp_path / "site"
+    assert len(name) == ord(".")
+    cluster = publish_model(start_cluster, tmp_path, adapter)
+    save_beside_later_distcp(directory, adapter, [("model", name.replace(".weight", ".default.weight"))])
+    expect_refused_submit(cluster, directory, "step-9/.metadata is newer")
+    save_beside_later_distcp(directory, adapter, [("param_groups", "0", "lr"), ("state", name, "exp_avg")])
+    cluster.run_round({1: directory, 2: directory})
+
+
 def test_later_distcp_save_of_one_tensor_is_refused(start_cluster, tmp_path):
     model = {f"layer{index:03}.weight": VECTOR for index in range(300)}
     cluster = publish_model(start_cluster, tmp_path, model)
@@ -157,6 +169,16 @@ def test_skip_frozen_deletes_no_frozen_tensor_of_a_directory_that_submit_refuses
         save_file({"layer": MODEL["layer"]}, directory / name)
         cluster.run_command("fetch", directory, "--skip-frozen").expect_error(EXIT_USAGE, "embed")
         (directory / name).unlink()
+
+
+def test_skip_frozen_hides_no_frozen_tensor_of_a_downloaded_model(start_cluster, tmp_path):
+    model = {f"transformer.{name}": tensor for name, tensor in MODEL.items()} | {"embed": VECTOR}
+    cluster = publish_model(start_cluster, tmp_path, model, freeze="transformer.[en]*")
+    for name, message_part in [("model.safetensors", '"norm"'), ("pytorch_model.bin", "pytorch_model.bin")]:
+        save_in_order(directory := tmp_path / name.replace(".", "-"), {name: MODEL})
+        cluster.run_command("fetch", directory, "--skip-frozen").expect_error(EXIT_USAGE, message_part)
+    for _ in range(2):
+        cluster.run_command("fetch", tmp_path / "part", "--skip-frozen").expect_success()
 
 
 def test_waiting_fetch_completes_a_directory_of_frozen_tensors(start_cluster, tmp_path):

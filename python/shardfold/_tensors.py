@@ -293,15 +293,16 @@ class HostTensors:
                 self.views[name] = self._build_torch_view(name, buffer)
 
     @contextmanager
-    def write_values(self, round: int, has_backup: bool) -> Iterator[None]:
+    def write_values(
+        self, round: int, has_backup: bool, run_on_ranks: Callable[[Callable[[], None]], object]
+    ) -> Iterator[None]:
         """Surrounds the download of `round`, and copies its values to the devices.
 
         With `has_backup`, an exception leaves the old values or, once all are verified, the new ones.
+        `run_on_ranks` calls a function, and raises its error on all ranks.
         """
         # A device keeps the old values of any other tensor until the round is verified.
         shared_names = {name for group in self.shared_groups for name in group}
-        if has_backup:
-            self._start_backup(shared_names)
         is_whole = False
 
         def finish_copies(error: BaseException, names: set[str]) -> None:
@@ -312,6 +313,7 @@ class HostTensors:
 
         try:
             try:
+                run_on_ranks(lambda: self._start_backup(shared_names) if has_backup else None)
                 yield
                 self._copy_to_devices(shared_names)
                 self._check_shared_buffers()

@@ -762,6 +762,18 @@ def test_rank_that_cannot_save_its_old_values_fails_all_and_keeps_them(operator,
     wait_for_results(start_ranks(2, fetch_with_a_full_backup_directory, operator))
 
 
+def fetch_without_a_backup_directory(operator, absent_directory):
+    if distributed.get_rank():
+        os.environ["TMPDIR"] = str(absent_directory)
+    with pytest.raises(shardfold.InvalidInputError, match="set TMPDIR"):
+        operator.fetch_into(build_model(1).state_dict(), group=distributed.group.WORLD)
+
+
+def test_rank_without_a_backup_directory_raises_on_all(operator, start_ranks, tmp_path):
+    operator.publish(build_model(2).state_dict())
+    wait_for_results(start_ranks(2, fetch_without_a_backup_directory, operator, tmp_path / "absent"))
+
+
 def discard_diverged_delta(client, operator):
     """Only rank 1 has values above the limit."""
     rank, stage = distributed.get_rank(), torch.zeros(4096)

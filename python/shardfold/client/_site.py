@@ -2,6 +2,7 @@
 
 import json
 import math
+import operator
 import os
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext
@@ -406,7 +407,10 @@ class Client:
         if collective:
             groups = list(chain(*collective.exchange.gather_results("the tie exchange", groups.copy)))
         opening = collective.connect_ranks(tensors) if collective else nullcontext(tensors.native)
-        with opening as native_target, tensors.write_values(result.round, has_backup):
+        run_on_ranks = (
+            partial(collective.exchange.gather_results, "the backup") if collective else operator.call
+        )
+        with opening as native_target, tensors.write_values(result.round, has_backup, run_on_ranks):
             self._download(result, native_target, max_rate, progress, reference, groups)
         return tensors.native.list_modified_names()
 

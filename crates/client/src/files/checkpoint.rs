@@ -201,7 +201,13 @@ impl CheckpointDirectory {
         let Ok(checkpoint) = self.select_checkpoint() else { return Ok(()) };
         let saved_at = self.get_saved_at(checkpoint);
         let is_last_peft_save = checkpoint.stem == PEFT_STEM && self.is_last_peft_save();
-        let tensor_names = LazyCell::new(|| BTreeSet::from_iter(self.read_tensor_names(checkpoint)));
+        let tensor_names = LazyCell::new(|| {
+            let names = self.read_tensor_names(checkpoint);
+            let adapter_names = names.iter().filter(|name| name.starts_with(PEFT_TUNER_PREFIX));
+            let mut all_names: BTreeSet<_> = adapter_names.flat_map(|name| list_live_adapter_names(name)).collect();
+            all_names.extend(names);
+            all_names
+        });
         for (path, depth) in walk_directories(&self.path) {
             let Ok(directory) = Self::scan(&path) else { continue };
             // That save's further adapters are in subdirectories without a model card.
@@ -329,12 +335,19 @@ impl CheckpointDirectory {
     }
 
     /// Returns the names of the tensors in the files that a result of `layout` replaces.
-    pub fn list_replaced_tensors(&self, layout: &Layout) -> Result<BTreeSet<String>> {
+    pub fn list_replaced_tensors(&self, layout: &Layout) -> Result<Vec<String>> {
         let (stem, _) = self.select_output(layout)?;
         let indexed = self.checkpoints.iter().filter(|found| found.stem == stem && !found.is_index_stale);
         let stored = self.list_replaced_files(&stem).into_iter().filter(|name| name.ends_with(".safetensors"));
         let stored_names = stored.filter_map(|name| self.read_file_tensor_names(&name)).flatten();
         Ok(stored_names.chain(indexed.flat_map(|found| found.weight_map.keys().cloned())).collect())
+    }
+
+    /// Returns a library's `.bin` file that holds the same kind of model as `layout`.
+    pub fn find_pickled_weights(&self, layout: &Layout) -> Option<&String> {
+        let is_adapter = is_adapter(layout.tensors.iter().map(|tensor| &tensor.name));
+        let is_same_kind = |(base, _): (&str, &str)| (base == PEFT_STEM) == is_adapter;
+        self.file_names.iter().find(|name| parse_pickle_name(name).is_some_and(is_same_kind))
     }
 
     fn find_replaced(&self, layout: &Layout) -> Result<Option<&Checkpoint>> {
@@ -365,7 +378,8 @@ impl CheckpointDirectory {
                 let names = self.read_tensor_names(checkpoint);
                 let is_result_adapter = is_adapter(layout.tensors.iter().map(|tensor| &tensor.name));
                 let is_same_kind = is_adapter(&names) == is_result_adapter;
-                if names.is_empty() || is_same_kind && (checkpoint.is_index_fetched || has_common_name(&names, layout))
+                if names.is_empty()
+                    || is_same_kind && (checkpoint.is_index_fetched || find_common_name(&names, layout).is_some())
                 {
                     return Ok(Some(checkpoint));
                 }
@@ -445,14 +459,24 @@ fn is_adapter<'a>(tensor_names: impl IntoIterator<Item = &'a String>) -> bool {
             && names.iter().any(|name| name.starts_with(PEFT_TENSOR_PREFIX))
 }
 
-/// Returns whether one of `names` is in `layout`, apart from a prefix such as `transformer.` on either side.
-fn has_common_name(names: &[String], layout: &Layout) -> bool {
+/// Returns one of `names` that is in `layout`, apart from a prefix such as `transformer.` on either side.
+pub(super) fn find_common_name<'a>(names: &'a [String], layout: &'a Layout) -> Option<&'a str> {
     let held: BTreeSet<_> = names.iter().map(String::as_str).collect();
     let fetched: BTreeSet<_> = layout.tensors.iter().map(|tensor| tensor.name.as_str()).collect();
-    [(&held, &fetched), (&fetched, &held)].into_iter().any(|(prefixed, plain)| {
-        let list_suffixes = |name| std::iter::successors(Some(name), |name: &&str| Some(name.split_once('.')?.1));
-        prefixed.iter().copied().flat_map(list_suffixes).any(|suffix| plain.contains(suffix))
+    [(&held, &fetched), (&fetched, &held)].into_iter().find_map(|(prefixed, plain)| {
+        prefixed.iter().copied().flat_map(iterate_name_suffixes).find(|suffix| plain.contains(suffix))
     })
+}
+
+/// Yields `a.b.c`, `b.c` and `c`.
+pub(super) fn iterate_name_suffixes(name: &str) -> impl Iterator<Item = &str> {
+    std::iter::successors(Some(name), |name| Some(name.split_once('.')?.1))
+}
+
+/// Returns the names that a tensor of an adapter's file can have in the live state dict of PEFT's default adapter.
+fn list_live_adapter_names(name: &str) -> impl Iterator<Item = String> {
+    let inserted = name.rsplit_once('.').map(|(module, parameter)| format!("{module}.default.{parameter}"));
+    inserted.into_iter().chain([format!("{name}.default")])
 }
 
 /// Fails if diffusers would load an index beside `output` instead of that file.
@@ -477,20 +501,23 @@ fn is_pickle_name(name: &str) -> bool {
     parts.next().is_some_and(|stem| PICKLE_STEMS.contains(&stem)) && parts.any(|part| PICKLE_EXTENSIONS.contains(&part))
 }
 
-/// Returns whether `name` is a library's `.bin` file or shard over which it does not prefer the safetensors of `stem`.
-fn is_loaded_instead(name: &str, stem: &str) -> bool {
-    let Some(name) = name.strip_suffix(".bin") else { return false };
-    let file_name = format!("{name}.safetensors");
-    let name = parse_shard_name(&file_name).unwrap_or(name);
-    let split_variant = |name| str::split_once(name, '.').unwrap_or((name, ""));
-    let ((pickle_base, pickle_variant), (base, variant)) = (split_variant(name), split_variant(stem));
+/// Returns the stem's base and the variant of a library's `.bin` file or shard.
+fn parse_pickle_name(name: &str) -> Option<(&str, &str)> {
+    let name = name.strip_suffix(".bin")?;
+    let name = strip_shard_number(name).unwrap_or(name);
+    let (base, variant) = name.split_once('.').unwrap_or((name, ""));
     // Older releases of transformers put the variant after the shard's number.
-    let pickle_base = pickle_base.split('-').next().unwrap_or_default();
+    let base = strip_shard_number(base).unwrap_or(base);
+    ["pytorch_model", DIFFUSERS_STEM, PEFT_STEM].contains(&base).then_some((base, variant))
+}
+
+/// Returns whether `name` is a `.bin` file over which its library does not prefer the safetensors files of `stem`.
+fn is_loaded_instead(name: &str, stem: &str) -> bool {
+    let Some((pickle_base, pickle_variant)) = parse_pickle_name(name) else { return false };
+    let (base, variant) = stem.split_once('.').unwrap_or((stem, ""));
     // An adapter is loaded on top of a whole model.
     let is_same_kind = (pickle_base == PEFT_STEM) == (base == PEFT_STEM);
-    let has_library_base = [TRANSFORMERS_STEM, DIFFUSERS_STEM, PEFT_STEM].contains(&base);
-    ["pytorch_model", DIFFUSERS_STEM, PEFT_STEM].contains(&pickle_base)
-        && (!has_library_base || is_same_kind && variant != pickle_variant)
+    ![TRANSFORMERS_STEM, DIFFUSERS_STEM, PEFT_STEM].contains(&base) || is_same_kind && variant != pickle_variant
 }
 
 /// Returns `model.fp16` for `model.safetensors.index.fp16.json`.
@@ -505,7 +532,11 @@ pub(super) fn format_shard_name(stem: &str, index: usize, count: usize) -> Strin
 
 /// Returns the stem of `STEM-N-of-N.safetensors`.
 fn parse_shard_name(name: &str) -> Option<&str> {
-    let (rest, count) = name.strip_suffix(".safetensors")?.rsplit_once("-of-")?;
+    strip_shard_number(name.strip_suffix(".safetensors")?)
+}
+
+fn strip_shard_number(name: &str) -> Option<&str> {
+    let (rest, count) = name.rsplit_once("-of-")?;
     let (stem, number) = rest.rsplit_once('-')?;
     (is_number(number) && is_number(count)).then_some(stem)
 }

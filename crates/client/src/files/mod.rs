@@ -48,21 +48,27 @@ pub(crate) fn check_latest_save(path: &Path) -> Result<()> {
     checkpoint::CheckpointDirectory::scan(path)?.check_later_saves()
 }
 
-/// Fails if writing `layout` to `path` would delete one of the `skipped` tensors.
+/// Fails if writing `layout` to `path` would delete or hide one of the `skipped` tensors.
 pub(crate) fn check_skipped_tensors(path: &Path, layout: &Layout, skipped: &Layout) -> Result<()> {
-    let replaced_names = if path.is_dir() {
-        checkpoint::CheckpointDirectory::scan(path)?.list_replaced_tensors(layout)?
+    let directory = checkpoint::CheckpointDirectory::scan(path)?;
+    let mut replaced_names = if path.is_dir() {
+        directory.list_replaced_tensors(layout)?
     } else {
         let Ok(stored) = TensorSet::open(path) else { return Ok(()) };
         stored.tensors.into_iter().map(|tensor| tensor.spec.name).collect()
     };
-    let Some(tensor) = skipped.tensors.iter().find(|tensor| replaced_names.contains(&tensor.name)) else {
-        return Ok(());
+    let hidden_name = directory.find_pickled_weights(layout).filter(|_| replaced_names.is_empty());
+    // The name of an updated tensor can end with that of a frozen one.
+    let updated_names: std::collections::HashSet<_> = layout.tensors.iter().map(|tensor| &tensor.name).collect();
+    replaced_names.retain(|name| !updated_names.contains(name));
+    let effect = match (checkpoint::find_common_name(&replaced_names, skipped), hidden_name) {
+        (Some(name), _) => format!("delete its frozen tensors, such as {name:?}"),
+        (None, Some(name)) => format!("hide the frozen tensors in {name}"),
+        (None, None) => return Ok(()),
     };
     let cause = format!(
-        "--skip-frozen would delete its frozen tensors, such as {:?}; name another output, or omit that option, which \
-         downloads no frozen tensor that the output has",
-        tensor.name
+        "--skip-frozen would {effect}; name another output, or omit that option, which downloads no frozen tensor that \
+         the output has"
     );
     Err(build_file_error(path, cause))
 }

@@ -7,6 +7,8 @@ use std::path::Path;
 
 use zip::ZipArchive;
 
+use super::checkpoint::iterate_name_suffixes;
+
 const EXTENSIONS: [&str; 6] = [".bin", ".pt", ".pth", ".ckpt", ".tar", ".npz"];
 /// The pickle has about 100 bytes for each tensor, and none of their values.
 const MAX_PICKLE_BYTES: u64 = 64 << 20;
@@ -27,8 +29,7 @@ pub(super) fn has_any_tensor(path: &Path, tensor_names: &BTreeSet<String>) -> bo
                 let mut pickle = Vec::new();
                 member.take(MAX_PICKLE_BYTES).read_to_end(&mut pickle).ok()?;
                 let keys = (0..pickle.len()).filter_map(|offset| parse_tensor_key(&pickle[offset..]));
-                let list_suffixes = |key| std::iter::successors(Some(key), |key: &&str| Some(key.split_once('.')?.1));
-                return Some(keys.flat_map(list_suffixes).any(|suffix| tensor_names.contains(suffix)));
+                return Some(keys.flat_map(iterate_name_suffixes).any(|suffix| tensor_names.contains(suffix)));
             } else if name.strip_suffix(".npy").is_some_and(|name| tensor_names.contains(name)) {
                 return Some(true);
             }
