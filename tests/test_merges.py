@@ -152,6 +152,23 @@ def test_no_other_aggregator_is_removed_while_some_are_skipped(cluster):
     cluster.run_command("node", "remove", node).expect_success()
 
 
+def test_merge_that_drains_every_aggregator_keeps_the_slices(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, aggregators=4, slices=1)
+    period = LostPeriod(cluster)
+    for node in period.stale_nodes:
+        cluster.run_command("node", "drain", node).expect_success()
+    cluster.run_command("model", "publish", workload.model_path, slices=3).expect_success()
+    period.restore_without_current_nodes()
+    for node in period.current_nodes:
+        cluster.run_command("node", "drain", node).expect_success()
+    period.recover_with_current_nodes()
+    assert sum(node["slice_count"] for node in cluster.get_status()["nodes"]) == 3
+    for _ in range(2):
+        cluster.run_command("node", "add", cluster.directory).expect_success()
+    workload.check_output(cluster.fetch_round(workload.run_round(cluster)))
+    assert all(map(cluster.get_pid, cluster.list_nodes("coordinator")))
+
+
 def test_drain_names_the_skipped_aggregators_as_its_reason_to_wait(cluster):
     with lose_changes(cluster) as period:
         cluster.run_command("site", "revoke", 4).expect_success()

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize};
 
-use super::{Acceptance, ClusterState, Round, Shard, check_argument};
+use super::{Acceptance, ClusterState, FeatureVersion, Round, Shard, check_argument};
 use crate::chain::RoundShape;
 use crate::digest::Digest;
 use crate::error::{Error, ErrorCode, Result};
@@ -256,7 +256,11 @@ impl ClusterState {
             return;
         }
         self.models.max_slice_count = self.models.max_slice_count.max(self.shards.len());
-        let owners = self.nodes.values().filter(|node| node.spec.role == NodeRole::Aggregator && !node.is_draining);
+        let aggregators = self.nodes.values().filter(|node| node.spec.role == NodeRole::Aggregator);
+        // A merge can drain every aggregator. The slices then move once the operator adds one.
+        let can_use_draining =
+            self.has_feature_version(FeatureVersion::V5) && aggregators.clone().all(|node| node.is_draining);
+        let owners = aggregators.filter(|node| can_use_draining || !node.is_draining);
         // No earlier epoch is this high, so a move that was proposed for the old slices has no effect.
         let epoch = self.version.0;
         self.shards =

@@ -63,7 +63,7 @@ pub(super) struct SiteState {
     /// The lowest round trip seen.
     pub round_trip: Option<Duration>,
     pub fault: Option<String>,
-    /// It is cleared once a spooled block of the site was wrong.
+    /// It is cleared once a spooled block of the site, or of two sites of its pass, was wrong.
     pub can_spool: bool,
     pub meter: SiteMeter,
     /// Each row before this one is unneeded, requested, in memory or in the log.

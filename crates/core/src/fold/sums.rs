@@ -286,14 +286,25 @@ fn set_aside_unmeasured_sums<B>(Context { chain, sites, sealed, unmeasured, .. }
 }
 
 /// Blames the site only for bytes that never touched the local disk.
+///
+/// An extent of the spool has blocks of many sites, and each rejection restarts the pass. So the second site of a pass with a
+/// wrong spooled block ends the spooling of all its sites. A single one may have sent wrong bytes, which costs the others nothing.
 pub(super) fn reject_input<B>(context: &mut Context<B>, BadInput { site, cause, is_spooled }: BadInput) {
     let Some(segment) = context.chain.find_segment(site) else { return };
     context.is_rewind_due = true;
-    context.log.discard_entries(LogKey::Inputs(site));
-    let state = context.sites.find_state(site).expect("a segment's site is pending");
-    (state.can_spool, state.unrequested_start) = (false, 0);
+    let pass = context.chain.find_pass(segment.group_index).expect("a segment's pass is live");
+    let is_in_pass = |id: SiteId| pass.sites.binary_search_by_key(&id, |(site, _)| *site).is_ok();
+    let states = &mut context.sites.states;
+    let is_spool_damaged = is_spooled
+        && states
+            .iter()
+            .any(|other| !other.can_spool && other.fault.is_none() && other.id != site && is_in_pass(other.id));
+    for state in states.iter_mut().filter(|state| state.id == site || is_spool_damaged && is_in_pass(state.id)) {
+        context.log.discard_entries(LogKey::Inputs(state.id));
+        (state.can_spool, state.unrequested_start) = (false, 0);
+    }
     if !is_spooled {
         context.log.disable_entries(LogKey::Summaries(segment.id));
-        state.fault = Some(cause);
+        context.sites.find_state(site).expect("a segment's site is pending").fault = Some(cause);
     }
 }

@@ -208,7 +208,8 @@ impl Leader {
         let [owner_bytes, replica_bytes, result_bytes] = [costs.owner_bytes, costs.replica_bytes, costs.result_bytes]
             .map(|bytes| u128::from(bytes) * state.shards.len() as u128);
         let count_rounds = |bytes: u128, peak_bytes, kept_bytes| {
-            bytes.checked_sub(peak_bytes).map_or(0, |spare_bytes: u128| 1 + spare_bytes / kept_bytes)
+            // A merge before feature version 5 could leave no slices until the next opening.
+            bytes.checked_sub(peak_bytes).map_or(0, |spare_bytes: u128| 1 + spare_bytes / u128::max(kept_bytes, 1))
         };
         let total_bytes: u128 = domain_bytes.values().sum();
         // One copy of every slice is outside the largest domain.
