@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::Router;
@@ -28,6 +29,8 @@ const MAX_HEADER_BYTES: usize = 16 << 10;
 const SEND_BUFFER_BYTES: usize = 32 << 10;
 /// In a full pool, the oldest connection is closed once it has had this long.
 const MIN_CONNECTION_TIME: Duration = Duration::from_secs(1);
+/// The same for one that has sent nothing. A request follows its handshake at once, and a health check often has only 1 s.
+const MIN_SILENT_CONNECTION_TIME: Duration = Duration::from_millis(100);
 
 /// Binds `address` and serves `/metrics`, `/healthz` and `extra_routes` in a new task. Returns the bound address.
 ///
@@ -64,9 +67,23 @@ pub fn start_monitor(
     Ok(bound_address)
 }
 
+struct OpenConnection {
+    accepted_at: Instant,
+    has_sent: Arc<AtomicBool>,
+    task: AbortHandle,
+}
+
+impl OpenConnection {
+    /// Returns from when a waiting connection may replace this one.
+    fn get_eviction_time(&self) -> Instant {
+        let has_sent = self.has_sent.load(Ordering::Relaxed);
+        self.accepted_at + if has_sent { MIN_CONNECTION_TIME } else { MIN_SILENT_CONNECTION_TIME }
+    }
+}
+
 /// Answers one request on each connection.
 async fn serve_connections(listener: TcpListener, router: Router) {
-    let (mut tasks, mut connections) = (JoinSet::new(), VecDeque::<(Instant, AbortHandle)>::new());
+    let (mut tasks, mut connections) = (JoinSet::new(), VecDeque::<OpenConnection>::new());
     loop {
         let socket = match listener.accept().await {
             Ok((socket, _)) => socket,
@@ -76,19 +93,30 @@ async fn serve_connections(listener: TcpListener, router: Router) {
                 continue;
             }
         };
-        while tasks.try_join_next().is_some() {}
-        connections.retain(|(_, task)| !task.is_finished());
-        if connections.len() >= MAX_CONNECTION_COUNT
-            && timeout_at(connections[0].0 + MIN_CONNECTION_TIME, tasks.join_next()).await.is_err()
-            && let Some((_, oldest)) = connections.pop_front()
-        {
-            oldest.abort();
-            tasks.join_next().await;
+        loop {
+            while tasks.try_join_next().is_some() {}
+            connections.retain(|connection| !connection.task.is_finished());
+            let first = connections.iter().min_by_key(|connection| connection.get_eviction_time());
+            let Some(first) = first.filter(|_| connections.len() >= MAX_CONNECTION_COUNT) else { break };
+            let eviction_time = first.get_eviction_time();
+            if timeout_at(eviction_time, tasks.join_next()).await.is_err() && first.get_eviction_time() == eviction_time
+            {
+                first.task.abort();
+                tasks.join_next().await;
+            }
         }
-        let connection = http1::Builder::new()
-            .keep_alive(false)
-            .max_buf_size(MAX_HEADER_BYTES)
-            .serve_connection(TokioIo::new(socket), TowerToHyperService::new(router.clone()));
-        connections.push_back((Instant::now(), tasks.spawn(connection)));
+        let (has_sent, service) = (Arc::<AtomicBool>::default(), TowerToHyperService::new(router.clone()));
+        let task_has_sent = has_sent.clone();
+        let task = tasks.spawn(async move {
+            let _ = socket.peek(&mut [0]).await;
+            task_has_sent.store(true, Ordering::Relaxed);
+            let mut builder = http1::Builder::new();
+            builder
+                .keep_alive(false)
+                .max_buf_size(MAX_HEADER_BYTES)
+                .serve_connection(TokioIo::new(socket), service)
+                .await
+        });
+        connections.push_back(OpenConnection { accepted_at: Instant::now(), has_sent, task });
     }
 }
