@@ -1,5 +1,7 @@
 """Each copy that a round needs has a timeout and another route."""
 
+import pytest
+
 from tests.support.command import wait_until
 from tests.support.workload import Workload
 
@@ -63,3 +65,26 @@ def test_one_timeout_of_a_source_makes_all_copies_use_the_other(start_cluster, w
     base = run_optimizer_round(cluster, workload, publish_model(cluster, workload))
     cut_links(cluster, cluster.list_nodes("aggregator"), ["aggregator-0"])
     run_optimizer_round(cluster, workload, base)
+
+
+@pytest.mark.parametrize(
+    ("node", "setting", "element_count"),
+    [
+        ("aggregator-0", 'max_egress = "300kB/s"', 1_600_003),
+        ("aggregator-1", 'max_ingress = "100kB/s"', 1_100_003),
+    ],
+    ids=["egress", "ingress"],
+)
+def test_low_rate_limit_fails_no_repair(start_cluster, tmp_path, node, setting, element_count):
+    """Four copies share the limit. Either end of a copy gives up after 5 s of silence."""
+    workload = Workload(tmp_path / "updates", [1, 2], element_count=element_count)
+    options = {"aggregators": 2, "coordinators": 1, "slices": 4, "memory_limit": "256MB"}
+    cluster = start_cluster(workload.model_path, workload.sites, **options)
+    publish_model(cluster, workload)
+    cluster.kill_nodes("aggregator-0", "aggregator-1")
+    config_path = cluster.directory / "nodes" / node / "config.toml"
+    config_path.write_text(f"{setting}\n{config_path.read_text()}")
+    cluster.wipe_disk("aggregator-1")
+    cluster.start_nodes("aggregator-0", "aggregator-1")
+    wait_until(cluster.get_status, "repair", lambda status: status.get("healthy"), 90)
+    assert "cannot copy a sum" not in (cluster.directory / "nodes" / "aggregator-1" / "log").read_text()

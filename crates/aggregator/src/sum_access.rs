@@ -88,6 +88,10 @@ impl SumSink for Arc<Node> {
         self.uploads.record_ingress(byte_count).await
     }
 
+    fn get_max_read_bytes(&self) -> usize {
+        self.uploads.get_max_read_bytes()
+    }
+
     fn is_sum_missing(&self, sum: &HeldSum) -> bool {
         let state = self.state.lock();
         let is_held = state.index.get_sum(&sum.key).is_some_and(|stored| stored.sum == *sum && stored.is_durable());

@@ -9,6 +9,8 @@ use tokio::time::Instant;
 
 /// How much idle time later requests may use. It absorbs the timer's granularity and scheduling delays.
 const BURST_DURATION: Duration = Duration::from_millis(30);
+/// The traffic of one step takes this long at the limit.
+const STEP_DURATION: Duration = Duration::from_millis(50);
 /// A limit counts as reached until this much more than a burst has passed without a delay.
 const MAX_UNDELAYED_BYTES: u64 = 8 << 20;
 
@@ -50,6 +52,19 @@ impl RateLimiter {
             let burst_bytes = (schedule.bytes_per_second as f64 * BURST_DURATION.as_secs_f64()) as u64;
             schedule.undelayed_bytes.load(Ordering::Relaxed) <= burst_bytes + MAX_UNDELAYED_BYTES
         })
+    }
+
+    /// Returns the most bytes to acquire at once. A larger request keeps every task that shares a low limit silent for seconds.
+    pub fn get_step_bytes(&self) -> usize {
+        self.get_rate().map_or(usize::MAX, |rate| ((rate as f64 * STEP_DURATION.as_secs_f64()) as usize).max(1))
+    }
+
+    /// Like `acquire`, and lets other tasks take turns after each step. Cancelling it returns only the current step.
+    pub async fn acquire_in_steps(&self, byte_count: u64) {
+        let step_bytes = self.get_step_bytes();
+        for offset in (0..byte_count).step_by(step_bytes) {
+            self.acquire((byte_count - offset).min(step_bytes as u64)).await;
+        }
     }
 
     /// Waits until `byte_count` bytes fit the limit. Cancelling the wait returns its share to the limiter.

@@ -242,8 +242,10 @@ impl<S: SumSource + SumSink> PartWriter<'_, S> {
         match &mut self.output {
             PartOutput::Checksum(hasher) => hasher.update(&bytes),
             PartOutput::Request(sender) => {
-                self.archives.egress.acquire_bytes(bytes.len()).await;
-                limit_stall(sender.send(Ok(bytes))).await??;
+                for part in self.archives.egress.split_content(&bytes) {
+                    self.archives.egress.acquire_bytes(part.len()).await;
+                    limit_stall(sender.send(Ok(bytes.slice_ref(part)))).await??;
+                }
             }
         }
         Ok(())

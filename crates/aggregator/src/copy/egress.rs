@@ -16,9 +16,14 @@ impl Egress {
         Self { limiter, sent_bytes: Arc::default() }
     }
 
+    /// Splits `content` into the parts to acquire and send in turn, so that a low limit does not look like a stall.
+    pub fn split_content<'a>(&self, content: &'a [u8]) -> std::slice::Chunks<'a, u8> {
+        content.chunks(self.limiter.get_step_bytes())
+    }
+
     /// Counts bytes that are about to be sent, after waiting for the egress limit.
     pub async fn acquire_bytes(&self, byte_count: usize) {
-        self.limiter.acquire(byte_count as u64).await;
+        self.limiter.acquire_in_steps(byte_count as u64).await;
         self.sent_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
     }
 

@@ -87,7 +87,8 @@ impl ReceiveBuffers {
         let permit = self.permits.clone().acquire_owned().await.map_err(io::Error::other)?;
         let (mut buffer, mut filled_count) = (self.pool.take_buffer(length), 0);
         while filled_count < length {
-            let unfilled = &mut buffer.get_bytes_mut()[filled_count..];
+            let read_count = (length - filled_count).min(sink.get_max_read_bytes());
+            let unfilled = &mut buffer.get_bytes_mut()[filled_count..][..read_count];
             let byte_count = timeout(stall_timeout, receiver.receive_some(unfilled)).await??;
             self.received_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
             sink.record_ingress(byte_count).await;

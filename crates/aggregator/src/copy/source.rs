@@ -18,7 +18,7 @@ use super::egress::Egress;
 use super::window::{ContentSender, STALL_TIMEOUT};
 use crate::budget::{Budget, COPY_CHUNK_BYTES};
 use crate::buffer::{Buffer, BufferPool, PAGE_BYTES};
-use crate::reply::{MAX_MESSAGE_BYTES, WRITE_TIMEOUT, build_overload_error, send_reply};
+use crate::reply::{MAX_MESSAGE_BYTES, build_overload_error, send_reply};
 use crate::store::{StoredSum, SumReader};
 use crate::sum_source::SumSource;
 
@@ -87,13 +87,12 @@ impl CopySource {
                     source.scrub_sum(&stored).await;
                 }
                 let chunk = read?;
-                self.egress.acquire_bytes(chunk.get_bytes().len()).await;
                 let sent;
                 (next, sent) = tokio::join!(
                     OptionFuture::from(reads.next().map(read_chunk)),
-                    timeout(WRITE_TIMEOUT, sender.send_content(chunk.get_bytes()))
+                    self.send_chunk(&mut sender, chunk.get_bytes())
                 );
-                sent??;
+                sent?;
             }
             Ok(())
         };
@@ -103,6 +102,14 @@ impl CopySource {
             return Err(error);
         }
         Ok(sender.recover_connection().await)
+    }
+
+    async fn send_chunk(&self, sender: &mut ContentSender, chunk: &[u8]) -> io::Result<()> {
+        for part in self.egress.split_content(chunk) {
+            self.egress.acquire_bytes(part.len()).await;
+            sender.send_content(part).await?;
+        }
+        Ok(())
     }
 
     async fn admit_copy(

@@ -8,17 +8,19 @@ use std::io;
 use std::time::Duration;
 
 use shardfold_transport::{FrameReader, FrameWriter};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::budget::MIN_COPY_WINDOW_BYTES;
-use crate::reply::MAX_MESSAGE_BYTES;
+use crate::reply::{MAX_MESSAGE_BYTES, WRITE_TIMEOUT};
 
 /// How long a peer may send nothing.
 pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a forwarded sum waits, at either end, for the stream of an earlier one to finish.
 pub(super) const PERMIT_TIMEOUT: Duration = Duration::from_millis(100);
-/// The largest write, and the least that an acknowledgement covers. Every window has room for both.
+/// The largest write, and what an acknowledgement usually covers. Every window has room for both.
 const STEP_BYTES: u64 = MIN_COPY_WINDOW_BYTES / 4;
+/// A slow receiver acknowledges less than a step after this long, so that its sender sees the progress.
+const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_secs(1);
 /// Follows the last acknowledgement when another request may follow.
 const END_MARKER: u32 = 0;
 
@@ -37,10 +39,11 @@ impl ContentSender {
     pub async fn send_content(&mut self, content: &[u8]) -> io::Result<()> {
         for part in content.chunks(STEP_BYTES as usize) {
             while self.credit_bytes < part.len() as u64 {
-                self.credit_bytes += u64::from(self.reader.read_message::<u32>(MAX_MESSAGE_BYTES).await?);
+                let acknowledgement = timeout(WRITE_TIMEOUT, self.reader.read_message::<u32>(MAX_MESSAGE_BYTES));
+                self.credit_bytes += u64::from(acknowledgement.await??);
             }
             self.credit_bytes -= part.len() as u64;
-            self.writer.write_payload(part).await?;
+            timeout(WRITE_TIMEOUT, self.writer.write_payload(part)).await??;
         }
         Ok(())
     }
@@ -65,11 +68,12 @@ pub(super) struct ContentReceiver {
     reader: FrameReader,
     writer: FrameWriter,
     unacknowledged_bytes: u32,
+    acknowledged_at: Instant,
 }
 
 impl ContentReceiver {
     pub fn new(reader: FrameReader, writer: FrameWriter) -> Self {
-        Self { reader, writer, unacknowledged_bytes: 0 }
+        Self { reader, writer, unacknowledged_bytes: 0, acknowledged_at: Instant::now() }
     }
 
     /// Returns the connection for another request, once all content is received.
@@ -80,7 +84,9 @@ impl ContentReceiver {
 
     /// Fills a prefix of `buffer` and returns its length.
     pub async fn receive_some(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if u64::from(self.unacknowledged_bytes) >= STEP_BYTES {
+        let is_overdue = self.unacknowledged_bytes > 0 && self.acknowledged_at.elapsed() >= MAX_ACKNOWLEDGEMENT_DELAY;
+        if is_overdue || u64::from(self.unacknowledged_bytes) >= STEP_BYTES {
+            self.acknowledged_at = Instant::now();
             // The bytes that a sender wrote before it failed are still readable.
             let _ = self.writer.send_message(&std::mem::take(&mut self.unacknowledged_bytes)).await;
         }

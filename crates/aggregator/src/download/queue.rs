@@ -196,7 +196,7 @@ impl SendQueue {
                 self.dispatch_signal.notified().await;
                 continue;
             };
-            self.egress.acquire(byte_count).await;
+            self.egress.acquire_in_steps(byte_count).await;
             tokio::task::coop::consume_budget().await;
         }
     }
