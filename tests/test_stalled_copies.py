@@ -85,6 +85,8 @@ def test_low_rate_limit_fails_no_repair(start_cluster, tmp_path, node, setting, 
     config_path = cluster.directory / "nodes" / node / "config.toml"
     config_path.write_text(f"{setting}\n{config_path.read_text()}")
     cluster.wipe_disk("aggregator-1")
-    cluster.start_nodes("aggregator-0", "aggregator-1")
+    # The source refuses copies until it has an assignment, which its start awaits.
+    cluster.start_nodes("aggregator-0")
+    cluster.start_nodes("aggregator-1")
     wait_until(cluster.get_status, "repair", lambda status: status.get("healthy"), 90)
     assert "cannot copy a sum" not in (cluster.directory / "nodes" / "aggregator-1" / "log").read_text()
